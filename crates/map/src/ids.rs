@@ -1,0 +1,73 @@
+//! Names and counters.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+macro_rules! number {
+    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+number! {
+    /// Names a server. Never reused.
+    ServerId(u32)
+}
+number! {
+    /// Drawn at random when a store is made, so that an emptied disk has a new one.
+    DiskId(u64)
+}
+number! {
+    /// Names a group. Never reused.
+    GroupId(u32)
+}
+number! {
+    /// Counts a group's changes of membership, from 1.
+    Epoch(u32)
+}
+number! {
+    /// Names a volume. Never reused.
+    VolumeId(u64)
+}
+number! {
+    /// Counts a volume's takeovers and revocations, from 1.
+    Generation(u32)
+}
+number! {
+    /// Names a grant, so that a request need not carry it. Never reused.
+    GrantId(u64)
+}
+
+/// One stretch of [`EXTENT_BYTES`](crate::EXTENT_BYTES) of a volume, which one group holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct ExtentId {
+    /// The volume.
+    pub volume: VolumeId,
+    /// Counts from the start of the volume.
+    pub index: u32,
+}
+
+impl ExtentId {
+    /// The block at `index` in this extent.
+    pub fn block(self, index: u16) -> BlockId {
+        BlockId { extent: self, index }
+    }
+}
+
+/// One block: one register.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct BlockId {
+    /// The extent.
+    pub extent: ExtentId,
+    /// Counts from the start of the extent; below [`MAX_BLOCKS_IN_EXTENT`](crate::MAX_BLOCKS_IN_EXTENT).
+    pub index: u16,
+}

@@ -1,0 +1,108 @@
+//! A node's one key, which serves for TLS, for signatures and to agree on tag keys.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
+
+/// A node's identity: an Ed25519 public key, written as 64 hex digits.
+#[derive(
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+#[serde(try_from = "String", into = "String")]
+pub struct PublicKey(pub [u8; 32]);
+
+/// Text that is not a key.
+#[derive(Debug, thiserror::Error)]
+#[error("a key is 64 hex digits")]
+pub struct BadKey;
+
+impl PublicKey {
+    pub(crate) fn signed(&self, message: &[u8], signature: &[u8; 64]) -> bool {
+        VerifyingKey::from_bytes(&self.0)
+            .is_ok_and(|key| key.verify_strict(message, &Signature::from_bytes(signature)).is_ok())
+    }
+}
+
+impl fmt::Display for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}…", hex::encode(&self.0[..4]))
+    }
+}
+
+impl std::str::FromStr for PublicKey {
+    type Err = BadKey;
+
+    fn from_str(text: &str) -> Result<Self, BadKey> {
+        hex::FromHex::from_hex(text).map(Self).map_err(|_| BadKey)
+    }
+}
+
+impl TryFrom<String> for PublicKey {
+    type Error = BadKey;
+
+    fn try_from(text: String) -> Result<Self, BadKey> {
+        text.parse()
+    }
+}
+
+impl From<PublicKey> for String {
+    fn from(key: PublicKey) -> String {
+        key.to_string()
+    }
+}
+
+/// A node's private key.
+#[derive(Clone)]
+pub struct NodeKey(SigningKey);
+
+impl NodeKey {
+    /// Makes the key that 32 random bytes stand for.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(SigningKey::from_bytes(&seed))
+    }
+
+    /// The secret that [`NodeKey::from_seed`] takes.
+    pub fn seed(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    /// The identity that goes with this key.
+    pub fn public(&self) -> PublicKey {
+        PublicKey(self.0.verifying_key().to_bytes())
+    }
+
+    /// The X25519 secret that this node shares with `peer`. If `peer` is no key, nobody shares it.
+    pub fn agree(&self, peer: &PublicKey) -> [u8; 32] {
+        match VerifyingKey::from_bytes(&peer.0) {
+            Ok(peer) => peer.to_montgomery().mul_clamped(self.0.to_scalar_bytes()).to_bytes(),
+            Err(_) => blake3::derive_key("stonework 1 unshared secret", &self.seed()),
+        }
+    }
+
+    pub(crate) fn sign(&self, message: &[u8]) -> [u8; 64] {
+        self.0.sign(message).to_bytes()
+    }
+}
+
+impl fmt::Debug for NodeKey {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "NodeKey({:?})", self.public())
+    }
+}

@@ -1,0 +1,14 @@
+//! The records that the manager signs: groups, volumes and grants. Anyone may pass them on.
+
+mod group;
+mod ids;
+mod keys;
+mod signed;
+mod volume;
+
+pub use group::{Endpoint, Group, Seat};
+pub use ids::{BlockId, DiskId, Epoch, ExtentId, Generation, GrantId, GroupId, ServerId, VolumeId};
+pub use keys::{BadKey, NodeKey, PublicKey};
+pub use signed::{BadRecord, Record, Signed, Verified};
+pub use stonework_seal::{Code, Position};
+pub use volume::{Access, EXTENT_BYTES, Grant, MAX_BLOCKS_IN_EXTENT, Pass, Volume};

@@ -1,0 +1,82 @@
+//! Signatures. A [`Signed`] record is a claim, and a [`Verified`] one is the manager's word.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{NodeKey, PublicKey};
+
+/// Something that the manager signs.
+pub trait Record: BorshSerialize + BorshDeserialize + Clone {
+    /// Names the kind and its format's version, so that no signature serves for another.
+    const DOMAIN: &'static str;
+
+    /// Whether the fields make sense together. Code that holds a [`Verified`] record relies on it.
+    fn is_well_formed(&self) -> bool;
+}
+
+/// A record as it travels: anyone may have made it up.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Signed<T> {
+    record: T,
+    signature: [u8; 64],
+}
+
+/// A well-formed record that the manager signed. Cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verified<T>(Arc<Signed<T>>);
+
+/// Why a record is not believed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadRecord {
+    /// The manager did not sign it.
+    #[error("the record does not bear the manager's signature")]
+    Signature,
+    /// Its fields contradict each other.
+    #[error("the record is malformed")]
+    Malformed,
+}
+
+fn message<T: Record>(record: &T) -> Vec<u8> {
+    borsh::to_vec(&(T::DOMAIN, record)).expect("writing to memory cannot fail")
+}
+
+impl<T: Record> Signed<T> {
+    /// Signs `record`.
+    pub fn new(record: T, manager: &NodeKey) -> Self {
+        Self { signature: manager.sign(&message(&record)), record }
+    }
+
+    /// What the record claims: good only for deciding whether it is worth verifying.
+    pub fn claim(&self) -> &T {
+        &self.record
+    }
+
+    /// Checks the signature and the form.
+    pub fn verify(self, manager: &PublicKey) -> Result<Verified<T>, BadRecord> {
+        if !manager.signed(&message(&self.record), &self.signature) {
+            return Err(BadRecord::Signature);
+        }
+        self.verified_before()
+    }
+
+    /// Checks only the form, for a record that this node verified and then kept under a checksum.
+    pub fn verified_before(self) -> Result<Verified<T>, BadRecord> {
+        if self.record.is_well_formed() { Ok(Verified(Arc::new(self))) } else { Err(BadRecord::Malformed) }
+    }
+}
+
+impl<T> Verified<T> {
+    /// The record with its signature, to pass on.
+    pub fn signed(&self) -> &Signed<T> {
+        &self.0
+    }
+}
+
+impl<T> std::ops::Deref for Verified<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0.record
+    }
+}

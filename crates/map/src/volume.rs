@@ -1,0 +1,136 @@
+//! Volumes, and the right to use them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{BlockId, Code, ExtentId, Generation, GrantId, Group, GroupId, PublicKey, Record, Verified, VolumeId};
+
+/// The bytes of a volume that go to one group before the next takes its turn.
+pub const EXTENT_BYTES: u64 = 4 << 20;
+
+/// The blocks in an extent, at the smallest block size.
+pub const MAX_BLOCKS_IN_EXTENT: usize = 1024;
+
+/// A volume's shape and its fences. Servers keep the highest revision that they have seen.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Volume {
+    /// Its name.
+    pub id: VolumeId,
+    /// Rises with every change to this record.
+    pub revision: u64,
+    /// A whole number of blocks. It only grows.
+    pub size_bytes: u64,
+    /// A power of two, from 4 to 64 KiB.
+    pub block_bytes: u32,
+    /// The code of all its groups.
+    pub code: Code,
+    /// Its extents go round this list, which never changes.
+    pub groups: Vec<GroupId>,
+    /// Grants to write are good only in this generation.
+    pub generation: Generation,
+    /// Grants to read are good only in this one.
+    pub read_generation: Generation,
+    /// A fence for good.
+    pub deleted: bool,
+}
+
+impl Volume {
+    /// The largest size: every extent has a 32-bit index.
+    pub const MAX_BYTES: u64 = 1 << 53;
+
+    /// The group that holds the extent at `index`.
+    pub fn group_of(&self, index: u32) -> GroupId {
+        self.groups[index as usize % self.groups.len()]
+    }
+
+    /// The block size, for indexing.
+    pub fn block_len(&self) -> usize {
+        self.block_bytes as usize
+    }
+
+    /// The number of extents, of which the last may be short.
+    pub fn extent_count(&self) -> u32 {
+        self.size_bytes.div_ceil(EXTENT_BYTES) as u32
+    }
+
+    /// The blocks in the extent at `index`: none, if it is past the end.
+    pub fn blocks_in(&self, index: u32) -> u16 {
+        let bytes = self.size_bytes.saturating_sub(u64::from(index) * EXTENT_BYTES).min(EXTENT_BYTES);
+        (bytes / u64::from(self.block_bytes)) as u16
+    }
+
+    /// The block that holds the byte at `offset`, which is inside the volume.
+    pub fn block_at(&self, offset: u64) -> BlockId {
+        let extent = ExtentId { volume: self.id, index: (offset / EXTENT_BYTES) as u32 };
+        extent.block((offset % EXTENT_BYTES / u64::from(self.block_bytes)) as u16)
+    }
+
+    /// The generation that a grant of this kind must have.
+    pub fn fence(&self, access: Access) -> Generation {
+        if access.may_write() { self.generation } else { self.read_generation }
+    }
+}
+
+impl Record for Volume {
+    const DOMAIN: &'static str = "stonework 1 volume";
+
+    fn is_well_formed(&self) -> bool {
+        self.block_bytes.is_power_of_two()
+            && (4096..=65536).contains(&self.block_bytes)
+            && self.size_bytes.is_multiple_of(self.block_bytes.into())
+            && self.size_bytes <= Self::MAX_BYTES
+            && !self.groups.is_empty()
+    }
+}
+
+/// How a volume is attached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Access {
+    /// The only writer. It may write less than a block, and no block changes under it.
+    Exclusive,
+    /// One of several writers, of whole blocks.
+    Shared,
+    /// A reader, which outlives takeovers.
+    ReadOnly,
+}
+
+impl Access {
+    /// Whether the holder may bring in new data.
+    pub fn may_write(self) -> bool {
+        self != Self::ReadOnly
+    }
+}
+
+/// One client's right to one volume.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Grant {
+    /// Its name in requests.
+    pub id: GrantId,
+    /// The only key that may use it.
+    pub client: PublicKey,
+    /// The volume.
+    pub volume: VolumeId,
+    /// What the client may do.
+    pub access: Access,
+    /// The volume's [`fence`](Volume::fence) for that access, when it was given.
+    pub generation: Generation,
+}
+
+impl Record for Grant {
+    const DOMAIN: &'static str = "stonework 1 grant";
+
+    fn is_well_formed(&self) -> bool {
+        true
+    }
+}
+
+/// All that a client needs to use a volume without the manager.
+#[derive(Clone, Debug)]
+pub struct Pass {
+    /// The volume, as of the grant or later.
+    pub volume: Verified<Volume>,
+    /// The client's right to it.
+    pub grant: Verified<Grant>,
+    /// Each of the volume's groups.
+    pub groups: Vec<Verified<Group>>,
+}

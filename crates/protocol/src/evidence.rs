@@ -1,0 +1,74 @@
+//! What a node saw another do wrong. It convinces only the witness, so nothing is ever removed on its strength.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stonework_map::{PublicKey, ServerId};
+
+/// Who did it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Culprit {
+    /// A server, in its answers.
+    Server(ServerId),
+    /// The holder of a key, in its requests.
+    Caller(PublicKey),
+}
+
+/// What it did.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, thiserror::Error,
+)]
+pub enum Offence {
+    /// Certain.
+    #[error("sent a malformed message")]
+    Malformed,
+    /// Certain.
+    #[error("served a fragment that does not match its seal")]
+    FalseFragment,
+    /// Certain.
+    #[error("showed a forged record, secret or proof")]
+    Forgery,
+    /// Certain.
+    #[error("reported a version older than one that it had acknowledged")]
+    Forgot,
+    /// Likely: members claim such a thing only while another is being rebuilt.
+    #[error("reported a version that no other member holds")]
+    Invented,
+    /// Likely: the writer that carried the tags may have spoiled them.
+    #[error("gave tags that other members reject")]
+    BadTags,
+    /// Likely: it may merely be down.
+    #[error("does not answer")]
+    Silent,
+    /// Certain.
+    #[error("sent a fragment that does not match its seal")]
+    InconsistentWrite,
+    /// Certain.
+    #[error("sealed a junk hash")]
+    JunkHash,
+    /// Likely: a server may have spoiled one or two, but not more than f.
+    #[error("showed forged or replayed tags")]
+    ForgedTags,
+    /// Likely: its clock may be wrong.
+    #[error("used a stamp from the far future")]
+    FarStamp,
+    /// Certain.
+    #[error("asked for what its grant does not allow")]
+    Trespass,
+    /// Likely: it may not have heard yet.
+    #[error("wrote under a grant that was revoked")]
+    Deposed,
+    /// Likely: it may have crashed many times over.
+    #[error("filled its quota with writes that it never commits")]
+    Hoarding,
+    /// Found by the network layer.
+    #[error("sent requests without reading the answers")]
+    Flooding,
+}
+
+/// One node's word against another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Accusation {
+    /// Who.
+    pub culprit: Culprit,
+    /// What.
+    pub offence: Offence,
+}

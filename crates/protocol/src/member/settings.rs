@@ -1,0 +1,39 @@
+//! A member's limits and paces. None of them affects an answer.
+
+use std::time::Duration;
+
+/// A member's limits and paces.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// How often it retries, expires and sweeps, while it has any such work.
+    pub tick: Duration,
+    /// How long a retired version stays fetchable.
+    pub retention: Duration,
+    /// The bytes of retired versions kept for one volume.
+    pub recent_bytes: u64,
+    /// The pending bytes that one caller may have on one volume.
+    pub quota_bytes: u64,
+    /// The age at which a pending version counts as abandoned.
+    pub sweep_after: Duration,
+    /// The pause between comparisons with peers, when nothing calls for one.
+    pub compare_every: Duration,
+    /// The throttle on rebuilding in the background; `None` for no limit.
+    pub rebuild_bytes_per_second: Option<u64>,
+    /// How far a stamp may be ahead of this server's clock.
+    pub stamp_limit: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            tick: Duration::from_millis(100),
+            retention: Duration::from_secs(1),
+            recent_bytes: 64 << 20,
+            quota_bytes: 256 << 20,
+            sweep_after: Duration::from_secs(15),
+            compare_every: Duration::from_secs(120),
+            rebuild_bytes_per_second: Some(32 << 20),
+            stamp_limit: Duration::from_secs(24 * 60 * 60),
+        }
+    }
+}

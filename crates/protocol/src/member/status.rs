@@ -1,0 +1,51 @@
+//! What a member says of itself.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stonework_map::{Epoch, GroupId};
+
+/// How far a member has come in one group since its start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Standing {
+    /// Fewer than m others have recorded its new term.
+    Starting,
+    /// It reports some blocks, but not yet all.
+    CatchingUp,
+    /// It reports every block, but lacks fragments or has yet to find out whether it does.
+    Rebuilding,
+    /// It has compared all that it holds with its peers in this epoch, and knows of nothing that it lacks.
+    Whole,
+}
+
+/// A member's state in one group.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GroupStatus {
+    /// The group.
+    pub group: GroupId,
+    /// The epoch that it is in.
+    pub epoch: Epoch,
+    /// How far it has come.
+    pub standing: Standing,
+    /// The latest [`check`](super::Member::check) after which it compared everything and lacked nothing.
+    pub checked: u64,
+    /// How far the comparison in progress has come, in thousandths.
+    pub progress_permille: u16,
+}
+
+/// A member's counts, of now or since its start.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Counters {
+    /// Versions held above a committed one.
+    pub pending_versions: u64,
+    /// Their bytes, as charged to quotas.
+    pub pending_bytes: u64,
+    /// Versions held below a committed one.
+    pub recent_versions: u64,
+    /// Pending versions dropped by sweeps.
+    pub swept_versions: u64,
+    /// Pieces rebuilt from those of peers.
+    pub rebuilt_pieces: u64,
+    /// Their bytes.
+    pub rebuilt_bytes: u64,
+    /// Pieces and records that the store lost.
+    pub damaged: u64,
+}

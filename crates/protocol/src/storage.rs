@@ -1,0 +1,100 @@
+//! What a member asks of its disk.
+
+use stonework_map::{BlockId, DiskId, ExtentId};
+
+use crate::{BlockSet, Opened, Version};
+
+/// Counts a store's changes since it was opened.
+pub type Sequence = u64;
+
+/// What a store knows of one block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockRecord {
+    /// As last set.
+    pub committed: Opened,
+    /// As last set. Rarely anything but `None`.
+    pub swept: Option<Version>,
+    /// Whether the store has the piece of the committed version.
+    pub held: bool,
+}
+
+impl BlockRecord {
+    /// The record of a block that was never set.
+    pub const UNWRITTEN: Self = Self { committed: Opened::UNWRITTEN, swept: None, held: false };
+}
+
+/// The store cannot tell what the block's record was, and will say so until the record is set again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lost;
+
+/// Something that the store found it no longer has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    /// The piece is gone, as if it had been removed.
+    Piece(BlockId, Version),
+    /// These records are [`Lost`].
+    Records(ExtentId, BlockSet),
+}
+
+/// A piece of any version but its block's committed one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LoosePiece {
+    /// Its block.
+    pub block: BlockId,
+    /// Its version.
+    pub version: Version,
+    /// Its length.
+    pub bytes: u32,
+}
+
+/// A server's disk: a record for each block, pieces by block and version, and small notes.
+///
+/// A change shows at once, and becomes durable later. After a crash the store holds a **prefix** of its changes that
+/// includes all up to [`durable`](Storage::durable), except that removed pieces may come back as loose ones. Whatever
+/// else happens to the disk, a store never returns bytes that it was not given, and never passes off a loss as
+/// "unwritten": it falls back to an earlier prefix, or says [`Lost`], or comes up empty with a new [`DiskId`].
+///
+/// A change cannot fail. A store that cannot write stops advancing `durable`, and tells whoever drives it.
+pub trait Storage {
+    /// Drawn when the store was made.
+    fn disk(&self) -> DiskId;
+
+    /// The block's record.
+    fn record(&mut self, block: BlockId) -> Result<BlockRecord, Lost>;
+
+    /// Sets the block's record. The piece of the version that was committed before stays, as a loose one.
+    fn set_record(&mut self, block: BlockId, committed: &Opened, swept: Option<&Version>);
+
+    /// Stores a piece, which may have no bytes, before or after its version is committed.
+    fn put_piece(&mut self, block: BlockId, version: &Version, piece: &[u8]);
+
+    /// Appends a piece to `out`. If it is missing or damaged, leaves `out` as it was and returns false.
+    fn read_piece(&mut self, block: BlockId, version: &Version, out: &mut Vec<u8>) -> bool;
+
+    /// Gives up a loose piece, if it is there. This need not count as a change.
+    fn remove_piece(&mut self, block: BlockId, version: &Version);
+
+    /// Every loose piece. Asked once, at the start.
+    fn loose_pieces(&mut self) -> Vec<LoosePiece>;
+
+    /// Gives up an extent's records and the pieces of their committed versions.
+    fn remove_extent(&mut self, extent: ExtentId);
+
+    /// Every note, as key and value. Asked once, at the start. There is about one, of 50 bytes, for each extent.
+    fn notes(&mut self) -> Vec<(Vec<u8>, Vec<u8>)>;
+
+    /// Sets a note, or removes it.
+    fn set_note(&mut self, key: &[u8], value: Option<&[u8]>);
+
+    /// The number of the latest change.
+    fn written(&self) -> Sequence;
+
+    /// The number of the latest change that a power cut would not undo.
+    fn durable(&self) -> Sequence;
+
+    /// Whether new data should be refused. There is still room for records, notes and pieces without bytes.
+    fn is_full(&self) -> bool;
+
+    /// The next damage found: at the start, by a read or by a scrub.
+    fn poll_damage(&mut self) -> Option<Damage>;
+}

@@ -1,0 +1,141 @@
+//! Versions, and the secrets that open them.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stonework_map::{BlockId, ExtentId, Generation};
+use stonework_seal::SealDigest;
+
+/// Drawn afresh for each attempt to write. Showing it proves that the writer finished round one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Secret(pub [u8; 16]);
+
+/// `H(secret)`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Lock(pub [u8; 16]);
+
+impl Secret {
+    /// The lock that this secret opens.
+    pub fn lock(&self) -> Lock {
+        let hash = blake3::keyed_hash(b"stonework 1 lock of a secret....", &self.0);
+        Lock(std::array::from_fn(|index| hash.as_bytes()[index]))
+    }
+}
+
+/// The part of a version that the writer chooses in order to come last.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Rank {
+    /// That of the writer's grant.
+    pub generation: Generation,
+    /// The writer's clock, or one more than the floor.
+    pub stamp: u64,
+}
+
+/// One attempt to write one block, ordered as a tuple.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Version {
+    /// Decides the order, but for ties.
+    pub rank: Rank,
+    /// Names the contents.
+    pub digest: SealDigest,
+    /// Opened by the writer's secret.
+    pub lock: Lock,
+}
+
+impl Version {
+    /// The lowest version, which every block starts with.
+    pub const UNWRITTEN: Self =
+        Self { rank: Rank { generation: Generation(0), stamp: 0 }, digest: SealDigest::EMPTY, lock: Lock([0; 16]) };
+
+    /// Above every other: the end of a range.
+    pub const HIGHEST: Self = Self {
+        rank: Rank { generation: Generation(u32::MAX), stamp: u64::MAX },
+        digest: SealDigest([u8::MAX; 32]),
+        lock: Lock([u8::MAX; 16]),
+    };
+
+    /// Whether the block is trimmed or unwritten: it reads as zeros, and its pieces have no bytes.
+    pub fn is_empty(&self) -> bool {
+        self.digest == SealDigest::EMPTY
+    }
+}
+
+/// A version, with what is said to be its secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Opened {
+    /// The version.
+    pub version: Version,
+    /// Unchecked if a peer sent it: see [`Opened::is_genuine`].
+    pub secret: Secret,
+}
+
+impl Opened {
+    /// The lowest version is open without a secret.
+    pub const UNWRITTEN: Self = Self { version: Version::UNWRITTEN, secret: Secret([0; 16]) };
+
+    /// Whether the secret does open the version.
+    pub fn is_genuine(&self) -> bool {
+        *self == Self::UNWRITTEN || self.secret.lock() == self.version.lock
+    }
+}
+
+/// Neighbouring blocks of one extent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Run {
+    /// Where it starts.
+    pub first: BlockId,
+    /// How many blocks.
+    pub count: u16,
+}
+
+impl Run {
+    /// The most data that one message may carry or ask for, counted as whole blocks.
+    pub const MAX_BYTES: usize = 1 << 20;
+
+    /// The extent that it lies in.
+    pub fn extent(&self) -> ExtentId {
+        self.first.extent
+    }
+
+    /// The indices of its blocks in the extent.
+    pub fn indices(&self) -> Range<u16> {
+        self.first.index..self.first.index.saturating_add(self.count)
+    }
+
+    /// Its blocks, in order.
+    pub fn blocks(&self) -> impl Iterator<Item = BlockId> + use<> {
+        let extent = self.extent();
+        self.indices().map(move |index| extent.block(index))
+    }
+}
+
+/// A version for each block of a run. They share a rank and a lock, so one secret and one tag serve for all.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RunVersion {
+    /// Where the run starts.
+    pub first: BlockId,
+    /// Of every block's version.
+    pub rank: Rank,
+    /// Of every block's version.
+    pub lock: Lock,
+    /// One for each block.
+    pub digests: Vec<SealDigest>,
+}
+
+impl RunVersion {
+    /// A run of one block.
+    pub fn single(block: BlockId, version: &Version) -> Self {
+        Self { first: block, rank: version.rank, lock: version.lock, digests: vec![version.digest] }
+    }
+
+    /// The blocks that it covers.
+    pub fn run(&self) -> Run {
+        Run { first: self.first, count: u16::try_from(self.digests.len()).unwrap_or(u16::MAX) }
+    }
+
+    /// Each block with its version.
+    pub fn versions(&self) -> impl Iterator<Item = (BlockId, Version)> {
+        let versions = self.digests.iter().map(|&digest| Version { rank: self.rank, digest, lock: self.lock });
+        self.run().blocks().zip(versions)
+    }
+}

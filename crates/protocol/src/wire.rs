@@ -1,0 +1,266 @@
+//! The messages to and from a server.
+//!
+//! A message is its fields in Borsh, followed by its pieces, if it has any, up to the end of the frame. Decoding
+//! checks only the form: every field may be a lie.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use stonework_map::{BlockId, Epoch, ExtentId, Grant, GrantId, Group, GroupId, Signed, Volume, VolumeId};
+
+use crate::tag::{Mac, Tag};
+use crate::{BlockSet, Notice, Opened, Positions, Rank, Run, RunVersion, Secret, Starts, Term, Version};
+
+/// Names this format when a connection is made.
+pub const PROTOCOL_NAME: &str = "stonework-data/1";
+
+/// No correct node sends a longer message.
+pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
+
+/// The most entries in one page of a scan or a survey, and the most blocks in a Void.
+pub const PAGE_ENTRIES: usize = 256;
+
+/// Chosen by the sender of a request, and repeated in the response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct RequestId {
+    /// The task that asks.
+    pub task: u64,
+    /// Which of its questions this is.
+    pub step: u32,
+}
+
+/// A question to one member of one group.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Request {
+    /// Comes back in the response.
+    pub id: RequestId,
+    /// The group.
+    pub group: GroupId,
+    /// The epoch that the sender believes the group is in.
+    pub epoch: Epoch,
+    /// The sender's grant; or none, if it asks as a member of the group.
+    pub grant: Option<GrantId>,
+    /// The question.
+    pub ask: Ask,
+}
+
+/// What a request asks. The last three are only for members.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Ask {
+    /// Take note of these records. Answered by [`Answer::Shown`].
+    Show(Box<Papers>),
+    /// Store these pieces, one for each block, end to end; none for a trim. Answered by [`Answer::Tags`].
+    Prepare {
+        version: RunVersion,
+        #[borsh(skip)]
+        pieces: Bytes,
+    },
+    /// Commit, on the strength of these tags. Answered by [`Answer::Committed`].
+    Commit { version: RunVersion, secret: Secret, tags: Vec<Tag> },
+    /// Give tags for this open version, after rebuilding it if need be. Answered by [`Answer::Tags`].
+    Vouch { version: RunVersion, secret: Secret },
+    /// Report the committed versions, and their pieces if so asked. Answered by [`Answer::Reports`].
+    Read { run: Run, with_pieces: bool },
+    /// Serve exactly these versions of the blocks at these indices. Answered by [`Answer::Fetched`].
+    Fetch { extent: ExtentId, wanted: Vec<(u16, Version)> },
+    /// List this group's extents, in `from..until`, where anything was ever written. Answered by [`Answer::Scanned`].
+    Scan { volume: VolumeId, from: u32, until: u32 },
+    /// Record the notice, and report on these blocks. Answered by [`Answer::Voided`].
+    Void { notice: Notice, blocks: Vec<BlockId> },
+    /// Record the notice, and sum up the group's contents, starting at `from`. Answered by [`Answer::Surveyed`].
+    Survey { notice: Notice, from: SurveyKey },
+    /// Record the notice, and report on every block of the extent. Answered by [`Answer::Listed`].
+    List { notice: Notice, extent: ExtentId },
+}
+
+/// The records that a request rests on.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Papers {
+    /// The group.
+    pub group: Signed<Group>,
+    /// The volume, if the request concerns one.
+    pub volume: Option<Signed<Volume>>,
+    /// The grant, if a client asks.
+    pub grant: Option<Signed<Grant>>,
+}
+
+/// The reply to a request.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Response {
+    /// That of the request.
+    pub id: RequestId,
+    /// That of the request.
+    pub epoch: Epoch,
+    /// The reply.
+    pub answer: Answer,
+}
+
+/// What a response says.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Answer {
+    /// The records are durable here, and the grant is good.
+    Shown,
+    /// A MAC for each member, in order; and the highest rank committed in the run, unless still catching up.
+    Tags { term: Term, macs: Vec<Mac>, committed: Option<Rank> },
+    /// Every block of the run is at or above the version.
+    Committed { starts: Starts },
+    /// One report for each block, and the pieces that they announce, end to end.
+    Reports {
+        starts: Starts,
+        reports: Vec<Report>,
+        #[borsh(skip)]
+        pieces: Bytes,
+    },
+    /// One entry for each version wanted, and the pieces that they announce, end to end.
+    Fetched {
+        starts: Starts,
+        found: Vec<Found>,
+        #[borsh(skip)]
+        pieces: Bytes,
+    },
+    /// The extents in use, in order. A full page says nothing of what lies beyond its last entry.
+    Scanned { starts: Starts, extents: Vec<u32> },
+    /// The notice that is now on record for the asker; the answerer's own, once it has a term; and the committed
+    /// version of each block asked about, where the answerer can tell.
+    Voided { yours: Notice, mine: Option<Notice>, committed: Vec<Option<Opened>> },
+    /// In order of key. A full page says nothing of what lies beyond its last entry.
+    Surveyed { entries: Vec<SurveyEntry> },
+    /// An extent's blocks.
+    Listed(Box<Listing>),
+    /// No.
+    Refused(Refusal),
+}
+
+/// What a server says of one block.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    /// Its committed version.
+    pub committed: Opened,
+    /// It holds, or has swept, a higher one.
+    pub unsettled: bool,
+    /// The length of the piece that comes with this; zero if none does.
+    pub piece_bytes: u32,
+}
+
+/// What a server says of one version that was asked for.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Found {
+    /// The length of its piece, if it has it.
+    pub piece_bytes: Option<u32>,
+    /// It has committed that version or a higher one.
+    pub reached: bool,
+}
+
+/// A place in a group's contents: each volume's record comes before its extents.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct SurveyKey {
+    /// The volume.
+    pub volume: VolumeId,
+    /// The extent; or none, for the record.
+    pub extent: Option<u32>,
+}
+
+/// One item of a group's contents.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum SurveyEntry {
+    /// A volume's record.
+    Volume(Box<Signed<Volume>>),
+    /// The digest of an extent's committed versions, unless some are lost; and whether any block is unsettled.
+    Extent { extent: ExtentId, digest: Option<[u8; 32]>, unsettled: bool },
+}
+
+impl SurveyEntry {
+    /// Where it comes in the order.
+    pub fn key(&self) -> SurveyKey {
+        match self {
+            Self::Volume(volume) => SurveyKey { volume: volume.claim().id, extent: None },
+            Self::Extent { extent, .. } => SurveyKey { volume: extent.volume, extent: Some(extent.index) },
+        }
+    }
+}
+
+/// What a member says of every block of one extent.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Listing {
+    /// The newest record of the volume that it has seen.
+    pub volume: Option<Signed<Volume>>,
+    /// The blocks that it says nothing of.
+    pub lost: BlockSet,
+    /// The written blocks by index, in order.
+    pub committed: Vec<(u16, Opened)>,
+    /// The unsettled blocks by index, in order, each with the highest version that it holds or has swept.
+    pub unsettled: Vec<(u16, Version)>,
+}
+
+/// Why a server will not do what was asked.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Refusal {
+    /// It lacks the group, the epoch, the volume or the grant: show them, and ask again.
+    Unacquainted,
+    /// The group has moved on, to this record.
+    NewerEpoch(Box<Signed<Group>>),
+    /// The grant is revoked, or the volume deleted, by this record.
+    Fenced(Box<Signed<Volume>>),
+    /// It is catching up or busy: ask again later.
+    NotNow,
+    /// The stamp is too far ahead. The highest rank committed in the run comes too, unless still catching up.
+    FarStamp { committed: Option<Rank> },
+    /// Fewer than m+f tags count. Those that are `forged` fail their MAC; the others come from a voided term.
+    TooFewTags { forged: Positions, voided: Positions },
+    /// The sender has too many uncommitted bytes here.
+    OverQuota,
+    /// The disk is full.
+    Full,
+    /// No correct node would have asked this.
+    Invalid,
+}
+
+/// Bytes that are not a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a malformed message")]
+pub struct Malformed;
+
+/// A [`Request`] or a [`Response`].
+pub trait Message: BorshSerialize + BorshDeserialize {
+    /// The bytes that follow the fields, in the kinds of message that have any.
+    fn pieces_mut(&mut self) -> Option<&mut Bytes>;
+
+    /// Appends the fields to `head`, and returns the bytes that must follow them in the frame.
+    fn encode(mut self, head: &mut Vec<u8>) -> Bytes {
+        self.serialize(head).expect("writing to memory cannot fail");
+        self.pieces_mut().map(std::mem::take).unwrap_or_default()
+    }
+
+    /// Reads a whole frame, without copying its pieces.
+    fn decode(frame: Bytes) -> Result<Self, Malformed> {
+        let mut rest = &frame[..];
+        let mut message = Self::deserialize(&mut rest).map_err(|_| Malformed)?;
+        match message.pieces_mut() {
+            Some(pieces) => *pieces = frame.slice(frame.len() - rest.len()..),
+            None if rest.is_empty() => {}
+            None => return Err(Malformed),
+        }
+        Ok(message)
+    }
+}
+
+impl Message for Request {
+    fn pieces_mut(&mut self) -> Option<&mut Bytes> {
+        match &mut self.ask {
+            Ask::Prepare { pieces, .. } => Some(pieces),
+            _ => None,
+        }
+    }
+}
+
+impl Message for Response {
+    fn pieces_mut(&mut self) -> Option<&mut Bytes> {
+        match &mut self.answer {
+            Answer::Reports { pieces, .. } | Answer::Fetched { pieces, .. } => Some(pieces),
+            _ => None,
+        }
+    }
+}
