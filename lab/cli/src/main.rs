@@ -1,0 +1,38 @@
+//! `stonework-lab`: attacks and measures Stonework. Each command's arguments and work live in its own crate.
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+/// Attacks and measures Stonework. Never run it against a cluster that holds data you need.
+#[derive(Parser)]
+#[command(name = "stonework-lab", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Print the lab's version
+    Version,
+}
+
+fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Version => {
+            println!("stonework-lab {}", env!("CARGO_PKG_VERSION"));
+            Ok(())
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    match run(Arguments::parse().command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
