@@ -1,0 +1,46 @@
+//! Why a store does not open, and why it stops.
+
+use std::io;
+use std::path::PathBuf;
+
+/// Why a store does not open. Damage is never the reason.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// Another process has it open.
+    #[error("the data directory {0} is in use by another process\nhint: stop that server, or choose another directory")]
+    InUse(PathBuf),
+    /// The directory holds something else.
+    #[error("{path} is not a Stonework data directory: it holds {file:?}\nhint: choose an empty directory")]
+    Foreign {
+        /// The directory.
+        path: PathBuf,
+        /// A file that no store makes.
+        file: String,
+    },
+    /// The store is in a format that this program does not read.
+    #[error(
+        "the data directory {path} has the format {found:?}, and this server expects {expected:?}\n\
+         hint: run the release that wrote it, or empty the directory and let the server rebuild"
+    )]
+    Format {
+        /// The directory.
+        path: PathBuf,
+        /// What it has.
+        found: String,
+        /// What this program writes.
+        expected: String,
+    },
+    /// The operating system refused.
+    #[error("cannot open the data directory {path}: {cause}\nhint: check its permissions, its free space and its disk")]
+    Io {
+        /// The directory.
+        path: PathBuf,
+        /// What it said.
+        cause: io::Error,
+    },
+}
+
+/// A write or a sync failed, so what the disk holds is unknown until the store is opened again.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("the disk failed a write: {0}\nhint: check the kernel's log, and replace the disk if this recurs")]
+pub struct Fault(pub(crate) String);

@@ -1,0 +1,62 @@
+//! What a store is told, and what it says of itself.
+
+use std::time::Duration;
+
+/// Which engine keeps the data.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum EngineKind {
+    /// The `fjall` crate's log-structured merge tree.
+    #[default]
+    Fjall,
+}
+
+/// A store's limits and paces.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Which engine keeps the data.
+    pub engine: EngineKind,
+    /// The most that the store may take of its file system.
+    pub capacity_bytes: Option<u64>,
+    /// The most memory for cached pieces and records. It is taken as it is needed.
+    pub cache_bytes: u64,
+    /// The time over which a scrub in the background spreads its reading of everything.
+    pub scrub_every: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            engine: EngineKind::default(),
+            capacity_bytes: None,
+            cache_bytes: 2 << 30,
+            scrub_every: Duration::from_secs(7 * 24 * 60 * 60),
+        }
+    }
+}
+
+/// Space, and traffic since the store was opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// What the store's files take.
+    pub used_bytes: u64,
+    /// What they could take: the limit, or less if the file system has less.
+    pub capacity_bytes: u64,
+    /// Sent to the disk.
+    pub written_bytes: u64,
+    /// Read from the disk.
+    pub read_bytes: u64,
+    /// Durable writes of changes.
+    pub syncs: u64,
+}
+
+/// How far scrubbing has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ScrubProgress {
+    /// Whole passes since the store was opened.
+    pub passes: u64,
+    /// Whether a pass that was asked for is under way.
+    pub running: bool,
+    /// How far the current pass has come, in thousandths.
+    pub permille: u16,
+}
