@@ -1,0 +1,139 @@
+//! Bytes on their way in and out, held so that payloads are not copied.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice, Read, Write};
+
+use bytes::{Buf, Bytes, BytesMut};
+
+/// Payloads up to this size cost less to copy than to give a slice of their own.
+const COPY_BELOW_BYTES: usize = 1024;
+const SLICES_PER_WRITE: usize = 128;
+
+/// What has arrived and is not yet parsed.
+#[derive(Default)]
+pub(crate) struct Input {
+    /// The first `filled` bytes have arrived, and the rest is room.
+    buffer: BytesMut,
+    filled: usize,
+    /// The length of the message that is waiting for more bytes.
+    wanted: usize,
+    /// Bytes to drop as they arrive.
+    unwanted: u64,
+}
+
+impl Input {
+    /// Reads once. When room runs out it makes `chunk_bytes` more, so that many small messages come in one call.
+    pub fn read_from(&mut self, source: &mut impl Read, chunk_bytes: usize) -> io::Result<usize> {
+        let missing = self.wanted.saturating_sub(self.filled);
+        if self.buffer.len() - self.filled < missing.max(chunk_bytes / 8) {
+            self.grow(self.filled + missing + chunk_bytes);
+        }
+        let count = source.read(&mut self.buffer[self.filled..])?;
+        self.filled += count;
+        Ok(count)
+    }
+
+    fn grow(&mut self, length: usize) {
+        self.buffer.truncate(self.filled);
+        // A buffer that once held a huge write is not worth keeping for small ones.
+        if self.buffer.try_reclaim(length - self.filled) && self.buffer.capacity() <= 16 * length {
+            self.buffer.resize(length, 0);
+        } else {
+            // Fresh zeroed pages take no memory until the bytes that a header promised really come.
+            let mut fresh = BytesMut::zeroed(length);
+            fresh[..self.filled].copy_from_slice(&self.buffer);
+            self.buffer = fresh;
+        }
+    }
+
+    /// The next `length` bytes, if they have all arrived.
+    pub fn peek(&mut self, length: usize) -> Option<&[u8]> {
+        let dropped = self.unwanted.min(self.filled as u64);
+        self.advance(dropped as usize);
+        self.unwanted -= dropped;
+        self.wanted = length;
+        (self.unwanted == 0 && self.filled >= length).then(|| &self.buffer[..length])
+    }
+
+    pub fn advance(&mut self, length: usize) {
+        self.buffer.advance(length);
+        self.filled -= length;
+    }
+
+    /// Removes the next `length` bytes, if they have all arrived.
+    pub fn take(&mut self, length: usize) -> Option<Bytes> {
+        self.peek(length)?;
+        self.filled -= length;
+        self.wanted = 0;
+        Some(self.buffer.split_to(length).freeze())
+    }
+
+    /// Drops the next `length` bytes without ever holding them all.
+    pub fn skip(&mut self, length: u32) {
+        self.unwanted += u64::from(length);
+    }
+
+    pub fn len(&self) -> usize {
+        self.filled
+    }
+
+    /// The bytes held beyond the message that is being waited for.
+    pub fn surplus(&self) -> usize {
+        self.filled.saturating_sub(self.wanted)
+    }
+}
+
+/// What is yet to be sent: `pieces`, then `tail`.
+#[derive(Default)]
+pub(crate) struct Output {
+    pieces: VecDeque<Bytes>,
+    piece_bytes: usize,
+    /// Headers and other small things gather here.
+    pub tail: BytesMut,
+}
+
+impl Output {
+    pub fn push(&mut self, payload: Bytes) {
+        if payload.len() <= COPY_BELOW_BYTES {
+            return self.tail.extend_from_slice(&payload);
+        }
+        self.piece_bytes += self.tail.len() + payload.len();
+        if !self.tail.is_empty() {
+            self.pieces.push_back(self.tail.split().freeze());
+        }
+        self.pieces.push_back(payload);
+    }
+
+    pub fn len(&self) -> usize {
+        self.piece_bytes + self.tail.len()
+    }
+
+    pub fn write_to(&mut self, sink: &mut impl Write) -> io::Result<()> {
+        while self.len() > 0 {
+            let mut slices = [IoSlice::new(&[]); SLICES_PER_WRITE];
+            let queued = self.pieces.iter().map(|piece| &piece[..]).chain([&self.tail[..]]);
+            let count = slices.iter_mut().zip(queued).map(|(slice, bytes)| *slice = IoSlice::new(bytes)).count();
+            match sink.write_vectored(&slices[..count]) {
+                Ok(0) => return Err(io::ErrorKind::WouldBlock.into()),
+                Ok(written) => self.advance(written),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    fn advance(&mut self, mut written: usize) {
+        while let Some(piece) = self.pieces.front_mut() {
+            let part = written.min(piece.len());
+            piece.advance(part);
+            self.piece_bytes -= part;
+            written -= part;
+            if !piece.is_empty() {
+                return;
+            }
+            self.pieces.pop_front();
+        }
+        self.tail.advance(written);
+    }
+}

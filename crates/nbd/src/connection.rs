@@ -1,0 +1,150 @@
+//! One client, from the greeting to the goodbye.
+
+use std::io::{self, Read, Write};
+
+use bytes::Bytes;
+
+use crate::buffers::{Input, Output};
+use crate::negotiation::Negotiation;
+use crate::transmission::Transmission;
+use crate::{Event, Export, Extent, Failure, Ticket, TlsPolicy, Violation};
+
+/// A client that has not chosen an export gets little memory.
+const NEGOTIATION_CHUNK_BYTES: usize = 4 << 10;
+const TRANSMISSION_CHUNK_BYTES: usize = 256 << 10;
+/// A client is not listened to while it leaves this many chunks' worth of replies unread.
+const BACKLOG_CHUNKS: usize = 64;
+
+/// The server's side of one NBD connection. The [crate's documentation](crate) shows how to drive it.
+///
+/// Its own memory is bounded while the driver heeds [`wants_input`](Self::wants_input). The driver bounds the
+/// requests in hand, by not polling for more.
+pub struct Connection {
+    phase: Phase,
+    input: Input,
+    output: Output,
+    ended: bool,
+}
+
+enum Phase {
+    Negotiation(Negotiation),
+    Transmission(Transmission),
+}
+
+/// What came of one attempt to parse.
+pub(crate) enum Step {
+    /// Nothing can happen until more bytes or the driver's answer come.
+    Wait,
+    /// A message was dealt with, and another may follow.
+    Again,
+    Emit(Event),
+}
+
+impl Connection {
+    /// Starts a connection, with the greeting queued.
+    pub fn new(tls: TlsPolicy) -> Self {
+        let mut output = Output::default();
+        let phase = Phase::Negotiation(Negotiation::greet(tls, &mut output));
+        Self { phase, input: Input::default(), output, ended: false }
+    }
+
+    fn chunk_bytes(&self) -> usize {
+        if self.is_negotiating() { NEGOTIATION_CHUNK_BYTES } else { TRANSMISSION_CHUNK_BYTES }
+    }
+
+    /// Whether the client has yet to open an export.
+    pub fn is_negotiating(&self) -> bool {
+        matches!(self.phase, Phase::Negotiation(_))
+    }
+
+    /// Whether to read more. Polling and writing can each make this true again.
+    pub fn wants_input(&self) -> bool {
+        let chunk_bytes = self.chunk_bytes();
+        !self.ended && self.input.surplus() < chunk_bytes && self.output.len() < BACKLOG_CHUNKS * chunk_bytes
+    }
+
+    /// Reads once from `source`, straight into the buffer that payloads are cut from, and returns what it returned.
+    pub fn read_from(&mut self, source: &mut impl Read) -> io::Result<usize> {
+        self.input.read_from(source, self.chunk_bytes())
+    }
+
+    /// Takes in bytes that the driver already holds.
+    pub fn handle_input(&mut self, mut bytes: &[u8]) {
+        while !bytes.is_empty() && self.read_from(&mut bytes).is_ok() {}
+    }
+
+    /// The next thing for the driver to do. Poll again after new input, and after answering a list or a lookup.
+    pub fn poll_event(&mut self) -> Result<Option<Event>, Violation> {
+        while !self.ended {
+            let step = match &mut self.phase {
+                Phase::Negotiation(negotiation) => negotiation.step(&mut self.input, &mut self.output),
+                Phase::Transmission(transmission) => transmission.step(&mut self.input, &mut self.output),
+            };
+            self.ended = matches!(step, Err(_) | Ok(Step::Emit(Event::Disconnect)));
+            match step? {
+                Step::Wait => break,
+                Step::Again => {}
+                Step::Emit(event) => return Ok(Some(event)),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Answers [`Event::List`].
+    pub fn handle_list(&mut self, names: impl IntoIterator<Item = impl AsRef<str>>) {
+        if let Phase::Negotiation(negotiation) = &mut self.phase {
+            negotiation.handle_list(names, &mut self.output);
+        }
+    }
+
+    /// Answers [`Event::Lookup`], with the export or with words for the client's user.
+    pub fn handle_lookup(&mut self, answer: Result<Export, String>) {
+        if let Phase::Negotiation(negotiation) = &mut self.phase
+            && let Some(transmission) = negotiation.handle_lookup(answer, &mut self.output)
+        {
+            self.phase = Phase::Transmission(transmission);
+        }
+    }
+
+    /// Reports that a write, flush, trim or zeroing is done.
+    pub fn reply_done(&mut self, ticket: Ticket) {
+        if let Phase::Transmission(transmission) = &self.phase {
+            transmission.reply_done(ticket, &mut self.output);
+        }
+    }
+
+    /// Answers a read with its data, in any number of pieces. If they do not add up, the client gets an I/O error.
+    pub fn reply_read(&mut self, ticket: Ticket, pieces: impl AsRef<[Bytes]> + IntoIterator<Item = Bytes>) {
+        if let Phase::Transmission(transmission) = &self.phase {
+            transmission.reply_read(ticket, pieces, &mut self.output);
+        }
+    }
+
+    /// Answers a request for status with consecutive extents, from its offset on.
+    ///
+    /// They are merged, and cut to what the client asked for. There must be at least one.
+    pub fn reply_status(&mut self, ticket: Ticket, extents: impl IntoIterator<Item = Extent>) {
+        if let Phase::Transmission(transmission) = &self.phase {
+            transmission.reply_status(ticket, extents, &mut self.output);
+        }
+    }
+
+    /// Fails any request.
+    pub fn reply_failure(&mut self, ticket: Ticket, failure: Failure) {
+        if let Phase::Transmission(transmission) = &self.phase {
+            transmission.reply_failure(ticket, failure, "", &mut self.output);
+        }
+    }
+
+    /// The bytes that wait to be sent.
+    pub fn output_bytes(&self) -> usize {
+        self.output.len()
+    }
+
+    /// Sends all queued output, in as few vectored writes as it can.
+    ///
+    /// If `sink` takes no more, this fails with [`WouldBlock`](io::ErrorKind::WouldBlock) and the rest stays queued.
+    pub fn write_to(&mut self, sink: &mut impl Write) -> io::Result<()> {
+        self.output.write_to(sink)
+    }
+}

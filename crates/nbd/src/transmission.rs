@@ -1,0 +1,200 @@
+//! Requests on an open export, and their replies.
+
+use bytes::{Buf, BufMut, Bytes};
+
+use crate::buffers::{Input, Output};
+use crate::connection::Step;
+use crate::wire::*;
+use crate::{Command, Event, Export, Extent, Failure, MAX_PAYLOAD_BYTES, Ticket, Violation};
+
+pub(crate) const ALLOCATION_CONTEXT_ID: u32 = 1;
+const REQUEST_BYTES: usize = 28;
+/// A client that wants more asks again from where the reply ends.
+const MAX_EXTENTS: usize = 1 << 16;
+
+pub(crate) struct Transmission {
+    export: Export,
+    structured: bool,
+    reports_status: bool,
+    /// A write whose payload is still arriving. A refused one is answered only after its payload has gone by, since
+    /// clients do not expect a reply to what they are still sending.
+    arriving: Option<(Ticket, Verdict)>,
+}
+
+type Verdict = Result<(), (Failure, &'static str)>;
+
+impl Transmission {
+    pub fn new(export: Export, structured: bool, reports_status: bool) -> Self {
+        Self { export, structured, reports_status, arriving: None }
+    }
+
+    pub fn step(&mut self, input: &mut Input, output: &mut Output) -> Result<Step, Violation> {
+        let (ticket, verdict) = match self.arriving.take() {
+            Some(write) => write,
+            None => {
+                let Some(ticket) = input.peek(REQUEST_BYTES).map(parse).transpose()? else { return Ok(Step::Wait) };
+                input.advance(REQUEST_BYTES);
+                let verdict = self.check(&ticket);
+                if ticket.kind == CMD_WRITE && verdict.is_err() {
+                    input.skip(ticket.length_bytes);
+                }
+                (ticket, verdict)
+            }
+        };
+        let Ticket { offset, length_bytes, .. } = ticket;
+        let command = match (ticket.kind, verdict) {
+            (CMD_DISC, _) => return Ok(Step::Emit(Event::Disconnect)),
+            (_, Err((failure, reason))) if input.peek(0).is_some() => {
+                self.reply_failure(ticket, failure, reason, output);
+                return Ok(Step::Again);
+            }
+            (CMD_WRITE, Ok(())) if let Some(data) = input.take(length_bytes as usize) => {
+                Command::Write { offset, data }
+            }
+            (CMD_WRITE, _) | (_, Err(_)) => {
+                self.arriving = Some((ticket, verdict));
+                return Ok(Step::Wait);
+            }
+            (CMD_READ, _) => Command::Read { offset, length_bytes },
+            (CMD_FLUSH, _) => Command::Flush,
+            (CMD_TRIM, _) => Command::Trim { offset, length_bytes },
+            (CMD_WRITE_ZEROES, _) => {
+                Command::WriteZeroes { offset, length_bytes, no_hole: ticket.flags & CMD_FLAG_NO_HOLE != 0 }
+            }
+            (CMD_BLOCK_STATUS, _) => Command::BlockStatus { offset, length_bytes },
+            // All that is left is a request to cache, which is only a hint.
+            _ => {
+                self.reply_done(ticket, output);
+                return Ok(Step::Again);
+            }
+        };
+        Ok(Step::Emit(Event::Request { ticket, command }))
+    }
+
+    fn check(&self, &Ticket { flags, kind, offset, length_bytes, .. }: &Ticket) -> Verdict {
+        let own_flags = match kind {
+            CMD_READ if self.structured => CMD_FLAG_DF,
+            CMD_READ | CMD_WRITE | CMD_FLUSH | CMD_TRIM | CMD_CACHE => 0,
+            CMD_WRITE_ZEROES => CMD_FLAG_NO_HOLE | CMD_FLAG_FAST_ZERO,
+            CMD_BLOCK_STATUS if self.reports_status => CMD_FLAG_REQ_ONE,
+            CMD_BLOCK_STATUS => return Err((Failure::Invalid, "no metadata context was selected")),
+            _ => return Err((Failure::Invalid, "this server does not know the command")),
+        };
+        let writes = matches!(kind, CMD_WRITE | CMD_WRITE_ZEROES);
+        let length = u64::from(length_bytes);
+        if flags & !(own_flags | CMD_FLAG_FUA) != 0 {
+            Err((Failure::Invalid, "the command does not take these flags"))
+        } else if kind == CMD_FLUSH {
+            Ok(())
+        } else if self.export.read_only && (writes || kind == CMD_TRIM) {
+            Err((Failure::NotPermitted, "the export is read-only"))
+        } else if matches!(kind, CMD_READ | CMD_WRITE) && length_bytes > MAX_PAYLOAD_BYTES {
+            let failure = if flags & CMD_FLAG_DF != 0 { Failure::Overflow } else { Failure::Invalid };
+            Err((failure, "a request carries at most 32 MiB"))
+        } else if offset.checked_add(length).is_none_or(|end| end > self.export.size_bytes) {
+            Err((if writes { Failure::NoSpace } else { Failure::Invalid }, "the request passes the end of the export"))
+        } else if length == 0 || !(offset | length).is_multiple_of(self.export.minimum_block_bytes.into()) {
+            Err((Failure::Invalid, "the request is empty, or not aligned to the minimum block size"))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn reply_done(&self, ticket: Ticket, output: &mut Output) {
+        if returns_data(&ticket) {
+            return self.reply_failure(ticket, Failure::Io, "the device returned no data", output);
+        }
+        simple_header(output, &ticket, 0);
+    }
+
+    pub fn reply_read(
+        &self,
+        ticket: Ticket,
+        pieces: impl AsRef<[Bytes]> + IntoIterator<Item = Bytes>,
+        output: &mut Output,
+    ) {
+        let length = pieces.as_ref().iter().map(Bytes::len).sum::<usize>();
+        if ticket.kind != CMD_READ || length != ticket.length_bytes as usize {
+            return self.reply_failure(ticket, Failure::Io, "the device returned the wrong length", output);
+        }
+        if self.structured {
+            // One chunk for the whole read also satisfies a client that forbids fragments.
+            chunk_header(output, &ticket, REPLY_TYPE_OFFSET_DATA, 8 + length);
+            output.tail.put_u64(ticket.offset);
+        } else {
+            simple_header(output, &ticket, 0);
+        }
+        pieces.into_iter().for_each(|piece| output.push(piece));
+    }
+
+    pub fn reply_status(&self, ticket: Ticket, extents: impl IntoIterator<Item = Extent>, output: &mut Output) {
+        let most = if ticket.flags & CMD_FLAG_REQ_ONE != 0 { 1 } else { MAX_EXTENTS };
+        let mut merged: Vec<Extent> = Vec::new();
+        let mut left_bytes = u64::from(ticket.length_bytes);
+        for Extent { length_bytes, allocated } in extents {
+            let length_bytes = length_bytes.min(left_bytes);
+            left_bytes -= length_bytes;
+            if let Some(last) = merged.last_mut().filter(|last| last.allocated == allocated) {
+                last.length_bytes += length_bytes;
+            } else if length_bytes > 0 && merged.len() == most {
+                break;
+            } else if length_bytes > 0 {
+                merged.push(Extent { length_bytes, allocated });
+            }
+        }
+        if ticket.kind != CMD_BLOCK_STATUS || merged.is_empty() {
+            return self.reply_failure(ticket, Failure::Io, "the device returned no status", output);
+        }
+        chunk_header(output, &ticket, REPLY_TYPE_BLOCK_STATUS, 4 + 8 * merged.len());
+        output.tail.put_u32(ALLOCATION_CONTEXT_ID);
+        for extent in merged {
+            output.tail.put_u32(extent.length_bytes as u32);
+            output.tail.put_u32(if extent.allocated { 0 } else { STATE_HOLE | STATE_ZERO });
+        }
+    }
+
+    pub fn reply_failure(&self, ticket: Ticket, failure: Failure, reason: &str, output: &mut Output) {
+        if !self.structured {
+            return simple_header(output, &ticket, failure as u32);
+        }
+        chunk_header(output, &ticket, REPLY_TYPE_ERROR, 6 + reason.len());
+        output.tail.put_u32(failure as u32);
+        output.tail.put_u16(reason.len() as u16);
+        output.tail.put_slice(reason.as_bytes());
+    }
+}
+
+fn parse(mut header: &[u8]) -> Result<Ticket, Violation> {
+    if header.get_u32() != REQUEST_MAGIC {
+        return Err(Violation::Magic);
+    }
+    let (flags, kind) = (header.get_u16(), header.get_u16());
+    Ok(Ticket { flags, kind, cookie: header.get_u64(), offset: header.get_u64(), length_bytes: header.get_u32() })
+}
+
+fn returns_data(ticket: &Ticket) -> bool {
+    matches!(ticket.kind, CMD_READ | CMD_BLOCK_STATUS)
+}
+
+/// Makes room for many headers at once, since payloads keep cutting the tail off.
+fn reserve_header(output: &mut Output) {
+    if output.tail.capacity() - output.tail.len() < 32 {
+        output.tail.reserve(4096);
+    }
+}
+
+fn simple_header(output: &mut Output, ticket: &Ticket, error: u32) {
+    reserve_header(output);
+    output.tail.put_u32(SIMPLE_REPLY_MAGIC);
+    output.tail.put_u32(error);
+    output.tail.put_u64(ticket.cookie);
+}
+
+fn chunk_header(output: &mut Output, ticket: &Ticket, kind: u16, length: usize) {
+    reserve_header(output);
+    output.tail.put_u32(STRUCTURED_REPLY_MAGIC);
+    output.tail.put_u16(REPLY_FLAG_DONE);
+    output.tail.put_u16(kind);
+    output.tail.put_u64(ticket.cookie);
+    output.tail.put_u32(length as u32);
+}
