@@ -1,0 +1,176 @@
+//! The little that the threads which serve one volume have in common.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
+use std::task::Waker;
+
+use stonework_map::{Access, Pass, VolumeId};
+
+use super::Error;
+use super::locks::Locks;
+use super::task::TaskId;
+
+/// One opening of one volume. Clones share its locks and its fate, and may go to any thread.
+///
+/// Make only one for each exclusive pass: two would not see each other's locks.
+#[derive(Clone)]
+pub struct Attachment(Arc<Shared>);
+
+struct Shared {
+    volume: VolumeId,
+    access: Access,
+    pass: Mutex<Pass>,
+    /// Counts changes to `pass`, so that a request need not take its mutex.
+    updates: AtomicU64,
+    ready: AtomicBool,
+    ended: OnceLock<Error>,
+    locks: Locks,
+    users: Mutex<Vec<Weak<Mailbox>>>,
+}
+
+impl Attachment {
+    /// Wraps what the manager gave.
+    pub fn new(pass: Pass) -> Self {
+        Self(Arc::new(Shared {
+            volume: pass.volume.id,
+            access: pass.grant.access,
+            // A reader deposes nobody, so it has no fence to wait for.
+            ready: AtomicBool::new(!pass.grant.access.may_write()),
+            pass: Mutex::new(pass),
+            updates: AtomicU64::new(0),
+            ended: OnceLock::new(),
+            locks: Locks::default(),
+            users: Mutex::default(),
+        }))
+    }
+
+    /// Which volume it is.
+    pub fn volume(&self) -> VolumeId {
+        self.0.volume
+    }
+
+    /// How it is attached.
+    pub fn access(&self) -> Access {
+        self.0.access
+    }
+
+    /// The newest records.
+    pub fn pass(&self) -> Pass {
+        lock(&self.0.pass).clone()
+    }
+
+    /// Takes newer records: a new size, new members, or a new grant unless the attachment is exclusive.
+    ///
+    /// Returns false, and changes nothing, if `pass` belongs to another opening and so needs its own attachment.
+    pub fn update(&self, pass: Pass) -> bool {
+        let mut current = lock(&self.0.pass);
+        let same_kind = pass.volume.id == self.0.volume && pass.grant.access == self.0.access;
+        if !same_kind || (self.0.access == Access::Exclusive && pass.grant.id != current.grant.id) {
+            return false;
+        }
+        if pass.volume.revision >= current.volume.revision {
+            *current = pass;
+            self.0.updates.fetch_add(1, Ordering::Release);
+            drop(current);
+            self.tell_users();
+        }
+        true
+    }
+
+    /// Whether earlier holders are fenced, so that requests need not wait.
+    pub fn is_ready(&self) -> bool {
+        self.0.ready.load(Ordering::Acquire)
+    }
+
+    /// Ends it for good, on every thread. Requests in progress and to come fail with the first `reason` given.
+    pub fn end(&self, reason: Error) {
+        if self.0.ended.set(reason).is_ok() {
+            self.tell_users();
+        }
+    }
+
+    /// Why it has ended, if it has.
+    pub fn ended(&self) -> Option<Error> {
+        self.0.ended.get().copied()
+    }
+
+    /// Whether both are the same opening.
+    pub fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    pub(super) fn updates(&self) -> u64 {
+        self.0.updates.load(Ordering::Acquire)
+    }
+
+    pub(super) fn locks(&self) -> &Locks {
+        &self.0.locks
+    }
+
+    pub(super) fn set_ready(&self) {
+        if !self.0.ready.swap(true, Ordering::AcqRel) {
+            self.tell_users();
+        }
+    }
+
+    pub(super) fn add_user(&self, mailbox: &Arc<Mailbox>) {
+        let mut users = lock(&self.0.users);
+        users.retain(|user| user.strong_count() > 0);
+        users.push(Arc::downgrade(mailbox));
+    }
+
+    fn tell_users(&self) {
+        for user in lock(&self.0.users).iter().filter_map(Weak::upgrade) {
+            user.post(Letter::Changed(self.0.volume));
+            user.wake();
+        }
+    }
+}
+
+impl std::fmt::Debug for Attachment {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "Attachment(volume {}, {:?})", self.0.volume, self.0.access)
+    }
+}
+
+/// What one thread's [`Disks`](super::Disks) may hear from another's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Letter {
+    /// The task has the lock that it waited for.
+    Granted(TaskId),
+    /// The attachment has new records, is ready, or has ended.
+    Changed(VolumeId),
+}
+
+/// Holds at most a letter for each waiting task, and one for each change that the manager makes.
+pub(super) struct Mailbox {
+    letters: Mutex<Vec<Letter>>,
+    waker: Waker,
+}
+
+impl Mailbox {
+    pub fn new(waker: Waker) -> Arc<Self> {
+        Arc::new(Self { letters: Mutex::default(), waker })
+    }
+
+    pub fn post(&self, letter: Letter) {
+        lock(&self.letters).push(letter);
+    }
+
+    pub fn wake(&self) {
+        self.waker.wake_by_ref();
+    }
+
+    pub fn take(&self) -> Vec<Letter> {
+        std::mem::take(&mut lock(&self.letters))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        lock(&self.letters).is_empty()
+    }
+}
+
+/// Ignores poison: nothing that can panic runs under these mutexes.
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

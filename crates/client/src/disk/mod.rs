@@ -1,0 +1,374 @@
+//! Volumes as disks, addressed by the byte: no sockets, no clock and no threads, so the simulator runs this very code.
+//!
+//! An [`Attachment`] is one opening of one volume. [`Disks`] serves any number of them on one thread, and several
+//! threads may serve the same one, each through a `Disks` of its own.
+
+mod attachment;
+mod layout;
+mod locks;
+mod operation;
+mod request;
+mod search;
+mod task;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::Waker;
+
+use rustc_hash::FxHashMap;
+use stonework_map::{Access, BlockId, Endpoint, Pass, PublicKey, ServerId, VolumeId};
+use stonework_protocol::client::{self, Call, CallId, Client};
+use stonework_protocol::{Accusation, Clock, Time, wire};
+
+pub use attachment::Attachment;
+use attachment::{Letter, Mailbox};
+use operation::Operation;
+pub use request::{Data, Error, Reply, Request, Span};
+use search::Search;
+use task::{Task, TaskId};
+
+/// The data that one thread has in flight for one volume. Each volume has its own, so one that stalls holds up no other.
+pub const WINDOW_BYTES: usize = 8 << 20;
+
+/// Names a request until it ends.
+pub type RequestId = u64;
+
+/// What [`Disks`] tells whoever drives it.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// A request has ended. Each does so exactly once.
+    Ended(RequestId, Result<Reply, Error>),
+    /// Earlier holders of the volume are fenced, and its requests go ahead.
+    Ready(VolumeId),
+    /// A shared or read-only grant is revoked. Requests stall until [`Attachment::update`] or [`Attachment::end`].
+    Revoked(VolumeId),
+    /// The attachment has ended for good, and so have all its requests.
+    Closed(VolumeId, Error),
+    /// A server did something wrong.
+    Accused(Accusation),
+}
+
+/// What has been done so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    /// Calls on the protocol, of every kind.
+    pub calls: u64,
+    /// Calls that read a run.
+    pub reads: u64,
+    /// The rounds that those took.
+    pub read_rounds: u64,
+    /// Calls that wrote a run.
+    pub writes: u64,
+    /// Calls that trimmed a run.
+    pub trims: u64,
+    /// Reads that had to write blocks back.
+    pub settlements: u64,
+    /// Messages for servers.
+    pub messages: u64,
+    /// Turns that gave any. With one call at a time, these are its rounds as the network sees them.
+    pub volleys: u64,
+}
+
+/// One thread's part in one attachment.
+struct Disk {
+    attachment: Attachment,
+    pass: Pass,
+    /// The attachment's count of updates when `pass` was taken.
+    updates: u64,
+    ready: bool,
+    /// The groups that have yet to see the grant.
+    fences: usize,
+    in_flight_bytes: usize,
+    /// Tasks that wait for the window. Whoever starts requests bounds their number.
+    waiting: VecDeque<TaskId>,
+    /// The read-modify-writes that have not got their block yet.
+    joinable: FxHashMap<BlockId, TaskId>,
+}
+
+#[derive(Clone, Copy)]
+enum Caller {
+    Task(TaskId),
+    Fence(VolumeId),
+}
+
+/// Any number of requests on any number of volumes, under one key.
+///
+/// Give it every input at hand, call [`Disks::advance`] once, and then drain its outputs. A request cannot be
+/// cancelled, because a write that lost its lock could land on top of a later one.
+pub struct Disks {
+    client: Client,
+    clock: Clock,
+    mailbox: Arc<Mailbox>,
+    disks: FxHashMap<VolumeId, Disk>,
+    operations: FxHashMap<RequestId, Operation>,
+    tasks: FxHashMap<TaskId, Task>,
+    calls: FxHashMap<CallId, Caller>,
+    /// Reads that wait for room to settle a block, by when they try again.
+    sleepers: VecDeque<(Time, TaskId)>,
+    events: VecDeque<Event>,
+    last_request: RequestId,
+    last_task: TaskId,
+    counters: Counters,
+    in_volley: bool,
+}
+
+impl Disks {
+    /// `seed` must be secret and fresh. `waker` is woken when another thread leaves something for
+    /// [`Disks::advance`] to do; a driver that asks [`Disks::poll_timeout`] after every step may pass [`Waker::noop`].
+    pub fn new(manager: PublicKey, seed: [u8; 32], waker: Waker) -> Self {
+        Self {
+            client: Client::new(manager, seed),
+            clock: Clock::default(),
+            mailbox: Mailbox::new(waker),
+            disks: FxHashMap::default(),
+            operations: FxHashMap::default(),
+            tasks: FxHashMap::default(),
+            calls: FxHashMap::default(),
+            sleepers: VecDeque::new(),
+            events: VecDeque::new(),
+            last_request: 0,
+            last_task: 0,
+            counters: Counters::default(),
+            in_volley: false,
+        }
+    }
+
+    /// Begins to serve an attachment, by fencing earlier holders unless another thread has. [`Event::Ready`] follows.
+    /// An earlier attachment of the same volume is ended.
+    pub fn open(&mut self, attachment: &Attachment, clock: Clock) {
+        self.clock = clock;
+        let volume = attachment.volume();
+        if attachment.ended().is_some() {
+            return;
+        }
+        if let Some(disk) = self.disks.get(&volume) {
+            if disk.attachment.is(attachment) {
+                return self.refresh(volume);
+            }
+            disk.attachment.end(Error::Closed);
+            self.refresh(volume);
+            // News of the old grant's revocation must not be taken for news of this one's.
+            self.take_client_events();
+        }
+        attachment.add_user(&self.mailbox);
+        let (updates, pass) = (attachment.updates(), attachment.pass());
+        self.client.open(&pass);
+        let (attachment, waiting, joinable) = (attachment.clone(), VecDeque::new(), FxHashMap::default());
+        let must_fence = !attachment.is_ready();
+        let disk = Disk { attachment, pass, updates, ready: false, fences: 0, in_flight_bytes: 0, waiting, joinable };
+        self.disks.insert(volume, disk);
+        if must_fence {
+            self.fence(volume);
+        }
+        self.refresh(volume);
+    }
+
+    /// Starts a request, after [opening](Disks::open) the attachment if need be.
+    pub fn start(&mut self, attachment: &Attachment, request: Request, clock: Clock) -> RequestId {
+        self.open(attachment, clock);
+        self.last_request += 1;
+        let id = self.last_request;
+        let disk = self.disks.get(&attachment.volume()).filter(|_| attachment.ended().is_none());
+        let checked = disk
+            .ok_or_else(|| attachment.ended().unwrap_or(Error::Closed))
+            .and_then(|disk| Ok((request.check(&disk.pass)?, disk.pass.volume.clone())));
+        match checked {
+            Ok((bytes, volume)) => {
+                self.plan(id, &volume, request, bytes);
+                self.admit(volume.id);
+            }
+            Err(error) => self.events.push_back(Event::Ended(id, Err(error))),
+        }
+        id
+    }
+
+    /// Takes a response from a server whose key the network has checked.
+    pub fn handle_response(&mut self, from: ServerId, response: wire::Response, clock: Clock) {
+        self.client.handle_response(from, response, clock);
+    }
+
+    /// The link to `server` broke or could not be made.
+    pub fn handle_link_down(&mut self, server: ServerId, clock: Clock) {
+        self.client.handle_link_down(server, clock);
+    }
+
+    /// A link to `server` works again.
+    pub fn handle_link_up(&mut self, server: ServerId, clock: Clock) {
+        self.client.handle_link_up(server, clock);
+    }
+
+    /// Acts on the inputs so far, on what other threads have done, and on the timers that are due.
+    pub fn advance(&mut self, clock: Clock) {
+        self.clock = clock;
+        self.in_volley = false;
+        while let Some((_, task)) = self.sleepers.pop_front_if(|(due, _)| *due <= clock.now) {
+            self.granted(task);
+        }
+        self.take_letters();
+        loop {
+            self.client.advance(clock);
+            let calls = self.counters.calls;
+            self.take_client_events();
+            self.take_letters();
+            if self.counters.calls == calls {
+                break;
+            }
+        }
+    }
+
+    /// When to call [`Disks::advance`] if nothing else happens. It may be in the past.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let letters = (!self.mailbox.is_empty()).then_some(self.clock.now);
+        [letters, self.client.poll_timeout(), self.sleepers.front().map(|&(due, _)| due)].into_iter().flatten().min()
+    }
+
+    /// The next message to send. It may be dropped if the server is away or its queue is full.
+    pub fn poll_request(&mut self) -> Option<(ServerId, wire::Request)> {
+        let request = self.client.poll_request()?;
+        self.counters.messages += 1;
+        self.counters.volleys += u64::from(!std::mem::replace(&mut self.in_volley, true));
+        Some(request)
+    }
+
+    /// The next event.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Where a server is, by the newest record that names it.
+    pub fn endpoint(&self, server: ServerId) -> Option<&Endpoint> {
+        self.client.endpoint(server)
+    }
+
+    /// What has been done so far.
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    fn call(&mut self, caller: Caller, call: Call) {
+        self.counters.calls += 1;
+        match call {
+            Call::Read { .. } => self.counters.reads += 1,
+            Call::Write { .. } => self.counters.writes += 1,
+            Call::Trim { .. } => self.counters.trims += 1,
+            Call::Fence { .. } | Call::Probe { .. } | Call::Scan { .. } => {}
+        }
+        self.calls.insert(self.client.start(call, self.clock), caller);
+    }
+
+    fn search_of(operations: &mut FxHashMap<RequestId, Operation>, id: RequestId) -> Option<&mut Search> {
+        operations.get_mut(&id)?.search()
+    }
+
+    /// Lets waiting tasks into the window, in order.
+    fn admit(&mut self, volume: VolumeId) {
+        while let Some(disk) = self.disks.get_mut(&volume)
+            && disk.ready
+            && disk.in_flight_bytes < WINDOW_BYTES
+            && let Some(id) = disk.waiting.pop_front()
+        {
+            disk.in_flight_bytes += self.tasks[&id].weight_bytes;
+            self.admitted(id);
+        }
+    }
+
+    fn fence(&mut self, volume: VolumeId) {
+        let Some(disk) = self.disks.get_mut(&volume) else { return };
+        let mut groups = disk.pass.volume.groups.clone();
+        groups.sort_unstable();
+        groups.dedup();
+        disk.fences += groups.len();
+        groups.into_iter().for_each(|group| self.call(Caller::Fence(volume), Call::Fence { volume, group }));
+    }
+
+    fn fence_ended(&mut self, volume: VolumeId, succeeded: bool) {
+        let Some(disk) = self.disks.get_mut(&volume) else { return };
+        disk.fences -= 1;
+        if !succeeded {
+            disk.attachment.end(Error::Refused);
+        } else if disk.fences == 0 {
+            disk.attachment.set_ready();
+        }
+        self.refresh(volume);
+    }
+
+    /// Catches up with whatever any thread has done to the attachment.
+    fn refresh(&mut self, volume: VolumeId) {
+        let Some(disk) = self.disks.get_mut(&volume) else { return };
+        if let Some(reason) = disk.attachment.ended() {
+            return self.close(volume, reason);
+        }
+        let became_ready = !disk.ready && disk.attachment.is_ready();
+        disk.ready |= became_ready;
+        let updates = disk.attachment.updates();
+        if updates != disk.updates {
+            let old = std::mem::replace(&mut disk.pass, disk.attachment.pass());
+            disk.updates = updates;
+            self.client.open(&disk.pass);
+            // A new generation means that somebody's grant was revoked, which idle groups would be slow to hear of.
+            if old.grant.generation != disk.pass.grant.generation {
+                self.fence(volume);
+            }
+        }
+        if became_ready {
+            self.events.push_back(Event::Ready(volume));
+            self.admit(volume);
+        }
+    }
+
+    fn close(&mut self, volume: VolumeId, reason: Error) {
+        let Some(disk) = self.disks.remove(&volume) else { return };
+        self.client.close(volume);
+        for (id, task) in self.tasks.extract_if(|_, task| task.volume == volume) {
+            if let Some(run) = task.claim {
+                disk.attachment.locks().release(run, &self.mailbox, id);
+            }
+        }
+        self.calls.retain(|_, caller| match *caller {
+            Caller::Task(task) => self.tasks.contains_key(&task),
+            Caller::Fence(fenced) => fenced != volume,
+        });
+        let ended = self.operations.extract_if(|_, operation| operation.volume == volume);
+        self.events.extend(ended.map(|(id, _)| Event::Ended(id, Err(reason))));
+        self.events.push_back(Event::Closed(volume, reason));
+    }
+
+    fn take_letters(&mut self) {
+        for letter in self.mailbox.take() {
+            match letter {
+                Letter::Granted(task) => self.granted(task),
+                Letter::Changed(volume) => self.refresh(volume),
+            }
+        }
+    }
+
+    fn take_client_events(&mut self) {
+        while let Some(event) = self.client.poll_event() {
+            match event {
+                client::Event::Ended(call, result) => match self.calls.remove(&call) {
+                    Some(Caller::Task(task)) => self.call_ended(task, result),
+                    Some(Caller::Fence(volume)) => self.fence_ended(volume, result.is_ok()),
+                    None => {}
+                },
+                client::Event::Fenced(volume) => match self.disks.get(&volume) {
+                    Some(disk) if disk.attachment.access() == Access::Exclusive => {
+                        disk.attachment.end(Error::Deposed);
+                        self.refresh(volume);
+                    }
+                    Some(_) => self.events.push_back(Event::Revoked(volume)),
+                    None => {}
+                },
+                client::Event::Accused(accusation) => self.events.push_back(Event::Accused(accusation)),
+            }
+        }
+    }
+}
+
+impl Drop for Disks {
+    /// Writes in progress are abandoned, so no other thread may go on as if their blocks were its own.
+    fn drop(&mut self) {
+        for task in self.tasks.values().filter(|task| task.claim.is_some()) {
+            self.disks[&task.volume].attachment.end(Error::Closed);
+        }
+    }
+}

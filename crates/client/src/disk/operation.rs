@@ -1,0 +1,119 @@
+//! A request in progress: how it is split into tasks, and how their results add up to its reply.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use smallvec::smallvec;
+use stonework_map::{Volume, VolumeId};
+use stonework_protocol::Run;
+
+use super::layout::{bytes_of, edges, overlap, runs, within};
+use super::search::{Purpose, Search, Step};
+use super::task::{Patch, Work};
+use super::{Data, Disks, Error, Event, Reply, Request, RequestId};
+
+const RUN_BYTES: u64 = Run::MAX_BYTES as u64;
+
+pub(super) struct Operation {
+    pub volume: VolumeId,
+    /// Its tasks that have not ended. It outlasts them all, even after one has failed.
+    tasks: usize,
+    error: Option<Error>,
+    pub progress: Progress,
+}
+
+pub(super) enum Progress {
+    Read { data: Data, rounds: u32 },
+    Write,
+    Trim(Box<Search>),
+    Status(Box<Search>),
+}
+
+impl Operation {
+    pub fn search(&mut self) -> Option<&mut Search> {
+        match &mut self.progress {
+            Progress::Trim(search) | Progress::Status(search) => Some(search),
+            Progress::Read { .. } | Progress::Write => None,
+        }
+    }
+
+    fn into_result(self) -> Result<Reply, Error> {
+        match (self.error, self.progress) {
+            (Some(error), _) => Err(error),
+            (None, Progress::Read { data, rounds }) => Ok(Reply::Read { data, rounds }),
+            (None, Progress::Write | Progress::Trim(_)) => Ok(Reply::Done),
+            (None, Progress::Status(search)) => Ok(Reply::Status(search.into_spans())),
+        }
+    }
+}
+
+impl Disks {
+    /// Splits a request, whose `bytes` have been checked, into tasks.
+    pub(super) fn plan(&mut self, id: RequestId, volume: &Volume, request: Request, bytes: Range<u64>) {
+        let mut tasks = 0;
+        let mut add = |disks: &mut Self, work| {
+            tasks += 1;
+            disks.add_task(volume, id, work);
+        };
+        let [head, whole, tail] = edges(volume, bytes.clone());
+        let partial = [head, tail].into_iter().filter(|edge| !edge.is_empty());
+        let patch = |edge: Range<u64>, data| {
+            let origin = edge.start - edge.start % u64::from(volume.block_bytes);
+            Work::patch(volume.block_at(edge.start), Patch { request: id, place: within(edge, origin), data })
+        };
+        let progress = match request {
+            Request::Read { .. } => {
+                for (part, run) in runs(volume, bytes.clone(), RUN_BYTES).enumerate() {
+                    let covered = bytes_of(volume, run);
+                    add(self, Work::read(run, part, within(overlap(&covered, &bytes), covered.start)));
+                }
+                Progress::Read { data: Data(smallvec![Bytes::new(); tasks]), rounds: 0 }
+            }
+            Request::Write { data, .. } => {
+                for edge in partial {
+                    add(self, patch(edge.clone(), Some(data.slice(within(edge, bytes.start)))));
+                }
+                for run in runs(volume, whole, RUN_BYTES) {
+                    add(self, Work::Write { run, data: data.slice(within(bytes_of(volume, run), bytes.start)) });
+                }
+                Progress::Write
+            }
+            Request::Trim { .. } => {
+                partial.for_each(|edge| add(self, patch(edge, None)));
+                Progress::Trim(Box::new(Search::new(Purpose::Trim, volume, whole)))
+            }
+            Request::Status { .. } => Progress::Status(Box::new(Search::new(Purpose::Status, volume, bytes))),
+        };
+        self.operations.insert(id, Operation { volume: volume.id, tasks, error: None, progress });
+        self.carry_on(id, volume);
+    }
+
+    /// Takes note that one of a request's tasks has ended.
+    pub(super) fn task_ended(&mut self, id: RequestId, volume: &Volume, result: Result<(), Error>) {
+        let Some(operation) = self.operations.get_mut(&id) else { return };
+        operation.tasks -= 1;
+        operation.error = operation.error.or(result.err());
+        self.carry_on(id, volume);
+    }
+
+    /// Starts what a search has found to do, or replies if nothing is left.
+    fn carry_on(&mut self, id: RequestId, volume: &Volume) {
+        while let Some(step) = self.next_step(id, volume) {
+            self.add_task(volume, id, Work::Search(step));
+        }
+        if self.operations.get(&id).is_some_and(|operation| operation.tasks == 0)
+            && let Some(operation) = self.operations.remove(&id)
+        {
+            // Another thread may have learned of a takeover, after which nothing is acknowledged.
+            let ended = self.disks.get(&volume.id).and_then(|disk| disk.attachment.ended());
+            self.events.push_back(Event::Ended(id, ended.map_or_else(|| operation.into_result(), Err)));
+        }
+    }
+
+    fn next_step(&mut self, id: RequestId, volume: &Volume) -> Option<Step> {
+        let operation = self.operations.get_mut(&id).filter(|operation| operation.error.is_none())?;
+        let step = operation.search()?.next_step(volume)?;
+        operation.tasks += 1;
+        Some(step)
+    }
+}

@@ -1,0 +1,294 @@
+//! The work on one run. A task waits for room in its disk's window, then for its lock, and then makes its calls.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use smallvec::{SmallVec, smallvec};
+use stonework_map::{Access, BlockId, Volume, VolumeId};
+use stonework_protocol::client::{Call, Failure, Outcome};
+use stonework_protocol::{BlockSet, Run};
+
+use super::layout::{is_zeros, stretches};
+use super::locks::Mode;
+use super::operation::Progress;
+use super::search::Step;
+use super::{Caller, Disks, Error, RequestId};
+
+/// How long a read waits before it tries again to settle a block on full disks.
+const SETTLE_AGAIN_AFTER: Duration = Duration::from_millis(500);
+
+/// What a step of a search counts for in the window: about the size of the reports on one extent.
+const SEARCH_STEP_BYTES: usize = 128 << 10;
+
+pub(super) type TaskId = u64;
+
+pub(super) struct Task {
+    pub volume: VolumeId,
+    request: RequestId,
+    /// Its share of the window.
+    pub weight_bytes: usize,
+    /// The run that it has locked, or waits to.
+    pub claim: Option<Run>,
+    work: Work,
+}
+
+pub(super) enum Work {
+    Read(Reading),
+    Write {
+        run: Run,
+        data: Bytes,
+    },
+    /// Read, modify, write. Patches to the same block join it until its read returns, and share the one write.
+    Patch {
+        block: BlockId,
+        patches: SmallVec<[Patch; 1]>,
+    },
+    Search(Step),
+}
+
+pub(super) struct Reading {
+    run: Run,
+    /// Which part of the reply it is.
+    part: usize,
+    /// The bytes of the run that were asked for.
+    wanted: Range<usize>,
+    rounds: u32,
+    /// What it has read under the lock, and may tell once `writes_back` are done.
+    data: Bytes,
+    writes_back: usize,
+    /// A write-back has found the disks full.
+    starved: bool,
+}
+
+/// A change to part of a block.
+pub(super) struct Patch {
+    pub request: RequestId,
+    pub place: Range<usize>,
+    /// None for zeros.
+    pub data: Option<Bytes>,
+}
+
+impl Work {
+    pub fn read(run: Run, part: usize, wanted: Range<usize>) -> Self {
+        Self::Read(Reading { run, part, wanted, rounds: 0, data: Bytes::new(), writes_back: 0, starved: false })
+    }
+
+    pub fn patch(block: BlockId, patch: Patch) -> Self {
+        Self::Patch { block, patches: smallvec![patch] }
+    }
+
+    fn weight_bytes(&self, volume: &Volume) -> usize {
+        match self {
+            Self::Read(Reading { run, .. }) | Self::Write { run, .. } => usize::from(run.count) * volume.block_len(),
+            Self::Patch { .. } => volume.block_len(),
+            Self::Search(_) => SEARCH_STEP_BYTES,
+        }
+    }
+
+    /// The lock that it needs from the start, on an exclusive attachment.
+    fn lock(&self) -> Option<(Run, Mode)> {
+        match *self {
+            Self::Write { run, .. } | Self::Search(Step::Trim(run)) => Some((run, Mode::Shared)),
+            Self::Patch { block, .. } => Some((single(block), Mode::Exclusive)),
+            Self::Read(_) | Self::Search(_) => None,
+        }
+    }
+
+    fn first_call(&mut self, volume: VolumeId) -> Call {
+        match *self {
+            Self::Read(Reading { run, .. }) => Call::Read { run },
+            Self::Write { run, ref mut data } => Call::Write { run, data: std::mem::take(data) },
+            Self::Patch { block, .. } => Call::Read { run: single(block) },
+            Self::Search(Step::Scan { group, from, until }) => Call::Scan { volume, group, from, until },
+            Self::Search(Step::Probe(run)) => Call::Probe { run },
+            Self::Search(Step::Trim(run)) => Call::Trim { run },
+        }
+    }
+}
+
+fn single(first: BlockId) -> Run {
+    Run { first, count: 1 }
+}
+
+/// The calls that give each unsettled block of `run` a version of this generation, with the same contents.
+fn writes_back(run: Run, data: &Bytes, unsettled: &BlockSet) -> Vec<Call> {
+    let block_len = data.len() / usize::from(run.count);
+    let place = |index: u16| usize::from(index - run.first.index) * block_len;
+    let empty = |index: u16| is_zeros(&data[place(index)..place(index + 1)]);
+    let trims = stretches(run, |index| unsettled.contains(index) && empty(index));
+    let writes = stretches(run, |index| unsettled.contains(index) && !empty(index));
+    let write = |run: Run| Call::Write { run, data: data.slice(place(run.first.index)..place(run.indices().end)) };
+    trims.into_iter().map(|run| Call::Trim { run }).chain(writes.into_iter().map(write)).collect()
+}
+
+/// The call that stores `old` with `patches` applied, unless it is certain to read as that already.
+fn apply(block: BlockId, old: Bytes, settled: bool, patches: &[Patch]) -> Option<Call> {
+    let only_zeroing = patches.iter().all(|patch| patch.data.is_none());
+    if only_zeroing && settled && patches.iter().all(|patch| is_zeros(&old[patch.place.clone()])) {
+        return None;
+    }
+    let mut new = Vec::from(old);
+    for patch in patches {
+        match &patch.data {
+            Some(data) => new[patch.place.clone()].copy_from_slice(data),
+            None => new[patch.place.clone()].fill(0),
+        }
+    }
+    let run = single(block);
+    Some(if only_zeroing && is_zeros(&new) { Call::Trim { run } } else { Call::Write { run, data: new.into() } })
+}
+
+impl Disks {
+    /// Queues work for the window.
+    pub(super) fn add_task(&mut self, volume: &Volume, request: RequestId, mut work: Work) {
+        let Some(disk) = self.disks.get_mut(&volume.id) else { return };
+        self.last_task += 1;
+        if let Work::Patch { block, patches } = &mut work {
+            let leader = *disk.joinable.entry(*block).or_insert(self.last_task);
+            if let Some(Task { work: Work::Patch { patches: joined, .. }, .. }) = self.tasks.get_mut(&leader) {
+                return joined.append(patches);
+            }
+        }
+        let task = Task { volume: volume.id, request, weight_bytes: work.weight_bytes(volume), claim: None, work };
+        self.tasks.insert(self.last_task, task);
+        disk.waiting.push_back(self.last_task);
+    }
+
+    /// The task has its share of the window.
+    pub(super) fn admitted(&mut self, id: TaskId) {
+        let Some(task) = self.tasks.get(&id) else { return };
+        match task.work.lock() {
+            Some((run, mode)) if self.disks[&task.volume].attachment.access() == Access::Exclusive => {
+                self.claim(id, run, mode)
+            }
+            _ => self.granted(id),
+        }
+    }
+
+    fn claim(&mut self, id: TaskId, run: Run, mode: Mode) {
+        let Some(task) = self.tasks.get_mut(&id) else { return };
+        task.claim = Some(run);
+        if self.disks[&task.volume].attachment.locks().claim(run, mode, &self.mailbox, id) {
+            self.granted(id);
+        }
+    }
+
+    /// The task has its lock, or needs none.
+    pub(super) fn granted(&mut self, id: TaskId) {
+        let Some(task) = self.tasks.get_mut(&id) else { return };
+        // An attachment that ends abandons writes and frees their locks, so what gets those must not go ahead.
+        if self.disks[&task.volume].attachment.ended().is_none() {
+            let call = task.work.first_call(task.volume);
+            self.call(Caller::Task(id), call);
+        }
+    }
+
+    pub(super) fn call_ended(&mut self, id: TaskId, result: Result<Outcome, Failure>) {
+        let Some(task) = self.tasks.get_mut(&id) else { return };
+        let Some(disk) = self.disks.get_mut(&task.volume) else { return };
+        let search = |operations| Self::search_of(operations, task.request);
+        match (&mut task.work, result) {
+            (Work::Read(reading), result) if reading.writes_back > 0 => {
+                reading.writes_back -= 1;
+                reading.starved |= result.is_err();
+                if reading.writes_back == 0 {
+                    self.written_back(id);
+                }
+            }
+            (Work::Read(reading), Ok(Outcome::Read { data, unsettled, rounds })) => {
+                self.counters.read_rounds += u64::from(rounds);
+                reading.rounds += rounds;
+                reading.data = data;
+                self.read_returned(id, unsettled.filter(|unsettled| !unsettled.is_empty()));
+            }
+            (Work::Patch { block, patches }, Ok(Outcome::Read { data, unsettled, rounds })) => {
+                self.counters.read_rounds += u64::from(rounds);
+                disk.joinable.remove(block);
+                match apply(*block, data, unsettled.is_none(), patches) {
+                    Some(call) => self.call(Caller::Task(id), call),
+                    None => self.end_task(id, Ok(())),
+                }
+            }
+            (&mut Work::Search(Step::Scan { group, until, .. }), Ok(Outcome::Scanned { extents, until: reached })) => {
+                if let Some(search) = search(&mut self.operations) {
+                    search.scanned(&disk.pass.volume, group, extents, reached, until);
+                }
+                self.end_task(id, Ok(()));
+            }
+            (&mut Work::Search(Step::Probe(run)), Ok(Outcome::Probed(in_use))) => {
+                if let Some(search) = search(&mut self.operations) {
+                    search.probed(&disk.pass.volume, run, &in_use);
+                }
+                self.end_task(id, Ok(()));
+            }
+            (_, Ok(_)) => self.end_task(id, Ok(())),
+            (_, Err(Failure::Full)) => self.end_task(id, Err(Error::Full)),
+            (_, Err(Failure::Closed)) => self.end_task(id, Err(Error::Closed)),
+            (_, Err(Failure::Invalid)) => self.end_task(id, Err(Error::Refused)),
+        }
+    }
+
+    /// A dead holder's write must not surface after this one has told anyone what the block holds.
+    fn read_returned(&mut self, id: TaskId, unsettled: Option<Box<BlockSet>>) {
+        let Some(Task { work: Work::Read(reading), claim, .. }) = self.tasks.get_mut(&id) else { return };
+        let run = reading.run;
+        let calls = match unsettled {
+            None => Vec::new(),
+            // Without the lock, the write-back could undo a write of our own.
+            Some(_) if claim.is_none() => return self.claim(id, run, Mode::Exclusive),
+            Some(unsettled) => writes_back(run, &reading.data, &unsettled),
+        };
+        reading.writes_back = calls.len();
+        if calls.is_empty() {
+            return self.end_task(id, Ok(()));
+        }
+        self.counters.settlements += 1;
+        calls.into_iter().for_each(|call| self.call(Caller::Task(id), call));
+    }
+
+    fn written_back(&mut self, id: TaskId) {
+        let Some(Task { work: Work::Read(reading), claim, volume, .. }) = self.tasks.get_mut(&id) else { return };
+        if !std::mem::take(&mut reading.starved) {
+            return self.end_task(id, Ok(()));
+        }
+        // The read waits for room without its lock, since a trim of these very blocks may be what makes the room.
+        if let Some(run) = claim.take() {
+            self.disks[volume].attachment.locks().release(run, &self.mailbox, id);
+        }
+        self.sleepers.push_back((self.clock.now + SETTLE_AGAIN_AFTER, id));
+    }
+
+    fn end_task(&mut self, id: TaskId, result: Result<(), Error>) {
+        let Some(task) = self.tasks.remove(&id) else { return };
+        let Some(disk) = self.disks.get_mut(&task.volume) else { return };
+        if let Some(run) = task.claim {
+            disk.attachment.locks().release(run, &self.mailbox, id);
+        }
+        disk.in_flight_bytes -= task.weight_bytes;
+        let volume = disk.pass.volume.clone();
+        match task.work {
+            Work::Patch { block, patches } => {
+                if disk.joinable.get(&block) == Some(&id) {
+                    disk.joinable.remove(&block);
+                }
+                patches.iter().skip(1).for_each(|patch| self.task_ended(patch.request, &volume, result));
+            }
+            Work::Read(reading) if result.is_ok() => {
+                let progress = self.operations.get_mut(&task.request).map(|operation| &mut operation.progress);
+                if let Some(Progress::Read { data, rounds }) = progress {
+                    data.0[reading.part] = reading.data.slice(reading.wanted);
+                    *rounds = reading.rounds.max(*rounds);
+                }
+            }
+            Work::Search(_) => {
+                if let Some(search) = Self::search_of(&mut self.operations, task.request) {
+                    search.step_ended();
+                }
+            }
+            Work::Read(_) | Work::Write { .. } => {}
+        }
+        self.task_ended(task.request, &volume, result);
+        self.admit(task.volume);
+    }
+}

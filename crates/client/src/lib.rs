@@ -1,0 +1,3 @@
+//! A Stonework volume as a block device.
+
+pub mod disk;
