@@ -2,8 +2,35 @@
 //!
 //! What one server holds of one version of a block is a **piece**: the seal, then its fragment, then (only where the
 //! writer sealed a junk hash for that position) the block's true hash list.
+//!
+//! A seal is the n fragment hashes (32 bytes each), then the m data fragments' fingerprints (16 bytes each).
+//! [`Code`] has the calls of the data path, which take runs of blocks so that the hashes fill the vector lanes.
+//! [`Layout`] has the same steps one at a time.
+
+mod check;
+mod code;
+mod decode;
+mod field;
+mod hash;
+mod kernel;
+mod layout;
+mod recover;
+mod sealing;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+
+pub use code::{Code, UnknownCode};
+pub use hash::Hash;
+pub use layout::{Layout, Piece};
+
+/// The longest block.
+pub const MAX_BLOCK_LEN: usize = 64 << 10;
+
+/// The most offers that are considered for one block.
+pub const MAX_OFFERS: usize = 64;
+
+const MAX_DATA: usize = 16;
+const MAX_PARITY: usize = 4;
 
 /// The most servers in a group, under any code offered.
 pub const MAX_WIDTH: usize = 20;
@@ -18,26 +45,6 @@ pub struct SealDigest(pub [u8; 32]);
 impl SealDigest {
     /// Names the empty seal of a trimmed or unwritten block, whose pieces have no bytes.
     pub const EMPTY: Self = Self([0; 32]);
-}
-
-/// One of the codes offered: 4+2, 8+2, 8+4 or 16+4. Every way to make one, decoding included, checks that.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-    serde::Serialize,
-    serde::Deserialize,
-)]
-pub struct Code {
-    data: u8,
-    parity: u8,
 }
 
 /// A run of blocks, ready to send.
@@ -62,7 +69,7 @@ pub struct Offer<'a> {
 pub struct Wanted<'a> {
     /// Never [`SealDigest::EMPTY`].
     pub digest: SealDigest,
-    /// At most 64.
+    /// Any after the first [`MAX_OFFERS`] are ignored.
     pub offers: &'a [Offer<'a>],
 }
 
@@ -90,74 +97,4 @@ pub enum Inconsistent {
     /// A fragment's fingerprint is not the code's symbol of the seal's fingerprints.
     #[error("a fragment's fingerprint does not match the seal")]
     Fingerprint,
-}
-
-impl std::str::FromStr for Code {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        match text {
-            "4+2" => Ok(Self { data: 4, parity: 2 }),
-            "8+2" => Ok(Self { data: 8, parity: 2 }),
-            "8+4" => Ok(Self { data: 8, parity: 4 }),
-            "16+4" => Ok(Self { data: 16, parity: 4 }),
-            _ => Err(format!("unknown code {text}")),
-        }
-    }
-}
-
-#[allow(unused_variables)]
-impl Code {
-    /// m: the fragments that decode a block, and the servers that decide a read or a commit.
-    pub fn data(self) -> usize {
-        self.data.into()
-    }
-
-    /// f: the servers that may lie.
-    pub fn faults(self) -> usize {
-        usize::from(self.parity) / 2
-    }
-
-    /// n = m + 2f: the servers in a group.
-    pub fn width(self) -> usize {
-        usize::from(self.data + self.parity)
-    }
-
-    /// The bytes in a piece as a writer sends it: a seal and a fragment.
-    pub fn piece_len(self, block_len: usize) -> usize {
-        32 * self.width() + 16 * self.data() + block_len / self.data()
-    }
-
-    /// Encodes and seals `blocks`, which holds a whole number of blocks.
-    pub fn seal(self, block_len: usize, blocks: &[u8]) -> Sealed {
-        unimplemented!()
-    }
-
-    /// A server's check of a run: `pieces` is exactly one consistent piece for each digest.
-    pub fn check(
-        self,
-        block_len: usize,
-        position: Position,
-        digests: &[SealDigest],
-        pieces: &[u8],
-    ) -> Result<(), Inconsistent> {
-        unimplemented!()
-    }
-
-    /// A reader's check and decoding of many blocks: block k goes to the k-th `block_len` bytes of `blocks`.
-    pub fn recover(self, block_len: usize, wanted: &[Wanted], blocks: &mut [u8]) -> Vec<Verdict> {
-        unimplemented!()
-    }
-
-    /// Decodes without hashing if the offers, from m+f or more distinct members that name one version, all lie on one
-    /// codeword: m of them came from correct servers. False for anything else, and `block` is then unspecified.
-    pub fn decode_unanimous(self, offers: &[Offer], block: &mut [u8]) -> bool {
-        unimplemented!()
-    }
-
-    /// Recovers each block and makes the piece that `position` should hold, with the true hash list if it needs one.
-    /// A piece is empty unless its verdict is `recovered`.
-    pub fn rebuild(self, block_len: usize, position: Position, wanted: &[Wanted]) -> Vec<(Verdict, Vec<u8>)> {
-        unimplemented!()
-    }
 }

@@ -1,0 +1,66 @@
+//! Prints what each call of the data path costs for one block, in nanoseconds.
+//!
+//!     cargo run --release -p stonework-seal --example speed
+
+use std::{hint::black_box, time::Instant};
+
+use rand::Rng;
+use stonework_seal::{Code, Offer, Sealed, Wanted};
+
+/// The best of many short trials, since other work on the machine only ever adds time.
+fn measure_ns(blocks: usize, mut call: impl FnMut()) -> f64 {
+    const CALLS: usize = 20;
+    let trial = |_| {
+        let start = Instant::now();
+        (0..CALLS).for_each(|_| call());
+        start.elapsed().as_nanos() as f64 / (CALLS * blocks) as f64
+    };
+    (0..100).map(trial).fold(f64::INFINITY, f64::min)
+}
+
+fn offers(sealed: &Sealed, positions: std::ops::Range<usize>) -> Vec<Vec<Offer<'_>>> {
+    let piece_len = sealed.pieces[0].len() / sealed.digests.len();
+    let offer =
+        |block, at: usize| Offer { position: at as u8, piece: &sealed.pieces[at][block * piece_len..][..piece_len] };
+    (0..sealed.digests.len()).map(|block| positions.clone().map(|at| offer(block, at)).collect()).collect()
+}
+
+fn print_row(code: Code, block_len: usize, count: usize) {
+    let mut blocks = vec![0; block_len * count];
+    rand::rng().fill(&mut blocks[..]);
+    let sealed = code.seal(block_len, &blocks);
+    let (data, width, faults) = (code.data(), code.width(), code.faults());
+    let mut row = vec![
+        measure_ns(count, || drop(black_box(code.seal(block_len, &blocks)))),
+        measure_ns(count, || code.check(block_len, data as u8, &sealed.digests, &sealed.pieces[data]).unwrap()),
+    ];
+    for positions in [0..data, width - data..width] {
+        let offers = offers(&sealed, positions);
+        let wanted: Vec<_> =
+            sealed.digests.iter().zip(&offers).map(|(&digest, offers)| Wanted { digest, offers }).collect();
+        row.push(measure_ns(count, || assert!(code.recover(block_len, &wanted, &mut blocks)[0].recovered)));
+    }
+    for positions in [0..data + faults, faults..width] {
+        let offers = offers(&sealed, positions);
+        row.push(measure_ns(count, || {
+            assert!(
+                offers
+                    .iter()
+                    .zip(blocks.chunks_mut(block_len))
+                    .all(|(offers, block)| code.decode_unanimous(offers, block))
+            );
+        }));
+    }
+    let cells: String = row.iter().map(|ns| format!(" {ns:.0} |")).collect();
+    println!("| {code} | {} KiB | {count} |{cells}", block_len >> 10);
+}
+
+fn main() {
+    println!("| code | block | run | seal | check | recover | the same, 2f lost | unanimous | the same, f lost |");
+    println!("|---|---|---|---|---|---|---|---|---|");
+    for code in [Code::ALL[0], Code::ALL[2]] {
+        for (block_len, count) in [(4096, 1), (4096, 4), (4096, 16), (16384, 1), (65536, 1), (65536, 16)] {
+            print_row(code, block_len, count);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! The codes offered, and their sizes.
+
+use std::{fmt, io, str::FromStr};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{field::SYMBOL_LEN, hash::HASH_LEN};
+
+/// One of the codes offered: 4+2, 8+2, 8+4 or 16+4. Every way to make one, decoding included, checks that.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, serde::Serialize, serde::Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Code {
+    data: u8,
+    parity: u8,
+}
+
+/// What was asked for is not one of [`Code::ALL`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("there is no code {0:?}: use 4+2 or 8+2 (one server of a group may lie), or 8+4 or 16+4 (two may)")]
+pub struct UnknownCode(String);
+
+impl Code {
+    /// Every code offered, the default first.
+    pub const ALL: [Self; 4] = [
+        Self { data: 4, parity: 2 },
+        Self { data: 8, parity: 2 },
+        Self { data: 8, parity: 4 },
+        Self { data: 16, parity: 4 },
+    ];
+
+    /// m: the fragments that decode a block, and the servers that decide a read or a commit.
+    pub fn data(self) -> usize {
+        self.data.into()
+    }
+
+    /// f: the servers that may lie.
+    pub fn faults(self) -> usize {
+        usize::from(self.parity) / 2
+    }
+
+    /// n = m + 2f: the servers in a group.
+    pub fn width(self) -> usize {
+        usize::from(self.data + self.parity)
+    }
+
+    /// The bytes in a seal.
+    pub fn seal_len(self) -> usize {
+        self.hash_list_len() + SYMBOL_LEN * self.data()
+    }
+
+    /// The bytes in a list of n hashes: the start of a seal, and the most that can follow a fragment in a piece.
+    pub fn hash_list_len(self) -> usize {
+        HASH_LEN * self.width()
+    }
+
+    /// The bytes in a piece as a writer sends it: a seal and a fragment.
+    pub fn piece_len(self, block_len: usize) -> usize {
+        self.seal_len() + block_len / self.data()
+    }
+
+    pub(crate) fn parity(self) -> usize {
+        self.parity.into()
+    }
+}
+
+impl Default for Code {
+    fn default() -> Self {
+        Self::ALL[0]
+    }
+}
+
+impl fmt::Display for Code {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.pad(&format!("{}+{}", self.data, self.parity))
+    }
+}
+
+impl fmt::Debug for Code {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl FromStr for Code {
+    type Err = UnknownCode;
+
+    fn from_str(text: &str) -> Result<Self, UnknownCode> {
+        Self::ALL.into_iter().find(|code| code.to_string() == text).ok_or_else(|| UnknownCode(text.to_owned()))
+    }
+}
+
+impl TryFrom<String> for Code {
+    type Error = UnknownCode;
+
+    fn try_from(text: String) -> Result<Self, UnknownCode> {
+        text.parse()
+    }
+}
+
+impl From<Code> for String {
+    fn from(code: Code) -> Self {
+        code.to_string()
+    }
+}
+
+impl BorshDeserialize for Code {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let [data, parity] = <[u8; 2]>::deserialize_reader(reader)?;
+        let code = Self { data, parity };
+        if !Self::ALL.contains(&code) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, UnknownCode(code.to_string())));
+        }
+        Ok(code)
+    }
+}

@@ -1,0 +1,94 @@
+//! The writer's side: encoding and sealing a run of blocks.
+
+use std::cell::RefCell;
+
+use arrayvec::ArrayVec;
+
+use crate::{
+    Code, Layout, MAX_DATA, MAX_WIDTH, Sealed,
+    field::SYMBOL_LEN,
+    hash::{self, Hash, LANES},
+    kernel::Kernel,
+};
+
+/// Blocks are worked on this many bytes at a time, so that each pass over them finds them in the cache.
+const BATCH_LEN: usize = 128 << 10;
+
+thread_local! {
+    static SCRATCH: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Lends `len` bytes of unspecified contents, without allocating or zeroing them each time. Calls must not nest.
+pub(crate) fn with_scratch<T>(len: usize, work: impl FnOnce(&mut [u8]) -> T) -> T {
+    // A vector that straddles two cache lines costs two loads or stores.
+    const CACHE_LINE_LEN: usize = 64;
+    SCRATCH.with_borrow_mut(|scratch| {
+        if scratch.len() < len + CACHE_LINE_LEN {
+            scratch.resize(len + CACHE_LINE_LEN, 0);
+        }
+        let start = scratch.as_ptr().addr().wrapping_neg() % CACHE_LINE_LEN;
+        work(&mut scratch[start..start + len])
+    })
+}
+
+impl Code {
+    /// Encodes and seals `blocks`, which holds a whole number of blocks.
+    ///
+    /// # Panics
+    /// If it does not, or if [`Layout::new`] refuses `block_len`.
+    pub fn seal(self, block_len: usize, blocks: &[u8]) -> Sealed {
+        let layout = Layout::new(self, block_len).expect("the block length suits the code");
+        assert!(blocks.len().is_multiple_of(block_len), "only whole blocks are sealed");
+        let count = blocks.len() / block_len;
+        let mut sealed = Sealed {
+            digests: Vec::with_capacity(count),
+            pieces: (0..self.width()).map(|_| Vec::with_capacity(count * layout.piece_len())).collect(),
+        };
+        for batch in blocks.chunks(layout.batch_blocks() * block_len) {
+            let parity_len = batch.len() / self.data() * self.parity();
+            with_scratch(parity_len, |parity| layout.seal_batch(batch, parity, &mut sealed));
+        }
+        sealed
+    }
+}
+
+impl Layout {
+    /// The blocks in a batch: at least one and at most [`LANES`].
+    pub(crate) fn batch_blocks(self) -> usize {
+        (BATCH_LEN / self.block_len()).min(LANES)
+    }
+
+    fn seal_batch(self, blocks: &[u8], parity: &mut [u8], sealed: &mut Sealed) {
+        let (code, fragment_len) = (self.code(), self.fragment_len());
+        let (blocks, parity_len) = (blocks.chunks(self.block_len()), code.parity() * fragment_len);
+        for (block, parity) in blocks.clone().zip(parity.chunks_mut(parity_len)) {
+            for (row, fragment) in parity.chunks_mut(fragment_len).enumerate() {
+                self.encode_one(block, code.data() + row, fragment);
+            }
+        }
+        let codewords = (blocks.clone().zip(parity.chunks(parity_len)))
+            .map(|(block, parity)| block.chunks(fragment_len).chain(parity.chunks(fragment_len)));
+
+        let mut hashes = ArrayVec::<Hash, { LANES * MAX_WIDTH }>::new();
+        self.hash_fragments(codewords.clone().flatten(), |hash| hashes.push(hash));
+        let lists = hashes.as_flattened().chunks(code.hash_list_len());
+        let list_hashes = self.hash_lists(lists.clone());
+
+        let mut fingerprints = ArrayVec::<[u8; SYMBOL_LEN], { LANES * MAX_DATA }>::new();
+        for (block, list_hash) in blocks.zip(&list_hashes) {
+            let data: ArrayVec<&[u8], MAX_DATA> = block.chunks(fragment_len).collect();
+            let of_block = Kernel::best().fingerprints(hash::point(list_hash), &data);
+            fingerprints.extend(of_block.iter().map(|fingerprint| fingerprint.to_le_bytes()));
+        }
+        let fingerprints = fingerprints.as_flattened().chunks(SYMBOL_LEN * code.data());
+        self.hash_digests(list_hashes.iter().zip(fingerprints.clone()), |digest| sealed.digests.push(digest));
+
+        for ((codeword, list), fingerprints) in codewords.zip(lists).zip(fingerprints) {
+            for (pieces, fragment) in sealed.pieces.iter_mut().zip(codeword) {
+                pieces.extend_from_slice(list);
+                pieces.extend_from_slice(fingerprints);
+                pieces.extend_from_slice(fragment);
+            }
+        }
+    }
+}
