@@ -1,0 +1,132 @@
+//! From a stream of bytes to frames.
+
+use std::collections::VecDeque;
+
+use bytes::{Buf, Bytes, BytesMut};
+
+use crate::record::MAX_CONTENT_BYTES;
+use crate::{Error, LENGTH_BYTES};
+
+/// A buffer is at most this many times the bytes that have really come, whatever length the frame claims.
+const GROWTH: usize = 4;
+
+/// Cuts a stream into frames. The stream is written straight into the buffers that the frames then share, so a frame
+/// that is kept holds on to what came in the same read. It has no buffer between frames.
+pub struct Deframer {
+    max_frame_bytes: usize,
+    /// Runs of whole frames.
+    runs: VecDeque<Bytes>,
+    /// What follows them: `whole_bytes` of whole frames, and then the start of one.
+    open: BytesMut,
+    whole_bytes: usize,
+}
+
+impl Deframer {
+    /// Starts on a stream whose frames may have up to `max_frame_bytes`.
+    pub fn new(max_frame_bytes: usize) -> Self {
+        Self { max_frame_bytes, runs: VecDeque::new(), open: BytesMut::new(), whole_bytes: 0 }
+    }
+
+    /// Has `fill` write the next part of the stream into `room_bytes`, and say how many of them it used.
+    /// `at_hand_bytes`, which counts this part too, is how much the caller is about to add.
+    pub fn add(
+        &mut self,
+        room_bytes: usize,
+        at_hand_bytes: usize,
+        fill: impl FnOnce(&mut [u8]) -> Result<usize, Error>,
+    ) -> Result<(), Error> {
+        self.make_room(room_bytes, at_hand_bytes);
+        let start = self.open.len();
+        self.open.resize(start + room_bytes, 0);
+        let filled = fill(&mut self.open[start..]);
+        self.open.truncate(start + filled.as_ref().map_or(0, |&used| used));
+        filled?;
+        while let Some(bytes) = self.claimed_bytes() {
+            if bytes > self.max_frame_bytes {
+                return Err(Error::FrameTooLong { bytes, limit: self.max_frame_bytes });
+            }
+            if self.whole_bytes + LENGTH_BYTES + bytes > self.open.len() {
+                break;
+            }
+            self.whole_bytes += LENGTH_BYTES + bytes;
+        }
+        Ok(())
+    }
+
+    /// Whether [`next_frame`](Self::next_frame) has one.
+    pub fn has_frame(&self) -> bool {
+        self.whole_bytes > 0 || !self.runs.is_empty()
+    }
+
+    /// The next whole frame.
+    pub fn next_frame(&mut self) -> Option<Bytes> {
+        self.close_run();
+        let run = self.runs.front_mut()?;
+        let bytes = run.get_u32_le() as usize;
+        if bytes == run.len() { self.runs.pop_front() } else { Some(run.split_to(bytes)) }
+    }
+
+    /// The length of the first frame that is not whole.
+    fn claimed_bytes(&self) -> Option<usize> {
+        self.open[self.whole_bytes..].first_chunk().map(|length| u32::from_le_bytes(*length) as usize)
+    }
+
+    fn close_run(&mut self) {
+        match std::mem::take(&mut self.whole_bytes) {
+            0 => {}
+            all if all == self.open.len() => self.runs.push_back(std::mem::take(&mut self.open).freeze()),
+            some => self.runs.push_back(self.open.split_to(some).freeze()),
+        }
+    }
+
+    fn make_room(&mut self, room_bytes: usize, at_hand_bytes: usize) {
+        let partial_bytes = self.open.len() - self.whole_bytes;
+        let missing_bytes = self.claimed_bytes().map_or(0, |bytes| LENGTH_BYTES + bytes - partial_bytes);
+        // The record that ends a frame may carry the start of the next.
+        let to_finish = if missing_bytes > room_bytes { missing_bytes + MAX_CONTENT_BYTES } else { 0 };
+        let wanted = to_finish.min(GROWTH * (partial_bytes + at_hand_bytes)).max(room_bytes);
+        let spare = self.open.capacity() - self.open.len();
+        // A long frame that will not fit moves now, while there is little of it to copy.
+        let move_early = spare < wanted && partial_bytes <= MAX_CONTENT_BYTES;
+        if spare < room_bytes || move_early {
+            self.close_run();
+            let mut larger = BytesMut::with_capacity(partial_bytes + wanted.max(at_hand_bytes));
+            larger.extend_from_slice(&self.open);
+            self.open = larger;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn add(deframer: &mut Deframer, bytes: &[u8]) -> Result<(), Error> {
+        deframer.add(bytes.len(), bytes.len(), |room| {
+            room.copy_from_slice(bytes);
+            Ok(bytes.len())
+        })
+    }
+
+    #[test]
+    fn frames_come_out_whole_however_the_stream_is_cut() {
+        let frames: Vec<Vec<u8>> = [0, 1, 70_000, 0, 3, 16_384, 200].iter().map(|&n| vec![n as u8; n]).collect();
+        let stream: Vec<u8> =
+            frames.iter().flat_map(|frame| [&(frame.len() as u32).to_le_bytes(), &frame[..]].concat()).collect();
+        for cut in [1, 3, 4, 5, 1000, 16_384, stream.len()] {
+            let mut deframer = Deframer::new(70_000);
+            stream.chunks(cut).for_each(|part| add(&mut deframer, part).unwrap());
+            assert_eq!(std::iter::from_fn(|| deframer.next_frame()).collect::<Vec<_>>(), frames);
+            assert_eq!(deframer.open.capacity(), 0);
+        }
+    }
+
+    #[test]
+    fn a_claimed_length_is_not_allocated() {
+        let mut deframer = Deframer::new(1 << 20);
+        add(&mut deframer, &(1u32 << 20).to_le_bytes()).unwrap();
+        add(&mut deframer, &[0; 100]).unwrap();
+        assert!(deframer.open.capacity() < 1000);
+        assert!(matches!(add(&mut Deframer::new(9), &[10, 0, 0, 0]), Err(Error::FrameTooLong { bytes: 10, .. })));
+    }
+}

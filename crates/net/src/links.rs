@@ -1,0 +1,483 @@
+//! A set of links inside the caller's event loop.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use mio::net::{TcpListener, TcpStream};
+use mio::{Interest, Registry, Token};
+use stonework_map::{Endpoint, NodeKey, PublicKey, ServerId};
+
+use crate::dial::{Peers, Resolver, Route};
+use crate::handshake::Handshake;
+use crate::link::{Link, Scratch, Step, Table};
+use crate::{Dropped, Error, Options, socket, tls};
+
+/// A token is this bit, the number of the set, and a slot.
+const OURS: usize = 1 << (usize::BITS - 1);
+const LISTENER: usize = (1 << Table::SLOT_BITS) - 1;
+const RESOLVER: usize = LISTENER - 1;
+
+/// A step of a handshake costs as much as a hundred small frames, so a storm of them gets only a share of each turn.
+const TURN_HANDSHAKES: usize = 8;
+/// A handshake this old gives up its place to a new one, when there is no other.
+const HANDSHAKE_GRACE: Duration = Duration::from_millis(500);
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+/// Strangers must not be able to fill the log.
+const COMPLAINT_PAUSE: Duration = Duration::from_secs(5);
+
+/// Names one connection. Never reused within a set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+/// What happened on a link. `server` is set on the links that [`Links::send_to`] dials.
+#[derive(Debug)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Event {
+    /// The peer at `address` has proved that it holds `key`.
+    Up { link: LinkId, server: Option<ServerId>, key: PublicKey, address: SocketAddr },
+    /// A frame has come from the holder of `key`.
+    Frame { link: LinkId, server: Option<ServerId>, key: PublicKey, frame: Bytes },
+    /// The link has ended, or a dial has failed. Any frame that was given to it may be lost.
+    Down { link: LinkId, server: Option<ServerId>, error: Error },
+}
+
+/// Any number of connections, dialled and accepted, under one key. One turn of the caller's loop is:
+///
+/// ```no_run
+/// # use std::time::Instant;
+/// # fn turn(poll: &mut mio::Poll, events: &mut mio::Events, links: &mut stonework_net::Links) -> std::io::Result<()> {
+/// poll.poll(events, links.poll_timeout().map(|due| due.saturating_duration_since(Instant::now())))?;
+/// for event in events.iter() {
+///     if !links.handle_event(event) { /* one of the caller's own sockets */ }
+/// }
+/// let now = Instant::now();
+/// while let Some(event) = links.poll_event(now) { /* handle it, and send what it calls for */ }
+/// links.flush(now);
+/// # Ok(()) }
+/// ```
+///
+/// It uses only tokens whose highest bit is set, and not the poll's [`mio::Waker`]. Several sets may share a poll.
+pub struct Links {
+    registry: Registry,
+    first_token: usize,
+    options: Options,
+    identity: tls::Identity,
+    server_config: Arc<rustls::ServerConfig>,
+    listener: Option<TcpListener>,
+    /// When to call accept, if the listener may have connections waiting.
+    accept_at: Option<Instant>,
+    table: Table,
+    peers: Peers,
+    resolver: Option<Resolver>,
+    /// Accepted and dialled links that are not yet up, oldest first. Some may have moved on.
+    handshakes: VecDeque<LinkId>,
+    accepted_handshakes: usize,
+    /// Links with input, each at most once. The first `turn_left` belong to the turn in progress.
+    ready: VecDeque<LinkId>,
+    turn_left: Option<usize>,
+    turn_handshakes: usize,
+    /// Links with output, each at most once.
+    dirty: Vec<LinkId>,
+    downs: VecDeque<Event>,
+    scratch: Scratch,
+    now: Instant,
+    idle_sweep_at: Instant,
+    complain_at: Instant,
+}
+
+impl Links {
+    /// Makes an empty set, whose sockets will be in the poll that `registry` belongs to.
+    pub fn new(registry: &Registry, key: &NodeKey, options: Options) -> io::Result<Self> {
+        static SETS: AtomicUsize = AtomicUsize::new(0);
+        let identity = tls::Identity::new(key);
+        let now = Instant::now();
+        Ok(Self {
+            registry: registry.try_clone()?,
+            first_token: OURS | SETS.fetch_add(1, Ordering::Relaxed) << Table::SLOT_BITS,
+            server_config: identity.server_config(options.protocol),
+            identity,
+            listener: None,
+            accept_at: None,
+            table: Table::default(),
+            peers: Peers::new(options.max_backoff),
+            resolver: None,
+            handshakes: VecDeque::new(),
+            accepted_handshakes: 0,
+            ready: VecDeque::new(),
+            turn_left: None,
+            turn_handshakes: 0,
+            dirty: Vec::new(),
+            downs: VecDeque::new(),
+            scratch: Scratch::new(),
+            now,
+            complain_at: now,
+            idle_sweep_at: now + options.idle_timeout / 4,
+            options,
+        })
+    }
+
+    /// Accepts links at `address`, in place of any earlier one, and returns the address with its port filled in.
+    pub fn listen(&mut self, address: SocketAddr) -> io::Result<SocketAddr> {
+        let mut listener = socket::listen(address)?;
+        self.registry.register(&mut listener, Token(self.first_token | LISTENER), Interest::READABLE)?;
+        self.listener.insert(listener).local_addr()
+    }
+
+    /// Dials `address`, which is `host:port` and must show `key`, once. Frames may be sent at once, and wait for it.
+    pub fn connect(&mut self, address: &str, key: &PublicKey) -> LinkId {
+        self.dial(address, key, None)
+    }
+
+    /// Queues the frame `head` + `tail` until the next [`flush`](Self::flush). Only `head` is copied.
+    pub fn send(&mut self, link: LinkId, head: &[u8], tail: Bytes) -> Result<(), Dropped> {
+        if head.len() + tail.len() > self.options.max_frame_bytes {
+            return Err(Dropped::TooLong);
+        }
+        let state = self.table.get_mut(link).ok_or(Dropped::Down)?;
+        if state.outbox.queued_bytes() >= self.options.send_queue_bytes {
+            return Err(Dropped::Full);
+        }
+        state.outbox.push(head, tail, self.now);
+        state.used_at = self.now;
+        if state.mark_dirty() {
+            self.dirty.push(link);
+        }
+        Ok(())
+    }
+
+    /// Like [`send`](Self::send), on this set's one link to a server, which is dialled if need be. While a server is
+    /// in demand and away it is dialled again and again, and [`Event::Up`] tells when it is back.
+    pub fn send_to(&mut self, endpoint: &Endpoint, head: &[u8], tail: Bytes) -> Result<(), Dropped> {
+        let link = self.reach(endpoint).ok_or(Dropped::Down)?;
+        self.send(link, head, tail)
+    }
+
+    /// The link that [`send_to`](Self::send_to) would use, dialled if need be; none between two attempts.
+    pub fn reach(&mut self, endpoint: &Endpoint) -> Option<LinkId> {
+        match self.peers.want(endpoint, self.now) {
+            Route::Link(link) => Some(link),
+            Route::Away => None,
+            Route::Dial { outdated } => {
+                outdated.into_iter().for_each(|link| self.fail(link, Error::Closed));
+                Some(self.dial(&endpoint.address, &endpoint.key, Some(endpoint.server)))
+            }
+        }
+    }
+
+    /// Stops or resumes the delivery of a link's frames, at once. Its peer then feels TCP's back-pressure.
+    pub fn set_paused(&mut self, link: LinkId, paused: bool) {
+        if let Some(state) = self.table.get_mut(link) {
+            state.paused = paused;
+            if state.mark_ready() {
+                self.ready.push_back(link);
+            }
+        }
+    }
+
+    /// Closes a link and drops what it has not sent. No event follows.
+    pub fn close(&mut self, link: LinkId) {
+        self.remove(link);
+    }
+
+    /// Closes every link, with no events, but goes on listening.
+    pub fn close_all(&mut self) {
+        self.table.ids().into_iter().for_each(|link| self.close(link));
+        self.peers = Peers::new(self.options.max_backoff);
+        self.downs.clear();
+    }
+
+    /// The bytes that a link has yet to hand to the kernel.
+    pub fn queued_bytes(&self, link: LinkId) -> usize {
+        self.table.get(link).map_or(0, |state| state.outbox.queued_bytes())
+    }
+
+    /// Since when the link has had bytes to send, and the kernel has taken none.
+    pub fn stalled_since(&self, link: LinkId) -> Option<Instant> {
+        self.table.get(link)?.outbox.stalled_since()
+    }
+
+    /// The number of links, whether up or on their way.
+    pub fn count(&self) -> usize {
+        self.table.count()
+    }
+
+    /// Takes note of an event from the poll. Returns false if it is for some other socket.
+    pub fn handle_event(&mut self, event: &mio::event::Event) -> bool {
+        let slot = event.token().0 & LISTENER;
+        if event.token().0 - slot != self.first_token {
+            return false;
+        }
+        match slot {
+            LISTENER => self.accept_at = self.accept_at.or(Some(self.now)),
+            RESOLVER => self.take_resolved(),
+            _ => {
+                if let Some((link, state)) = self.table.at_slot(slot) {
+                    state.handle_event(event);
+                    if state.mark_ready() {
+                        self.ready.push_back(link);
+                    }
+                    if state.mark_dirty() {
+                        self.dirty.push(link);
+                    }
+                }
+            }
+        }
+        true
+    }
+
+    /// The next event of this turn, in which each link with input gets one share. `None` ends the turn.
+    pub fn poll_event(&mut self, now: Instant) -> Option<Event> {
+        self.now = now;
+        if self.turn_left.is_none() {
+            self.begin_turn();
+        }
+        loop {
+            if let Some(down) = self.downs.pop_front() {
+                return Some(down);
+            }
+            let left = self.turn_left.take().filter(|&left| left > 0)?;
+            let link = self.ready[0];
+            let event = self.step(link);
+            if matches!(event, Some(Event::Frame { .. })) {
+                self.turn_left = Some(left);
+                return event;
+            }
+            self.turn_left = Some(left - 1);
+            self.end_share(link);
+            if event.is_some() {
+                return event;
+            }
+        }
+    }
+
+    /// Writes what is queued, with one system call for each link unless it has a great deal.
+    pub fn flush(&mut self, now: Instant) {
+        self.now = now;
+        let mut dirty = std::mem::take(&mut self.dirty);
+        dirty.retain(|&link| {
+            let Some(state) = self.table.get_mut(link) else { return false };
+            match state.flush(&mut self.scratch, now) {
+                Ok(()) => state.mark_dirty(),
+                Err(error) => {
+                    self.fail(link, error);
+                    false
+                }
+            }
+        });
+        self.dirty = dirty;
+    }
+
+    /// When the next turn is due if the poll reports nothing. It is in the past while work is left over.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        if !(self.ready.is_empty() && self.dirty.is_empty() && self.downs.is_empty()) {
+            return Some(self.now);
+        }
+        let oldest = self.handshakes.front().map(|&link| self.handshake_deadline(link).unwrap_or(self.now));
+        let idle = (self.table.count() > 0).then_some(self.idle_sweep_at);
+        [oldest, idle, self.accept_at, self.peers.next_due()].into_iter().flatten().min()
+    }
+
+    fn begin_turn(&mut self) {
+        while let Some((link, deadline)) = self.oldest_handshake()
+            && deadline <= self.now
+        {
+            self.fail(link, Error::TimedOut);
+        }
+        while let Some(endpoint) = self.peers.pop_due(self.now) {
+            self.dial(&endpoint.address, &endpoint.key, Some(endpoint.server));
+        }
+        if self.idle_sweep_at <= self.now {
+            self.close_idle();
+        }
+        if self.accept_at.is_some_and(|due| due <= self.now) {
+            self.accept();
+        }
+        self.turn_left = Some(self.ready.len());
+        self.turn_handshakes = 0;
+    }
+
+    /// Takes the next event of a link's share, if the share is not used up.
+    fn step(&mut self, link: LinkId) -> Option<Event> {
+        let state = self.table.get_mut(link)?;
+        if !state.is_up() {
+            self.turn_handshakes += 1;
+            if self.turn_handshakes > TURN_HANDSHAKES {
+                return None;
+            }
+        }
+        let server = state.server;
+        match state.step(&self.options, &mut self.scratch) {
+            Ok(Step::Frame(key, frame)) => {
+                state.used_at = self.now;
+                Some(Event::Frame { link, server, key, frame })
+            }
+            Ok(Step::Up(key, address)) => {
+                self.accepted_handshakes -= usize::from(state.accepted);
+                Some(Event::Up { link, server, key, address })
+            }
+            Ok(Step::Rest) => None,
+            Err(error) => {
+                self.fail(link, error);
+                None
+            }
+        }
+    }
+
+    fn end_share(&mut self, link: LinkId) {
+        self.ready.pop_front();
+        if let Some(state) = self.table.get_mut(link) {
+            state.end_share();
+            if state.mark_ready() {
+                self.ready.push_back(link);
+            }
+            if state.mark_dirty() {
+                self.dirty.push(link);
+            }
+        }
+    }
+
+    fn handshake_deadline(&self, link: LinkId) -> Option<Instant> {
+        let state = self.table.get(link).filter(|state| !state.is_up())?;
+        Some(state.made_at + self.options.handshake_timeout)
+    }
+
+    fn oldest_handshake(&mut self) -> Option<(LinkId, Instant)> {
+        loop {
+            let link = *self.handshakes.front()?;
+            if let Some(deadline) = self.handshake_deadline(link) {
+                return Some((link, deadline));
+            }
+            self.handshakes.pop_front();
+        }
+    }
+
+    fn close_idle(&mut self) {
+        self.idle_sweep_at = self.now + self.options.idle_timeout / 4;
+        for link in self.table.ids() {
+            let Some(state) = self.table.get(link) else { continue };
+            // The dialler goes first, since only it knows that no request is on its way.
+            let limit = self.options.idle_timeout * if state.accepted { 2 } else { 1 };
+            if self.now.duration_since(state.used_at) >= limit {
+                self.fail(link, Error::Idle);
+            }
+        }
+    }
+
+    fn accept(&mut self) {
+        for _ in 0..TURN_HANDSHAKES {
+            if self.accepted_handshakes >= self.options.max_handshakes && !self.evict_handshake() {
+                self.accept_at = Some(self.now + ACCEPT_PAUSE);
+                return;
+            }
+            match self.listener.as_ref().map(TcpListener::accept) {
+                Some(Ok((stream, address))) => {
+                    let handshake = Handshake::server(self.server_config.clone());
+                    let link = self.add(Link::new(handshake, None, true, &self.options, self.now));
+                    self.attach(link, Ok((stream, address)));
+                }
+                Some(Err(error)) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+                Some(Err(error)) if error.kind() != io::ErrorKind::WouldBlock => {
+                    // Out of descriptors or memory. The connection stays in the backlog, and no new event will come.
+                    tracing::debug!("cannot accept a connection: {error}");
+                    if !self.evict_handshake() {
+                        self.accept_at = Some(self.now + ACCEPT_PAUSE);
+                        return;
+                    }
+                }
+                _ => {
+                    self.accept_at = None;
+                    return;
+                }
+            }
+        }
+    }
+
+    fn evict_handshake(&mut self) -> bool {
+        let waiting = |link: &LinkId| self.table.get(*link).filter(|state| state.accepted && !state.is_up());
+        let oldest = self.handshakes.iter().find_map(|link| Some((*link, waiting(link)?.made_at)));
+        let overdue = oldest.filter(|(_, made_at)| self.now.duration_since(*made_at) >= HANDSHAKE_GRACE);
+        overdue.is_some_and(|(link, _)| self.remove(link).is_some())
+    }
+
+    fn add(&mut self, state: Link) -> LinkId {
+        self.accepted_handshakes += usize::from(state.accepted);
+        let link = self.table.insert(state);
+        self.handshakes.push_back(link);
+        link
+    }
+
+    fn dial(&mut self, address: &str, key: &PublicKey, server: Option<ServerId>) -> LinkId {
+        // The caller may have slept since it last gave the time, and the deadline counts from here.
+        self.now = self.now.max(Instant::now());
+        let handshake = Handshake::client(self.identity.client_config(key, self.options.protocol));
+        let link = self.add(Link::new(handshake, server, false, &self.options, self.now));
+        let attempt = server.map_or(0, |server| self.peers.dialled(server, link, self.now));
+        match address.parse() {
+            Ok(address) => self.attach(link, socket::connect(address)),
+            Err(_) => {
+                if let Err(error) = self.resolve(link, address, attempt) {
+                    self.fail(link, error.into());
+                }
+            }
+        }
+        link
+    }
+
+    fn resolve(&mut self, link: LinkId, address: &str, attempt: usize) -> io::Result<()> {
+        let resolver = match &mut self.resolver {
+            Some(resolver) => resolver,
+            none => none.insert(Resolver::new(&self.registry, Token(self.first_token | RESOLVER))?),
+        };
+        resolver.ask(link, address, attempt)
+    }
+
+    fn take_resolved(&mut self) {
+        for (link, address) in self.resolver.as_mut().map(Resolver::answers).unwrap_or_default() {
+            if self.table.get(link).is_some() {
+                self.attach(link, address.and_then(socket::connect));
+            }
+        }
+    }
+
+    /// Gives a link its socket. This is the only call to `epoll_ctl` in the link's life.
+    fn attach(&mut self, link: LinkId, socket: io::Result<(TcpStream, SocketAddr)>) {
+        let token = Token(self.first_token | Table::slot(link));
+        let attached = socket.and_then(|(mut stream, address)| {
+            socket::tune(&stream, self.options.dead_timeout)?;
+            self.registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
+            Ok((stream, address))
+        });
+        match (attached, self.table.get_mut(link)) {
+            (Ok(socket), Some(state)) => state.socket = Some(socket),
+            (Ok(_), None) => {}
+            (Err(error), _) => self.fail(link, error.into()),
+        }
+    }
+
+    fn remove(&mut self, link: LinkId) -> Option<Link> {
+        let state = self.table.remove(link)?;
+        self.accepted_handshakes -= usize::from(state.accepted && !state.is_up());
+        if let Some(server) = state.server {
+            self.peers.ended(server, link, state.is_up(), self.now);
+        }
+        Some(state)
+    }
+
+    fn fail(&mut self, link: LinkId, error: Error) {
+        let Some(state) = self.remove(link) else { return };
+        if state.is_up() || !state.accepted {
+            self.downs.push_back(Event::Down { link, server: state.server, error });
+        } else if let Some((_, address)) = state.socket
+            && !matches!(error, Error::Closed)
+            && self.complain_at <= self.now
+        {
+            self.complain_at = self.now + COMPLAINT_PAUSE;
+            tracing::warn!("refused a connection from {address}: {error}");
+        }
+    }
+}

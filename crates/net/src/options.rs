@@ -1,0 +1,43 @@
+//! The limits of a set of links.
+
+use std::time::Duration;
+
+/// The limits of a set of [`Links`](crate::Links).
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Names the protocol and its version. Both ends must give the same.
+    pub protocol: &'static str,
+    /// A link that announces a longer frame is closed.
+    pub max_frame_bytes: usize,
+    /// Frames for a link that has this much unsent are dropped.
+    pub send_queue_bytes: usize,
+    /// The most frames that one link delivers in one turn.
+    pub turn_frames: usize,
+    /// The most accepted links that may be shaking hands at once.
+    pub max_handshakes: usize,
+    /// The time allowed for finding the address, connecting and shaking hands.
+    pub handshake_timeout: Duration,
+    /// A dialled link is closed after this long without a frame either way, and an accepted one after twice as long.
+    pub idle_timeout: Duration,
+    /// A link is closed when its peer has taken none of its bytes, or answered no keepalive, for this long.
+    pub dead_timeout: Duration,
+    /// The longest pause before a server is dialled again.
+    pub max_backoff: Duration,
+}
+
+impl Options {
+    /// Limits that suit the data path.
+    pub fn new(protocol: &'static str, max_frame_bytes: usize) -> Self {
+        Self {
+            protocol,
+            max_frame_bytes,
+            send_queue_bytes: 32 << 20,
+            turn_frames: 256,
+            max_handshakes: 512,
+            handshake_timeout: Duration::from_secs(5),
+            idle_timeout: Duration::from_secs(300),
+            dead_timeout: Duration::from_secs(15),
+            max_backoff: Duration::from_millis(500),
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! From frames to the socket.
+
+use std::collections::VecDeque;
+use std::io::{self, Write};
+use std::time::Instant;
+
+use bytes::{Buf, Bytes};
+
+use crate::record::{Content, HEADER_BYTES, MAX_CONTENT_BYTES, MAX_SEALED_BYTES, Session};
+use crate::{Error, LENGTH_BYTES};
+
+/// A shorter tail is copied, so that it does not hold on to a larger buffer.
+const MIN_SHARED_BYTES: usize = 256;
+/// From here on a record of its own costs less than a copy into a shared record.
+const MIN_DIRECT_BYTES: usize = 8 << 10;
+/// An empty queue keeps no more room than this.
+const KEPT_BYTES: usize = 4 << 10;
+/// The most system calls for one link in one flush.
+const FLUSH_WRITES: usize = 4;
+
+/// What a link has to send. Frames stay unsealed until the socket has room, so a stalled peer costs no CPU.
+#[derive(Default)]
+pub(crate) struct Outbox {
+    /// Records that the socket has not taken.
+    pub(crate) sealed: Vec<u8>,
+    /// Lengths, heads and short tails, end to end.
+    copied: VecDeque<u8>,
+    /// Each long tail, and how many copied bytes come between it and the one before.
+    shared: VecDeque<(usize, Bytes)>,
+    /// The copied bytes after the last long tail.
+    trailing_bytes: usize,
+    unsealed_bytes: usize,
+    progress_at: Option<Instant>,
+}
+
+impl Outbox {
+    pub(crate) fn queued_bytes(&self) -> usize {
+        self.unsealed_bytes + self.sealed.len()
+    }
+
+    pub(crate) fn stalled_since(&self) -> Option<Instant> {
+        self.progress_at.filter(|_| self.queued_bytes() > 0)
+    }
+
+    pub(crate) fn push(&mut self, head: &[u8], tail: Bytes, now: Instant) {
+        if self.queued_bytes() == 0 {
+            self.progress_at = Some(now);
+        }
+        let frame_bytes = head.len() + tail.len();
+        self.unsealed_bytes += LENGTH_BYTES + frame_bytes;
+        self.copy(&(frame_bytes as u32).to_le_bytes());
+        self.copy(head);
+        if tail.len() < MIN_SHARED_BYTES {
+            self.copy(&tail);
+        } else {
+            self.shared.push_back((std::mem::take(&mut self.trailing_bytes), tail));
+        }
+    }
+
+    /// Writes a turn's share: only records if there is no session yet. Returns false if the socket is full.
+    pub(crate) fn flush(
+        &mut self,
+        socket: &mut impl Write,
+        session: Option<&mut Session>,
+        scratch: &mut [u8],
+        now: Instant,
+    ) -> Result<bool, Error> {
+        if !self.sealed.is_empty() {
+            let written = write(socket, &self.sealed)?;
+            self.progress_at = if written > 0 { Some(now) } else { self.progress_at };
+            if written < self.sealed.len() {
+                self.sealed.drain(..written);
+                return Ok(false);
+            }
+            self.sealed = Vec::new();
+        }
+        let Some(session) = session else { return Ok(true) };
+        for _ in 0..FLUSH_WRITES {
+            let mut filled = 0;
+            while self.unsealed_bytes > 0 && scratch.len() - filled >= MAX_SEALED_BYTES {
+                filled += self.seal_next(session, &mut scratch[filled..])?;
+            }
+            if filled == 0 {
+                self.copied.shrink_to(KEPT_BYTES);
+                self.shared.shrink_to(KEPT_BYTES / size_of::<(usize, Bytes)>());
+                break;
+            }
+            let written = write(socket, &scratch[..filled])?;
+            self.progress_at = if written > 0 { Some(now) } else { self.progress_at };
+            if written < filled {
+                self.sealed = scratch[written..filled].to_vec();
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn copy(&mut self, bytes: &[u8]) {
+        self.copied.extend(bytes);
+        self.trailing_bytes += bytes.len();
+    }
+
+    fn seal_next(&mut self, session: &mut Session, out: &mut [u8]) -> Result<usize, Error> {
+        if let Some((0, tail)) = self.shared.front()
+            && tail.len() >= MIN_DIRECT_BYTES
+        {
+            let length = tail.len().min(MAX_CONTENT_BYTES);
+            let written = session.seal(Content::From(&tail[..length]), out)?;
+            self.consume(length);
+            return Ok(written);
+        }
+        let mut length = 0;
+        while self.unsealed_bytes > 0 && length < MAX_CONTENT_BYTES {
+            let next = match self.shared.front() {
+                Some((0, tail)) if tail.len() >= MIN_DIRECT_BYTES => break,
+                Some((0, tail)) => tail,
+                Some((before, _)) => &self.copied.chunk()[..self.copied.chunk().len().min(*before)],
+                None => self.copied.chunk(),
+            };
+            let taken = next.len().min(MAX_CONTENT_BYTES - length);
+            out[HEADER_BYTES + length..][..taken].copy_from_slice(&next[..taken]);
+            length += taken;
+            self.consume(taken);
+        }
+        session.seal(Content::InPlace(length), out)
+    }
+
+    /// Drops the next `bytes`, which are all copied or all of one tail.
+    fn consume(&mut self, bytes: usize) {
+        self.unsealed_bytes -= bytes;
+        match self.shared.front_mut() {
+            Some((0, tail)) if tail.len() == bytes => drop(self.shared.pop_front()),
+            Some((0, tail)) => tail.advance(bytes),
+            next => {
+                *next.map_or(&mut self.trailing_bytes, |(before, _)| before) -= bytes;
+                self.copied.advance(bytes);
+            }
+        }
+    }
+}
+
+fn write(socket: &mut impl Write, bytes: &[u8]) -> io::Result<usize> {
+    loop {
+        match socket.write(bytes) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(0),
+            outcome => return outcome,
+        }
+    }
+}

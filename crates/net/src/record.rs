@@ -1,0 +1,162 @@
+//! TLS 1.3 records, once the handshake is over (RFC 8446, section 5).
+//!
+//! rustls copies and allocates for every record, in both of its interfaces. So it is used as it is with kernel TLS:
+//! it shakes hands and derives the keys, and records are sealed and opened here, straight from one buffer into the
+//! next. The other end may be any TLS library, and the tests run against rustls's own records.
+
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use rustls::client::ClientConnectionData;
+use rustls::kernel::KernelConnection;
+use rustls::server::ServerConnectionData;
+use rustls::{ConnectionTrafficSecrets, ExtractedSecrets, InvalidMessage};
+
+use crate::Error;
+
+pub(crate) const HEADER_BYTES: usize = 5;
+pub(crate) const MAX_CONTENT_BYTES: usize = 16384;
+const TAG_BYTES: usize = 16;
+/// The most that one call of [`Session::seal`] writes: a full record, and a change of key.
+pub(crate) const MAX_SEALED_BYTES: usize = MAX_CONTENT_BYTES + KEY_UPDATE.len() + 2 * (HEADER_BYTES + 1 + TAG_BYTES);
+
+const ALERT: u8 = 21;
+const HANDSHAKE: u8 = 22;
+const APPLICATION_DATA: u8 = 23;
+const KEY_UPDATE: [u8; 5] = [24, 0, 0, 1, 0];
+
+/// AES-GCM allows 2^24 full records under one key. Unit tests change keys all the time, to show that it works.
+const RECORDS_PER_KEY: u64 = if cfg!(test) { 3 } else { 1 << 23 };
+
+/// The length of the record at the start of `bytes`, with its header, if all of it is there.
+pub(crate) fn whole_record(bytes: &[u8]) -> Result<Option<usize>, Error> {
+    let Some(&[kind, _, _, high, low]) = bytes.first_chunk() else { return Ok(None) };
+    let body_bytes = usize::from(u16::from_be_bytes([high, low]));
+    if !(20..=APPLICATION_DATA).contains(&kind) {
+        return Err(rustls::Error::from(InvalidMessage::InvalidContentType).into());
+    }
+    if body_bytes > MAX_CONTENT_BYTES + 256 {
+        return Err(rustls::Error::PeerSentOversizedRecord.into());
+    }
+    Ok(Some(HEADER_BYTES + body_bytes).filter(|&length| length <= bytes.len()))
+}
+
+/// The room that [`Session::open`] needs for a record of this length.
+pub(crate) fn opened_bytes(record_bytes: usize) -> usize {
+    record_bytes.saturating_sub(HEADER_BYTES + TAG_BYTES)
+}
+
+/// What derives the next keys.
+pub(crate) enum Schedule {
+    Client(KernelConnection<ClientConnectionData>),
+    Server(KernelConnection<ServerConnectionData>),
+}
+
+/// The key of one direction.
+struct Direction {
+    key: LessSafeKey,
+    iv: [u8; 12],
+    sequence: u64,
+}
+
+impl Direction {
+    fn new((sequence, secrets): (u64, ConnectionTrafficSecrets)) -> Result<Self, Error> {
+        let unusable = || rustls::Error::General("the cipher is not AES-128-GCM".into());
+        let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else { return Err(unusable().into()) };
+        let key = UnboundKey::new(&AES_128_GCM, key.as_ref()).map_err(|_| unusable())?;
+        Ok(Self { key: LessSafeKey::new(key), iv: iv.as_ref().try_into().map_err(|_| unusable())?, sequence })
+    }
+
+    fn next_nonce(&mut self) -> Nonce {
+        let mut nonce = self.iv;
+        nonce[4..].iter_mut().zip(self.sequence.to_be_bytes()).for_each(|(byte, count)| *byte ^= count);
+        self.sequence += 1;
+        Nonce::assume_unique_for_key(nonce)
+    }
+
+    fn seal(&mut self, kind: u8, content: Content, out: &mut [u8]) -> Result<usize, Error> {
+        let length = match content {
+            Content::From(bytes) => bytes.len(),
+            Content::InPlace(length) => length,
+        };
+        let body_bytes = length + 1 + TAG_BYTES;
+        let [high, low] = (body_bytes as u16).to_be_bytes();
+        let header = [APPLICATION_DATA, 3, 3, high, low];
+        out[..HEADER_BYTES].copy_from_slice(&header);
+        let body = &mut out[HEADER_BYTES..][..body_bytes];
+        let (nonce, header) = (self.next_nonce(), Aad::from(header));
+        let sealed = match content {
+            Content::From(bytes) => {
+                let (text, trailer) = body.split_at_mut(length);
+                self.key.seal_out_of_place_scatter(nonce, header, bytes, text, &[kind], trailer)
+            }
+            Content::InPlace(_) => {
+                body[length] = kind;
+                let (text, trailer) = body.split_at_mut(length + 1);
+                self.key
+                    .seal_in_place_separate_tag(nonce, header, text)
+                    .map(|tag| trailer.copy_from_slice(tag.as_ref()))
+            }
+        };
+        sealed.map_err(|_| rustls::Error::EncryptError)?;
+        Ok(HEADER_BYTES + body_bytes)
+    }
+}
+
+/// What goes into a record: at most [`MAX_CONTENT_BYTES`].
+#[derive(Clone, Copy)]
+pub(crate) enum Content<'a> {
+    From(&'a [u8]),
+    /// This many bytes that are already in the output, after room for the header.
+    InPlace(usize),
+}
+
+/// The keys of a link that is up.
+pub(crate) struct Session {
+    schedule: Schedule,
+    sending: Direction,
+    receiving: Direction,
+    update_requested: bool,
+}
+
+impl Session {
+    pub(crate) fn new(secrets: ExtractedSecrets, schedule: Schedule) -> Result<Self, Error> {
+        let (sending, receiving) = (Direction::new(secrets.tx)?, Direction::new(secrets.rx)?);
+        Ok(Self { schedule, sending, receiving, update_requested: false })
+    }
+
+    /// Writes a record at the start of `out`, which has [`MAX_SEALED_BYTES`], and returns the bytes written.
+    pub(crate) fn seal(&mut self, content: Content, out: &mut [u8]) -> Result<usize, Error> {
+        let mut written = self.sending.seal(APPLICATION_DATA, content, out)?;
+        if self.sending.sequence >= RECORDS_PER_KEY || std::mem::take(&mut self.update_requested) {
+            written += self.sending.seal(HANDSHAKE, Content::From(&KEY_UPDATE), &mut out[written..])?;
+            self.sending = Direction::new(match &mut self.schedule {
+                Schedule::Client(schedule) => schedule.update_tx_secret()?,
+                Schedule::Server(schedule) => schedule.update_tx_secret()?,
+            })?;
+        }
+        Ok(written)
+    }
+
+    /// Opens a whole record into `out`, which has [`opened_bytes`], and returns how much of it is application data.
+    pub(crate) fn open(&mut self, record: &[u8], out: &mut [u8]) -> Result<usize, Error> {
+        let (header, body) = record.split_at(HEADER_BYTES);
+        let (text, tag) = body.split_last_chunk::<TAG_BYTES>().ok_or(rustls::Error::DecryptError)?;
+        let nonce = self.receiving.next_nonce();
+        let opened = self.receiving.key.open_separate_gather(nonce, Aad::from(header), text, tag, out);
+        opened.map_err(|_| rustls::Error::DecryptError)?;
+        let length = out.iter().rposition(|&byte| byte != 0).ok_or(rustls::Error::DecryptError)?;
+        match (out[length], &out[..length]) {
+            (APPLICATION_DATA, _) => Ok(length),
+            (HANDSHAKE, &[24, 0, 0, 1, requested @ (0 | 1)]) => {
+                self.update_requested |= requested == 1;
+                self.receiving = Direction::new(match &mut self.schedule {
+                    Schedule::Client(schedule) => schedule.update_rx_secret()?,
+                    Schedule::Server(schedule) => schedule.update_rx_secret()?,
+                })?;
+                Ok(0)
+            }
+            (ALERT, &[_, 0]) => Err(Error::Closed),
+            (ALERT, &[_, description]) => Err(rustls::Error::AlertReceived(description.into()).into()),
+            _ => Err(rustls::Error::from(InvalidMessage::UnexpectedMessage("after the handshake")).into()),
+        }
+    }
+}
