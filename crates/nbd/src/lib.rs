@@ -33,8 +33,10 @@ mod buffers;
 mod connection;
 mod event;
 mod negotiation;
+mod probe;
 mod transmission;
 pub mod wire;
 
 pub use connection::Connection;
 pub use event::{Command, Event, Export, Extent, Failure, MAX_PAYLOAD_BYTES, Ticket, TlsPolicy, Violation};
+pub use probe::Probe;
