@@ -5,6 +5,8 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 
+use crate::memo::recall;
+
 /// A node's identity: an Ed25519 public key, written as 64 hex digits.
 #[derive(
     Clone,
@@ -29,8 +31,11 @@ pub struct BadKey;
 
 impl PublicKey {
     pub(crate) fn signed(&self, message: &[u8], signature: &[u8; 64]) -> bool {
-        VerifyingKey::from_bytes(&self.0)
-            .is_ok_and(|key| key.verify_strict(message, &Signature::from_bytes(signature)).is_ok())
+        let check = || {
+            VerifyingKey::from_bytes(&self.0)
+                .is_ok_and(|key| key.verify_strict(message, &Signature::from_bytes(signature)).is_ok())
+        };
+        recall(&[b"check", &self.0, signature, message], || [check().into(); 32]) == [1; 32]
     }
 }
 
@@ -90,10 +95,10 @@ impl NodeKey {
 
     /// The X25519 secret that this node shares with `peer`. If `peer` is no key, nobody shares it.
     pub fn agree(&self, peer: &PublicKey) -> [u8; 32] {
-        match VerifyingKey::from_bytes(&peer.0) {
+        recall(&[b"agree", &self.seed(), &peer.0], || match VerifyingKey::from_bytes(&peer.0) {
             Ok(peer) => peer.to_montgomery().mul_clamped(self.0.to_scalar_bytes()).to_bytes(),
             Err(_) => blake3::derive_key("stonework 1 unshared secret", &self.seed()),
-        }
+        })
     }
 
     pub(crate) fn sign(&self, message: &[u8]) -> [u8; 64] {

@@ -3,12 +3,14 @@
 mod group;
 mod ids;
 mod keys;
+mod memo;
 mod signed;
 mod volume;
 
 pub use group::{Endpoint, Group, Seat};
 pub use ids::{BlockId, DiskId, Epoch, ExtentId, Generation, GrantId, GroupId, ServerId, VolumeId};
 pub use keys::{BadKey, NodeKey, PublicKey};
+pub use memo::remember_curve_operations;
 pub use signed::{BadRecord, Record, Signed, Verified};
 pub use stonework_seal::{Code, Position};
 pub use volume::{Access, EXTENT_BYTES, Grant, MAX_BLOCKS_IN_EXTENT, Pass, Volume};
