@@ -1,0 +1,86 @@
+//! What a gateway or a library client hears of its volumes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stonework_map::{Access, BadRecord, Grant, Group, Pass, PublicKey, Signed, Volume, VolumeId};
+
+/// Names one `attach` of one volume to one node. Never reused: a change of mode is a new attachment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct AttachmentId(pub u64);
+
+/// A volume that the admin has attached to this node.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Attachment {
+    /// A new one calls for [`open`](crate::ManagerClient::open); one that is no longer listed has been revoked.
+    pub id: AttachmentId,
+    /// The volume.
+    pub volume: VolumeId,
+    /// The volume's name.
+    pub name: String,
+    /// What the node may do.
+    pub access: Access,
+    /// Rises with the volume's record and those of its groups. One above [`Opened::revision`] calls for
+    /// [`refresh`](crate::ManagerClient::refresh).
+    pub revision: u64,
+}
+
+/// All of a node's attachments.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Attachments {
+    /// Names this very list, for the next [`watch`](crate::ManagerClient::watch). Never 0.
+    pub digest: u64,
+    /// At most [`Attachments::MAX`].
+    pub list: Vec<Attachment>,
+}
+
+impl Attachments {
+    /// The most volumes that one node may have attached.
+    pub const MAX: usize = 2048;
+}
+
+/// A node's word that a volume is ready for use.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Serving {
+    /// The attachment that it opened.
+    pub attachment: AttachmentId,
+    /// Where a guest finds it, such as `nbd://127.0.0.1:10809/vol0`.
+    pub uri: Option<String>,
+}
+
+/// An [`Opened`] as it travels.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedOpened {
+    /// The attachment that was opened.
+    pub attachment: Attachment,
+    /// The volume's record.
+    pub volume: Signed<Volume>,
+    /// The caller's grant.
+    pub grant: Signed<Grant>,
+    /// Each of the volume's groups.
+    pub groups: Vec<Signed<Group>>,
+}
+
+/// An attachment in use.
+#[derive(Clone, Debug)]
+pub struct Opened {
+    /// The attachment that was opened.
+    pub attachment: AttachmentId,
+    /// The volume's name.
+    pub name: String,
+    /// The [`Attachment::revision`] that the pass is as new as.
+    pub revision: u64,
+    /// All that it takes to use the volume.
+    pub pass: Pass,
+}
+
+impl SignedOpened {
+    /// Checks every signature.
+    pub fn verify(self, manager: &PublicKey) -> Result<Opened, BadRecord> {
+        let pass = Pass {
+            volume: self.volume.verify(manager)?,
+            grant: self.grant.verify(manager)?,
+            groups: self.groups.into_iter().map(|group| group.verify(manager)).collect::<Result<_, _>>()?,
+        };
+        let Attachment { id, name, revision, .. } = self.attachment;
+        Ok(Opened { attachment: id, name, revision, pass })
+    }
+}

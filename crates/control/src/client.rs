@@ -1,0 +1,324 @@
+//! Typed, blocking calls to the manager.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use stonework_map::{Access, BadRecord, NodeKey, PublicKey};
+use stonework_net::{self as net, Connection};
+use stonework_protocol::Accusation;
+
+use crate::message::{self, AdminRequest, BadMessage, MAX_ACCUSATIONS, NodeRequest, Reply, Request, Response};
+use crate::{
+    Attachments, Health, ManagerAddress, NodeView, Opened, Orders, Refusal, RefusalKind, Report, Role, ServerView,
+    Serving, Status, VolumeSpec, VolumeView,
+};
+
+/// Why a call failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// No answer came. The call may or may not have taken effect.
+    #[error("cannot reach the manager at {address}: {reason}\nhint: check that it runs, and its address and key")]
+    Unreachable {
+        /// The last address tried.
+        address: String,
+        /// What went wrong there.
+        reason: net::Error,
+    },
+    /// The manager said no.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The answer makes no sense.
+    #[error("cannot understand the manager: {0}")]
+    Message(#[from] BadMessage),
+    /// A record in the answer is false.
+    #[error("cannot believe the manager: {0}")]
+    Record(#[from] BadRecord),
+}
+
+impl Error {
+    /// Why the manager said no, if it did.
+    pub fn refusal(&self) -> Option<RefusalKind> {
+        if let Self::Refused(refusal) = self { Some(refusal.kind) } else { None }
+    }
+}
+
+/// Takes the one kind of reply that a call can have.
+macro_rules! reply {
+    ($reply:expr, $kind:ident) => {
+        match $reply? {
+            Reply::$kind(value) => Ok(value),
+            _ => Err(Error::Message(BadMessage::Malformed)),
+        }
+    };
+}
+
+/// One connection to the manager, made at the first call and again after any failure.
+///
+/// A call does not wait for a manager that is down: it fails, and the caller decides when to try again. A clone has a
+/// connection of its own.
+pub struct ManagerClient {
+    key: NodeKey,
+    manager: ManagerAddress,
+    timeout: Duration,
+    link: Option<Connection>,
+    /// The address to try first, which is the last that worked.
+    preferred: usize,
+}
+
+impl Clone for ManagerClient {
+    fn clone(&self) -> Self {
+        Self { key: self.key.clone(), manager: self.manager.clone(), link: None, ..*self }
+    }
+}
+
+impl ManagerClient {
+    /// A client that shows `key`.
+    pub fn new(key: NodeKey, manager: ManagerAddress) -> Self {
+        Self { key, manager, timeout: Duration::from_secs(15), link: None, preferred: 0 }
+    }
+
+    /// Limits each attempt to connect, and each wait for an answer. The default is 15 s.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// The key that signs the map.
+    pub fn manager_key(&self) -> PublicKey {
+        self.manager.key
+    }
+
+    fn call(&mut self, request: &Request, held: Duration) -> Result<Reply, Error> {
+        let frame = message::encode(request);
+        let patience = self.timeout.saturating_add(held);
+        // A connection that was idle may have outlived its manager, which says nothing of the present one.
+        if let Some(mut link) = self.link.take() {
+            match exchange(&mut link, &frame, patience) {
+                Ok(answer) => return self.answered(link, &answer),
+                Err(reason @ net::Error::TimedOut) => return Err(self.unreachable(reason)),
+                Err(_) => {}
+            }
+        }
+        let mut link = self.connect()?;
+        let answer = exchange(&mut link, &frame, patience).map_err(|reason| self.unreachable(reason))?;
+        self.answered(link, &answer)
+    }
+
+    fn answered(&mut self, link: Connection, answer: &[u8]) -> Result<Reply, Error> {
+        let response: Response = message::decode(answer)?;
+        self.link = Some(link);
+        Ok(response?)
+    }
+
+    fn connect(&mut self) -> Result<Connection, Error> {
+        let count = self.manager.addresses.len();
+        let first = self.preferred;
+        let mut reason = net::Error::Io(io::Error::other("no address is configured"));
+        for step in 0..count {
+            self.preferred = (first + step) % count;
+            let address = &self.manager.addresses[self.preferred];
+            match Connection::connect(address, &self.key, &self.manager.key, message::PROTOCOL, self.timeout) {
+                Ok(link) => return Ok(link),
+                Err(error) => reason = error,
+            }
+        }
+        Err(self.unreachable(reason))
+    }
+
+    fn unreachable(&self, reason: net::Error) -> Error {
+        Error::Unreachable { address: self.manager.addresses.get(self.preferred).cloned().unwrap_or_default(), reason }
+    }
+
+    fn node(&mut self, request: NodeRequest) -> Result<Reply, Error> {
+        self.call(&Request::Node(request), Duration::ZERO)
+    }
+
+    fn admin(&mut self, request: AdminRequest) -> Result<Reply, Error> {
+        self.call(&Request::Admin(request), Duration::ZERO)
+    }
+}
+
+/// For servers.
+impl ManagerClient {
+    /// Reports, and waits about a second at most for orders. Call it again at once, on the same client: a server
+    /// counts as down when its connection closes, or when it has been silent for a few seconds.
+    pub fn heartbeat(&mut self, mut report: Report) -> Result<Orders, Error> {
+        report.accusations.truncate(MAX_ACCUSATIONS);
+        reply!(self.call(&Request::Heartbeat(Box::new(report)), Duration::from_secs(1)), Orders)
+    }
+}
+
+/// For gateways and library clients.
+impl ManagerClient {
+    /// Says which volumes this node serves, and returns its attachments as soon as their digest is not `seen` (at
+    /// first, pass 0), or else after `wait`, of which the manager allows a minute.
+    pub fn watch(&mut self, seen: u64, serving: &[Serving], wait: Duration) -> Result<Attachments, Error> {
+        let wait_ms = wait.as_millis().try_into().unwrap_or(u32::MAX);
+        let request = Request::Node(NodeRequest::Watch { seen, serving: serving.to_vec(), wait_ms });
+        reply!(self.call(&request, Duration::from_millis(wait_ms.into())), Attachments)
+    }
+
+    /// Gets a pass for a volume that is attached to this node. If that is exclusive, it takes the next generation,
+    /// and so deposes whichever process opened it before.
+    pub fn open(&mut self, volume: &str) -> Result<Opened, Error> {
+        Ok(reply!(self.node(NodeRequest::Open { volume: volume.into() }), Opened)?.verify(&self.manager.key)?)
+    }
+
+    /// Gets the newest records, without taking a generation. An exclusive holder keeps its grant; any other gets a
+    /// new one if a fence has moved. [`RefusalKind::NotAttached`] means that the holder is deposed for good.
+    pub fn refresh(&mut self, opened: &Opened) -> Result<Opened, Error> {
+        let request = NodeRequest::Refresh { attachment: opened.attachment, grant: opened.pass.grant.id };
+        Ok(reply!(self.node(request), Opened)?.verify(&self.manager.key)?)
+    }
+
+    /// Tells the manager what this node saw others do wrong.
+    pub fn accuse(&mut self, accusations: &[Accusation]) -> Result<(), Error> {
+        self.node(NodeRequest::Accuse(accusations.iter().take(MAX_ACCUSATIONS).copied().collect())).map(drop)
+    }
+}
+
+/// For admins: volumes.
+impl ManagerClient {
+    /// Creates a volume, which takes no space until it is written.
+    pub fn create_volume(&mut self, spec: VolumeSpec) -> Result<VolumeView, Error> {
+        reply!(self.admin(AdminRequest::CreateVolume(spec)), Volume)
+    }
+
+    /// Every volume, by name.
+    pub fn list_volumes(&mut self) -> Result<Vec<VolumeView>, Error> {
+        all_pages(|last: Option<&VolumeView>| {
+            reply!(self.admin(AdminRequest::ListVolumes { after: last.map(|view| view.name.clone()) }), Volumes)
+        })
+    }
+
+    /// One volume.
+    pub fn show_volume(&mut self, name: &str) -> Result<VolumeView, Error> {
+        reply!(self.admin(AdminRequest::ShowVolume { name: name.into() }), Volume)
+    }
+
+    /// Grows a volume.
+    pub fn resize_volume(&mut self, name: &str, size_bytes: u64) -> Result<VolumeView, Error> {
+        reply!(self.admin(AdminRequest::ResizeVolume { name: name.into(), size_bytes }), Volume)
+    }
+
+    /// Destroys a volume and its data. One that is attached takes `force`.
+    pub fn delete_volume(&mut self, name: &str, force: bool) -> Result<(), Error> {
+        self.admin(AdminRequest::DeleteVolume { name: name.into(), force }).map(drop)
+    }
+
+    /// Lets a node open a volume. `force` revokes the writers that are in the way. Repeating it changes nothing.
+    pub fn attach(&mut self, volume: &str, node: &str, access: Access, force: bool) -> Result<VolumeView, Error> {
+        reply!(self.admin(AdminRequest::Attach { volume: volume.into(), node: node.into(), access, force }), Volume)
+    }
+
+    /// Revokes one node's attachment, or all of them.
+    pub fn detach(&mut self, volume: &str, node: Option<&str>) -> Result<VolumeView, Error> {
+        reply!(self.admin(AdminRequest::Detach { volume: volume.into(), node: node.map(Into::into) }), Volume)
+    }
+}
+
+/// For admins: nodes.
+impl ManagerClient {
+    /// Registers a server, which takes its share once it reports. Repeating it changes nothing.
+    pub fn add_server(&mut self, name: &str, key: PublicKey, domain: &str) -> Result<ServerView, Error> {
+        reply!(self.admin(AdminRequest::AddServer { name: name.into(), key, domain: domain.into() }), Server)
+            .map(|view| *view)
+    }
+
+    /// Every server, in the order in which they were added.
+    pub fn list_servers(&mut self) -> Result<Vec<ServerView>, Error> {
+        reply!(self.admin(AdminRequest::ListServers), Servers)
+    }
+
+    /// Begins to move a server's groups to others; or, if `drain` is false, lets it take its share again.
+    pub fn drain_server(&mut self, name: &str, drain: bool) -> Result<ServerView, Error> {
+        reply!(self.admin(AdminRequest::DrainServer { name: name.into(), drain }), Server).map(|view| *view)
+    }
+
+    /// Forgets a server that holds nothing. With `force`, one that still does is given up for dead: it is replaced
+    /// without a grace period, and forgotten once that is done.
+    pub fn remove_server(&mut self, name: &str, force: bool) -> Result<(), Error> {
+        self.admin(AdminRequest::RemoveServer { name: name.into(), force }).map(drop)
+    }
+
+    /// Registers a gateway or a library client. Repeating it changes nothing.
+    pub fn add_node(&mut self, name: &str, key: PublicKey, role: Role) -> Result<(), Error> {
+        self.admin(AdminRequest::AddNode { name: name.into(), key, role }).map(drop)
+    }
+
+    /// Every gateway and library client, by name.
+    pub fn list_nodes(&mut self) -> Result<Vec<NodeView>, Error> {
+        all_pages(|last: Option<&NodeView>| {
+            reply!(self.admin(AdminRequest::ListNodes { after: last.map(|view| view.name.clone()) }), Nodes)
+        })
+    }
+
+    /// Forgets a gateway or a library client. One with attachments takes `force`, which revokes them.
+    pub fn remove_node(&mut self, name: &str, force: bool) -> Result<(), Error> {
+        self.admin(AdminRequest::RemoveNode { name: name.into(), force }).map(drop)
+    }
+}
+
+/// For admins: the cluster.
+impl ManagerClient {
+    /// The cluster, by the latest reports.
+    pub fn status(&mut self) -> Result<Status, Error> {
+        self.status_since(0)
+    }
+
+    /// Has every server compare all that it holds with its peers now. Returns the check's number.
+    pub fn start_check(&mut self) -> Result<u64, Error> {
+        reply!(self.admin(AdminRequest::StartCheck), Number)
+    }
+
+    /// The cluster, where a member counts as whole only if it has passed that check or a later one.
+    pub fn status_since(&mut self, check: u64) -> Result<Status, Error> {
+        reply!(self.admin(AdminRequest::Status { check }), Status).map(|status| *status)
+    }
+
+    /// Starts a check, and waits until all have passed it, through any restart of the manager. Each status on the way
+    /// goes to `progress`. Returns the last, which is not `ok` if the time ran out.
+    pub fn wait_ok(&mut self, patience: Duration, mut progress: impl FnMut(&Status)) -> Result<Status, Error> {
+        let started = Instant::now();
+        let mut check = None;
+        loop {
+            let status = check.map_or_else(|| self.start_check(), Ok).and_then(|number| {
+                check = Some(number);
+                self.status_since(number)
+            });
+            match status {
+                _ if started.elapsed() >= patience => return status,
+                Ok(status) if status.health != Health::Ok => progress(&status),
+                Err(Error::Unreachable { .. }) => {}
+                _ => return status,
+            }
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    }
+
+    /// Has every server read and check all that it holds now. Returns the number that [`Status::scrub`] will show.
+    pub fn start_scrub(&mut self) -> Result<u64, Error> {
+        reply!(self.admin(AdminRequest::StartScrub), Number)
+    }
+
+    /// Sets the throttle on each server's rebuilding; `None` for no limit.
+    pub fn set_rebuild_rate(&mut self, bytes_per_second: Option<u64>) -> Result<(), Error> {
+        self.admin(AdminRequest::SetRebuildRate { bytes_per_second }).map(drop)
+    }
+}
+
+fn exchange(link: &mut Connection, frame: &[u8], patience: Duration) -> Result<Vec<u8>, net::Error> {
+    link.set_timeout(patience);
+    link.send(frame)?;
+    link.receive(message::MAX_RESPONSE_BYTES)
+}
+
+fn all_pages<T>(mut page_after: impl FnMut(Option<&T>) -> Result<Vec<T>, Error>) -> Result<Vec<T>, Error> {
+    let mut all = Vec::new();
+    loop {
+        let page = page_after(all.last())?;
+        if page.is_empty() {
+            return Ok(all);
+        }
+        all.extend(page);
+    }
+}

@@ -1,0 +1,82 @@
+//! What a server and the manager tell each other.
+//!
+//! A server loops: it sends a [`Report`], obeys the [`Orders`] that come back, and reports again at once. The manager
+//! sets the pace, by holding its answer for about a second unless it has news or is waiting for some.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stonework_map::{DiskId, Group, ServerId, Signed, Volume};
+use stonework_protocol::Accusation;
+use stonework_protocol::member::{Counters, GroupStatus};
+
+/// How far a server has read the records that concern it. A process starts with the default, and is sent them all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cursor {
+    /// Names one reading from the start.
+    pub feed: u64,
+    /// The last item of it that arrived.
+    pub position: u64,
+}
+
+/// How full a server's disk is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Usage {
+    /// What the store takes up.
+    pub used_bytes: u64,
+    /// What it could still grow by.
+    pub free_bytes: u64,
+    /// Whether it refuses new data.
+    pub full: bool,
+}
+
+/// How far the latest scrub that was ordered has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ScrubProgress {
+    /// The [`Orders::scrub`] that it obeys, or 0 if this process has had none.
+    pub number: u64,
+    /// How far it has come, in thousandths.
+    pub progress_permille: u16,
+    /// Whether it has read everything.
+    pub finished: bool,
+    /// The pieces and records that it found damaged.
+    pub damaged: u64,
+}
+
+/// A server's word on itself, as of now.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    /// That of the last orders that this process obeyed.
+    pub cursor: Cursor,
+    /// The `host:port` at which others reach it.
+    pub address: String,
+    /// Its store's name.
+    pub disk: DiskId,
+    /// How full that is.
+    pub usage: Usage,
+    /// Its state in each group that it is a member of.
+    pub groups: Vec<GroupStatus>,
+    /// Its counts.
+    pub counters: Counters,
+    /// Its scrub.
+    pub scrub: ScrubProgress,
+    /// Those made since the last report. The manager reads [`MAX_ACCUSATIONS`](crate::message::MAX_ACCUSATIONS).
+    pub accusations: Vec<Accusation>,
+}
+
+/// The manager's answer to a [`Report`]. Obeying it twice does no harm.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Orders {
+    /// The server's name in the map.
+    pub server: ServerId,
+    /// For the next report.
+    pub cursor: Cursor,
+    /// Records that changed, those of groups that the server has left included. Take them before the volumes.
+    pub groups: Vec<Signed<Group>>,
+    /// Records that changed, those of deleted volumes included.
+    pub volumes: Vec<Signed<Volume>>,
+    /// For `Member::check`, when it is above the last one that this process passed on. It never falls.
+    pub check: u64,
+    /// A scrub to run now at full speed, unless this process has already begun the one of that number.
+    pub scrub: Option<u64>,
+    /// The throttle on rebuilding; `None` for no limit.
+    pub rebuild_bytes_per_second: Option<u64>,
+}

@@ -1,0 +1,23 @@
+//! How nodes and admins talk to the manager: its messages, a blocking client, key files and configuration.
+//!
+//! This crate knows nothing of how the manager decides. Records arrive [`Signed`](stonework_map::Signed), and are
+//! believed for their signature, not for the link that brought them.
+
+mod attachment;
+mod client;
+mod config;
+mod heartbeat;
+mod key_file;
+pub mod message;
+mod refusal;
+mod status;
+mod view;
+
+pub use attachment::{Attachment, AttachmentId, Attachments, Opened, Serving, SignedOpened};
+pub use client::{Error, ManagerClient};
+pub use config::{ConfigError, ManagerAddress, NodeConfig, beside, read_toml};
+pub use heartbeat::{Cursor, Orders, Report, ScrubProgress, Usage};
+pub use key_file::{KeyFileError, create_key, load_key, load_or_create_key};
+pub use refusal::{Refusal, RefusalKind};
+pub use status::{Health, MoveView, ScrubView, ServerCounts, Space, Status, Suspect};
+pub use view::{AttachmentView, NodeView, Role, ServerState, ServerView, VolumeSpec, VolumeView};

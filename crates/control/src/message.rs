@@ -1,0 +1,133 @@
+//! The manager's wire format: one frame asks, and one frame answers, in turn.
+//!
+//! A frame is one byte of [`VERSION`], then Borsh. [`ManagerClient`](crate::ManagerClient) documents each call.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stonework_map::{Access, GrantId, PublicKey};
+use stonework_protocol::Accusation;
+
+use crate::{
+    AttachmentId, Attachments, NodeView, Orders, Refusal, Report, Role, ServerView, Serving, SignedOpened, Status,
+    VolumeSpec, VolumeView,
+};
+
+/// Names the protocol in the handshake.
+pub const PROTOCOL: &str = "stonework-control";
+
+/// The format of the frames.
+pub const VERSION: u8 = 1;
+
+/// The longest request.
+pub const MAX_REQUEST_BYTES: usize = 1 << 20;
+
+/// The longest response.
+pub const MAX_RESPONSE_BYTES: usize = 16 << 20;
+
+/// The accusations that the manager reads from one request.
+pub const MAX_ACCUSATIONS: usize = 256;
+
+/// What a caller asks.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// From a server.
+    Heartbeat(Box<Report>),
+    /// From a gateway or a library client.
+    Node(NodeRequest),
+    /// From an admin.
+    Admin(AdminRequest),
+}
+
+/// What a gateway or a library client asks.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum NodeRequest {
+    Watch { seen: u64, serving: Vec<Serving>, wait_ms: u32 },
+    Open { volume: String },
+    Refresh { attachment: AttachmentId, grant: GrantId },
+    Accuse(Vec<Accusation>),
+}
+
+/// What an admin asks.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum AdminRequest {
+    CreateVolume(VolumeSpec),
+    ListVolumes { after: Option<String> },
+    ShowVolume { name: String },
+    ResizeVolume { name: String, size_bytes: u64 },
+    DeleteVolume { name: String, force: bool },
+    Attach { volume: String, node: String, access: Access, force: bool },
+    Detach { volume: String, node: Option<String> },
+    AddServer { name: String, key: PublicKey, domain: String },
+    ListServers,
+    DrainServer { name: String, drain: bool },
+    RemoveServer { name: String, force: bool },
+    AddNode { name: String, key: PublicKey, role: Role },
+    ListNodes { after: Option<String> },
+    RemoveNode { name: String, force: bool },
+    Status { check: u64 },
+    StartCheck,
+    StartScrub,
+    SetRebuildRate { bytes_per_second: Option<u64> },
+}
+
+/// What the manager answers, if it does not refuse.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum Reply {
+    Done,
+    Number(u64),
+    Orders(Orders),
+    Attachments(Attachments),
+    Opened(Box<SignedOpened>),
+    Volume(VolumeView),
+    /// The next page, by name: empty after the last.
+    Volumes(Vec<VolumeView>),
+    Server(Box<ServerView>),
+    Servers(Vec<ServerView>),
+    /// The next page, by name: empty after the last.
+    Nodes(Vec<NodeView>),
+    Status(Box<Status>),
+}
+
+/// The frame that answers a [`Request`].
+pub type Response = Result<Reply, Refusal>;
+
+/// Why a frame is not a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadMessage {
+    /// The other side runs another release.
+    #[error("the message is in format {0}, and this program knows only format {VERSION}")]
+    Version(u8),
+    /// It is garbage.
+    #[error("the message is malformed")]
+    Malformed,
+}
+
+/// The frame for a [`Request`] or a [`Response`].
+pub fn encode(message: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(&(VERSION, message)).expect("writing to memory cannot fail")
+}
+
+/// The [`Request`] or [`Response`] in a frame. It allocates no more than a small multiple of the frame's length.
+pub fn decode<T: BorshDeserialize>(frame: &[u8]) -> Result<T, BadMessage> {
+    match frame {
+        [VERSION, body @ ..] => borsh::from_slice(body).map_err(|_| BadMessage::Malformed),
+        [version, ..] => Err(BadMessage::Version(*version)),
+        [] => Err(BadMessage::Malformed),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_format_is_pinned_and_others_are_refused() {
+        let request = Request::Admin(AdminRequest::ShowVolume { name: "v".into() });
+        assert_eq!(encode(&request), [1, 2, 2, 1, 0, 0, 0, b'v']);
+        assert_eq!(decode(&encode(&request)), Ok(request));
+        assert_eq!(decode::<Request>(&[2, 2, 8]), Err(BadMessage::Version(2)));
+        assert_eq!(decode::<Request>(&[1, 1, 3, 255, 255, 255, 255]), Err(BadMessage::Malformed));
+    }
+}

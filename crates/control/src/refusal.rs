@@ -1,0 +1,58 @@
+//! The manager's way of saying no.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// Why the manager refuses, for programs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RefusalKind {
+    /// The caller's key is not registered, or its role does not allow the call.
+    Unauthorised,
+    /// The request makes no sense, whatever the state of the cluster.
+    Invalid,
+    /// There is no such volume or node.
+    NotFound,
+    /// The name or the key is taken.
+    Exists,
+    /// The volume is attached, or the server holds data.
+    InUse,
+    /// The volume is not attached to the caller, or a later open has taken over from it.
+    NotAttached,
+    /// There are too few servers or failure domains.
+    NoPlace,
+    /// The manager cannot do it now.
+    Unavailable,
+}
+
+/// Why the manager refuses, and what to do about it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Refusal {
+    /// For programs.
+    pub kind: RefusalKind,
+    /// What happened.
+    pub message: String,
+    /// What to do.
+    pub hint: Option<String>,
+}
+
+impl Refusal {
+    /// One without a hint.
+    pub fn new(kind: RefusalKind, message: impl Into<String>) -> Self {
+        Self { kind, message: message.into(), hint: None }
+    }
+
+    /// Adds what to do.
+    pub fn hint(self, hint: impl Into<String>) -> Self {
+        Self { hint: Some(hint.into()), ..self }
+    }
+}
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&self.message)?;
+        self.hint.iter().try_for_each(|hint| write!(f, "\nhint: {hint}"))
+    }
+}
+
+impl std::error::Error for Refusal {}

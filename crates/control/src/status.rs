@@ -1,0 +1,135 @@
+//! The state of the cluster as an admin sees it. The names of the fields are those that `--json` prints.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use stonework_map::GroupId;
+
+/// The cluster in one word.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "kebab-case")]
+pub enum Health {
+    /// Every member of every group is up, caught up, holds all its fragments and has no known damage.
+    Ok,
+    /// Every volume works, with less slack than it should have.
+    Degraded,
+    /// Some group has too few members to take a write.
+    Unavailable,
+}
+
+impl fmt::Display for Health {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(match self {
+            Self::Ok => "ok",
+            Self::Degraded => "degraded",
+            Self::Unavailable => "unavailable",
+        })
+    }
+}
+
+/// The cluster, by the servers' latest reports. Long lists are cut short.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Status {
+    /// In one word.
+    pub health: Health,
+    /// Why that is not `ok`.
+    pub reasons: Vec<String>,
+    /// What the admin should know, though no data is short of slack for it.
+    pub notes: Vec<String>,
+    /// The volumes in groups that are not `ok`, the unavailable ones first.
+    pub volumes_affected: Vec<String>,
+    /// How many those are, listed or not.
+    pub volumes_affected_count: u64,
+    /// How many of them cannot be written.
+    pub volumes_unavailable_count: u64,
+    /// How many volumes there are.
+    pub volumes: u64,
+    /// How many groups there are.
+    pub groups: u32,
+    /// How many of them are `ok`.
+    pub groups_ok: u32,
+    /// How far the members that are not whole have come on average, in thousandths.
+    pub progress_permille: u16,
+    /// The replacements under way.
+    pub moves: Vec<MoveView>,
+    /// The servers.
+    pub servers: ServerCounts,
+    /// Their disks.
+    pub space: Space,
+    /// Who has been accused, those with the most accusers first.
+    pub suspects: Vec<Suspect>,
+    /// The latest scrub that was ordered.
+    pub scrub: Option<ScrubView>,
+    /// The throttle on each server's rebuilding; `None` for no limit.
+    pub rebuild_bytes_per_second: Option<u64>,
+}
+
+/// A newcomer that is taking over a seat.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct MoveView {
+    /// The group.
+    pub group: GroupId,
+    /// The server that left.
+    pub from: String,
+    /// The newcomer.
+    pub to: String,
+    /// How far it has come, in thousandths.
+    pub progress_permille: u16,
+}
+
+/// How many servers there are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ServerCounts {
+    /// All that are registered.
+    pub total: u32,
+    /// Those that are reporting.
+    pub up: u32,
+    /// Those whose groups are being moved to others.
+    pub draining: u32,
+}
+
+/// The space on the servers that are up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Space {
+    /// What their stores take up.
+    pub used_bytes: u64,
+    /// What those could still grow by.
+    pub free_bytes: u64,
+    /// The sizes of all volumes, written or not.
+    pub provisioned_bytes: u64,
+}
+
+/// One offence that nodes say one culprit committed. It is their word only, and nothing is done on its strength.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Suspect {
+    /// The culprit's name, or its key if it is not registered.
+    pub name: String,
+    /// What it did.
+    pub offence: String,
+    /// The distinct nodes that say so.
+    pub accusers: Vec<String>,
+    /// How often they have said so.
+    pub count: u64,
+    /// When one last did.
+    pub seconds_ago: u64,
+}
+
+/// A scrub of every server.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ScrubView {
+    /// Counts the scrubs that were ordered.
+    pub number: u64,
+    /// The servers that were told to.
+    pub servers: u32,
+    /// Those that have finished.
+    pub finished: u32,
+    /// Those that have not and are down. They scrub when they return.
+    pub down: Vec<String>,
+    /// How far they have come on average, in thousandths.
+    pub progress_permille: u16,
+    /// The pieces and records that they found damaged.
+    pub damaged: u64,
+}

@@ -1,0 +1,153 @@
+//! Volumes and nodes as an admin sees them. The names of the fields are those that `--json` prints.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use stonework_map::{Access, Code, Generation, GroupId, PublicKey, ServerId, VolumeId};
+
+/// What to create.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct VolumeSpec {
+    /// Letters, digits, `-`, `_` and `.`.
+    pub name: String,
+    /// A whole number of blocks.
+    pub size_bytes: u64,
+    /// A power of two, from 4 to 64 KiB.
+    pub block_bytes: u32,
+    /// How its blocks are coded.
+    pub code: Code,
+}
+
+/// A volume.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct VolumeView {
+    /// The admin's name for it.
+    pub name: String,
+    /// Its name in the map.
+    pub id: VolumeId,
+    /// Its size, written or not.
+    pub size_bytes: u64,
+    /// Its block size.
+    pub block_bytes: u32,
+    /// Its code.
+    pub code: Code,
+    /// The generation of its writers.
+    pub generation: Generation,
+    /// The groups that hold it.
+    pub groups: Vec<GroupId>,
+    /// Who may use it.
+    pub attachments: Vec<AttachmentView>,
+}
+
+/// One node's right to a volume.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct AttachmentView {
+    /// The node's name.
+    pub node: String,
+    /// What it may do.
+    pub access: Access,
+    /// Whether the node is in touch and says that the volume is ready.
+    pub serving: bool,
+    /// Where a guest finds it.
+    pub uri: Option<String>,
+}
+
+/// The kinds of node that a volume can be attached to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Role {
+    /// It opens each volume that is attached to it, and serves it over NBD.
+    Gateway,
+    /// A program that uses the library, and opens volumes when it likes.
+    Client,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(match self {
+            Self::Gateway => "gateway",
+            Self::Client => "client",
+        })
+    }
+}
+
+/// A gateway or a library client.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct NodeView {
+    /// The admin's name for it.
+    pub name: String,
+    /// Its kind.
+    pub role: Role,
+    /// Its identity.
+    pub key: PublicKey,
+    /// Whether it is watching its attachments.
+    pub up: bool,
+    /// How many volumes are attached to it.
+    pub volumes: u32,
+}
+
+/// What the admin wants of a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ServerState {
+    /// It takes its share.
+    Active,
+    /// Its groups are being moved to others.
+    Draining,
+    /// It is neither a member nor a source of any group, and can be removed.
+    Drained,
+}
+
+impl fmt::Display for ServerState {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(match self {
+            Self::Active => "active",
+            Self::Draining => "draining",
+            Self::Drained => "drained",
+        })
+    }
+}
+
+/// A server. The figures are its own word, from its last report.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ServerView {
+    /// The admin's name for it.
+    pub name: String,
+    /// Its name in the map.
+    pub id: ServerId,
+    /// Its identity.
+    pub key: PublicKey,
+    /// Its failure domain, such as a rack.
+    pub domain: String,
+    /// Where it listens, once it has reported.
+    pub address: Option<String>,
+    /// What the admin wants of it.
+    pub state: ServerState,
+    /// Whether it is reporting.
+    pub up: bool,
+    /// The groups that it is a member of.
+    pub groups: u32,
+    /// Those of them in which it is whole.
+    pub whole_groups: u32,
+    /// The groups that it has left, but keeps fragments for.
+    pub source_groups: u32,
+    /// Why it cannot be drained or replaced at present.
+    pub blocked: Option<String>,
+    /// What its store takes up.
+    pub used_bytes: u64,
+    /// What that could still grow by.
+    pub free_bytes: u64,
+    /// Whether it refuses new data.
+    pub full: bool,
+    /// Versions held above a committed one.
+    pub pending_versions: u64,
+    /// Versions held below a committed one.
+    pub recent_versions: u64,
+    /// Pending versions dropped by sweeps, since its start.
+    pub swept_versions: u64,
+    /// Bytes rebuilt from its peers, since its start.
+    pub rebuilt_bytes: u64,
+    /// Pieces and records that its store lost, since its start.
+    pub damaged: u64,
+}
