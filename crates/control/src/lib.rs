@@ -10,6 +10,7 @@ mod heartbeat;
 mod key_file;
 pub mod message;
 mod refusal;
+mod size;
 mod status;
 mod view;
 
@@ -19,5 +20,6 @@ pub use config::{ConfigError, ManagerAddress, NodeConfig, beside, read_toml};
 pub use heartbeat::{Cursor, Orders, Report, ScrubProgress, Usage};
 pub use key_file::{KeyFileError, create_key, load_key, load_or_create_key};
 pub use refusal::{Refusal, RefusalKind};
+pub use size::{BadSize, Size};
 pub use status::{Health, MoveView, ScrubView, ServerCounts, Space, Status, Suspect};
 pub use view::{AttachmentView, NodeView, Role, ServerState, ServerView, VolumeSpec, VolumeView};

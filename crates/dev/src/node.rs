@@ -1,0 +1,110 @@
+//! One node: its files, and its process.
+
+use std::fmt;
+use std::fs::{self, File};
+use std::io::{Read, Seek, SeekFrom};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use stonework_control::read_toml;
+use toml::{Table, Value};
+
+use crate::Process;
+
+/// What a node is, which is also the command that runs it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Role {
+    /// Named `manager`.
+    Manager,
+    /// Named `server-0`, `server-1`, …, each in a failure domain of its own.
+    Server,
+    /// Named `gateway-0`, `gateway-1`, ….
+    Gateway,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(match self {
+            Self::Manager => "manager",
+            Self::Server => "server",
+            Self::Gateway => "gateway",
+        })
+    }
+}
+
+/// One node of a dev cluster. All its paths are absolute.
+#[derive(Clone, Debug)]
+pub struct Node {
+    /// Its name, here and at the manager.
+    pub name: String,
+    /// What it is.
+    pub role: Role,
+    /// The address that it was given: where others find it.
+    pub address: SocketAddr,
+    /// Its TOML file.
+    pub config: PathBuf,
+    /// Its private key.
+    pub key_file: PathBuf,
+    /// Its disk. A gateway has none.
+    pub data_dir: Option<PathBuf>,
+    /// Its output, from all its runs.
+    pub log: PathBuf,
+    pub(crate) pid_file: PathBuf,
+}
+
+impl Node {
+    /// Its process, if that runs or is paused.
+    pub fn process(&self) -> Option<Process> {
+        Process::find(&self.pid_file).filter(Process::is_alive)
+    }
+
+    /// Its pid, if it runs or is paused.
+    pub fn pid(&self) -> Option<u32> {
+        self.process().map(|process| process.pid())
+    }
+
+    /// Where a gateway serves `volume`.
+    pub fn uri(&self, volume: &str) -> Option<String> {
+        (self.role == Role::Gateway).then(|| format!("nbd://{}/{volume}", self.address))
+    }
+
+    /// Changes its configuration, which takes effect at its next start.
+    pub fn configure(&self, change: impl FnOnce(&mut Table)) -> Result<()> {
+        let mut table = read_toml(&self.config)?;
+        change(&mut table);
+        write_toml(&self.config, &table)
+    }
+
+    /// The TCP address in its configuration, which is not `address` if that has been edited.
+    pub(crate) fn listens_on(&self) -> Option<SocketAddr> {
+        match read_toml::<Table>(&self.config).ok()?.remove("listen")? {
+            Value::Array(all) => all.iter().find_map(|one| one.as_str()?.parse().ok()),
+            one => one.as_str()?.parse().ok(),
+        }
+    }
+
+    /// The last lines of its log.
+    pub fn log_tail(&self, lines: usize) -> String {
+        let mut tail = Vec::new();
+        if let Ok(mut log) = File::open(&self.log) {
+            // A log that is shorter is read from its start.
+            let _ = log.seek(SeekFrom::End(-(64 << 10)));
+            let _ = log.read_to_end(&mut tail);
+        }
+        let tail = String::from_utf8_lossy(&tail);
+        let all: Vec<_> = tail.lines().collect();
+        all[all.len().saturating_sub(lines)..].join("\n")
+    }
+}
+
+/// Replaces a file, so that a crash leaves the old one or the new.
+pub(crate) fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
+    let (text, draft) = (toml::to_string(value)?, path.with_added_extension("new"));
+    fs::write(&draft, text)
+        .and_then(|()| File::open(&draft)?.sync_all())
+        .and_then(|()| fs::rename(&draft, path))
+        .with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,126 @@
+//! What a cluster is made with, and what it remembers.
+
+use std::fmt::Display;
+use std::net::Ipv4Addr;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use stonework_control::Size;
+use stonework_map::{Code, Volume};
+
+/// The manager's port, which the servers' follow. All lie below the kernel's range for outgoing connections, so none
+/// is taken while its node is down.
+pub(crate) const FIRST_PORT: u16 = 21000;
+pub(crate) const MAX_SERVERS: u16 = 2000;
+
+/// What the caller asks for. What is left out takes its default in a new cluster, and stays as it is in an old one.
+#[derive(Clone, Debug, Default)]
+pub struct Shape {
+    /// 8, or two more than the code's width if that is greater than 8.
+    pub servers: Option<u16>,
+    /// 1. With more, the volume is shared.
+    pub gateways: Option<u16>,
+    /// 4+2.
+    pub code: Option<Code>,
+    /// 4 KiB.
+    pub block_size: Option<Size>,
+    /// 4 GiB.
+    pub size: Option<Size>,
+    /// The first gateway's port on 127.0.0.1: 10809.
+    pub port: Option<u16>,
+}
+
+/// The contents of `cluster.toml`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    /// Where the manager and the servers listen: a loopback address of this cluster's own.
+    pub host: Ipv4Addr,
+    /// How many servers it was made with.
+    pub founding_servers: u16,
+    /// How many it has now.
+    pub servers: u16,
+    /// How many of them the manager has been told of. One that an admin removed is not added again.
+    pub registered_servers: u16,
+    /// How many gateways it has.
+    pub gateways: u16,
+    /// The first gateway's port.
+    pub port: u16,
+    /// The first volume's code.
+    pub code: Code,
+    /// The first volume's block size.
+    pub block_bytes: u64,
+    /// The first volume's size when it is made.
+    pub size_bytes: u64,
+}
+
+impl Settings {
+    pub(crate) fn new(shape: &Shape) -> Result<Self> {
+        let code = shape.code.map_or_else(|| "4+2".parse(), Ok)?;
+        let width = code.width() as u16;
+        let servers = shape.servers.unwrap_or(if width > 8 { width + 2 } else { 8 });
+        let settings = Self {
+            host: Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)),
+            founding_servers: servers,
+            servers,
+            registered_servers: 0,
+            gateways: shape.gateways.unwrap_or(1),
+            port: shape.port.unwrap_or(10809),
+            code,
+            block_bytes: shape.block_size.map_or(4 << 10, |size| size.0),
+            size_bytes: shape.size.map_or(4 << 30, |size| size.0),
+        };
+        settings.check().map(|()| settings)
+    }
+
+    pub(crate) fn check(&self) -> Result<()> {
+        let Self { servers, gateways, port, code, .. } = *self;
+        let (width, block, size) = (code.width(), Size(self.block_bytes), Size(self.size_bytes));
+        ensure!(
+            usize::from(servers) >= width,
+            "code {code} needs {width} servers, and this cluster would have {servers}\n\
+             hint: use --servers {width} or more, or a narrower code"
+        );
+        ensure!(servers <= MAX_SERVERS, "a dev cluster has at most {MAX_SERVERS} servers");
+        ensure!(gateways > 0, "a dev cluster needs a gateway\nhint: use --gateways 1 or more");
+        ensure!(
+            port > 0 && port.checked_add(gateways - 1).is_some(),
+            "the gateways' ports must lie between 1 and 65535\nhint: choose another --port"
+        );
+        ensure!(
+            block.0.is_power_of_two() && (4 << 10..=64 << 10).contains(&block.0),
+            "{block} is not a block size\nhint: use 4K, 8K, 16K, 32K or 64K"
+        );
+        ensure!(
+            (1..=Volume::MAX_BYTES).contains(&size.0) && size.0.is_multiple_of(block.0),
+            "{size} is not a volume's size\nhint: use a whole number of blocks of {block}, up to {}",
+            Size(Volume::MAX_BYTES)
+        );
+        Ok(())
+    }
+
+    /// Refuses a shape that this cluster does not have. The port is not part of that, since it can be changed.
+    pub(crate) fn agree_with(&self, shape: &Shape) -> Result<()> {
+        let servers = shape.servers.filter(|&servers| servers != self.founding_servers);
+        agree("--servers", self.servers, servers, ", add one with `stonework dev add-server`")?;
+        agree("--gateways", self.gateways, shape.gateways, "")?;
+        agree("--code", self.code, shape.code, ", add a volume with `stonework volume create`")?;
+        agree(
+            "--block-size",
+            Size(self.block_bytes),
+            shape.block_size,
+            ", add a volume with `stonework volume create`",
+        )?;
+        agree("--size", Size(self.size_bytes), shape.size, ", grow the volume with `stonework volume resize`")
+    }
+}
+
+fn agree<T: PartialEq + Display>(flag: &str, has: T, asked: Option<T>, remedy: &str) -> Result<()> {
+    let Some(asked) = asked else { return Ok(()) };
+    ensure!(
+        asked == has,
+        "this directory already holds a cluster with {flag} {has}, not {asked}\n\
+         hint: leave {flag} out{remedy}, or use another --dir"
+    );
+    Ok(())
+}

@@ -1,0 +1,39 @@
+//! The options of every command that talks to the manager.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use serde::Serialize;
+use stonework_control::{ManagerClient, NodeConfig};
+
+use crate::output;
+
+#[derive(Args)]
+pub struct Admin {
+    /// An admin's configuration file, which names its key and the manager
+    #[arg(long, env = "STONEWORK_CONFIG", value_name = "FILE", global = true, display_order = 100)]
+    config: Option<PathBuf>,
+    /// Print JSON
+    #[arg(long, global = true, display_order = 101)]
+    pub json: bool,
+}
+
+impl Admin {
+    pub fn connect(&self) -> Result<ManagerClient> {
+        let path = self.config.as_ref().context(
+            "this command needs an admin's configuration file\n\
+             hint: pass --config, or set STONEWORK_CONFIG; a dev cluster's is dev-cluster/admin.toml",
+        )?;
+        Ok(NodeConfig::load(path)?.client()?)
+    }
+
+    /// Prints `value` as JSON if that was asked for, or else has `plainly` print it.
+    pub fn print<T: Serialize>(&self, value: &T, plainly: impl FnOnce(&T)) -> Result<()> {
+        if self.json {
+            return output::json(value);
+        }
+        plainly(value);
+        Ok(())
+    }
+}

@@ -1,0 +1,164 @@
+//! `stonework dev`.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use serde::Serialize;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use stonework_control::Size;
+use stonework_dev::{Cluster, Node, Role, Shape, VOLUME};
+use stonework_map::Code;
+
+use crate::output::{self, say};
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Where the cluster keeps its keys, configuration, data and logs
+    #[arg(long, global = true, default_value = "dev-cluster")]
+    dir: PathBuf,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a manager, servers and a gateway, with the volume vol0. Run again, it finds its data
+    Up(Up),
+    /// List the nodes and their pids
+    Ps {
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Start stopped nodes. Nothing restarts by itself
+    Start {
+        /// The nodes [default: all of them]
+        #[arg(value_name = "NAME")]
+        names: Vec<String>,
+    },
+    /// Stop every node. The data stays
+    Down,
+    /// Add a server in a new failure domain, and start it
+    AddServer,
+}
+
+#[derive(Args)]
+struct Up {
+    /// How many servers [default: 8, or two more than a wider code needs]
+    #[arg(long, value_name = "N")]
+    servers: Option<u16>,
+    /// How many gateways. With several, vol0 is shared, on consecutive ports [default: 1]
+    #[arg(long, value_name = "N")]
+    gateways: Option<u16>,
+    /// vol0's code [default: 4+2]
+    #[arg(long)]
+    code: Option<Code>,
+    /// vol0's block size [default: 4K]
+    #[arg(long, value_name = "SIZE")]
+    block_size: Option<Size>,
+    /// vol0's size [default: 4G]
+    #[arg(long)]
+    size: Option<Size>,
+    /// The NBD port on 127.0.0.1 [default: 10809]
+    #[arg(long)]
+    port: Option<u16>,
+    /// Return once the volume answers, and leave the nodes running
+    #[arg(long)]
+    detach: bool,
+}
+
+/// One line of `dev ps`. Scripts rely on these names.
+#[derive(Serialize)]
+struct Listed {
+    name: String,
+    role: Role,
+    pid: Option<u32>,
+    data_dir: Option<PathBuf>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    nbd: Option<String>,
+    address: SocketAddr,
+    config: PathBuf,
+    log: PathBuf,
+}
+
+pub fn run(Arguments { command, dir }: Arguments) -> Result<()> {
+    let binary = std::env::current_exe()?;
+    let open = || Cluster::open(&dir, &binary);
+    match command {
+        Command::Up(Up { servers, gateways, code, block_size, size, port, detach }) => {
+            let shape = Shape { servers, gateways, code, block_size, size, port };
+            up(Cluster::open_or_create(&dir, &binary, &shape)?, detach)?;
+        }
+        Command::Ps { json } => ps(&open()?, json)?,
+        Command::Start { names } => {
+            let started = open()?.start(&names.iter().map(String::as_str).collect::<Vec<_>>())?;
+            started.iter().for_each(|node| say!("started {}", node.name));
+            if started.is_empty() {
+                say!("already running");
+            }
+        }
+        Command::Down => down(&open()?)?,
+        Command::AddServer => say!("added {}", open()?.add_server()?.name),
+    }
+    Ok(())
+}
+
+fn up(mut cluster: Cluster, detach: bool) -> Result<()> {
+    let interrupted = (!detach).then(|| crate::roles::flag_on([SIGINT, SIGTERM, SIGHUP])).transpose()?;
+    cluster.up()?;
+    announce(&cluster)?;
+    let Some(interrupted) = interrupted else {
+        say!("\nStop it with:\n  stonework dev down --dir {}", cluster.directory().display());
+        return Ok(());
+    };
+    say!("\nCtrl-C stops it, and keeps the data.");
+    while !interrupted.load(Ordering::Relaxed) && !cluster.is_down() {
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    down(&cluster)
+}
+
+fn announce(cluster: &Cluster) -> Result<()> {
+    let (settings, volume) = (cluster.settings(), cluster.admin()?.show_volume(VOLUME)?);
+    let gateways = if settings.gateways == 1 { "a gateway".into() } else { format!("{} gateways", settings.gateways) };
+    say!("A manager, {} servers and {gateways} are running in {}.", settings.servers, cluster.directory().display());
+    let uris: Vec<_> =
+        cluster.gateways_of_volume(&mut cluster.admin()?)?.iter().filter_map(|it| it.uri(VOLUME)).collect();
+    match uris.first() {
+        None => say!("{VOLUME} is attached elsewhere; `stonework volume show {VOLUME}` says where."),
+        Some(uri) => {
+            say!("{VOLUME} ({}) is at:\n  {}", crate::volume::shape(&volume), uris.join("\n  "));
+            say!("\nTry it:\n  qemu-img info {uri}");
+            say!(
+                "  qemu-system-x86_64 -m 2G -cdrom installer.iso -drive file={uri},format=raw,if=virtio,discard=unmap"
+            );
+        }
+    }
+    say!("\nManage it:\n  export STONEWORK_CONFIG={}\n  stonework volume list", cluster.admin_config().display());
+    Ok(())
+}
+
+fn down(cluster: &Cluster) -> Result<()> {
+    say!("stopped {} processes; the data stays in {}", cluster.down()?, cluster.directory().display());
+    Ok(())
+}
+
+fn ps(cluster: &Cluster, json: bool) -> Result<()> {
+    let listed = cluster.nodes().into_iter().map(|node| {
+        let (pid, nbd) = (node.pid(), node.uri(VOLUME));
+        let Node { name, role, data_dir, address, config, log, .. } = node;
+        Listed { name, role, pid, data_dir, nbd, address, config, log }
+    });
+    if json {
+        return output::json(&listed.collect::<Vec<_>>());
+    }
+    let rows = listed.map(|Listed { name, pid, nbd, address, .. }| {
+        [name, pid.map_or("stopped".into(), |pid| pid.to_string()), nbd.unwrap_or(address.to_string())]
+    });
+    output::table(["NAME", "PID", "ADDRESS"], rows);
+    Ok(())
+}

@@ -1,0 +1,64 @@
+//! `stonework`: every role and every admin's command. Arguments and printing, nothing else.
+
+mod admin;
+mod dev;
+mod key;
+mod node;
+mod output;
+mod roles;
+mod volume;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+/// Virtual disks that stay right when disks rot and servers lie.
+///
+/// To try it on this machine: stonework dev up
+#[derive(Parser)]
+#[command(name = "stonework", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a whole cluster on this machine
+    Dev(dev::Arguments),
+    /// Create, attach and manage volumes
+    Volume(volume::Arguments),
+    /// Register the gateways and library clients that volumes are attached to
+    Node(node::Arguments),
+    /// Make a node's key, or show its public half
+    #[command(subcommand)]
+    Key(key::Command),
+    /// Run the manager, which keeps the map and signs grants
+    Manager(roles::Role),
+    /// Run a server, which holds fragments on its disk
+    Server(roles::Role),
+    /// Run a gateway, which serves volumes over NBD
+    Gateway(roles::Role),
+}
+
+fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Dev(arguments) => dev::run(arguments),
+        Command::Volume(arguments) => volume::run(arguments),
+        Command::Node(arguments) => node::run(arguments),
+        Command::Key(command) => key::run(command),
+        Command::Manager(role) => role.run_manager(),
+        Command::Server(role) => role.run_server(),
+        Command::Gateway(role) => role.run_gateway(),
+    }
+}
+
+fn main() -> ExitCode {
+    match run(Arguments::parse().command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            output::error(&error);
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! `stonework node`.
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use serde_json::json;
+use stonework_control::{NodeView, Role};
+use stonework_map::PublicKey;
+
+use crate::admin::Admin;
+use crate::output::{say, table};
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    admin: Admin,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Register a gateway, or a program that uses the client library
+    Add {
+        /// What to call it
+        name: String,
+        /// Its public key, as `stonework key generate` printed it
+        #[arg(long)]
+        key: PublicKey,
+        /// It is a library client, not a gateway
+        #[arg(long)]
+        client: bool,
+    },
+    /// List the gateways and library clients
+    List,
+    /// Forget a gateway or a library client
+    Remove {
+        /// Its name
+        name: String,
+        /// Revoke its attachments too
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
+    let mut manager = admin.connect()?;
+    match command {
+        Command::Add { name, key, client } => {
+            let role = if client { Role::Client } else { Role::Gateway };
+            manager.add_node(&name, key, role)?;
+            admin.print(&json!({ "name": name, "role": role, "key": key }), |_| say!("added the {role} {name}"))
+        }
+        Command::List => admin.print(&manager.list_nodes()?, |nodes| {
+            table(["NAME", "ROLE", "STATE", "VOLUMES", "KEY"], nodes.iter().map(row));
+        }),
+        Command::Remove { name, force } => {
+            manager.remove_node(&name, force)?;
+            admin.print(&json!({ "name": name, "removed": true }), |_| say!("removed {name}"))
+        }
+    }
+}
+
+fn row(node: &NodeView) -> [String; 5] {
+    let state = match (node.up, node.role) {
+        (true, _) => "up",
+        (false, Role::Gateway) => "down",
+        (false, Role::Client) => "-",
+    };
+    [node.name.clone(), node.role.to_string(), state.into(), node.volumes.to_string(), node.key.to_string()]
+}

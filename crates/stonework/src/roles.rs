@@ -1,0 +1,69 @@
+//! `stonework manager`, `server` and `gateway`: a node in the foreground, until SIGTERM or Ctrl-C.
+
+use std::ffi::c_int;
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+const DEFAULT_LOG: &str = "warn,stonework=info";
+
+#[derive(Args)]
+#[command(
+    after_help = "It logs to stderr. Set STONEWORK_LOG to `debug`, or to filters such as `info,stonework_net=debug`."
+)]
+pub struct Role {
+    /// The node's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+impl Role {
+    pub fn run_manager(self) -> Result<()> {
+        let shutdown = prepare()?;
+        anyhow::bail!("this build has no manager to run {:?} until {shutdown:?}", self.config)
+    }
+
+    pub fn run_server(self) -> Result<()> {
+        let shutdown = prepare()?;
+        anyhow::bail!("this build has no server to run {:?} until {shutdown:?}", self.config)
+    }
+
+    pub fn run_gateway(self) -> Result<()> {
+        let shutdown = prepare()?;
+        anyhow::bail!("this build has no gateway to run {:?} until {shutdown:?}", self.config)
+    }
+}
+
+/// Sets up what every role needs of its process. Returns the flag that asks it to stop.
+fn prepare() -> Result<Arc<AtomicBool>> {
+    let filter = std::env::var("STONEWORK_LOG").unwrap_or_else(|_| DEFAULT_LOG.into());
+    let filter: Targets = filter.parse().context("STONEWORK_LOG is not valid\nhint: try `info` or `debug`")?;
+    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_ansi(io::stderr().is_terminal());
+    // A log on a full disk must not take the node down.
+    tracing_subscriber::registry().with(lines.log_internal_errors(false)).with(filter).init();
+    if let Err(error) = stonework_net::raise_descriptor_limit() {
+        tracing::warn!(%error, "cannot raise the limit on open files, which bounds connections");
+    }
+
+    // A node that has lost a thread would look alive and do half its work. A crash is what the others are built for.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+    Ok(flag_on([SIGINT, SIGTERM])?)
+}
+
+/// A flag that any of `signals` sets.
+pub fn flag_on(signals: impl IntoIterator<Item = c_int>) -> io::Result<Arc<AtomicBool>> {
+    let flag = Arc::new(AtomicBool::new(false));
+    signals.into_iter().try_for_each(|signal| signal_hook::flag::register(signal, flag.clone()).map(drop))?;
+    Ok(flag)
+}

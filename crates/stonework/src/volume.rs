@@ -1,0 +1,204 @@
+//! `stonework volume`.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, Subcommand, ValueEnum};
+use serde_json::json;
+use stonework_control::{AttachmentView, ManagerClient, NodeView, Role, Size, VolumeSpec, VolumeView};
+use stonework_map::{Access, Code};
+
+use crate::admin::Admin;
+use crate::output::{say, table};
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    admin: Admin,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Create a volume, which takes no space until it is written
+    Create {
+        /// Letters, digits, '-', '_' and '.'
+        name: String,
+        /// Its size, such as 20G or 16T
+        #[arg(long)]
+        size: Size,
+        /// m+2f: blocks are cut into m fragments and held by m+2f servers, of which f may lie
+        #[arg(long, default_value = "4+2")]
+        code: Code,
+        /// From 4K to 64K. Larger blocks take less space, and make small writes dearer
+        #[arg(long, default_value = "4K")]
+        block_size: Size,
+    },
+    /// List the volumes
+    List,
+    /// Show one volume and its attachments
+    Show {
+        /// The volume
+        name: String,
+    },
+    /// Grow a volume. A guest sees the new size when it next connects
+    Resize {
+        /// The volume
+        name: String,
+        /// Its new size
+        #[arg(long)]
+        size: Size,
+    },
+    /// Destroy a volume and all its data
+    Delete {
+        /// The volume
+        name: String,
+        /// Even if it is attached
+        #[arg(long)]
+        force: bool,
+    },
+    /// Let a gateway serve a volume, or a library client open it
+    Attach(Attach),
+    /// Take a volume from a node, or from all
+    Detach {
+        /// The volume
+        name: String,
+        /// The gateway or library client [default: all of them]
+        #[arg(long, visible_alias = "gateway")]
+        node: Option<String>,
+    },
+}
+
+#[derive(Args)]
+struct Attach {
+    /// The volume
+    name: String,
+    /// The gateway or library client [default: the only gateway]
+    #[arg(long, visible_alias = "gateway")]
+    node: Option<String>,
+    /// What it may do
+    #[arg(long, value_enum, default_value_t = Mode::Exclusive)]
+    mode: Mode,
+    /// Take the volume over from the writers that are in the way, which get no further write acknowledged
+    #[arg(long)]
+    force: bool,
+    /// How long to wait for a gateway to serve it; 0 not to wait
+    #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+    wait: u64,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Mode {
+    /// Be the only writer
+    Exclusive,
+    /// Be one of several writers, of whole blocks
+    Shared,
+    /// Only read
+    ReadOnly,
+}
+
+pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
+    let mut manager = admin.connect()?;
+    match command {
+        Command::Create { name, size, code, block_size } => {
+            let block_bytes = block_size.0.try_into().ok().context("a block size is 4K, 8K, 16K, 32K or 64K")?;
+            let volume = manager.create_volume(VolumeSpec { name, size_bytes: size.0, block_bytes, code })?;
+            admin.print(&volume, |volume| say!("created {}: {}", volume.name, shape(volume)))
+        }
+        Command::List => admin.print(&manager.list_volumes()?, |volumes| {
+            table(["NAME", "SIZE", "CODE", "BLOCK", "ATTACHED TO"], volumes.iter().map(row));
+        }),
+        Command::Show { name } => admin.print(&manager.show_volume(&name)?, show),
+        Command::Resize { name, size } => {
+            admin.print(&manager.resize_volume(&name, size.0)?, |_| say!("{name} is now {size}"))
+        }
+        Command::Delete { name, force } => {
+            manager.delete_volume(&name, force)?;
+            admin.print(&json!({ "name": name, "deleted": true }), |_| say!("deleted {name}"))
+        }
+        Command::Attach(arguments) => attach(&admin, &mut manager, arguments),
+        Command::Detach { name, node } => {
+            admin.print(&manager.detach(&name, node.as_deref())?, |_| say!("detached {name}"))
+        }
+    }
+}
+
+fn attach(admin: &Admin, manager: &mut ManagerClient, Attach { name, node, mode, force, wait }: Attach) -> Result<()> {
+    let gateways: Vec<_> = manager.list_nodes()?.into_iter().filter(|node| node.role == Role::Gateway).collect();
+    let node = node.map_or_else(|| only_gateway(&gateways), Ok)?;
+    let access = match mode {
+        Mode::Exclusive => Access::Exclusive,
+        Mode::Shared => Access::Shared,
+        Mode::ReadOnly => Access::ReadOnly,
+    };
+    let mut volume = manager.attach(&name, &node, access, force)?;
+    // A library client opens the volume when it likes, so there is nothing to wait for.
+    let waits = wait > 0 && gateways.iter().any(|gateway| gateway.name == node);
+    let started = Instant::now();
+    loop {
+        let attachment = volume.attachments.iter().find(|attachment| attachment.node == node);
+        let attachment = attachment.with_context(|| format!("{name} was detached from {node} by someone else"))?;
+        if attachment.serving || !waits {
+            return admin.print(&volume, |_| match &attachment.uri {
+                Some(uri) => say!("{uri}"),
+                None => say!("attached {name} to {node}"),
+            });
+        }
+        ensure!(
+            started.elapsed().as_secs() < wait,
+            "{name} is attached to {node}, which has not begun to serve it in {wait} s\n\
+             hint: it will as soon as it can; check that it runs (`stonework node list`), and `stonework status`"
+        );
+        std::thread::sleep((started.elapsed() / 4).clamp(Duration::from_millis(2), Duration::from_millis(200)));
+        volume = manager.show_volume(&name)?;
+    }
+}
+
+fn only_gateway(gateways: &[NodeView]) -> Result<String> {
+    match gateways {
+        [only] => Ok(only.name.clone()),
+        [] => bail!("this cluster has no gateway\nhint: register one with `stonework node add`"),
+        [first, ..] => bail!(
+            "this cluster has {} gateways\nhint: choose one, as in --node {}; `stonework node list` shows them",
+            gateways.len(),
+            first.name
+        ),
+    }
+}
+
+pub fn shape(volume: &VolumeView) -> String {
+    format!("{}, code {}, blocks of {}", Size(volume.size_bytes), volume.code, Size(volume.block_bytes.into()))
+}
+
+fn mode(attachment: &AttachmentView) -> &'static str {
+    match attachment.access {
+        Access::Exclusive => "exclusive",
+        Access::Shared => "shared",
+        Access::ReadOnly => "read-only",
+    }
+}
+
+fn row(volume: &VolumeView) -> [String; 5] {
+    let holders: Vec<_> = volume.attachments.iter().map(|held| format!("{} ({})", held.node, mode(held))).collect();
+    [
+        volume.name.clone(),
+        Size(volume.size_bytes).to_string(),
+        volume.code.to_string(),
+        Size(volume.block_bytes.into()).to_string(),
+        if holders.is_empty() { "-".into() } else { holders.join(", ") },
+    ]
+}
+
+fn show(volume: &VolumeView) {
+    say!("{}: {}", volume.name, shape(volume));
+    say!("id {}, generation {}, in {} groups\n", volume.id, volume.generation, volume.groups.len());
+    if volume.attachments.is_empty() {
+        return say!("not attached");
+    }
+    let rows = volume.attachments.iter().map(|held| {
+        let serving = if held.serving { "yes" } else { "no" };
+        [held.node.clone(), mode(held).into(), serving.into(), held.uri.clone().unwrap_or_else(|| "-".into())]
+    });
+    table(["ATTACHED TO", "MODE", "SERVING", "URI"], rows);
+}

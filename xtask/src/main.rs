@@ -1,0 +1,68 @@
+//! `cargo xtask`: every chore.
+
+mod packages;
+
+use std::path::Path;
+use std::process::{Command, ExitCode};
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+
+/// The project's chores.
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask")]
+enum Task {
+    /// Install the Debian packages that are missing, then lint, build and run every test
+    Test {
+        /// Run only the tests whose names contain this
+        filter: Option<String>,
+    },
+    /// Check formatting, clippy's lints and the documentation's links
+    Lint,
+}
+
+/// Shows a command, and runs it at the root of the repository.
+fn run(command: &mut Command) -> Result<()> {
+    let words: Vec<_> =
+        [command.get_program()].into_iter().chain(command.get_args()).map(|w| w.to_string_lossy()).collect();
+    let line = words.join(" ");
+    eprintln!("$ {line}");
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
+    let status = command.current_dir(root).status().with_context(|| format!("cannot run `{line}`"))?;
+    ensure!(status.success(), "`{line}` failed");
+    Ok(())
+}
+
+fn cargo(arguments: &str) -> Command {
+    let mut command = Command::new("cargo");
+    command.args(arguments.split(' '));
+    // What `cargo run` says of this package would look to build scripts like a change, and rebuild their crates.
+    for (name, _) in std::env::vars_os() {
+        if ["CARGO_PKG_", "CARGO_MANIFEST_"].iter().any(|prefix| name.to_string_lossy().starts_with(prefix)) {
+            command.env_remove(name);
+        }
+    }
+    command
+}
+
+fn lint() -> Result<()> {
+    run(&mut cargo("fmt --all --check"))?;
+    run(&mut cargo("clippy --workspace --all-targets -- -D warnings"))?;
+    run(cargo("doc --workspace --no-deps --lib").env("RUSTDOCFLAGS", "-D warnings"))
+}
+
+fn test(filter: Option<String>) -> Result<()> {
+    packages::install_missing()?;
+    lint()?;
+    // The lab's tests start the product's binary. Building the tests with it lets both share one set of features.
+    run(&mut cargo("build --workspace --bins --tests"))?;
+    run(cargo("test --workspace --no-fail-fast").args(filter))
+}
+
+fn main() -> ExitCode {
+    let done = match Task::parse() {
+        Task::Test { filter } => test(filter),
+        Task::Lint => lint(),
+    };
+    done.inspect_err(|error| eprintln!("error: {error:#}")).map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
+}

@@ -1,0 +1,35 @@
+//! The programs that the tests run, and the Debian packages that hold them.
+
+use std::process::Command;
+
+use anyhow::{Context, Result};
+
+const PROGRAMS: [(&str, &str); 8] = [
+    ("fio", "fio"),
+    ("go", "golang-go"),
+    ("nbdcopy", "libnbd-bin"),
+    ("nbdinfo", "libnbd-bin"),
+    ("nbdkit", "nbdkit"),
+    ("openssl", "openssl"),
+    ("qemu-img", "qemu-utils"),
+    ("qemu-io", "qemu-utils"),
+];
+
+pub fn install_missing() -> Result<()> {
+    let path = std::env::var_os("PATH").unwrap_or_default();
+    let is_missing = |program: &str| !std::env::split_paths(&path).any(|folder| folder.join(program).is_file());
+    let mut packages: Vec<_> = PROGRAMS.iter().filter(|(program, _)| is_missing(program)).map(|pair| pair.1).collect();
+    packages.dedup();
+    if packages.is_empty() {
+        return Ok(());
+    }
+    crate::run(apt_get().arg("update"))
+        .and_then(|()| crate::run(apt_get().args(["install", "--yes", "--no-install-recommends"]).args(&packages)))
+        .with_context(|| format!("the tests need these packages, which could not be installed: {}", packages.join(" ")))
+}
+
+fn apt_get() -> Command {
+    let mut command = Command::new(if rustix::process::geteuid().is_root() { "env" } else { "sudo" });
+    command.args(["DEBIAN_FRONTEND=noninteractive", "apt-get"]);
+    command
+}
