@@ -14,16 +14,12 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Print the lab's version
-    Version,
+    Bench(stonework_lab_bench::Arguments),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Version => {
-            println!("stonework-lab {}", env!("CARGO_PKG_VERSION"));
-            Ok(())
-        }
+        Command::Bench(arguments) => stonework_lab_bench::run(&arguments),
     }
 }
 

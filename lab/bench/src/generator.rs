@@ -1,0 +1,79 @@
+//! The workers together: connecting them, and running a step on all at once.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use stonework_lab_history::clock::monotonic_ns;
+use stonework_lab_nbd::{Client, Uri};
+
+use crate::ledger::Ledger;
+use crate::load::ZIPF_EXPONENT;
+use crate::report::{Measurement, Tally, cpu_seconds};
+use crate::worker::{Connection, Pace, Step, Worker};
+use crate::{Arguments, MEBIBYTE};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(crate) struct Generator {
+    workers: Vec<Worker>,
+    pids: Vec<u32>,
+}
+
+impl Generator {
+    pub(crate) fn connect(uris: &[Uri], pids: Vec<u32>, arguments: &Arguments) -> Result<Self> {
+        let each = u64::from(arguments.connections);
+        let total = uris.len() * each as usize;
+        let mut hands: Vec<Vec<Connection>> = (0..total.min(arguments.threads.into())).map(|_| Vec::new()).collect();
+        let skew = |rank: usize| (rank as f64 + 1.0).powf(-ZIPF_EXPONENT);
+        let skew_sum: f64 = (0..uris.len()).map(skew).sum();
+        for (rank, uri) in uris.iter().enumerate() {
+            ensure!(!uris[..rank].contains(uri), "{uri} is named twice\nhint: use --connections");
+            let mut ledger = None;
+            for index in 0..each {
+                let client = Client::connect(uri, CONNECT_TIMEOUT)?;
+                let export = client.export();
+                let mebibytes = export.size_bytes / MEBIBYTE;
+                ensure!(mebibytes >= each && export.size_bytes >= arguments.size, "{uri} is too small");
+                let minimum = export.minimum_bytes;
+                ensure!(arguments.size.is_multiple_of(minimum.into()), "{uri} takes only multiples of {minimum} bytes");
+                let edge = |index| if index == each { export.size_bytes } else { mebibytes * index / each * MEBIBYTE };
+                let hand = (rank * each as usize + index as usize) % hands.len();
+                hands[hand].push(Connection {
+                    uri: uri.clone(),
+                    client,
+                    ledger: ledger
+                        .get_or_insert_with(|| {
+                            Arc::new(Ledger::new(uri.export(), export.size_bytes, arguments.tolerate_torn))
+                        })
+                        .clone(),
+                    share: edge(index)..edge(index + 1),
+                    skewed_weight: skew(rank) / skew_sum / each as f64,
+                    even_weight: 1.0 / total as f64,
+                });
+            }
+        }
+        let workers = hands.into_iter().zip(arguments.seed << 16..).map(|(hand, seed)| Worker::new(hand, seed));
+        Ok(Self { workers: workers.collect::<Result<_>>()?, pids })
+    }
+
+    pub(crate) fn run(&mut self, step: Step) -> Result<Measurement> {
+        let own = [std::process::id()];
+        let (cpu_before, own_before) = (cpu_seconds(&self.pids)?, cpu_seconds(&own)?);
+        let offered_iops = if let Pace::Open(rate) = step.pace { Some(rate) } else { None };
+        // An open loop must not count the start of its threads as latency.
+        let start_ns = monotonic_ns() + offered_iops.map_or(0, |_| 10_000_000);
+        let mut total = Tally::new();
+        std::thread::scope(|scope| {
+            let running: Vec<_> =
+                self.workers.iter_mut().map(|worker| scope.spawn(move || worker.run(step, start_ns))).collect();
+            running.into_iter().try_for_each(|thread| -> Result<()> {
+                total.merge(&thread.join().map_err(|_| anyhow!("a worker panicked"))??);
+                Ok(())
+            })
+        })?;
+        let seconds = monotonic_ns().saturating_sub(start_ns) as f64 / 1e9;
+        let cpu = Some(cpu_seconds(&self.pids)? - cpu_before).filter(|_| !self.pids.is_empty());
+        Ok(Measurement::new(&total, offered_iops, seconds, cpu, cpu_seconds(&own)? - own_before))
+    }
+}

@@ -1,0 +1,189 @@
+//! The benchmark: checked load on any NBD server.
+//!
+//! It writes new, incompressible data, checks every answer, and voids the run at the first wrong one. Its main load is
+//! an open loop, so a server that stalls pays for every request that fell due meanwhile.
+
+mod generator;
+mod ledger;
+mod load;
+mod report;
+mod worker;
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use stonework_lab_nbd::Uri;
+
+use generator::Generator;
+pub use load::Pattern;
+pub use report::{Latency, Measurement, Report};
+use worker::{Pace, Step, Until};
+
+const MEBIBYTE: u64 = 1 << 20;
+const LOWEST_RATE: f64 = 50.0;
+/// The search ends when the highest rate that passed is within this factor of a rate that failed.
+const SEARCH_PRECISION: f64 = 1.06;
+
+/// Measure any NBD server with checked load. THIS OVERWRITES THE VOLUMES.
+///
+/// With neither --rate nor --depth, it searches for the number: I/Os per CPU-second of the charged processes, at the
+/// highest rate where read p99.9 is at most 5 ms and write p99.9 at most 10 ms.
+#[derive(Debug, clap::Parser)]
+pub struct Arguments {
+    /// The volumes, hottest first: nbd://HOST:PORT/EXPORT or nbd+unix:///EXPORT?socket=PATH
+    #[arg(required = true)]
+    uris: Vec<Uri>,
+    /// The processes whose CPU time is charged
+    #[arg(long, value_delimiter = ',')]
+    pids: Vec<u32>,
+    /// The kind of requests
+    #[arg(long, value_enum, default_value_t = Pattern::Mix)]
+    pattern: Pattern,
+    /// The size of each request, for the patterns that have one
+    #[arg(long, default_value = "4K", value_parser = size)]
+    size: u64,
+    /// Run an open loop at each of these rates, in I/Os a second
+    #[arg(long, value_delimiter = ',', conflicts_with = "depth", value_parser = clap::value_parser!(u32).range(1..))]
+    rate: Vec<u32>,
+    /// Run a closed loop, with this many requests in flight on each connection
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    depth: Option<u16>,
+    /// Where the search starts, in I/Os a second
+    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
+    start_rate: u32,
+    /// Connections to each volume
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    connections: u16,
+    /// The generator's threads, at most one for each connection
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
+    threads: u16,
+    /// How long each step is measured, in seconds
+    #[arg(long, default_value = "10", value_parser = seconds)]
+    duration: Duration,
+    /// How long each step runs before it is measured, in seconds
+    #[arg(long, default_value = "1", value_parser = seconds)]
+    warm_up: Duration,
+    /// How often the volumes are written first: once in order, the rest at random. With 0 they must hold zeros or an
+    /// earlier run's data
+    #[arg(long, default_value_t = 4)]
+    passes: u64,
+    /// Do not read everything back at the end
+    #[arg(long)]
+    no_read_back: bool,
+    /// Accept sectors that match no write. Only for a server, such as nbdkit, that mixes the bytes of overlapping
+    /// requests within a sector, which NBD allows
+    #[arg(long)]
+    tolerate_torn: bool,
+    /// Chooses the requests and their times; the data is new in every run
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+fn size(text: &str) -> Result<u64, parse_size::Error> {
+    parse_size::Config::new().with_binary().parse_size(text)
+}
+
+fn seconds(text: &str) -> Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse()?)?)
+}
+
+/// Runs the benchmark and prints its report.
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let report = measure(arguments)?;
+    if arguments.json {
+        println!("{}", serde_json::to_string_pretty(&report)?);
+    } else if let Some(best) = &report.best {
+        println!("highest rate within the bounds: {:.0} I/Os a second", best.iops);
+        best.ios_per_cpu_second.inspect(|number| println!("I/Os per CPU-second at that rate: {number:.0}"));
+    } else if arguments.depth.is_none() {
+        println!("no rate was within the bounds");
+    }
+    Ok(())
+}
+
+/// Runs the benchmark, printing each step as it ends.
+pub fn measure(arguments: &Arguments) -> Result<Report> {
+    ensure!((512..=32 * MEBIBYTE).contains(&arguments.size), "--size must be from 512 to 32M");
+    let say = |line: &dyn std::fmt::Display| if arguments.json { eprintln!("{line}") } else { println!("{line}") };
+    let mut generator = Generator::connect(&arguments.uris, arguments.pids.clone(), arguments)?;
+    let sweep = |generator: &mut Generator, what: &str, pattern, depth, passes| -> Result<()> {
+        if passes > 0 {
+            let (pace, until) = (Pace::Closed(depth), Until::Passes(passes));
+            let swept = generator.run(Step { pattern, size_bytes: MEBIBYTE as u32, pace, until })?;
+            say(&format!("{what} in {:.1} s, at {:.0} MB/s", swept.seconds, swept.megabytes_per_second));
+        }
+        Ok(())
+    };
+    sweep(&mut generator, "filled", Pattern::Write, 4, arguments.passes.min(1))?;
+    sweep(&mut generator, "overwrote", Pattern::Overwrite, 32, arguments.passes.saturating_sub(1))?;
+
+    say(&Measurement::HEADING);
+    let mut steps = Vec::new();
+    let mut step = |pace| -> Result<Measurement> {
+        let (pattern, size_bytes) = (arguments.pattern, arguments.size as u32);
+        generator.run(Step { pattern, size_bytes, pace, until: Until::Elapsed(arguments.warm_up) })?;
+        let measured = generator.run(Step { pattern, size_bytes, pace, until: Until::Elapsed(arguments.duration) })?;
+        say(&measured);
+        steps.push(measured.clone());
+        Ok(measured)
+    };
+    match (arguments.depth, &arguments.rate[..]) {
+        (Some(depth), _) => step(Pace::Closed(depth.into())).map(drop)?,
+        (None, []) => search(arguments.start_rate.into(), |rate| {
+            step(Pace::Open(rate)).map(|measured| (measured.within_bounds, measured.overloaded))
+        })?,
+        (None, rates) => rates.iter().try_for_each(|&rate| step(Pace::Open(rate.into())).map(drop))?,
+    }
+    sweep(&mut generator, "read everything back", Pattern::Read, 4, (!arguments.no_read_back).into())?;
+
+    let passed = steps.iter().filter(|step| step.within_bounds && step.offered_iops.is_some());
+    let best = passed.max_by(|a, b| a.iops.total_cmp(&b.iops)).cloned();
+    Ok(Report { pattern: arguments.pattern, steps, best })
+}
+
+/// Doubles the rate until two steps in a row fail, since one hiccup can fail a step at any rate, and then bisects.
+/// `step` tells whether a rate was within the bounds, and whether it overloaded the server.
+fn search(start_rate: f64, mut step: impl FnMut(f64) -> Result<(bool, bool)>) -> Result<()> {
+    let (mut rate, mut passed, mut failures) = (start_rate, None, 0);
+    while failures < 2 {
+        match step(rate)? {
+            (true, _) => (passed, failures) = (Some(rate), 0),
+            (false, overloaded) => failures += 1 + u32::from(overloaded),
+        }
+        rate *= 2.0;
+    }
+    rate = start_rate / 2.0;
+    while passed.is_none() && rate >= LOWEST_RATE {
+        passed = step(rate)?.0.then_some(rate);
+        rate /= 2.0;
+    }
+    let Some(mut low) = passed else { return Ok(()) };
+    let mut high = 2.0 * low;
+    while high > low * SEARCH_PRECISION {
+        let middle = (low * high).sqrt().round();
+        if step(middle)?.0 { low = middle } else { high = middle }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_search_finds_the_limit_past_a_hiccup_and_below_its_start() {
+        for limit in [300.0, 23_456.0] {
+            let mut best = 0.0;
+            let step = |rate: f64| {
+                let passes = rate <= limit && rate != 4000.0;
+                best = if passes { rate.max(best) } else { best };
+                Ok((passes, false))
+            };
+            search(2000.0, step).unwrap();
+            assert!(best * SEARCH_PRECISION >= limit, "{best}");
+        }
+    }
+}
