@@ -2,7 +2,8 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use crate::{EngineKind, OpenError};
 
@@ -13,6 +14,9 @@ const OWN_PREFIXES: [&str; 3] = [FORMAT_PREFIX, "fjall", "lost+found"];
 /// Holds the lock. It is on the directory itself, so that deleting a file cannot let a second process in.
 pub(crate) struct Directory {
     _lock: File,
+    /// The file that names the format. While it is open, no other file can take its inode.
+    marker: File,
+    marker_path: PathBuf,
 }
 
 impl Directory {
@@ -33,15 +37,21 @@ impl Directory {
         if let Some(&found) = formats.iter().find(|&&format| format != expected) {
             return Err(OpenError::Format { path: path.into(), found: found.into(), expected: expected.into() });
         }
+        let marker_path = path.join(format!("{FORMAT_PREFIX}{expected}"));
         if formats.is_empty() {
             if let Some(file) = names.iter().find(|name| !OWN_PREFIXES.iter().any(|own| name.starts_with(own))) {
                 return Err(OpenError::Foreign { path: path.into(), file: file.clone() });
             }
-            File::create(path.join(format!("{FORMAT_PREFIX}{expected}"))).map_err(failed)?;
+            File::create(&marker_path).map_err(failed)?;
             lock.sync_all().map_err(failed)?;
             File::open(path.join("..")).and_then(|parent| parent.sync_all()).map_err(failed)?;
         }
-        Ok(Self { _lock: lock })
+        Ok(Self { _lock: lock, marker: File::open(&marker_path).map_err(failed)?, marker_path })
+    }
+
+    pub fn has_vanished(&self) -> bool {
+        let identity = |status: fs::Metadata| (status.dev(), status.ino());
+        fs::metadata(&self.marker_path).map(identity).ok() != self.marker.metadata().map(identity).ok()
     }
 }
 

@@ -41,7 +41,7 @@ trait Engine: Storage + AsRawFd + Send {
 pub struct Store {
     engine: Box<dyn Engine>,
     // Declared last, so that the lock outlives the engine's last write.
-    _directory: Directory,
+    directory: Directory,
 }
 
 impl Store {
@@ -49,7 +49,7 @@ impl Store {
     pub fn open(path: &Path, options: &Options) -> Result<Self, OpenError> {
         let directory = Directory::claim(path, options.engine)?;
         let engine = Box::new(lsm::Lsm::open(path, options)?);
-        Ok(Self { engine, _directory: directory })
+        Ok(Self { engine, directory })
     }
 
     /// Starts making all changes so far durable, and starts the reads that `prefetch` asked for. Never waits, and
@@ -92,6 +92,12 @@ impl Store {
     /// How far scrubbing has come.
     pub fn scrub_progress(&self) -> ScrubProgress {
         self.engine.scrub_progress()
+    }
+
+    /// Whether the directory has been emptied, removed or replaced, so that changes go to files that no later start
+    /// will find. If so, drop the store and open it afresh.
+    pub fn has_vanished(&self) -> bool {
+        self.directory.has_vanished()
     }
 
     /// Space and traffic.

@@ -1,0 +1,224 @@
+//! Who is served, and how fast.
+//!
+//! A link is *charged* for each request, from its arrival until all that the store had been given by then is durable,
+//! and for each answer until the kernel takes it. Nothing counts on an answer, for a member may drop a request. A link
+//! whose charges reach its limit is not read, so that the flood waits in its sender's memory and not in ours.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::time::Instant;
+
+use rustc_hash::FxHashMap;
+use stonework_map::PublicKey;
+use stonework_net::{LinkId, Links};
+use stonework_protocol::storage::Sequence;
+use stonework_protocol::wire::Ask;
+
+use crate::config::{Limits, seconds};
+
+/// The most work that one link may bring into one turn, so that its neighbours wait for about a millisecond.
+const TURN_BYTES: usize = 2 << 20;
+/// A link's limit while all links together are over theirs.
+const CROWDED_BYTES: usize = 64 << 10;
+/// A stalled link with fewer unread bytes is merely gone.
+const FLOOD_BYTES: usize = 1 << 20;
+
+/// The memory or the work that a request may call for, in bytes. The block size is not known here, so it errs high.
+pub(crate) fn cost_bytes(ask: &Ask, frame_bytes: usize) -> usize {
+    const SMALL: usize = 1 << 10;
+    const PIECE: usize = 17 << 10;
+    const LARGE: usize = 320 << 10;
+    let caused = match ask {
+        Ask::Read { run, with_pieces: true } => PIECE * usize::from(run.count),
+        Ask::Read { run, .. } => SMALL * usize::from(run.count),
+        Ask::Fetch { wanted, .. } => PIECE * wanted.len(),
+        Ask::Prepare { version, .. } | Ask::Commit { version, .. } => SMALL * version.digests.len(),
+        Ask::Vouch { version, .. } => PIECE * version.digests.len(),
+        Ask::Show(_) | Ask::Scan { .. } | Ask::Void { .. } | Ask::Survey { .. } | Ask::List { .. } => LARGE,
+    };
+    frame_bytes + caused.clamp(SMALL, LARGE)
+}
+
+#[derive(Default)]
+struct Charges {
+    /// Requests that are parked, in this turn, or waiting for a sync.
+    request_bytes: usize,
+    /// The answers in the link's queue, as last seen.
+    answer_bytes: usize,
+    /// The requests that arrived in this turn.
+    arrived_bytes: usize,
+    paused: bool,
+    watched: bool,
+}
+
+struct Account {
+    key: PublicKey,
+    charges: Charges,
+}
+
+pub(crate) struct Callers {
+    limits: Limits,
+    accounts: FxHashMap<LinkId, Account>,
+    /// Each key's links, oldest first.
+    by_key: HashMap<PublicKey, VecDeque<LinkId>>,
+    /// The links whose key the member did not know when last asked, oldest first, and when they came.
+    strangers: BTreeMap<LinkId, Instant>,
+    /// The links that were active in this turn, are paused, or have answers queued.
+    watched: Vec<LinkId>,
+    /// The charges for the requests that the member was given in this turn.
+    started: Vec<(LinkId, usize)>,
+    /// Charges that end when the store is durable up to a sequence, in order.
+    unsynced: VecDeque<(Sequence, LinkId, usize)>,
+    total_bytes: usize,
+}
+
+impl Callers {
+    pub(crate) fn new(limits: Limits) -> Self {
+        let (accounts, by_key, strangers, watched, started, unsynced) = Default::default();
+        Self { limits, accounts, by_key, strangers, watched, started, unsynced, total_bytes: 0 }
+    }
+
+    /// Opens an account for a link, and closes whichever link must make way for it.
+    pub(crate) fn admit(
+        &mut self,
+        (link, key): (LinkId, PublicKey),
+        links: &mut Links,
+        knows: impl Fn(&PublicKey) -> bool,
+        now: Instant,
+    ) {
+        self.accounts.insert(link, Account { key, charges: Charges::default() });
+        let own = self.by_key.entry(key).or_default();
+        own.push_back(link);
+        if own.len() > self.limits.links_per_key {
+            let oldest = own[0];
+            self.close(oldest, links);
+        }
+        if !knows(&key) {
+            self.strangers.insert(link, now);
+        }
+        if self.strangers.len() > self.limits.strangers {
+            self.dismiss_oldest_stranger(links, knows);
+        }
+    }
+
+    /// The key that a link speaks for, once it is admitted.
+    pub(crate) fn key(&self, link: LinkId) -> Option<PublicKey> {
+        self.accounts.get(&link).map(|account| account.key)
+    }
+
+    /// Whether the link's key is no peer's and has shown no grant.
+    pub(crate) fn is_stranger(&mut self, link: LinkId, knows: impl FnOnce() -> bool) -> bool {
+        let was_one = self.strangers.contains_key(&link);
+        if was_one && knows() {
+            self.strangers.remove(&link);
+            return false;
+        }
+        was_one
+    }
+
+    pub(crate) fn close(&mut self, link: LinkId, links: &mut Links) {
+        links.close(link);
+        self.strangers.remove(&link);
+        let Some(account) = self.accounts.remove(&link) else { return };
+        // Its requests stay in the total until they end, or a caller could shed its charges by dialling again.
+        self.total_bytes -= account.charges.answer_bytes;
+        let own = self.by_key.entry(account.key).or_default();
+        own.retain(|&other| other != link);
+        if own.is_empty() {
+            self.by_key.remove(&account.key);
+        }
+    }
+
+    /// Charges for a request that has arrived. [`start`](Self::start) must follow, now or later.
+    pub(crate) fn charge(&mut self, link: LinkId, bytes: usize, links: &mut Links) {
+        self.total_bytes += bytes;
+        let limit = self.link_limit();
+        let Some(charges) = self.watch(link) else { return };
+        charges.request_bytes += bytes;
+        charges.arrived_bytes += bytes;
+        if charges.arrived_bytes >= TURN_BYTES || charges.request_bytes + charges.answer_bytes >= limit {
+            charges.paused = true;
+            links.set_paused(link, true);
+        }
+    }
+
+    /// Notes that the member has been given a request that was charged for.
+    pub(crate) fn start(&mut self, link: LinkId, bytes: usize) {
+        match self.started.last_mut() {
+            Some((last, sum)) if *last == link => *sum += bytes,
+            _ => self.started.push((link, bytes)),
+        }
+    }
+
+    /// Notes that a link has been given an answer.
+    pub(crate) fn answered(&mut self, link: LinkId) {
+        self.watch(link);
+    }
+
+    /// Ends a turn, after the links are flushed: lifts the charges that are over, and reads again where it may.
+    pub(crate) fn settle(&mut self, written: Sequence, durable: Sequence, links: &mut Links) {
+        self.unsynced.extend(self.started.drain(..).map(|(link, bytes)| (written, link, bytes)));
+        while let Some((_, link, bytes)) = self.unsynced.pop_front_if(|(sequence, ..)| *sequence <= durable) {
+            self.total_bytes -= bytes;
+            if let Some(account) = self.accounts.get_mut(&link) {
+                account.charges.request_bytes -= bytes;
+            }
+        }
+        let limit = self.link_limit();
+        self.watched.retain(|&link| {
+            let Some(Account { charges, .. }) = self.accounts.get_mut(&link) else { return false };
+            let answer_bytes = links.queued_bytes(link);
+            self.total_bytes = self.total_bytes + answer_bytes - charges.answer_bytes;
+            (charges.answer_bytes, charges.arrived_bytes) = (answer_bytes, 0);
+            let paused = charges.request_bytes + answer_bytes >= limit;
+            if std::mem::replace(&mut charges.paused, paused) != paused {
+                links.set_paused(link, paused);
+            }
+            charges.watched = paused || answer_bytes > 0;
+            charges.watched
+        });
+    }
+
+    /// Closes the links of strangers whose time is up.
+    pub(crate) fn dismiss_strangers(&mut self, links: &mut Links, knows: impl Fn(&PublicKey) -> bool, now: Instant) {
+        let stay = seconds(self.limits.stranger_seconds);
+        while self.strangers.first_key_value().is_some_and(|(_, came_at)| now.duration_since(*came_at) >= stay) {
+            self.dismiss_oldest_stranger(links, &knows);
+        }
+    }
+
+    /// Closes the links that have stopped reading, and returns the keys of those that left a flood unread.
+    pub(crate) fn dismiss_deaf(&mut self, links: &mut Links, now: Instant) -> Vec<PublicKey> {
+        let patience = seconds(self.limits.unread_seconds);
+        let mut flooders = Vec::new();
+        for link in self.watched.clone() {
+            if links.stalled_since(link).is_some_and(|since| now.duration_since(since) >= patience) {
+                let flooded =
+                    |account: &&Account| account.charges.paused || account.charges.answer_bytes >= FLOOD_BYTES;
+                flooders.extend(self.accounts.get(&link).filter(flooded).map(|account| account.key));
+                self.close(link, links);
+            }
+        }
+        flooders
+    }
+
+    fn dismiss_oldest_stranger(&mut self, links: &mut Links, knows: impl Fn(&PublicKey) -> bool) {
+        if let Some((link, _)) = self.strangers.pop_first()
+            && !self.key(link).is_some_and(|key| knows(&key))
+        {
+            self.close(link, links);
+        }
+    }
+
+    fn link_limit(&self) -> usize {
+        let crowded = self.total_bytes >= self.limits.total_bytes;
+        if crowded { CROWDED_BYTES.min(self.limits.link_bytes) } else { self.limits.link_bytes }
+    }
+
+    fn watch(&mut self, link: LinkId) -> Option<&mut Charges> {
+        let charges = &mut self.accounts.get_mut(&link)?.charges;
+        if !std::mem::replace(&mut charges.watched, true) {
+            self.watched.push(link);
+        }
+        Some(charges)
+    }
+}

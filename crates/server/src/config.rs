@@ -1,0 +1,207 @@
+//! A server's TOML file.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stonework_control::{ConfigError, ManagerAddress, beside, read_toml};
+use stonework_protocol::member::Settings;
+use stonework_store::{EngineKind, Options};
+
+use crate::Error;
+
+/// A server's configuration. Its name and its failure domain are given to the manager, when it is added.
+///
+/// ```toml
+/// key_file = "server.key"
+/// listen = "0.0.0.0:7500"
+/// advertise = "store-17.example.net:7500"
+/// data_dir = "/srv/stonework"
+///
+/// [manager]
+/// addresses = ["manager.example.net:7400"]
+/// key = "<64 hex digits>"
+/// ```
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The server's private key. It lies outside `data_dir`, so that it outlives the disk.
+    pub key_file: PathBuf,
+    /// Where it takes requests.
+    pub listen: SocketAddr,
+    /// The `host:port` at which others reach it, if that is not `listen`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub advertise: Option<String>,
+    /// Its disk. A missing or empty directory is an empty disk.
+    pub data_dir: PathBuf,
+    /// The manager.
+    pub manager: ManagerAddress,
+    /// The `[store]` table.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub store: StoreConfig,
+    /// The `[protocol]` table.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub protocol: ProtocolConfig,
+    /// The `[limits]` table.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub limits: Limits,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+impl Config {
+    /// One with the defaults for all that has them.
+    pub fn new(key_file: PathBuf, listen: SocketAddr, data_dir: PathBuf, manager: ManagerAddress) -> Self {
+        let (store, protocol, limits) = Default::default();
+        Self { key_file, listen, advertise: None, data_dir, manager, store, protocol, limits }
+    }
+
+    /// Reads the file, and resolves its paths against it.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let config: Self = read_toml(path)?;
+        Ok(Self { key_file: beside(path, &config.key_file), data_dir: beside(path, &config.data_dir), ..config })
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Error> {
+        let refuse = |problem: String, hint| Err(Error::Config { problem, hint });
+        let has_port = |address: &str| address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        match &self.advertise {
+            Some(address) if !has_port(address) => {
+                return refuse(format!("`advertise` is {address:?}, which has no port"), "give it as \"host:port\"");
+            }
+            None if self.listen.ip().is_unspecified() => {
+                let problem = format!("`listen` is {}, which others cannot dial", self.listen);
+                return refuse(problem, "set `advertise` to the \"host:port\" at which they reach this server");
+            }
+            _ => {}
+        }
+        if let (Ok(key_file), Ok(data_dir)) = (self.key_file.canonicalize(), self.data_dir.canonicalize())
+            && key_file.starts_with(data_dir)
+        {
+            let problem = format!("the key file {} lies inside `data_dir`", key_file.display());
+            return refuse(problem, "move it out, so that the server keeps its identity when its disk is replaced");
+        }
+        let (protocol, limits) = (&self.protocol, &self.limits);
+        let positive = [
+            ("store.scrub_every_seconds", self.store.scrub_every_seconds.into()),
+            ("protocol.quota_bytes", protocol.quota_bytes),
+            ("protocol.sweep_after_seconds", protocol.sweep_after_seconds.into()),
+            ("protocol.compare_every_seconds", protocol.compare_every_seconds.into()),
+            ("limits.link_bytes", limits.link_bytes as u64),
+            ("limits.total_bytes", limits.total_bytes as u64),
+            ("limits.links_per_key", limits.links_per_key as u64),
+            ("limits.strangers", limits.strangers as u64),
+            ("limits.stranger_seconds", limits.stranger_seconds.into()),
+            ("limits.unread_seconds", limits.unread_seconds.into()),
+        ];
+        match positive.iter().find(|(_, value)| *value == 0) {
+            Some((name, _)) => refuse(format!("`{name}` is 0"), "raise it, or leave it out for the default"),
+            None => Ok(()),
+        }
+    }
+}
+
+/// How the disk is used.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct StoreConfig {
+    /// Which engine keeps the data.
+    pub engine: EngineKind,
+    /// The most that the store may take of its file system. By default, all of it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub capacity_bytes: Option<u64>,
+    /// The most memory for cached fragments and records.
+    pub cache_bytes: u64,
+    /// The time over which the scrub in the background reads everything.
+    pub scrub_every_seconds: u32,
+}
+
+impl Default for StoreConfig {
+    fn default() -> Self {
+        let Options { engine, capacity_bytes, cache_bytes, scrub_every, .. } = Options::default();
+        Self { engine, capacity_bytes, cache_bytes, scrub_every_seconds: scrub_every.as_secs() as u32 }
+    }
+}
+
+impl StoreConfig {
+    pub(crate) fn options(&self) -> Options {
+        let Self { engine, capacity_bytes, cache_bytes, scrub_every_seconds } = *self;
+        Options { engine, capacity_bytes, cache_bytes, scrub_every: seconds(scrub_every_seconds) }
+    }
+}
+
+/// The protocol's limits and paces. None of them affects an answer. The manager sets the throttle on rebuilding.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct ProtocolConfig {
+    /// The uncommitted bytes that one client may have here on one volume.
+    pub quota_bytes: u64,
+    /// The bytes of overwritten versions kept for one volume's readers.
+    pub recent_bytes: u64,
+    /// The age at which an uncommitted write counts as abandoned.
+    pub sweep_after_seconds: u32,
+    /// The pause between comparisons with peers, when nothing calls for one.
+    pub compare_every_seconds: u32,
+}
+
+impl Default for ProtocolConfig {
+    fn default() -> Self {
+        let settings = Settings::default();
+        Self {
+            quota_bytes: settings.quota_bytes,
+            recent_bytes: settings.recent_bytes,
+            sweep_after_seconds: settings.sweep_after.as_secs() as u32,
+            compare_every_seconds: settings.compare_every.as_secs() as u32,
+        }
+    }
+}
+
+impl ProtocolConfig {
+    pub(crate) fn settings(&self) -> Settings {
+        Settings {
+            quota_bytes: self.quota_bytes,
+            recent_bytes: self.recent_bytes,
+            sweep_after: seconds(self.sweep_after_seconds),
+            compare_every: seconds(self.compare_every_seconds),
+            ..Settings::default()
+        }
+    }
+}
+
+/// What callers may take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Limits {
+    /// A link is not read while its requests in progress and its unread answers take this much memory.
+    pub link_bytes: usize,
+    /// While all links together take this much, each may have only one large request in progress.
+    pub total_bytes: usize,
+    /// A key's oldest link is closed when it has more than this many.
+    pub links_per_key: usize,
+    /// The most links whose key is no peer's and has shown no grant. The oldest makes way for a new one.
+    pub strangers: usize,
+    /// How long such a link may stay.
+    pub stranger_seconds: u32,
+    /// A link that reads none of its answers for this long is closed.
+    pub unread_seconds: u32,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            link_bytes: 16 << 20,
+            total_bytes: 256 << 20,
+            links_per_key: 128,
+            strangers: 512,
+            stranger_seconds: 5,
+            unread_seconds: 10,
+        }
+    }
+}
+
+pub(crate) fn seconds(count: u32) -> Duration {
+    Duration::from_secs(count.into())
+}

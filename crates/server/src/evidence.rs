@@ -1,0 +1,112 @@
+//! Accusations, on their way to the log and to the manager. A liar can cause any number, and must fill neither.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use stonework_control::message::MAX_ACCUSATIONS;
+use stonework_protocol::{Accusation, Culprit};
+
+/// Keys cost nothing to make, so callers' cases are capped. Servers are few, and always find room.
+const MAX_CASES: usize = 4096;
+/// One case is logged at once, and then at most this often.
+const LOG_PAUSE: Duration = Duration::from_secs(60);
+const LINES_PER_REVIEW: usize = 8;
+
+#[derive(Default)]
+struct Case {
+    unlogged: u64,
+    logged_at: Option<Instant>,
+    delivery: Delivery,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Delivery {
+    #[default]
+    Due,
+    InReport,
+    Done,
+}
+
+#[derive(Default)]
+pub(crate) struct Evidence {
+    cases: BTreeMap<Accusation, Case>,
+}
+
+impl Evidence {
+    pub(crate) fn add(&mut self, accusation: Accusation) {
+        let has_room = self.cases.len() < MAX_CASES || matches!(accusation.culprit, Culprit::Server(_));
+        if has_room || self.cases.contains_key(&accusation) {
+            let case = self.cases.entry(accusation).or_default();
+            case.unlogged += 1;
+            case.delivery = Delivery::Due;
+        }
+    }
+
+    /// Logs what is due, and forgets the cases that are logged, reported and quiet.
+    pub(crate) fn review(&mut self, now: Instant) {
+        let mut lines = 0;
+        self.cases.retain(|accusation, case| {
+            let rested = case.logged_at.is_none_or(|logged_at| now.duration_since(logged_at) >= LOG_PAUSE);
+            if rested && case.unlogged > 0 && lines < LINES_PER_REVIEW {
+                lines += 1;
+                case.logged_at = Some(now);
+                let (times, offence) = (std::mem::take(&mut case.unlogged), accusation.offence);
+                match accusation.culprit {
+                    Culprit::Server(server) => tracing::warn!(times, "server {server} {offence}"),
+                    Culprit::Caller(key) => tracing::warn!(times, "the caller with the key {key} {offence}"),
+                }
+                return true;
+            }
+            !(rested && case.unlogged == 0 && case.delivery == Delivery::Done)
+        });
+    }
+
+    /// The accusations for the next report. Those of the last one come again unless it was `answered`.
+    pub(crate) fn for_report(&mut self, answered: bool) -> Vec<Accusation> {
+        let mut accusations = Vec::new();
+        for (accusation, case) in &mut self.cases {
+            if case.delivery == Delivery::InReport {
+                case.delivery = if answered { Delivery::Done } else { Delivery::Due };
+            }
+            if case.delivery == Delivery::Due && accusations.len() < MAX_ACCUSATIONS {
+                case.delivery = Delivery::InReport;
+                accusations.push(*accusation);
+            }
+        }
+        accusations
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stonework_map::{PublicKey, ServerId};
+    use stonework_protocol::Offence;
+
+    use super::*;
+
+    const LIAR: Accusation = Accusation { culprit: Culprit::Server(ServerId(3)), offence: Offence::FalseFragment };
+
+    #[test]
+    fn an_accusation_is_reported_once_however_often_it_is_made_and_again_if_the_report_is_lost() {
+        let mut evidence = Evidence::default();
+        (0..1000).for_each(|_| evidence.add(LIAR));
+        assert_eq!(evidence.for_report(true), [LIAR]);
+        assert_eq!(evidence.for_report(false), [LIAR]);
+        assert_eq!(evidence.for_report(true), []);
+        let now = Instant::now();
+        evidence.review(now);
+        evidence.review(now + LOG_PAUSE);
+        assert!(evidence.cases.is_empty());
+    }
+
+    #[test]
+    fn a_crowd_of_keys_neither_grows_the_table_nor_hides_a_server() {
+        let mut evidence = Evidence::default();
+        for _ in 0..2 * MAX_CASES {
+            evidence.add(Accusation { culprit: Culprit::Caller(PublicKey(rand::random())), offence: Offence::Forgery });
+        }
+        evidence.add(LIAR);
+        assert_eq!(evidence.cases.len(), MAX_CASES + 1);
+        assert!(evidence.for_report(true).contains(&LIAR));
+    }
+}

@@ -1,0 +1,97 @@
+//! The thread that talks to the manager.
+
+use std::io;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::time::{Duration, Instant};
+
+use mio::Waker;
+use stonework_control::{Error, ManagerClient, Orders, Report};
+use stonework_map::{Group, PublicKey, Record, Signed, Verified, Volume};
+
+/// The manager sets the pace by holding its answer; this only keeps one that does not from costing a core.
+const MIN_PAUSE: Duration = Duration::from_millis(10);
+const MAX_RETRY_PAUSE: Duration = Duration::from_secs(1);
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Orders whose records have been taken out and verified, which is too slow for the thread that serves.
+pub(crate) struct Checked {
+    pub(crate) orders: Orders,
+    pub(crate) groups: Vec<Verified<Group>>,
+    pub(crate) volumes: Vec<Verified<Volume>>,
+}
+
+/// The thread's call for the next report, with the answer to the last if one came.
+pub(crate) struct Beat(pub(crate) Option<Checked>);
+
+/// The serving thread's end. The two take turns: a beat, a report, a beat. Dropping it ends the thread.
+pub(crate) struct Heartbeat {
+    beats: Receiver<Beat>,
+    reports: SyncSender<Report>,
+}
+
+impl Heartbeat {
+    pub(crate) fn start(manager: ManagerClient, waker: Waker) -> io::Result<Self> {
+        let (beat_sender, beats) = sync_channel(1);
+        let (reports, report_receiver) = sync_channel(1);
+        let mut caller = Caller { manager: manager.with_timeout(CALL_TIMEOUT), trouble: None, pause: MIN_PAUSE };
+        std::thread::Builder::new().name("heartbeat".into()).spawn(move || {
+            let mut answer = None;
+            while beat_sender.send(Beat(answer)).is_ok() && waker.wake().is_ok() {
+                let Ok(report) = report_receiver.recv() else { return };
+                answer = caller.call(report);
+            }
+        })?;
+        Ok(Self { beats, reports })
+    }
+
+    /// The beat that is waiting, which must be answered with one [`report`](Self::report).
+    pub(crate) fn poll(&self) -> Option<Beat> {
+        self.beats.try_recv().ok()
+    }
+
+    pub(crate) fn report(&self, report: Report) {
+        let _ = self.reports.try_send(report);
+    }
+}
+
+struct Caller {
+    manager: ManagerClient,
+    /// What was last logged of a manager that cannot be reached.
+    trouble: Option<String>,
+    pause: Duration,
+}
+
+impl Caller {
+    fn call(&mut self, report: Report) -> Option<Checked> {
+        let started = Instant::now();
+        match self.manager.heartbeat(report).and_then(|orders| check(orders, &self.manager.manager_key())) {
+            Ok(checked) => {
+                if self.trouble.take().is_some() {
+                    tracing::info!("the manager answers again");
+                }
+                self.pause = MIN_PAUSE;
+                std::thread::sleep(MIN_PAUSE.saturating_sub(started.elapsed()));
+                Some(checked)
+            }
+            Err(error) => {
+                let trouble = error.to_string();
+                if self.trouble.as_ref() != Some(&trouble) {
+                    tracing::warn!("serving without the manager: {trouble}");
+                }
+                self.trouble = Some(trouble);
+                self.pause = MAX_RETRY_PAUSE.min(self.pause * 2);
+                std::thread::sleep(self.pause.mul_f64(rand::random_range(0.5..1.0)));
+                None
+            }
+        }
+    }
+}
+
+fn check(mut orders: Orders, manager: &PublicKey) -> Result<Checked, Error> {
+    let (groups, volumes) = (verify_all(&mut orders.groups, manager)?, verify_all(&mut orders.volumes, manager)?);
+    Ok(Checked { orders, groups, volumes })
+}
+
+fn verify_all<T: Record>(records: &mut Vec<Signed<T>>, manager: &PublicKey) -> Result<Vec<Verified<T>>, Error> {
+    records.drain(..).map(|record| Ok(record.verify(manager)?)).collect()
+}

@@ -1,0 +1,162 @@
+//! A server: drives the protocol's [`Member`](stonework_protocol::member::Member) over the network and the store.
+//!
+//! One thread owns the member, the store and every link. A second one talks to the manager, so that nothing waits
+//! for it. This crate decides who is served and how fast, and never what an answer says.
+
+mod callers;
+mod config;
+mod evidence;
+mod heartbeat;
+mod orders;
+mod parking;
+pub mod relay;
+mod service;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+pub use config::{Config, Limits, ProtocolConfig, StoreConfig};
+use mio::{Poll, Token, Waker};
+use stonework_control::{KeyFileError, ManagerClient, load_key};
+use stonework_map::NodeKey;
+use stonework_net::{Links, Options};
+use stonework_protocol::wire;
+use stonework_store::{Fault, OpenError, Store};
+
+use crate::evidence::Evidence;
+use crate::heartbeat::Heartbeat;
+use crate::service::{Ending, Service};
+
+const WAKER: Token = Token(0);
+const STORE: Token = Token(1);
+
+/// The pause before a store that failed is opened again. It doubles for as long as the store keeps failing.
+const FIRST_REOPEN_PAUSE: Duration = Duration::from_millis(500);
+const MAX_REOPEN_PAUSE: Duration = Duration::from_secs(30);
+
+/// Why a server does not start, or stops.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Its key cannot be read.
+    #[error(transparent)]
+    Key(#[from] KeyFileError),
+    /// Its configuration contradicts itself.
+    #[error("{problem}\nhint: {hint}")]
+    Config {
+        /// What is wrong.
+        problem: String,
+        /// What to do.
+        hint: &'static str,
+    },
+    /// Its port cannot be had.
+    #[error("cannot listen on {address}: {cause}\nhint: stop the process that uses this port, or change `listen`")]
+    Listen {
+        /// The address.
+        address: SocketAddr,
+        /// What the system said.
+        cause: io::Error,
+    },
+    /// Its store does not open.
+    #[error(transparent)]
+    Open(#[from] OpenError),
+    /// Its store failed while it was being closed. Nothing that was acknowledged is lost.
+    #[error(transparent)]
+    Close(#[from] Fault),
+    /// The operating system refused something basic.
+    #[error("cannot run the event loop: {0}\nhint: check the limits on open files, threads and memory")]
+    System(#[from] io::Error),
+}
+
+/// Serves until `shutdown` is set.
+pub fn run(config: Config, shutdown: Arc<AtomicBool>) -> Result<(), Error> {
+    Server::start(config)?.run(&shutdown)
+}
+
+/// A server that has its disk and its port, and has yet to serve.
+pub struct Server {
+    node: Node,
+    store: Store,
+    address: SocketAddr,
+}
+
+/// What outlives a store.
+struct Node {
+    config: Config,
+    key: NodeKey,
+    advertised: String,
+    poll: Poll,
+    links: Links,
+    heartbeat: Heartbeat,
+    evidence: Evidence,
+}
+
+impl Server {
+    /// Opens the store and the port. The manager need not be up.
+    pub fn start(config: Config) -> Result<Self, Error> {
+        config.check()?;
+        let key = load_key(&config.key_file)?;
+        if let Err(error) = stonework_net::raise_descriptor_limit() {
+            tracing::warn!("cannot raise the limit on open files: {error}");
+        }
+        let store = Store::open(&config.data_dir, &config.store.options())?;
+        let poll = Poll::new()?;
+        let mut links = Links::new(poll.registry(), &key, Options::new(wire::PROTOCOL_NAME, wire::MAX_MESSAGE_BYTES))?;
+        let address = links.listen(config.listen).map_err(|cause| Error::Listen { address: config.listen, cause })?;
+        let advertised = config.advertise.clone().unwrap_or_else(|| address.to_string());
+        let manager = ManagerClient::new(key.clone(), config.manager.clone());
+        let heartbeat = Heartbeat::start(manager, Waker::new(poll.registry(), WAKER)?)?;
+        tracing::info!("listening on {address} with the key {}", key.public());
+        let node = Node { config, key, advertised, poll, links, heartbeat, evidence: Evidence::default() };
+        Ok(Self { node, store, address })
+    }
+
+    /// Where it listens.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Serves until `shutdown` is set. If the store fails or vanishes, it starts afresh on whatever is left.
+    pub fn run(self, shutdown: &AtomicBool) -> Result<(), Error> {
+        let Self { mut node, mut store, .. } = self;
+        let mut pause = FIRST_REOPEN_PAUSE;
+        loop {
+            let started = Instant::now();
+            let (ending, used) = Service::new(&mut node, store)?.run(shutdown)?;
+            // Answers that wait in a link's queue must not outlive the disk that they speak of.
+            node.links.close_all();
+            match ending {
+                Ending::Shutdown => return Ok(used.close()?),
+                Ending::Fault(fault) => tracing::error!("starting afresh: {fault}"),
+                Ending::Vanished => {
+                    tracing::error!("starting afresh: {} was emptied or replaced", node.config.data_dir.display());
+                }
+            }
+            drop(used);
+            if started.elapsed() > MAX_REOPEN_PAUSE {
+                pause = FIRST_REOPEN_PAUSE;
+            }
+            let Some(reopened) = reopen(&node.config, &mut pause, shutdown) else { return Ok(()) };
+            store = reopened;
+        }
+    }
+}
+
+fn reopen(config: &Config, pause: &mut Duration, shutdown: &AtomicBool) -> Option<Store> {
+    loop {
+        let until = Instant::now() + *pause;
+        *pause = MAX_REOPEN_PAUSE.min(*pause * 2);
+        while Instant::now() < until {
+            if shutdown.load(Ordering::Relaxed) {
+                return None;
+            }
+            std::thread::sleep(FIRST_REOPEN_PAUSE / 5);
+        }
+        match Store::open(&config.data_dir, &config.store.options()) {
+            Ok(store) => return Some(store),
+            Err(error) => tracing::error!("{error}"),
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Obeying the manager, and reporting to it.
+
+use std::collections::BTreeMap;
+
+use stonework_control::{Cursor, Report, ScrubProgress, Usage};
+use stonework_map::GroupId;
+use stonework_protocol::member::{GroupStatus, Member, Standing};
+use stonework_protocol::storage::Storage;
+use stonework_protocol::{Accusation, Clock};
+use stonework_store::Store;
+
+use crate::heartbeat::Checked;
+
+/// What one start of a member has been told.
+#[derive(Default)]
+pub(crate) struct Obedience {
+    /// Until this start has reported, any orders answer an earlier one, and skip records that this one lacks.
+    has_reported: bool,
+    cursor: Cursor,
+    check: u64,
+    scrub: Option<Scrub>,
+    standings: BTreeMap<GroupId, Standing>,
+}
+
+struct Scrub {
+    number: u64,
+    /// The store's count of passes at which it is over.
+    ends_at_pass: u64,
+    damaged_before: u64,
+}
+
+impl Obedience {
+    pub(crate) fn obey(&mut self, checked: Checked, member: &mut Member<Store>, clock: Clock) {
+        if !self.has_reported {
+            return;
+        }
+        let Checked { orders, groups, volumes } = checked;
+        groups.into_iter().for_each(|group| member.handle_group(group, clock));
+        volumes.into_iter().for_each(|volume| member.handle_volume(volume, clock));
+        member.set_rebuild_rate(orders.rebuild_bytes_per_second);
+        self.cursor = orders.cursor;
+        if orders.check > self.check {
+            self.check = orders.check;
+            member.check(orders.check, clock);
+        }
+        if let Some(number) = orders.scrub
+            && self.scrub.as_ref().is_none_or(|scrub| scrub.number != number)
+        {
+            tracing::info!("scrubbing at full speed, as ordered");
+            let damaged_before = member.counters().damaged;
+            self.scrub = Some(Scrub { number, ends_at_pass: member.storage().scrub_now(), damaged_before });
+        }
+    }
+
+    pub(crate) fn report(&mut self, member: &mut Member<Store>, address: &str, accusations: Vec<Accusation>) -> Report {
+        self.has_reported = true;
+        let (groups, counters) = (member.groups(), member.counters());
+        self.log_changes(&groups);
+        let store = member.storage();
+        let (space, progress) = (store.usage(), store.scrub_progress());
+        let free_bytes = space.capacity_bytes.saturating_sub(space.used_bytes);
+        let usage = Usage { used_bytes: space.used_bytes, free_bytes, full: store.is_full() };
+        let scrub = self.scrub.as_ref().map_or_else(ScrubProgress::default, |scrub| {
+            let finished = progress.passes >= scrub.ends_at_pass;
+            let progress_permille = if finished { 1000 } else { progress.permille };
+            let damaged = counters.damaged.saturating_sub(scrub.damaged_before);
+            ScrubProgress { number: scrub.number, progress_permille, finished, damaged }
+        });
+        let (cursor, disk) = (self.cursor, store.disk());
+        Report { cursor, address: address.into(), disk, usage, groups, counters, scrub, accusations }
+    }
+
+    fn log_changes(&mut self, groups: &[GroupStatus]) {
+        let standings: BTreeMap<_, _> = groups.iter().map(|status| (status.group, status.standing)).collect();
+        if standings != self.standings {
+            let count = |wanted| standings.values().filter(|&&standing| standing == wanted).count();
+            tracing::info!(
+                "whole in {} groups, rebuilding in {}, catching up in {}, starting in {}",
+                count(Standing::Whole),
+                count(Standing::Rebuilding),
+                count(Standing::CatchingUp),
+                count(Standing::Starting),
+            );
+            self.standings = standings;
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Requests that wait for the disk, so that the thread need not.
+
+use std::collections::{HashMap, VecDeque};
+
+use rustc_hash::FxHashMap;
+use stonework_map::{ExtentId, MAX_BLOCKS_IN_EXTENT};
+use stonework_net::LinkId;
+use stonework_protocol::Run;
+use stonework_protocol::member::Caller;
+use stonework_protocol::wire::{Ask, Request};
+
+/// A request, and what its link was charged for it.
+pub(crate) struct Job {
+    pub(crate) caller: Caller,
+    pub(crate) request: Request,
+    pub(crate) cost_bytes: usize,
+}
+
+/// A link's requests for one extent keep their order, or a commit could overtake its prepare.
+type Lane = (LinkId, ExtentId);
+
+/// Its size is bounded by the charges on links.
+#[derive(Default)]
+pub(crate) struct Parking {
+    /// Each job with the token that it waits for. Callers choose the extents, so the hash is a keyed one.
+    lanes: HashMap<Lane, VecDeque<(u64, Job)>>,
+    fetching: FxHashMap<u64, Lane>,
+    tokens: u64,
+}
+
+impl Parking {
+    /// Gives the job back if it can run now. `prefetch` is the store's.
+    pub(crate) fn admit(&mut self, job: Job, prefetch: impl FnOnce(Run, bool, u64) -> bool) -> Option<Job> {
+        let Some((run, with_pieces)) = needs(&job.request.ask) else { return Some(job) };
+        let lane = (LinkId(job.caller.link), run.extent());
+        self.tokens += 1;
+        if !prefetch(run, with_pieces, self.tokens) {
+            self.fetching.insert(self.tokens, lane);
+        } else if self.lanes.is_empty() || !self.lanes.contains_key(&lane) {
+            return Some(job);
+        }
+        self.lanes.entry(lane).or_default().push_back((self.tokens, job));
+        None
+    }
+
+    /// Hands over the jobs that the end of a prefetch sets free, in order.
+    pub(crate) fn release(&mut self, token: u64, mut run: impl FnMut(Job)) {
+        let Some(lane) = self.fetching.remove(&token) else { return };
+        let Some(jobs) = self.lanes.get_mut(&lane) else { return };
+        while let Some((_, job)) = jobs.pop_front_if(|(token, _)| !self.fetching.contains_key(token)) {
+            run(job);
+        }
+        if jobs.is_empty() {
+            self.lanes.remove(&lane);
+        }
+    }
+}
+
+/// The blocks whose records a request reads, and whether it reads their pieces too.
+fn needs(ask: &Ask) -> Option<(Run, bool)> {
+    match ask {
+        Ask::Read { run, with_pieces } => Some((*run, *with_pieces)),
+        Ask::Prepare { version, .. } | Ask::Commit { version, .. } | Ask::Vouch { version, .. } => {
+            Some((Run { first: version.first, count: version.digests.len().try_into().ok()? }, false))
+        }
+        Ask::Fetch { extent, wanted } => {
+            let indices = || wanted.iter().map(|(index, _)| *index);
+            let first = indices().min()?;
+            let count = (indices().max()? - first).checked_add(1)?;
+            // Pieces that are scattered are cheaper to read one by one than with all that lies between them.
+            Some((Run { first: extent.block(first), count }, usize::from(count) <= 4 * wanted.len()))
+        }
+        Ask::List { extent, .. } => Some((Run { first: extent.block(0), count: MAX_BLOCKS_IN_EXTENT as u16 }, false)),
+        Ask::Show(_) | Ask::Scan { .. } | Ask::Void { .. } | Ask::Survey { .. } => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stonework_map::{Epoch, GroupId, PublicKey, VolumeId};
+    use stonework_protocol::wire::RequestId;
+
+    use super::*;
+
+    fn read(task: u64, link: u64, index: u32) -> Job {
+        let run = Run { first: ExtentId { volume: VolumeId(1), index }.block(0), count: 1 };
+        let (id, ask) = (RequestId { task, step: 0 }, Ask::Read { run, with_pieces: true });
+        let request = Request { id, group: GroupId(1), epoch: Epoch(1), grant: None, ask };
+        Job { caller: Caller { key: PublicKey([0; 32]), link }, request, cost_bytes: 0 }
+    }
+
+    #[test]
+    fn a_request_waits_only_behind_those_of_its_own_link_and_extent() {
+        let mut parking = Parking::default();
+        let mut tokens = Vec::new();
+        let mut miss = |_, _, token| {
+            tokens.push(token);
+            false
+        };
+        assert!(parking.admit(read(1, 7, 0), &mut miss).is_none());
+        assert!(parking.admit(read(2, 7, 0), |_, _, _| true).is_none());
+        assert!(parking.admit(read(3, 7, 0), &mut miss).is_none());
+        assert!(parking.admit(read(4, 8, 0), |_, _, _| true).is_some());
+        assert!(parking.admit(read(5, 7, 1), |_, _, _| true).is_some());
+
+        let mut order = Vec::new();
+        parking.release(tokens[1], |job| order.push(job.request.id.task));
+        assert_eq!(order, []);
+        parking.release(tokens[0], |job| order.push(job.request.id.task));
+        assert_eq!(order, [1, 2, 3]);
+        assert!(parking.lanes.is_empty() && parking.fetching.is_empty());
+    }
+}

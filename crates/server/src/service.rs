@@ -1,0 +1,238 @@
+//! The loop, for one start of the member on one store.
+
+use std::io;
+use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant, SystemTime};
+
+use bytes::Bytes;
+use mio::unix::SourceFd;
+use mio::{Events, Interest};
+use stonework_map::PublicKey;
+use stonework_net::{Error as LinkError, Event, LinkId};
+use stonework_protocol::member::{Caller, Member, Output};
+use stonework_protocol::storage::Storage;
+use stonework_protocol::wire::{Message, Request, Response};
+use stonework_protocol::{Accusation, Clock, Culprit, Offence};
+use stonework_store::{Fault, Store};
+
+use crate::callers::{Callers, cost_bytes};
+use crate::heartbeat::Beat;
+use crate::orders::Obedience;
+use crate::parking::{Job, Parking};
+use crate::{Node, STORE, WAKER, relay};
+
+/// How often it looks for a shutdown, a vanished disk, and callers who have outstayed their welcome.
+const CHORES_EVERY: Duration = Duration::from_millis(200);
+const EVENTS_PER_TURN: usize = 1024;
+
+/// Why the loop ended.
+pub(crate) enum Ending {
+    Shutdown,
+    Fault(Fault),
+    Vanished,
+}
+
+pub(crate) struct Service<'a> {
+    node: &'a mut Node,
+    member: Member<Store>,
+    callers: Callers,
+    parking: Parking,
+    obedience: Obedience,
+    /// The origin of the member's time.
+    started_at: Instant,
+    /// The start of this turn, on both clocks.
+    now: Instant,
+    clock: Clock,
+    chores_at: Instant,
+    /// The heartbeat may be waiting.
+    woken: bool,
+    head: Vec<u8>,
+}
+
+impl<'a> Service<'a> {
+    pub(crate) fn new(node: &'a mut Node, store: Store) -> io::Result<Self> {
+        node.poll.registry().register(&mut SourceFd(&store.as_raw_fd()), STORE, Interest::READABLE)?;
+        let (now, config) = (Instant::now(), &node.config);
+        let clock = read_clock(Duration::ZERO);
+        let settings = config.protocol.settings();
+        Ok(Self {
+            member: Member::new(store, node.key.clone(), config.manager.key, settings, rand::random(), clock),
+            callers: Callers::new(config.limits),
+            parking: Parking::default(),
+            obedience: Obedience::default(),
+            started_at: now,
+            now,
+            clock,
+            chores_at: now,
+            woken: true,
+            head: Vec::new(),
+            node,
+        })
+    }
+
+    pub(crate) fn run(mut self, shutdown: &AtomicBool) -> io::Result<(Ending, Store)> {
+        let mut events = Events::with_capacity(EVENTS_PER_TURN);
+        let ending = loop {
+            self.wait(&mut events)?;
+            if shutdown.load(Ordering::Relaxed) {
+                break Ending::Shutdown;
+            }
+            if let Err(ending) = self.turn() {
+                break ending;
+            }
+        };
+        let store = self.member.into_storage();
+        self.node.poll.registry().deregister(&mut SourceFd(&store.as_raw_fd()))?;
+        Ok((ending, store))
+    }
+
+    fn wait(&mut self, events: &mut Events) -> io::Result<()> {
+        let member_due = self.member.poll_timeout().and_then(|due| self.started_at.checked_add(due));
+        let due = [member_due, self.node.links.poll_timeout()].into_iter().flatten().fold(self.chores_at, Instant::min);
+        let timeout = due.saturating_duration_since(Instant::now());
+        let timeout = self.member.storage().poll_timeout().map_or(timeout, |store| store.min(timeout));
+        match self.node.poll.poll(events, Some(timeout)) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
+            _ => {}
+        }
+        for event in events.iter() {
+            self.woken |= !self.node.links.handle_event(event) && event.token() == WAKER;
+        }
+        self.now = Instant::now();
+        self.clock = read_clock(self.now - self.started_at);
+        Ok(())
+    }
+
+    fn turn(&mut self) -> Result<(), Ending> {
+        self.member.storage().poll().map_err(Ending::Fault)?;
+        while let Some(token) = self.member.storage().poll_prefetched() {
+            self.parking.release(token, |job| start(job, &mut self.member, &mut self.callers, self.clock));
+        }
+        while let Some(event) = self.node.links.poll_event(self.now) {
+            self.handle_link_event(event);
+        }
+        let beat = std::mem::take(&mut self.woken).then(|| self.node.heartbeat.poll()).flatten();
+        let answered = beat.map(|Beat(answer)| {
+            answer.map(|checked| self.obedience.obey(checked, &mut self.member, self.clock)).is_some()
+        });
+
+        self.member.advance(self.clock);
+        self.member.storage().flush();
+        self.send_outputs();
+        self.node.links.flush(self.now);
+        let store = self.member.storage();
+        self.callers.settle(store.written(), store.durable(), &mut self.node.links);
+
+        if let Some(answered) = answered {
+            let accusations = self.node.evidence.for_report(answered);
+            self.node.heartbeat.report(self.obedience.report(&mut self.member, &self.node.advertised, accusations));
+        }
+        if self.chores_at <= self.now { self.do_chores() } else { Ok(()) }
+    }
+
+    fn handle_link_event(&mut self, event: Event) {
+        match event {
+            Event::Frame { link, server: None, key, frame } => self.handle_frame(link, key, frame),
+            Event::Frame { server: Some(server), frame, .. } => match Response::decode(frame) {
+                Ok(response) => self.member.handle_response(server, response, self.clock),
+                Err(_) => self.accuse(Culprit::Server(server), Offence::Malformed),
+            },
+            // A link under this server's own key may be a relay, which only its first frame tells.
+            Event::Up { link, server: None, key, .. } if key != self.node.key.public() => self.admit(link, key),
+            Event::Up { .. } => {}
+            Event::Down { link, server: None, error: LinkError::FrameTooLong { .. } } => self.reject_garbage(link),
+            Event::Down { link, server: None, .. } => self.callers.close(link, &mut self.node.links),
+            Event::Down { server: Some(server), error, .. } => {
+                tracing::debug!("no link to server {server}: {error}");
+                if matches!(error, LinkError::FrameTooLong { .. }) {
+                    self.accuse(Culprit::Server(server), Offence::Malformed);
+                }
+            }
+        }
+    }
+
+    fn admit(&mut self, link: LinkId, key: PublicKey) {
+        self.callers.admit((link, key), &mut self.node.links, |key| self.member.knows(key), self.now);
+    }
+
+    fn handle_frame(&mut self, link: LinkId, shown: PublicKey, frame: Bytes) {
+        let key = match self.callers.key(link) {
+            Some(key) => key,
+            None if shown != self.node.key.public() => return,
+            None => {
+                let relayed = relay::decode(&frame);
+                self.admit(link, relayed.unwrap_or(shown));
+                if relayed.is_some() {
+                    return;
+                }
+                shown
+            }
+        };
+        let frame_bytes = frame.len();
+        let Ok(request) = Request::decode(frame) else { return self.reject_garbage(link) };
+        let cost_bytes = cost_bytes(&request.ask, frame_bytes);
+        self.callers.charge(link, cost_bytes, &mut self.node.links);
+        let job = Job { caller: Caller { key, link: link.0 }, request, cost_bytes };
+        // A stranger will be refused, and must not make the disk read.
+        let is_stranger = self.callers.is_stranger(link, || self.member.knows(&key));
+        let store = self.member.storage();
+        let prefetch = |run, with_pieces, token| is_stranger || store.prefetch(run, with_pieces, token);
+        if let Some(job) = self.parking.admit(job, prefetch) {
+            start(job, &mut self.member, &mut self.callers, self.clock);
+        }
+    }
+
+    fn reject_garbage(&mut self, link: LinkId) {
+        if let Some(key) = self.callers.key(link) {
+            self.accuse(Culprit::Caller(key), Offence::Malformed);
+        }
+        self.callers.close(link, &mut self.node.links);
+    }
+
+    fn accuse(&mut self, culprit: Culprit, offence: Offence) {
+        self.node.evidence.add(Accusation { culprit, offence });
+    }
+
+    /// A frame that a link drops is like one that the network loses, and the protocol asks again.
+    fn send_outputs(&mut self) {
+        while let Some(output) = self.member.poll_output() {
+            self.head.clear();
+            match output {
+                Output::Respond(link, response) => {
+                    let pieces = response.encode(&mut self.head);
+                    if self.node.links.send(LinkId(link), &self.head, pieces).is_ok() {
+                        self.callers.answered(LinkId(link));
+                    }
+                }
+                Output::Ask(server, request) => {
+                    if let Some(endpoint) = self.member.endpoint(server) {
+                        let pieces = request.encode(&mut self.head);
+                        let _ = self.node.links.send_to(endpoint, &self.head, pieces);
+                    }
+                }
+                Output::Accused(accusation) => self.node.evidence.add(accusation),
+            }
+        }
+    }
+
+    fn do_chores(&mut self) -> Result<(), Ending> {
+        self.chores_at = self.now + CHORES_EVERY;
+        self.callers.dismiss_strangers(&mut self.node.links, |key| self.member.knows(key), self.now);
+        for key in self.callers.dismiss_deaf(&mut self.node.links, self.now) {
+            self.accuse(Culprit::Caller(key), Offence::Flooding);
+        }
+        self.node.evidence.review(self.now);
+        if self.member.storage().has_vanished() { Err(Ending::Vanished) } else { Ok(()) }
+    }
+}
+
+fn start(job: Job, member: &mut Member<Store>, callers: &mut Callers, clock: Clock) {
+    callers.start(LinkId(job.caller.link), job.cost_bytes);
+    member.handle_request(job.caller, job.request, clock);
+}
+
+fn read_clock(now: Duration) -> Clock {
+    let since_1970 = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    Clock { now, wall_ns: since_1970.as_nanos().try_into().unwrap_or(u64::MAX) }
+}
