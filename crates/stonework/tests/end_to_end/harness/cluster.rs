@@ -1,0 +1,155 @@
+//! A dev cluster that is gone when its test ends, however that ends.
+
+use std::net::{SocketAddr, TcpStream};
+use std::ops::{Deref, DerefMut};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self, UnixDatagram};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::{Condvar, Mutex};
+
+use stonework_dev::{Cluster, Shape, VOLUME};
+
+use super::command::BINARY;
+use super::{Disk, PATIENCE, Run, connect, stonework};
+
+/// Each is a dozen processes that sync to one disk.
+const CLUSTERS_AT_ONCE: usize = 6;
+static CLUSTERS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
+
+/// Four consecutive ports on 127.0.0.1 that no other test and no outgoing connection will take.
+pub struct Port {
+    pub first: u16,
+    _claim: UnixDatagram,
+}
+
+impl Port {
+    pub fn reserve() -> Self {
+        loop {
+            let first = rand::random_range(3000..5000) * 4;
+            let name = net::SocketAddr::from_abstract_name(format!("stonework-test-port-{first}")).unwrap();
+            let is_free = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
+            if let (Ok(claim), true) = (UnixDatagram::bind_addr(&name), (first..first + 4).all(is_free)) {
+                return Self { first, _claim: claim };
+            }
+        }
+    }
+}
+
+/// Dereferences to the [`Cluster`], which starts, kills and pauses nodes.
+pub struct TestCluster {
+    cluster: Option<Cluster>,
+    scratch: PathBuf,
+    pub port: Port,
+    /// Cleans up when its input closes, which happens even if this process is killed.
+    janitor: Child,
+}
+
+impl TestCluster {
+    /// A running cluster, made by `stonework dev up` with these flags.
+    pub fn up(flags: &str) -> Self {
+        let mut this = Self::empty();
+        this.dev(&format!("up --detach --port {} {flags}", this.port.first)).succeeds();
+        this.find();
+        this
+    }
+
+    /// A running cluster whose servers have these lines of TOML in their configuration.
+    pub fn with_servers_configured(shape: Shape, lines: &str) -> Self {
+        let mut this = Self::empty();
+        let shape = Shape { port: Some(this.port.first), ..shape };
+        this.cluster = Some(Cluster::open_or_create(&this.path("cluster"), BINARY.as_ref(), &shape).unwrap());
+        for server in this.servers() {
+            server.configure(|table| table.extend(lines.parse::<toml::Table>().unwrap())).unwrap();
+        }
+        Cluster::up(&mut this).unwrap();
+        this
+    }
+
+    /// Only a directory and a port, for a test that runs `dev up` itself.
+    pub fn empty() -> Self {
+        *CLUSTERS.1.wait_while(CLUSTERS.0.lock().unwrap(), |count| *count == CLUSTERS_AT_ONCE).unwrap() += 1;
+        let scratch = tempfile::Builder::new().prefix("stonework-test-").tempdir().unwrap().keep();
+        let mut janitor = Command::new("sh");
+        janitor.args(["-c", r#"read -r _; "$0" dev down --dir "$1/cluster"; rm -rf "$1""#, BINARY]).arg(&scratch);
+        janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
+        Self { cluster: None, scratch, port: Port::reserve(), janitor: janitor.spawn().unwrap() }
+    }
+
+    /// Learns what `stonework dev` has made of the directory.
+    pub fn find(&mut self) {
+        self.cluster = Some(Cluster::open(&self.path("cluster"), Path::new(BINARY)).unwrap());
+    }
+
+    /// A place for the test's own files. The cluster's directory is `cluster`.
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.scratch.join(name)
+    }
+
+    /// `stonework dev` with these words, on this cluster.
+    pub fn dev(&self, words: &str) -> Command {
+        let mut command = stonework(&format!("dev {words}"));
+        command.arg("--dir").arg(self.path("cluster"));
+        command
+    }
+
+    /// `stonework` with these words, as this cluster's admin.
+    pub fn command(&self, words: &str) -> Command {
+        let mut command = stonework(words);
+        command.env("STONEWORK_CONFIG", self.admin_config());
+        command
+    }
+
+    /// The first gateway's NBD address.
+    pub fn nbd(&self) -> SocketAddr {
+        ([127, 0, 0, 1], self.port.first).into()
+    }
+
+    /// A new connection to the first volume.
+    #[track_caller]
+    pub fn disk(&self) -> Disk {
+        connect(self.nbd(), VOLUME).unwrap()
+    }
+
+    /// Waits until fresh reports say that every member of every group is whole.
+    #[track_caller]
+    pub fn wait_ok(&self) {
+        self.command(&format!("status --wait-ok {}", PATIENCE.as_secs())).succeeds();
+    }
+
+    /// A node's disk.
+    pub fn data_dir(&self, name: &str) -> PathBuf {
+        self.node(name).unwrap().data_dir.unwrap()
+    }
+}
+
+impl Deref for TestCluster {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        self.cluster.as_ref().expect("the cluster has been made")
+    }
+}
+
+impl DerefMut for TestCluster {
+    fn deref_mut(&mut self) -> &mut Cluster {
+        self.cluster.as_mut().expect("the cluster has been made")
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        let nodes = Cluster::open(&self.path("cluster"), Path::new(BINARY)).map(|it| it.nodes()).unwrap_or_default();
+        let crashed =
+            nodes.iter().any(|node| std::fs::read_to_string(&node.log).is_ok_and(|log| log.contains("panicked at")));
+        for node in nodes.iter().filter(|_| crashed || std::thread::panicking()) {
+            eprintln!("---- {} (pid {:?}) ----\n{}", node.name, node.pid(), node.log_tail(25));
+        }
+        // Waiting closes its input first.
+        let _ = self.janitor.wait();
+        *CLUSTERS.0.lock().unwrap() -= 1;
+        CLUSTERS.1.notify_one();
+        assert!(!crashed || std::thread::panicking(), "a node panicked");
+    }
+}

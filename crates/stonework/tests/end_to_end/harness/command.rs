@@ -1,0 +1,57 @@
+//! Running programs, and judging how they ended.
+
+use std::ffi::OsStr;
+use std::process::{Command, Stdio};
+
+use super::PATIENCE;
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_stonework");
+
+/// A program that is ended if it hangs.
+pub fn tool(program: impl AsRef<OsStr>) -> Command {
+    let mut command = Command::new("timeout");
+    command.arg("--kill-after=10").arg((2 * PATIENCE).as_secs().to_string()).arg(program);
+    command.stdin(Stdio::null()).env_remove("STONEWORK_CONFIG");
+    command
+}
+
+/// The command under test, with these arguments.
+pub fn stonework(words: &str) -> Command {
+    let mut command = tool(BINARY);
+    command.args(words.split_whitespace());
+    command
+}
+
+/// Ways to run a command to its end.
+pub trait Run {
+    /// Returns what it printed.
+    fn succeeds(&mut self) -> String;
+
+    /// Expects an orderly failure whose message holds `words`. Returns the message.
+    fn fails_with(&mut self, words: &str) -> String;
+
+    /// Returns what it printed, parsed.
+    #[track_caller]
+    fn json(&mut self) -> serde_json::Value {
+        serde_json::from_str(&self.succeeds()).unwrap()
+    }
+}
+
+impl Run for Command {
+    #[track_caller]
+    fn succeeds(&mut self) -> String {
+        let output = self.output().unwrap();
+        let (printed, complaint) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+        assert!(output.status.success(), "{self:?} ended with {}:\n{printed}{complaint}", output.status);
+        printed.into()
+    }
+
+    #[track_caller]
+    fn fails_with(&mut self, words: &str) -> String {
+        let output = self.output().unwrap();
+        let complaint = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+        assert!(matches!(output.status.code(), Some(1 | 2)), "{self:?} ended with {}:\n{complaint}", output.status);
+        assert!(complaint.contains(words), "{self:?} did not say {words:?}:\n{complaint}");
+        complaint
+    }
+}

@@ -1,0 +1,118 @@
+//! A guest that reads and writes in the background, and checks every answer.
+
+use std::io;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::thread::JoinHandle;
+
+use rand::Rng;
+use stonework_dev::VOLUME;
+
+use super::{Disk, Region, TestCluster, connect, eventually};
+
+pub const WORKERS: usize = 4;
+
+/// Several connections to the first volume, each with a [`Region`] of its own. An I/O error fails the test, and so
+/// does a broken connection unless that was allowed.
+pub struct Load {
+    shared: Arc<Shared>,
+    workers: Vec<JoinHandle<Region>>,
+}
+
+struct Shared {
+    gateway: SocketAddr,
+    stop: AtomicBool,
+    may_reconnect: AtomicBool,
+    acknowledged: [AtomicU64; WORKERS],
+}
+
+impl Load {
+    /// Starts on a range that has never been written, and returns once it is under way.
+    pub fn start(cluster: &TestCluster, range: Range<u64>) -> Self {
+        let (stop, may_reconnect, acknowledged) = Default::default();
+        let shared = Arc::new(Shared { gateway: cluster.nbd(), stop, may_reconnect, acknowledged });
+        let share_bytes = (range.end - range.start) / WORKERS as u64;
+        let workers = (0..WORKERS).map(|index| {
+            let start = range.start + index as u64 * share_bytes;
+            let (shared, disk, region) = (shared.clone(), cluster.disk(), Region::new(start..start + share_bytes));
+            std::thread::spawn(move || work(&shared, index, disk, region))
+        });
+        let load = Self { workers: workers.collect(), shared };
+        load.await_progress();
+        load
+    }
+
+    /// For a test that kills the gateway.
+    pub fn allow_reconnecting(&self) {
+        self.shared.may_reconnect.store(true, SeqCst);
+    }
+
+    /// How many changes each connection has had acknowledged.
+    pub fn acknowledged(&self) -> [u64; WORKERS] {
+        self.shared.acknowledged.each_ref().map(|count| count.load(SeqCst))
+    }
+
+    /// Waits until every connection has had 50 more changes acknowledged.
+    #[track_caller]
+    pub fn await_progress(&self) {
+        let before = self.acknowledged();
+        eventually("the load makes progress", || {
+            assert!(!self.workers.iter().any(JoinHandle::is_finished), "the load has failed");
+            self.acknowledged().iter().zip(before).all(|(&now, before)| now >= before + 50)
+        });
+    }
+
+    /// Stops, and checks every byte. Returns the regions, to be checked again later.
+    #[track_caller]
+    pub fn finish(mut self) -> Vec<Region> {
+        self.await_progress();
+        self.shared.stop.store(true, SeqCst);
+        let mut regions: Vec<_> = self.workers.drain(..).map(|it| it.join().expect("the load has failed")).collect();
+        let mut disk = connect(self.shared.gateway, VOLUME).unwrap();
+        regions.iter_mut().for_each(|region| region.check(&mut disk));
+        regions
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.shared.stop.store(true, SeqCst);
+    }
+}
+
+fn work(shared: &Shared, index: usize, mut disk: Disk, mut region: Region) -> Region {
+    while !shared.stop.load(SeqCst) {
+        match step(&mut disk, &mut region) {
+            Ok(changed) => drop(shared.acknowledged[index].fetch_add(changed.into(), SeqCst)),
+            Err(error) if is_broken_connection(&error) && shared.may_reconnect.load(SeqCst) => {
+                eventually("the gateway is back", || {
+                    shared.stop.load(SeqCst) || connect(shared.gateway, VOLUME).map(|new| disk = new).is_ok()
+                });
+            }
+            Err(error) => panic!("the guest got an error: {error}"),
+        }
+    }
+    region
+}
+
+fn is_broken_connection(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset | io::ErrorKind::BrokenPipe)
+}
+
+/// Sends one request, of up to 256 KiB and often at the edge of a sector. Returns whether it was a change.
+fn step(disk: &mut Disk, region: &mut Region) -> io::Result<bool> {
+    let mut random = rand::rng();
+    let unit = u64::from(disk.export().minimum_block_bytes).max(if random.random_ratio(1, 4) { 512 } else { 4096 });
+    let start = random.random_range(region.range.clone()) / unit * unit;
+    let most_units = [1, 1, 1, 1, 4, 4, 16, 64][random.random_range(0..8)];
+    let range = start..region.range.end.min(start + unit * random.random_range(1..=most_units));
+    match random.random_range(0..20) {
+        0 => region.zero(disk, range).map(|()| true),
+        1 => disk.flush().map(|()| false),
+        2..10 => region.read(disk, range).map(|()| false),
+        _ => region.write(disk, range).map(|()| true),
+    }
+}

@@ -1,0 +1,30 @@
+//! A throwaway dev cluster, and ways to check what it stores.
+
+#![allow(dead_code, unused_imports, reason = "each test file uses its own part of this")]
+
+mod cluster;
+mod command;
+mod load;
+mod region;
+
+use std::time::{Duration, Instant};
+
+pub use cluster::{Port, TestCluster};
+pub use command::{Run, stonework, tool};
+pub use load::Load;
+pub use region::{Disk, Region, connect};
+
+pub const MIB: u64 = 1 << 20;
+
+/// How long anything may take. It only turns a hang into a failure, and says nothing of speed.
+pub const PATIENCE: Duration = Duration::from_secs(180);
+
+/// Polls until `done`.
+#[track_caller]
+pub fn eventually(what: &str, mut done: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !done() {
+        assert!(started.elapsed() < PATIENCE, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}

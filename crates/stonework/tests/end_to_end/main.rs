@@ -1,0 +1,3 @@
+//! Real processes, driven through the command and the tools that operators use. One binary, since linking is slow.
+
+mod harness;
