@@ -206,6 +206,16 @@ impl Links {
         self.table.count()
     }
 
+    /// Names this set among all those of the process.
+    pub fn set_number(&self) -> usize {
+        (self.first_token - OURS) >> Table::SLOT_BITS
+    }
+
+    /// The set that a token belongs to, if any, so that a poll with thousands of them need not ask each.
+    pub fn set_number_of(token: Token) -> Option<usize> {
+        Some(token.0.checked_sub(OURS)? >> Table::SLOT_BITS)
+    }
+
     /// Takes note of an event from the poll. Returns false if it is for some other socket.
     pub fn handle_event(&mut self, event: &mio::event::Event) -> bool {
         let slot = event.token().0 & LISTENER;

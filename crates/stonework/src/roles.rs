@@ -37,7 +37,7 @@ impl Role {
 
     pub fn run_gateway(self) -> Result<()> {
         let shutdown = prepare()?;
-        anyhow::bail!("this build has no gateway to run {:?} until {shutdown:?}", self.config)
+        Ok(stonework_gateway::run(stonework_gateway::Config::load(&self.config)?, shutdown)?)
     }
 }
 

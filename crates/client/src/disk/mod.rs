@@ -21,6 +21,7 @@ use stonework_protocol::client::{self, Call, CallId, Client};
 use stonework_protocol::{Accusation, Clock, Time, wire};
 
 pub use attachment::Attachment;
+pub(crate) use attachment::lock;
 use attachment::{Letter, Mailbox};
 use operation::Operation;
 pub use request::{Data, Error, Reply, Request, Span};

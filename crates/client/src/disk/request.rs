@@ -19,6 +19,15 @@ pub enum Request {
 }
 
 impl Request {
+    /// The data that it carries or asks for.
+    pub fn data_bytes(&self) -> u64 {
+        match self {
+            Self::Read { length, .. } => *length,
+            Self::Write { data, .. } => data.len() as u64,
+            Self::Trim { .. } | Self::Status { .. } => 0,
+        }
+    }
+
     /// The bytes that it concerns, if `pass` allows it.
     pub(super) fn check(&self, pass: &Pass) -> Result<std::ops::Range<u64>, Error> {
         let (offset, length, changes) = match *self {

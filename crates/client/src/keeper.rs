@@ -1,0 +1,114 @@
+//! Keeps the passes of the library's open volumes up to date.
+//!
+//! A watch for each node would take a thread and a connection apiece. So a pass is renewed when a server says that its
+//! grant is revoked, when the program asks, and otherwise now and then.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, Mutex, Weak};
+use std::time::{Duration, Instant};
+
+use stonework_control::{self as control, ManagerClient, Opened, RefusalKind};
+use stonework_map::VolumeId;
+
+use crate::disk::{Attachment, Error, lock};
+use crate::runtime::NodeId;
+
+const RENEW_EVERY: Duration = Duration::from_secs(60);
+
+/// While requests are stalled for want of a grant.
+const RETRY_EVERY: Duration = Duration::from_millis(250);
+
+/// What it takes to renew one attachment's pass.
+pub(crate) struct Lease {
+    pub attachment: Attachment,
+    pub manager: ManagerClient,
+    pub opened: Mutex<Opened>,
+}
+
+impl Lease {
+    /// Fetches the newest records, or ends the attachment if it has been revoked.
+    pub fn renew(&self) -> Result<(), control::Error> {
+        let mut opened = lock(&self.opened);
+        let renewed = self.manager.clone().refresh(&opened).inspect_err(|error| {
+            if let Some(RefusalKind::NotAttached | RefusalKind::NotFound | RefusalKind::Unauthorised) = error.refusal()
+            {
+                self.attachment.end(Error::Deposed);
+            }
+        })?;
+        if renewed.revision != opened.revision || renewed.pass.grant != opened.pass.grant {
+            self.attachment.update(renewed.pass.clone());
+            *opened = renewed;
+        }
+        Ok(())
+    }
+}
+
+type Key = (NodeId, VolumeId);
+
+enum Errand {
+    Keep(Key, Weak<Lease>),
+    Hurry(Key),
+}
+
+/// The thread that renews passes. It gets an errand for each open and each revocation.
+#[derive(Clone)]
+pub(crate) struct Keeper(Sender<Errand>);
+
+impl Keeper {
+    pub fn start() -> io::Result<Self> {
+        let (errands, inbox) = mpsc::channel();
+        std::thread::Builder::new().name("keeper".into()).spawn(move || run(&inbox))?;
+        Ok(Self(errands))
+    }
+
+    pub fn keep(&self, node: NodeId, lease: &Arc<Lease>) {
+        let _ = self.0.send(Errand::Keep((node, lease.attachment.volume()), Arc::downgrade(lease)));
+    }
+
+    pub fn hurry(&self, node: NodeId, volume: VolumeId) {
+        let _ = self.0.send(Errand::Hurry((node, volume)));
+    }
+}
+
+struct Kept {
+    lease: Weak<Lease>,
+    due: Instant,
+    stalled: bool,
+}
+
+fn run(inbox: &Receiver<Errand>) {
+    let mut leases: BTreeMap<Key, Kept> = BTreeMap::new();
+    loop {
+        let next = leases.iter().min_by_key(|(_, kept)| kept.due).map(|(&key, kept)| (key, kept.due));
+        let wait = next.map_or(RENEW_EVERY, |(_, due)| due.saturating_duration_since(Instant::now()));
+        match inbox.recv_timeout(wait) {
+            Ok(Errand::Keep(key, lease)) => {
+                // Volumes that were opened together must not all come back together.
+                let due = Instant::now() + RENEW_EVERY.mul_f64(0.5 + rand::random::<f64>());
+                leases.insert(key, Kept { lease, due, stalled: false });
+            }
+            Ok(Errand::Hurry(key)) => {
+                if let Some(kept) = leases.get_mut(&key) {
+                    (kept.due, kept.stalled) = (Instant::now(), true);
+                }
+            }
+            Err(RecvTimeoutError::Timeout) => {
+                if let Some((key, _)) = next
+                    && let Some(kept) = leases.remove(&key).and_then(renew)
+                {
+                    leases.insert(key, kept);
+                }
+            }
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+    }
+}
+
+fn renew(kept: Kept) -> Option<Kept> {
+    let lease = kept.lease.upgrade().filter(|lease| lease.attachment.ended().is_none())?;
+    let failed = lease.renew().inspect_err(|error| tracing::debug!("cannot renew a pass: {error}")).is_err();
+    let stalled = kept.stalled && failed;
+    Some(Kept { due: Instant::now() + if stalled { RETRY_EVERY } else { RENEW_EVERY }, stalled, ..kept })
+}

@@ -1,0 +1,181 @@
+//! [`Disks`] over the network, inside the caller's event loop.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::task::{Wake, Waker};
+use std::time::{Instant, SystemTime};
+
+use stonework_map::{NodeKey, ServerId};
+use stonework_net::{self as net, Links, Options};
+use stonework_protocol::wire::{MAX_MESSAGE_BYTES, Message, PROTOCOL_NAME, Response};
+use stonework_protocol::{Accusation, Clock, Culprit, Offence};
+
+use crate::disk::{Attachment, Counters, Disks, Event, Request, RequestId};
+use crate::witness::Witness;
+
+/// One key's volumes and its links to their servers, on one thread.
+///
+/// Each turn of the loop polls until [`Network::poll_timeout`], passes the poll's events to
+/// [`Network::handle_event`], starts the requests at hand, calls [`Network::turn`] once, and drains
+/// [`Network::poll_event`]. At most [`WINDOW_BYTES`](crate::disk::WINDOW_BYTES) of each volume are in flight; further
+/// requests wait here, and the caller bounds their number.
+pub struct Network {
+    disks: Disks,
+    links: Links,
+    witness: Witness,
+    origin: Instant,
+    /// The servers that `disks` believes to be out of reach.
+    down: BTreeSet<ServerId>,
+    avoided: BTreeSet<ServerId>,
+    head: Vec<u8>,
+}
+
+/// Lets another thread's [`Disks`] interrupt a poll.
+pub fn poll_waker(waker: Arc<mio::Waker>) -> Waker {
+    struct Interrupt(Arc<mio::Waker>);
+    impl Wake for Interrupt {
+        fn wake(self: Arc<Self>) {
+            // It fails only if the poll is gone, and then nobody waits.
+            let _ = self.0.wake();
+        }
+    }
+    Arc::new(Interrupt(waker)).into()
+}
+
+impl Network {
+    /// Its sockets go in the poll of `registry`, under tokens whose highest bit is set. `waker` must cause a turn.
+    pub fn new(registry: &mio::Registry, key: &NodeKey, witness: Witness, waker: Waker) -> io::Result<Self> {
+        Ok(Self {
+            disks: Disks::new(witness.manager().manager_key(), rand::random(), waker),
+            links: Links::new(registry, key, Options::new(PROTOCOL_NAME, MAX_MESSAGE_BYTES))?,
+            witness,
+            origin: Instant::now(),
+            down: BTreeSet::new(),
+            avoided: BTreeSet::new(),
+            head: Vec::new(),
+        })
+    }
+
+    /// Reads the clocks. One reading serves for all the requests that are started together.
+    pub fn clock(&self) -> Clock {
+        let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        Clock { now: self.origin.elapsed(), wall_ns: wall.as_nanos() as u64 }
+    }
+
+    /// See [`Disks::open`].
+    pub fn open(&mut self, attachment: &Attachment) {
+        self.disks.open(attachment, self.clock());
+    }
+
+    /// See [`Disks::start`].
+    pub fn start(&mut self, attachment: &Attachment, request: Request, clock: Clock) -> RequestId {
+        self.disks.start(attachment, request, clock)
+    }
+
+    /// Treats exactly these servers as unreachable from now on.
+    pub fn avoid(&mut self, servers: BTreeSet<ServerId>) {
+        let before = std::mem::replace(&mut self.avoided, servers);
+        let clock = self.clock();
+        for &server in self.avoided.difference(&before) {
+            self.disks.handle_link_down(server, clock);
+        }
+        for &server in before.difference(&self.avoided).filter(|server| !self.down.contains(server)) {
+            self.disks.handle_link_up(server, clock);
+        }
+    }
+
+    /// Takes note of an event from the poll. Returns false if it is for some other socket.
+    pub fn handle_event(&mut self, event: &mio::event::Event) -> bool {
+        self.links.handle_event(event)
+    }
+
+    /// Takes what has arrived, advances every request, and writes each socket once.
+    pub fn turn(&mut self) {
+        let clock = self.clock();
+        let now = self.origin + clock.now;
+        while let Some(event) = self.links.poll_event(now) {
+            self.handle_link_event(event, clock);
+        }
+        self.disks.advance(clock);
+        while let Some((server, request)) = self.disks.poll_request() {
+            if let Some(endpoint) = self.disks.endpoint(server).filter(|_| !self.avoided.contains(&server)) {
+                self.head.clear();
+                let tail = request.encode(&mut self.head);
+                // The protocol asks again for whatever is dropped.
+                let _ = self.links.send_to(endpoint, &self.head, tail);
+            }
+        }
+        self.links.flush(now);
+    }
+
+    /// The next event. Accusations go to the witness instead.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        loop {
+            match self.disks.poll_event()? {
+                Event::Accused(accusation) => self.accuse(accusation),
+                event => return Some(event),
+            }
+        }
+    }
+
+    /// When the next turn is due if the poll reports nothing. It may be in the past.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let disks = self.disks.poll_timeout().and_then(|due| self.origin.checked_add(due));
+        disks.into_iter().chain(self.links.poll_timeout()).min()
+    }
+
+    /// What has been done so far.
+    pub fn counters(&self) -> Counters {
+        self.disks.counters()
+    }
+
+    pub(crate) fn set_number(&self) -> usize {
+        self.links.set_number()
+    }
+
+    fn handle_link_event(&mut self, event: net::Event, clock: Clock) {
+        match event {
+            net::Event::Frame { server: Some(server), frame, .. } if !self.avoided.contains(&server) => {
+                match Response::decode(frame) {
+                    Ok(response) => self.disks.handle_response(server, response, clock),
+                    Err(_) => self.accuse(malformed(server)),
+                }
+            }
+            // What was sent while a link was first being made has waited for it, and need not be sent again.
+            net::Event::Up { server: Some(server), .. } if self.down.contains(&server) => {
+                self.down.remove(&server);
+                tracing::debug!("server {server} is within reach again");
+                if !self.avoided.contains(&server) {
+                    self.disks.handle_link_up(server, clock);
+                }
+            }
+            net::Event::Down { error: net::Error::Idle, .. } => {}
+            net::Event::Down { server: Some(server), error, .. } => {
+                if matches!(error, net::Error::FrameTooLong { .. }) {
+                    self.accuse(malformed(server));
+                }
+                if self.down.insert(server)
+                    && let Some(endpoint) = self.disks.endpoint(server)
+                {
+                    tracing::info!("server {server} at {} is out of reach: {error}", endpoint.address);
+                }
+                self.disks.handle_link_down(server, clock);
+            }
+            _ => {}
+        }
+    }
+
+    fn accuse(&mut self, accusation: Accusation) {
+        if let Culprit::Server(server) = accusation.culprit
+            && let Some(endpoint) = self.disks.endpoint(server)
+            && !self.avoided.contains(&server)
+        {
+            self.witness.accuse(accusation, endpoint, Instant::now());
+        }
+    }
+}
+
+fn malformed(server: ServerId) -> Accusation {
+    Accusation { culprit: Culprit::Server(server), offence: Offence::Malformed }
+}

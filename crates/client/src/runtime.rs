@@ -1,0 +1,218 @@
+//! The thread that does the library's I/O.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::sync::{Arc, Weak};
+use std::task::{Wake, Waker};
+use std::thread::{self, ThreadId};
+use std::time::Instant;
+
+use rustc_hash::FxHashMap;
+use stonework_map::{NodeKey, ServerId, VolumeId};
+use stonework_net::Links;
+
+use crate::disk::{Attachment, Counters, Error, Event, Reply, Request, RequestId};
+use crate::keeper::Keeper;
+use crate::network::Network;
+use crate::witness::{Courier, Witness};
+
+const WAKER: mio::Token = mio::Token(0);
+
+pub(crate) type Done = Box<dyn FnOnce(Result<Reply, Error>) + Send>;
+
+/// Names a node within its runtime.
+pub(crate) type NodeId = usize;
+
+pub(crate) enum Order {
+    Open(Attachment),
+    Start(Attachment, Request, Done),
+    Avoid(BTreeSet<ServerId>),
+    Count(Sender<Counters>),
+    Turn,
+    Remove,
+}
+
+/// One thread that does the I/O of any number of [`Node`](crate::Node)s, each with its own key and connections.
+///
+/// Two more threads, nearly always asleep, talk to the manager for them. All end with the last clone, node and volume.
+#[derive(Clone)]
+pub struct Runtime(Arc<Handle>);
+
+struct Handle {
+    /// Volumes bound the requests in it; every other order comes from a caller that waits, or replaces a letter.
+    orders: Sender<(NodeId, Order)>,
+    waker: RingOnDrop,
+    registry: mio::Registry,
+    newcomers: Sender<Network>,
+    thread: ThreadId,
+    courier: Courier,
+    keeper: Keeper,
+}
+
+/// Dropped after the sender of orders, so that the thread wakes to find that no more will come.
+struct RingOnDrop(Arc<mio::Waker>);
+
+impl Drop for RingOnDrop {
+    fn drop(&mut self) {
+        let _ = self.0.wake();
+    }
+}
+
+/// Asks for a turn of one node, whose name is known only once it is made.
+struct NodeWaker(Weak<Handle>, std::sync::OnceLock<NodeId>);
+
+impl Wake for NodeWaker {
+    fn wake(self: Arc<Self>) {
+        if let (Some(handle), Some(&node)) = (self.0.upgrade(), self.1.get()) {
+            Runtime(handle).order(node, Order::Turn);
+        }
+    }
+}
+
+impl Runtime {
+    /// Starts the threads.
+    pub fn new() -> io::Result<Self> {
+        let poll = mio::Poll::new()?;
+        let waker = Arc::new(mio::Waker::new(poll.registry(), WAKER)?);
+        let registry = poll.registry().try_clone()?;
+        let ((orders, inbox), (newcomers, arrivals)) = (mpsc::channel(), mpsc::channel());
+        let (courier, keeper) = (Courier::start()?, Keeper::start()?);
+        let (nodes, timers, due) = Default::default();
+        let driver =
+            Driver { poll, _waker: waker.clone(), inbox, arrivals, keeper: keeper.clone(), nodes, timers, due };
+        let thread = thread::Builder::new().name("stonework-io".into()).spawn(|| driver.run())?.thread().id();
+        Ok(Self(Arc::new(Handle { orders, waker: RingOnDrop(waker), registry, newcomers, thread, courier, keeper })))
+    }
+
+    pub(crate) fn add(&self, key: &NodeKey, witness: Witness) -> io::Result<NodeId> {
+        let waker = Arc::new(NodeWaker(Arc::downgrade(&self.0), Default::default()));
+        let network = Network::new(&self.0.registry, key, witness, Waker::from(waker.clone()))?;
+        let node = *waker.1.get_or_init(|| network.set_number());
+        self.0.newcomers.send(network).map_err(|_| io::Error::other("the runtime's thread has ended"))?;
+        Ok(node)
+    }
+
+    /// If the thread has ended the order is dropped, which whoever waits for it notices.
+    pub(crate) fn order(&self, node: NodeId, order: Order) {
+        if self.0.orders.send((node, order)).is_ok() && !self.is_current() {
+            let _ = self.0.waker.0.wake();
+        }
+    }
+
+    /// Whether the caller runs on the I/O thread, which must never wait.
+    pub(crate) fn is_current(&self) -> bool {
+        thread::current().id() == self.0.thread
+    }
+
+    pub(crate) fn courier(&self) -> &Courier {
+        &self.0.courier
+    }
+
+    pub(crate) fn keeper(&self) -> &Keeper {
+        &self.0.keeper
+    }
+}
+
+struct Guest {
+    network: Network,
+    requests: FxHashMap<RequestId, Done>,
+    timer: Option<Instant>,
+}
+
+struct Driver {
+    poll: mio::Poll,
+    /// A waker that is closed takes its last event with it.
+    _waker: Arc<mio::Waker>,
+    inbox: Receiver<(NodeId, Order)>,
+    arrivals: Receiver<Network>,
+    keeper: Keeper,
+    nodes: FxHashMap<NodeId, Guest>,
+    timers: BTreeSet<(Instant, NodeId)>,
+    /// The nodes that get the next turn. The others cost nothing.
+    due: BTreeSet<NodeId>,
+}
+
+impl Driver {
+    fn run(mut self) {
+        let mut events = mio::Events::with_capacity(1024);
+        while self.take_orders() {
+            let now = Instant::now();
+            let next = if self.due.is_empty() { self.timers.first().map(|&(due, _)| due) } else { Some(now) };
+            match self.poll.poll(&mut events, next.map(|due| due.saturating_duration_since(now))) {
+                Err(error) if error.kind() != io::ErrorKind::Interrupted => {
+                    return tracing::error!("cannot wait for the network: {error}");
+                }
+                _ => {}
+            }
+            for event in &events {
+                if let Some(node) = Links::set_number_of(event.token())
+                    && let Some(guest) = self.nodes.get_mut(&node)
+                {
+                    guest.network.handle_event(event);
+                    self.due.insert(node);
+                }
+            }
+            self.due.extend(self.timers.range(..=(Instant::now(), NodeId::MAX)).map(|&(_, node)| node));
+            self.take_orders();
+            for node in std::mem::take(&mut self.due) {
+                self.turn(node);
+            }
+        }
+    }
+
+    /// Says whether more may come.
+    fn take_orders(&mut self) -> bool {
+        loop {
+            match self.inbox.try_recv() {
+                Ok((node, order)) => self.obey(node, order),
+                Err(error) => return error == TryRecvError::Empty,
+            }
+        }
+    }
+
+    fn obey(&mut self, node: NodeId, order: Order) {
+        if !self.nodes.contains_key(&node) {
+            let guest = |network: Network| Guest { network, requests: FxHashMap::default(), timer: None };
+            self.nodes.extend(self.arrivals.try_iter().map(|network| (network.set_number(), guest(network))));
+        }
+        let Some(guest) = self.nodes.get_mut(&node) else { return };
+        self.due.insert(node);
+        match order {
+            Order::Open(attachment) => guest.network.open(&attachment),
+            Order::Start(attachment, request, done) => {
+                let id = guest.network.start(&attachment, request, guest.network.clock());
+                guest.requests.insert(id, done);
+            }
+            Order::Avoid(servers) => guest.network.avoid(servers),
+            Order::Count(answer) => drop(answer.send(guest.network.counters())),
+            Order::Turn => {}
+            Order::Remove => {
+                // Its volumes have ended, and this turn tells their callers so.
+                self.turn(node);
+                if let Some(Guest { timer: Some(timer), .. }) = self.nodes.remove(&node) {
+                    self.timers.remove(&(timer, node));
+                }
+            }
+        }
+    }
+
+    fn turn(&mut self, node: NodeId) {
+        let Some(guest) = self.nodes.get_mut(&node) else { return };
+        guest.network.turn();
+        let mut revoked: Vec<VolumeId> = Vec::new();
+        while let Some(event) = guest.network.poll_event() {
+            match event {
+                Event::Ended(request, result) => guest.requests.remove(&request).map_or((), |done| done(result)),
+                Event::Revoked(volume) => revoked.push(volume),
+                Event::Ready(_) | Event::Closed(..) | Event::Accused(_) => {}
+            }
+        }
+        revoked.into_iter().for_each(|volume| self.keeper.hurry(node, volume));
+        let timer = guest.network.poll_timeout();
+        if timer != guest.timer {
+            std::mem::replace(&mut guest.timer, timer).map(|old| self.timers.remove(&(old, node)));
+            self.timers.extend(timer.map(|due| (due, node)));
+        }
+    }
+}

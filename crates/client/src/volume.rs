@@ -1,0 +1,180 @@
+//! An open volume.
+
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::sync::{Arc, Condvar, Mutex, PoisonError};
+use std::time::Duration;
+
+use bytes::Bytes;
+use stonework_map::{Access, Pass, ServerId};
+
+use crate::disk::{Error, Reply, Request, Span, lock};
+use crate::keeper::Lease;
+use crate::runtime::Order;
+use crate::{Node, OpenError};
+
+/// A thread that starts a request waits while this much of the volume's is unanswered.
+const BACKLOG_BYTES: u64 = 64 << 20;
+
+/// What a request counts for beyond its data.
+const REQUEST_BYTES: u64 = 4 << 10;
+
+/// An open volume, for any number of threads. Dropping the last clone [closes](Volume::close) it.
+#[derive(Clone)]
+pub struct Volume(Arc<Inner>);
+
+struct Inner {
+    node: Node,
+    lease: Arc<Lease>,
+    backlog: Arc<Backlog>,
+}
+
+impl Drop for Inner {
+    fn drop(&mut self) {
+        self.lease.attachment.end(Error::Closed);
+    }
+}
+
+#[derive(Default)]
+struct Backlog {
+    bytes: Mutex<u64>,
+    room: Condvar,
+}
+
+/// One request's part of a backlog.
+struct Share(Arc<Backlog>, u64);
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        let mut bytes = lock(&self.0.bytes);
+        if *bytes >= BACKLOG_BYTES {
+            self.0.room.notify_all();
+        }
+        *bytes -= self.1;
+    }
+}
+
+impl Volume {
+    pub(crate) fn new(node: Node, lease: Arc<Lease>) -> Self {
+        Self(Arc::new(Inner { node, lease, backlog: Arc::default() }))
+    }
+
+    /// Its size when it was opened or last [refreshed](Volume::refresh).
+    pub fn size_bytes(&self) -> u64 {
+        self.pass().volume.size_bytes
+    }
+
+    /// The unit of atomicity, and the least that a shared attachment may write.
+    pub fn block_bytes(&self) -> u32 {
+        self.pass().volume.block_bytes
+    }
+
+    /// How it is attached.
+    pub fn access(&self) -> Access {
+        self.0.lease.attachment.access()
+    }
+
+    /// Its signed records, as the manager last gave them.
+    pub fn pass(&self) -> Pass {
+        self.0.lease.attachment.pass()
+    }
+
+    /// The servers that hold the byte at `offset`, by position, as the manager last gave them.
+    pub fn servers_at(&self, offset: u64) -> Vec<ServerId> {
+        let Pass { volume, groups, .. } = self.pass();
+        let id = volume.group_of(volume.block_at(offset).extent.index);
+        let group = groups.iter().find(|group| group.id == id);
+        group.iter().flat_map(|group| &group.members).map(|seat| seat.endpoint.server).collect()
+    }
+
+    /// Reads any range. What was never written reads as zeros.
+    pub fn read(&self, offset: u64, length: usize) -> Result<Bytes, Error> {
+        match self.call(Request::Read { offset, length: length as u64 })? {
+            Reply::Read { data, .. } => Ok(data.into_bytes()),
+            other => unreachable!("a read was answered with {other:?}"),
+        }
+    }
+
+    /// Writes, and returns once that is durable. A shared attachment must write whole blocks.
+    pub fn write(&self, offset: u64, data: impl Into<Bytes>) -> Result<(), Error> {
+        self.call(Request::Write { offset, data: data.into() }).map(drop)
+    }
+
+    /// Makes a range read as zeros, and gives its space back.
+    pub fn trim(&self, offset: u64, length: u64) -> Result<(), Error> {
+        self.call(Request::Trim { offset, length }).map(drop)
+    }
+
+    /// Tells holes from data, in the range or in a first part of it.
+    pub fn status(&self, offset: u64, length: u64) -> Result<Vec<Span>, Error> {
+        match self.call(Request::Status { offset, length })? {
+            Reply::Status(spans) => Ok(spans),
+            other => unreachable!("a status was answered with {other:?}"),
+        }
+    }
+
+    /// Makes any request, and waits for its reply. That of a read tells how many rounds it took.
+    pub fn call(&self, request: Request) -> Result<Reply, Error> {
+        self.start(request).wait()
+    }
+
+    /// Starts a request, to be waited for later. Requests that overlap in time may take effect in any order.
+    ///
+    /// # Panics
+    ///
+    /// In a callback of [`Volume::submit`] on the same runtime, which would wait for itself.
+    pub fn start(&self, request: Request) -> Pending {
+        assert!(!self.0.node.on_io_thread(), "a callback must not wait; use `submit`");
+        let (answer, reply) = mpsc::sync_channel(1);
+        self.submit(request, move |result| drop(answer.send(result)));
+        Pending { reply, _volume: self.clone() }
+    }
+
+    /// Starts a request, and has `done` called with its result. It waits first if 64 MiB are already in flight.
+    ///
+    /// `done` runs on the runtime's thread, so it must be brief. It may submit, which then never waits.
+    pub fn submit(&self, request: Request, done: impl FnOnce(Result<Reply, Error>) + Send + 'static) {
+        let Inner { node, lease, backlog } = &*self.0;
+        let weight_bytes = REQUEST_BYTES + request.data_bytes().min(BACKLOG_BYTES);
+        let is_full = |bytes: &mut u64| *bytes >= BACKLOG_BYTES && !node.on_io_thread();
+        *backlog.room.wait_while(lock(&backlog.bytes), is_full).unwrap_or_else(PoisonError::into_inner) += weight_bytes;
+        let share = Share(backlog.clone(), weight_bytes);
+        let done = move |result| {
+            drop(share);
+            done(result);
+        };
+        node.order(Order::Start(lease.attachment.clone(), request, Box::new(done)));
+    }
+
+    /// Asks the manager for the newest records, such as a new size. This also happens by itself, once a minute.
+    pub fn refresh(&self) -> Result<(), OpenError> {
+        Ok(self.0.lease.renew()?)
+    }
+
+    /// Ends every request in progress or to come with [`Error::Closed`]. Writes among them may yet take effect.
+    pub fn close(&self) {
+        self.0.lease.attachment.end(Error::Closed);
+    }
+}
+
+/// A request in progress, which keeps its volume open. Dropping it does not cancel the request.
+#[must_use = "the request may fail"]
+pub struct Pending {
+    reply: Receiver<Result<Reply, Error>>,
+    _volume: Volume,
+}
+
+impl Pending {
+    /// Waits for the reply.
+    pub fn wait(self) -> Result<Reply, Error> {
+        self.reply.recv().unwrap_or(Err(Error::Closed))
+    }
+
+    /// Waits for the reply, or gives the request back when the time is up.
+    pub fn wait_for(self, patience: Duration) -> Result<Result<Reply, Error>, Self> {
+        match self.reply.recv_timeout(patience) {
+            Ok(result) => Ok(result),
+            Err(RecvTimeoutError::Disconnected) => Ok(Err(Error::Closed)),
+            Err(RecvTimeoutError::Timeout) => Err(self),
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! Telling the log and the manager what servers did wrong, without holding up I/O.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::mpsc::{self, SyncSender};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use stonework_control::ManagerClient;
+use stonework_map::Endpoint;
+use stonework_protocol::Accusation;
+
+use crate::disk::lock;
+
+/// A liar may offend in every answer, so the same charge is repeated only this often.
+const REPEAT_AFTER: Duration = Duration::from_secs(10);
+
+/// What does not fit is dropped: a server that goes on offending is accused again.
+const QUEUED_ACCUSATIONS: usize = 256;
+
+/// When each charge was last made. There are only so many servers and offences.
+#[derive(Default)]
+struct Charges(HashMap<Accusation, Instant>);
+
+impl Charges {
+    fn is_due(&mut self, accusation: Accusation, now: Instant) -> bool {
+        let due = self.0.get(&accusation).is_none_or(|&last| now.duration_since(last) >= REPEAT_AFTER);
+        if due {
+            self.0.insert(accusation, now);
+        }
+        due
+    }
+}
+
+/// A thread that carries accusations to the manager, for any number of witnesses. It ends with the last of them.
+#[derive(Clone)]
+pub struct Courier {
+    queue: SyncSender<(ManagerClient, Accusation)>,
+    logged: Arc<Mutex<Charges>>,
+}
+
+impl Courier {
+    /// Starts the thread.
+    pub fn start() -> io::Result<Self> {
+        let (queue, accusations) = mpsc::sync_channel::<(ManagerClient, Accusation)>(QUEUED_ACCUSATIONS);
+        std::thread::Builder::new().name("courier".into()).spawn(move || {
+            for (mut manager, accusation) in accusations {
+                if let Err(error) = manager.accuse(&[accusation]) {
+                    tracing::debug!("cannot pass on an accusation: {error}");
+                }
+            }
+        })?;
+        Ok(Self { queue, logged: Arc::default() })
+    }
+
+    /// A witness that speaks to the manager under the key of `manager`.
+    pub fn witness(&self, manager: &ManagerClient) -> Witness {
+        Witness { courier: self.clone(), manager: manager.clone(), made: Charges::default() }
+    }
+}
+
+/// One node's voice, on one thread.
+pub struct Witness {
+    courier: Courier,
+    manager: ManagerClient,
+    made: Charges,
+}
+
+impl Witness {
+    pub(crate) fn manager(&self) -> &ManagerClient {
+        &self.manager
+    }
+
+    pub(crate) fn accuse(&mut self, accusation: Accusation, culprit: &Endpoint, now: Instant) {
+        if !self.made.is_due(accusation, now) {
+            return;
+        }
+        if lock(&self.courier.logged).is_due(accusation, now) {
+            tracing::warn!("server {} at {} {}", culprit.server, culprit.address, accusation.offence);
+        }
+        let _ = self.courier.queue.try_send((self.manager.clone(), accusation));
+    }
+}

@@ -1,0 +1,194 @@
+//! A gateway's TOML file.
+
+use std::fmt::Display;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
+use stonework_control::{ConfigError, ManagerAddress, beside, read_toml};
+use stonework_nbd::TlsPolicy;
+
+use crate::Error;
+
+const NBD_PORT: u16 = 10809;
+
+/// More would mean more links to every server, for hosts whose cores belong to their guests.
+const MOST_WORKERS_BY_DEFAULT: usize = 8;
+
+/// A gateway's TOML file. Paths are relative to it.
+///
+/// ```toml
+/// key_file = "gateway.key"
+/// listen = "127.0.0.1:10809"
+/// unix_socket = "/run/stonework/nbd.sock"
+///
+/// [manager]
+/// addresses = ["manager.example:7400"]
+/// key = "<64 hex digits>"
+///
+/// [tls]
+/// certificate_file = "server-cert.pem"
+/// key_file = "server-key.pem"
+/// client_ca_file = "ca-cert.pem"
+/// ```
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The node's private key.
+    pub key_file: PathBuf,
+    /// Where to serve over TCP: an address or a list. If neither this nor `unix_socket` is given, `127.0.0.1:10809`.
+    #[serde(default, deserialize_with = "addresses")]
+    pub listen: Vec<SocketAddr>,
+    /// Where to serve over a Unix socket.
+    pub unix_socket: Option<PathBuf>,
+    /// The threads that serve. By default, one for each core up to 8. One without connections costs nothing.
+    pub workers: Option<usize>,
+    /// The requests and replies held at once, beyond which clients are made to wait. By default, 1 GiB.
+    #[serde(default = "default_memory_bytes")]
+    pub memory_bytes: u64,
+    /// Connections beyond this many are closed at once. By default, 4,096.
+    #[serde(default = "default_max_connections")]
+    pub max_connections: usize,
+    /// The manager.
+    pub manager: ManagerAddress,
+    /// TLS for NBD clients. Without it, whoever can connect can use every volume that the gateway serves.
+    pub tls: Option<TlsConfig>,
+}
+
+/// The `[tls]` table. Each file is PEM.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsConfig {
+    /// The gateway's certificate, followed by any intermediates.
+    pub certificate_file: PathBuf,
+    /// Its private key.
+    pub key_file: PathBuf,
+    /// If given, a client must show a certificate from one of these authorities.
+    pub client_ca_file: Option<PathBuf>,
+    /// Whether clients that do not ask for TLS are refused. By default, they are.
+    #[serde(default = "yes")]
+    pub require: bool,
+}
+
+fn addresses<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Vec<SocketAddr>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "give an address such as \"127.0.0.1:10809\", or a list of them")]
+    enum Addresses {
+        One(SocketAddr),
+        Many(Vec<SocketAddr>),
+    }
+    Ok(match Addresses::deserialize(deserializer)? {
+        Addresses::One(address) => vec![address],
+        Addresses::Many(addresses) => addresses,
+    })
+}
+
+fn default_memory_bytes() -> u64 {
+    1 << 30
+}
+
+fn default_max_connections() -> usize {
+    4096
+}
+
+fn yes() -> bool {
+    true
+}
+
+impl Config {
+    /// The defaults.
+    pub fn new(key_file: PathBuf, manager: ManagerAddress) -> Self {
+        let (memory_bytes, max_connections) = (default_memory_bytes(), default_max_connections());
+        Self {
+            key_file,
+            listen: Vec::new(),
+            unix_socket: None,
+            workers: None,
+            memory_bytes,
+            max_connections,
+            manager,
+            tls: None,
+        }
+    }
+
+    /// Reads the file, and resolves its paths against it.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = read_toml(path)?;
+        let mut files = vec![&mut config.key_file];
+        files.extend(&mut config.unix_socket);
+        if let Some(tls) = &mut config.tls {
+            files.extend([&mut tls.certificate_file, &mut tls.key_file].into_iter().chain(&mut tls.client_ca_file));
+        }
+        files.into_iter().for_each(|file| *file = beside(path, file));
+        Ok(config)
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Error> {
+        let complaint = if !(1..=1024).contains(&self.worker_count()) {
+            "`workers` must be from 1 to 1024"
+        } else if self.memory_bytes < 16 << 20 {
+            "`memory_bytes` must be at least 16 MiB (16777216)"
+        } else if self.max_connections == 0 {
+            "`max_connections` must be at least 1"
+        } else if self.tls.as_ref().is_some_and(|tls| tls.client_ca_file.is_some() && !tls.require) {
+            "`client_ca_file` keeps nobody out unless `require` is true"
+        } else {
+            return Ok(());
+        };
+        Err(Error::Config(complaint))
+    }
+
+    pub(crate) fn tcp_addresses(&self) -> Vec<SocketAddr> {
+        let unsaid = self.listen.is_empty() && self.unix_socket.is_none();
+        if unsaid { vec![(Ipv4Addr::LOCALHOST, NBD_PORT).into()] } else { self.listen.clone() }
+    }
+
+    pub(crate) fn worker_count(&self) -> usize {
+        let cores = || std::thread::available_parallelism().map_or(1, usize::from);
+        self.workers.unwrap_or_else(|| cores().min(MOST_WORKERS_BY_DEFAULT))
+    }
+
+    pub(crate) fn tls_policy(&self) -> TlsPolicy {
+        match &self.tls {
+            None => TlsPolicy::Off,
+            Some(tls) if tls.require => TlsPolicy::Required,
+            Some(_) => TlsPolicy::Optional,
+        }
+    }
+}
+
+impl TlsConfig {
+    pub(crate) fn load(&self) -> Result<Arc<ServerConfig>, Error> {
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let verifier = match &self.client_ca_file {
+            None => WebPkiClientVerifier::no_client_auth(),
+            Some(path) => {
+                let mut roots = RootCertStore::empty();
+                certificates(path)?.into_iter().try_for_each(|root| roots.add(root)).map_err(unusable(path))?;
+                let builder = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone());
+                builder.build().map_err(unusable(path))?
+            }
+        };
+        let chain = certificates(&self.certificate_file)?;
+        let key = PrivateKeyDer::from_pem_file(&self.key_file).map_err(unusable(&self.key_file))?;
+        ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_client_cert_verifier(verifier).with_single_cert(chain, key))
+            .map(Arc::new)
+            .map_err(unusable(&self.certificate_file))
+    }
+}
+
+fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
+    let all: Vec<_> = CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(unusable(path))?;
+    if all.is_empty() { Err(unusable(path)("it holds no certificate")) } else { Ok(all) }
+}
+
+fn unusable<E: Display>(path: &Path) -> impl FnOnce(E) -> Error {
+    move |reason| Error::Tls { path: path.into(), reason: reason.to_string() }
+}

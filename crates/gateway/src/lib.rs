@@ -1,0 +1,55 @@
+//! Serves the volumes that are attached to this node over NBD.
+//!
+//! ```text
+//!   listener ── new sockets ──▶ worker × N ── TLS ──▶ servers
+//!                                  │ looks up
+//!   manager ◀── watcher ──▶ exports
+//! ```
+//!
+//! A worker is one thread with one poll, which holds its NBD connections, its own protocol state and its own links to
+//! servers, so a request stays on the thread that read it. Workers share only each volume's
+//! [`Attachment`](stonework_client::disk::Attachment) and the accounts of memory.
+
+mod budget;
+mod config;
+mod error;
+mod exports;
+mod listener;
+mod session;
+mod socket;
+mod watcher;
+mod worker;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use stonework_client::witness::Courier;
+use stonework_control::{ManagerClient, load_key};
+
+pub use config::{Config, TlsConfig};
+pub use error::Error;
+use exports::Exports;
+use listener::Listener;
+use watcher::Watcher;
+use worker::{Common, Crew};
+
+/// Runs a gateway until `shutdown` is set. Requests in progress then go unanswered, so their clients send them again.
+pub fn run(config: Config, shutdown: Arc<AtomicBool>) -> Result<(), Error> {
+    config.check()?;
+    let key = load_key(&config.key_file)?;
+    let tls = config.tls.as_ref().map(TlsConfig::load).transpose()?;
+    // Before anything is opened, so that a second gateway started by mistake deposes nobody.
+    let listener = Listener::bind(&config)?;
+
+    let manager = ManagerClient::new(key.clone(), config.manager.clone());
+    let exports = Arc::new(Exports::new(config.memory_bytes));
+    let common = Arc::new(Common { exports: exports.clone(), tls, tls_policy: config.tls_policy() });
+    let courier = Courier::start()?;
+    let crew = Crew::start(config.worker_count(), &key, &common, || courier.witness(&manager))?;
+    let watcher = Watcher::new(manager, exports.clone(), crew.doors(), listener.address(&config)).start()?;
+
+    let result = listener.run(&config, &crew, &shutdown, || watcher.is_finished());
+    exports.close();
+    drop(crew);
+    result
+}

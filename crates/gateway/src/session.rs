@@ -1,0 +1,339 @@
+//! One NBD connection: it takes requests while there is room for them, and sends their replies in any order.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use stonework_client::disk::{Attachment, Error, Reply, Request};
+use stonework_nbd::{Command, Connection, Event, Extent, Failure, Ticket};
+
+use crate::exports::{Export, Found};
+use crate::socket::Socket;
+use crate::worker::Common;
+
+/// The requests and unsent replies of one connection, beyond which it is not read.
+const CONNECTION_BYTES: u64 = 64 << 20;
+const CONNECTION_REQUESTS: usize = 1024;
+
+/// What a request counts for beyond its data.
+const REQUEST_BYTES: u64 = 1 << 10;
+
+/// One connection's share of a turn, in reads of its socket.
+const TURN_READS: usize = 16;
+
+/// A client that does not choose a volume in this time is dropped. Waiting for the gateway does not count.
+const NEGOTIATION_LIMIT: Duration = Duration::from_secs(30);
+
+/// News of an attachment may be a moment behind the client that the admin started for it.
+const LOOKUP_GRACE: Duration = Duration::from_millis(300);
+
+/// How soon to look again for room that another thread may have made, or for news from the watcher.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(10);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+/// A request that a session has taken, and its worker is to carry out.
+pub(crate) struct Job {
+    ticket: Ticket,
+    weight_bytes: u64,
+}
+
+/// What a client has asked that the gateway cannot answer yet.
+enum Question {
+    List,
+    Lookup { name: String, opening: bool, asked_at: Instant },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Talking,
+    /// The last bytes in the clear are on their way out.
+    StartingTls,
+    /// It answers the requests in hand, and then closes.
+    Leaving,
+}
+
+pub(crate) struct Session {
+    nbd: Connection,
+    /// The session outlives its socket until its requests have ended, since none can be called back.
+    socket: Option<Socket>,
+    stage: Stage,
+    question: Option<Question>,
+    negotiate_by: Instant,
+    export: Option<Arc<Export>>,
+    /// A client that reconnects sends its unanswered writes again, and then newer ones. The old connection's copies
+    /// must not land on top of those, so nothing is taken until they have ended.
+    behind_orphans: bool,
+    is_orphan: bool,
+    requests: usize,
+    request_bytes: u64,
+    /// What the volume's account has been told.
+    charged_bytes: u64,
+    /// It stopped taking requests because it held too many.
+    was_full: bool,
+    /// It stopped reading because the client was not.
+    was_clogged: bool,
+    /// When it needs a turn even if nothing happens on its socket.
+    due: Option<Instant>,
+}
+
+impl Session {
+    pub fn new(socket: Socket, common: &Common, now: Instant) -> Self {
+        Self {
+            nbd: Connection::new(common.tls_policy),
+            socket: Some(socket),
+            stage: Stage::Talking,
+            question: None,
+            negotiate_by: now + NEGOTIATION_LIMIT,
+            export: None,
+            behind_orphans: true,
+            is_orphan: false,
+            requests: 0,
+            request_bytes: 0,
+            charged_bytes: 0,
+            was_full: false,
+            was_clogged: false,
+            due: None,
+        }
+    }
+
+    pub fn handle_event(&mut self, event: &mio::event::Event) {
+        if let Some(socket) = &mut self.socket {
+            socket.handle_event(event);
+        }
+    }
+
+    pub fn due(&self) -> Option<Instant> {
+        self.due.filter(|_| self.is_connected())
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.socket.is_some()
+    }
+
+    pub fn is_finished(&self) -> bool {
+        !self.is_connected() && self.requests == 0
+    }
+
+    /// Whether its volume has been taken away.
+    pub fn has_lost_volume(&self) -> bool {
+        self.export.as_ref().is_some_and(|export| export.attachment.ended().is_some())
+    }
+
+    /// Whether it is waiting to hear from the watcher.
+    pub fn has_question(&self) -> bool {
+        self.question.is_some()
+    }
+
+    /// Takes its share of the client's requests, and passes each to `start`.
+    pub fn receive(&mut self, common: &Common, now: Instant, start: &mut impl FnMut(&Attachment, Request, Job)) {
+        (self.due, self.was_full, self.was_clogged) = (None, false, false);
+        if let Err(error) = self.take_input(common, now, start) {
+            self.disconnect(&error);
+        }
+        if self.nbd.is_negotiating() {
+            if self.question.is_some() {
+                self.negotiate_by = now + NEGOTIATION_LIMIT;
+            } else if now >= self.negotiate_by {
+                self.disconnect(&io::Error::new(io::ErrorKind::TimedOut, "it did not choose a volume in time"));
+            }
+            self.wake_by(if self.question.is_some() { now + ASK_AGAIN_AFTER } else { self.negotiate_by });
+        }
+        self.settle_accounts();
+    }
+
+    fn take_input(
+        &mut self,
+        common: &Common,
+        now: Instant,
+        start: &mut impl FnMut(&Attachment, Request, Job),
+    ) -> io::Result<()> {
+        let mut reads = 0;
+        self.answer_question(common, now);
+        while self.stage == Stage::Talking && self.is_connected() && self.has_room(now)? {
+            if let Some(event) = self.nbd.poll_event().map_err(|why| io::Error::new(io::ErrorKind::InvalidData, why))? {
+                self.handle(event, now, start);
+                self.answer_question(common, now);
+                continue;
+            }
+            self.was_clogged = !self.nbd.wants_input();
+            let Some(socket) = self.socket.as_mut().filter(|_| self.nbd.wants_input()) else { break };
+            reads += 1;
+            if reads > TURN_READS {
+                self.wake_by(now);
+                break;
+            }
+            match self.nbd.read_from(socket) {
+                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn held_bytes(&self) -> u64 {
+        self.request_bytes + if self.is_connected() { self.nbd.output_bytes() as u64 } else { 0 }
+    }
+
+    fn is_full(&self) -> bool {
+        self.requests >= CONNECTION_REQUESTS || self.held_bytes() >= CONNECTION_BYTES
+    }
+
+    /// Whether to take another request now. If not, it arranges to be asked again.
+    fn has_room(&mut self, now: Instant) -> io::Result<bool> {
+        let Some(export) = &self.export else { return Ok(true) };
+        self.behind_orphans = self.behind_orphans && export.orphans.load(Ordering::SeqCst) > 0;
+        self.was_full = self.is_full();
+        if self.was_full {
+            return Ok(false);
+        }
+        if !self.behind_orphans && self.held_bytes().saturating_sub(self.charged_bytes) < export.account.room_bytes() {
+            return Ok(true);
+        }
+        // What a departed client left unread must not be carried out later, among its successor's requests.
+        if self.requests == 0 && self.socket.as_ref().is_some_and(Socket::has_hung_up) {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        self.wake_by(now + LOOK_AGAIN_AFTER);
+        Ok(false)
+    }
+
+    fn handle(&mut self, event: Event, now: Instant, start: &mut impl FnMut(&Attachment, Request, Job)) {
+        match event {
+            Event::List => self.question = Some(Question::List),
+            Event::Lookup { name, opening } => self.question = Some(Question::Lookup { name, opening, asked_at: now }),
+            Event::StartTls => self.stage = Stage::StartingTls,
+            Event::Disconnect => self.stage = Stage::Leaving,
+            Event::Request { ticket, command } => {
+                let Some(export) = &self.export else { return self.nbd.reply_failure(ticket, Failure::Invalid) };
+                let Some(request) = translate(command) else {
+                    // Every acknowledged write is durable, so a flush has nothing to wait for.
+                    let result = export.attachment.ended().map_or(Ok(Reply::Done), Err);
+                    return self.reply(ticket, result);
+                };
+                let weight_bytes = REQUEST_BYTES + request.data_bytes();
+                self.requests += 1;
+                self.request_bytes += weight_bytes;
+                start(&export.attachment, request, Job { ticket, weight_bytes });
+            }
+        }
+    }
+
+    fn answer_question(&mut self, common: &Common, now: Instant) {
+        match &self.question {
+            None => return,
+            Some(Question::List) => {
+                let Some(names) = common.exports.names() else { return };
+                self.nbd.handle_list(names);
+            }
+            Some(Question::Lookup { name, opening, asked_at }) => match common.exports.find(name) {
+                Found::Open(export) => {
+                    self.nbd.handle_lookup(Ok(export.describe()));
+                    self.export = opening.then_some(export);
+                }
+                Found::Missing(why) if now >= *asked_at + LOOKUP_GRACE => self.nbd.handle_lookup(Err(why)),
+                Found::Missing(_) | Found::Opening => return,
+            },
+        }
+        self.question = None;
+    }
+
+    /// Takes the result of a job.
+    pub fn finish(&mut self, job: Job, result: Result<Reply, Error>) {
+        self.requests -= 1;
+        self.request_bytes -= job.weight_bytes;
+        if self.is_connected() {
+            self.reply(job.ticket, result);
+        }
+    }
+
+    fn reply(&mut self, ticket: Ticket, result: Result<Reply, Error>) {
+        let failure = match result {
+            Ok(Reply::Done) => return self.nbd.reply_done(ticket),
+            Ok(Reply::Read { data, .. }) => return self.nbd.reply_read(ticket, data.0),
+            Ok(Reply::Status(spans)) => {
+                let extents = spans.into_iter().map(|span| Extent { length_bytes: span.length, allocated: !span.hole });
+                return self.nbd.reply_status(ticket, extents);
+            }
+            // The gateway is stopping. A client that loses its connection tries again; one that gets an error does not.
+            Err(Error::Closed) => return self.stage = Stage::Leaving,
+            Err(Error::Deposed) => Failure::ShuttingDown,
+            Err(Error::Full) => Failure::NoSpace,
+            Err(Error::ReadOnly) => Failure::NotPermitted,
+            Err(Error::OutOfRange { .. } | Error::PartialBlock { .. }) => Failure::Invalid,
+            Err(Error::Refused) => Failure::Io,
+        };
+        self.nbd.reply_failure(ticket, failure);
+    }
+
+    /// Sends what the socket will take.
+    pub fn send(&mut self, common: &Common, now: Instant) {
+        if let Err(error) = self.give_output(common, now) {
+            self.disconnect(&error);
+        }
+        self.settle_accounts();
+    }
+
+    fn give_output(&mut self, common: &Common, now: Instant) -> io::Result<()> {
+        let lost_volume = self.has_lost_volume();
+        let Some(socket) = &mut self.socket else { return Ok(()) };
+        let all_sent = match self.nbd.write_to(socket).and_then(|()| socket.flush()) {
+            Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
+            result => result.is_ok(),
+        };
+        if all_sent && let (Stage::StartingTls, Some(config)) = (self.stage, &common.tls) {
+            socket.start_tls(config.clone())?;
+            self.stage = Stage::Talking;
+            self.wake_by(now);
+        } else if self.requests == 0 && (lost_volume || all_sent && self.stage == Stage::Leaving) {
+            socket.say_goodbye();
+            self.socket = None;
+        } else if self.was_full && !self.is_full() || self.was_clogged && self.nbd.wants_input() {
+            self.wake_by(now);
+        }
+        Ok(())
+    }
+
+    fn wake_by(&mut self, due: Instant) {
+        self.due = Some(self.due.map_or(due, |earlier| earlier.min(due)));
+    }
+
+    fn disconnect(&mut self, why: &io::Error) {
+        let Some(mut socket) = self.socket.take() else { return };
+        // The last words may be a refusal, or an alert.
+        let _ = self.nbd.write_to(&mut socket).and_then(|()| socket.flush());
+        self.nbd = Connection::new(stonework_nbd::TlsPolicy::Off);
+        match why.kind() {
+            io::ErrorKind::InvalidData | io::ErrorKind::TimedOut => crate::worker::complain(why),
+            _ => tracing::debug!("an NBD client has gone: {why}"),
+        }
+    }
+
+    /// Tells the other threads what it holds, and whether it is an orphan.
+    fn settle_accounts(&mut self) {
+        let Some(export) = &self.export else { return };
+        let held_bytes = self.held_bytes();
+        export.account.adjust(std::mem::replace(&mut self.charged_bytes, held_bytes), held_bytes);
+        let is_orphan = self.requests > 0 && self.socket.as_ref().is_none_or(Socket::has_hung_up);
+        match (std::mem::replace(&mut self.is_orphan, is_orphan), is_orphan) {
+            (false, true) => _ = export.orphans.fetch_add(1, Ordering::SeqCst),
+            (true, false) => _ = export.orphans.fetch_sub(1, Ordering::SeqCst),
+            _ => {}
+        }
+    }
+}
+
+/// What the disk must do, if anything. A zeroed range always becomes a hole: no space is ever set aside for a volume.
+fn translate(command: Command) -> Option<Request> {
+    Some(match command {
+        Command::Flush => return None,
+        Command::Read { offset, length_bytes } => Request::Read { offset, length: length_bytes.into() },
+        Command::Write { offset, data } => Request::Write { offset, data },
+        Command::Trim { offset, length_bytes } | Command::WriteZeroes { offset, length_bytes, .. } => {
+            Request::Trim { offset, length: length_bytes.into() }
+        }
+        Command::BlockStatus { offset, length_bytes } => Request::Status { offset, length: length_bytes.into() },
+    })
+}

@@ -1,0 +1,153 @@
+//! Follows the node's attachments at the manager. Nothing that is open waits for this thread.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use stonework_client::disk::{Attachment, Error};
+use stonework_control::{self as control, AttachmentId, Attachments, ManagerClient, Opened, RefusalKind, Serving};
+
+use crate::exports::{Export, Exports};
+use crate::listener::Address;
+use crate::worker::{Door, Order};
+
+/// How long the manager may hold a watch when there is nothing to tell it.
+const IDLE_WATCH: Duration = Duration::from_secs(10);
+const SHORTEST_PAUSE: Duration = Duration::from_millis(5);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+
+struct Held {
+    opened: Opened,
+    export: Arc<Export>,
+}
+
+pub(crate) struct Watcher {
+    manager: ManagerClient,
+    exports: Arc<Exports>,
+    doors: Vec<Door>,
+    address: Address,
+    listed: Attachments,
+    /// An attachment stays here while it is listed, even once deposed, so that it is never opened a second time.
+    held: BTreeMap<AttachmentId, Held>,
+    /// When the list last changed, or the manager last answered after a change.
+    news_at: Instant,
+    /// The last failure, if the last attempt failed.
+    complaint: Option<String>,
+}
+
+impl Watcher {
+    pub fn new(manager: ManagerClient, exports: Arc<Exports>, doors: Vec<Door>, address: Address) -> Self {
+        let (listed, held) = Default::default();
+        Self { manager, exports, doors, address, listed, held, news_at: Instant::now(), complaint: None }
+    }
+
+    /// The thread ends soon after the exports are closed. It is not worth waiting for: it may be in a long call.
+    pub fn start(self) -> io::Result<JoinHandle<()>> {
+        thread::Builder::new().name("watcher".into()).spawn(|| self.run())
+    }
+
+    fn run(mut self) {
+        while !self.exports.is_closed() {
+            let Err(error) = self.watch() else {
+                if self.complaint.take().is_some() {
+                    tracing::info!("in touch with the manager");
+                }
+                continue;
+            };
+            let complaint = error.to_string();
+            if self.complaint.as_ref() != Some(&complaint) {
+                tracing::warn!("open volumes go on, and the gateway keeps trying, but: {complaint}");
+            }
+            if self.complaint.replace(complaint).is_none() {
+                self.news_at = Instant::now();
+            }
+            thread::sleep(self.pause());
+        }
+    }
+
+    /// Short just after something has happened, when more is likely to.
+    fn pause(&self) -> Duration {
+        (self.news_at.elapsed() / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
+    }
+
+    fn watch(&mut self) -> Result<(), control::Error> {
+        let live = self.held.iter().filter(|(_, held)| held.export.attachment.ended().is_none());
+        let (ready, fencing): (Vec<_>, Vec<_>) = live.partition(|(_, held)| held.export.attachment.is_ready());
+        let serving = |(&attachment, held): (&AttachmentId, &Held)| Serving {
+            attachment,
+            uri: Some(self.address.uri(&held.export.name)),
+        };
+        let serving: Vec<_> = ready.into_iter().map(serving).collect();
+        // A watch cannot be interrupted, so it is kept short while there will soon be more to report.
+        let wait = if fencing.is_empty() && self.complaint.is_none() { IDLE_WATCH } else { self.pause() };
+        let listed = self.manager.watch(self.listed.digest, &serving, wait).inspect_err(|error| {
+            if error.refusal() == Some(RefusalKind::Unauthorised) {
+                self.take_list(Attachments::default());
+            }
+        })?;
+        if listed.digest != self.listed.digest {
+            self.news_at = Instant::now();
+            self.take_list(listed);
+        }
+        let mut result = Ok(());
+        for attachment in self.listed.list.clone() {
+            match self.follow(&attachment) {
+                // One volume's trouble must not keep the others closed.
+                Err(error @ control::Error::Refused(_)) => result = Err(error),
+                other => other?,
+            }
+        }
+        result
+    }
+
+    fn take_list(&mut self, listed: Attachments) {
+        let mut before = std::mem::take(&mut self.held);
+        self.held.extend(listed.list.iter().filter_map(|attachment| before.remove_entry(&attachment.id)));
+        for Held { export, .. } in before.into_values() {
+            tracing::info!("volume {} is no longer attached here", export.name);
+            export.attachment.end(Error::Deposed);
+        }
+        let export_of = |id| self.held.get(id).map(|held| held.export.clone());
+        self.exports.replace(listed.list.iter().map(|listed| (listed.name.clone(), export_of(&listed.id))).collect());
+        self.listed = listed;
+    }
+
+    fn follow(&mut self, listed: &control::Attachment) -> Result<(), control::Error> {
+        let Some(Held { opened, export }) = self.held.get_mut(&listed.id) else { return self.open(&listed.name) };
+        if listed.revision <= opened.revision || export.attachment.ended().is_some() {
+            return Ok(());
+        }
+        match self.manager.refresh(opened) {
+            Ok(refreshed) => {
+                export.attachment.update(refreshed.pass.clone());
+                *opened = refreshed;
+            }
+            Err(error) if error.refusal() == Some(RefusalKind::NotAttached) => {
+                tracing::warn!("volume {} is closed: {error}", export.name);
+                export.attachment.end(Error::Deposed);
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn open(&mut self, name: &str) -> Result<(), control::Error> {
+        if self.exports.is_closed() {
+            return Ok(());
+        }
+        let opened = self.manager.open(name)?;
+        let export = self.exports.make(name.into(), Attachment::new(opened.pass.clone()));
+        let grant = &opened.pass.grant;
+        tracing::info!("serving {} ({:?}, generation {})", self.address.uri(name), grant.access, grant.generation);
+        // The first worker fences the old holder now, whether or not a client ever comes.
+        self.doors[0].send(Order::Open(export.attachment.clone()));
+        self.exports.insert(export.clone());
+        if let Some(earlier) = self.held.insert(opened.attachment, Held { opened, export }) {
+            earlier.export.attachment.end(Error::Closed);
+        }
+        self.doors.iter().for_each(Door::knock);
+        Ok(())
+    }
+}
