@@ -1,0 +1,136 @@
+//! What the driver adds to the protocol: starting, admitting, shedding and reporting.
+
+mod rig;
+
+use std::io::Write;
+use std::net::TcpStream;
+
+use rig::{CURSOR, Rig, VOLUME, key};
+use stonework_control::{Cursor, Orders};
+use stonework_map::ExtentId;
+use stonework_protocol::wire::{Answer, Ask, MAX_MESSAGE_BYTES};
+use stonework_protocol::{Accusation, Culprit, Offence, Version};
+use stonework_server::{Config, Server, relay};
+
+fn accusation(seed: u8, offence: Offence) -> Accusation {
+    Accusation { culprit: Culprit::Caller(key(seed).public()), offence }
+}
+
+fn fetch() -> Ask {
+    let wanted = (0..64).map(|index| (index, Version::HIGHEST)).collect();
+    Ask::Fetch { extent: ExtentId { volume: VOLUME, index: 0 }, wanted }
+}
+
+#[test]
+fn each_bad_start_says_what_is_wrong() {
+    let rig = Rig::start(|_| {});
+    let refusal = |change: &dyn Fn(&mut Config)| {
+        let mut config = Config { data_dir: rig.config.data_dir.with_file_name("other"), ..rig.config.clone() };
+        change(&mut config);
+        Server::start(config).err().expect("it started").to_string()
+    };
+    assert!(refusal(&|config| config.data_dir = rig.config.data_dir.clone()).contains("in use by another process"));
+    assert!(refusal(&|config| config.listen = rig.address.parse().unwrap()).contains("cannot listen on"));
+    assert!(refusal(&|config| config.listen = "0.0.0.0:7".parse().unwrap()).contains("set `advertise`"));
+    assert!(refusal(&|config| config.advertise = Some("host".into())).contains("has no port"));
+    assert!(refusal(&|config| config.data_dir.push("..")).contains("lies inside `data_dir`"));
+    assert!(refusal(&|config| config.limits.link_bytes = 0).contains("`limits.link_bytes` is 0"));
+    assert!(refusal(&|config| config.key_file.set_file_name("missing")).contains("missing"));
+    rig.client(&key(1));
+}
+
+#[test]
+fn garbage_costs_its_sender_the_link_and_harms_nobody() {
+    let mut rig = Rig::start(|_| {});
+    let reports = rig.start_manager(Orders::default());
+    let mut neighbour = rig.client(&key(1));
+    TcpStream::connect(&rig.address).unwrap().write_all(&[0x16; 3000]).unwrap();
+    for (seed, garbage) in [(2, vec![0xff; 40]), (3, vec![]), (4, vec![0; MAX_MESSAGE_BYTES + 1])] {
+        let mut vandal = rig.dial(&key(seed));
+        let _ = vandal.0.send(&garbage);
+        vandal.assert_dropped();
+        reports.wait_for(|report| report.accusations.contains(&accusation(seed, Offence::Malformed)));
+    }
+    neighbour.ask(fetch()).unwrap();
+}
+
+#[test]
+fn a_stranger_is_dropped_and_a_client_stays() {
+    let rig = Rig::start(|config| config.limits.stranger_seconds = 2);
+    rig.client(&key(1));
+    let mut client = rig.dial(&key(1));
+    rig.dial(&key(2)).assert_dropped();
+    client.ask(fetch()).unwrap();
+}
+
+#[test]
+fn the_oldest_link_of_a_key_and_the_oldest_stranger_make_way() {
+    let rig = Rig::start(|config| {
+        (config.limits.links_per_key, config.limits.strangers, config.limits.stranger_seconds) = (2, 2, 3600);
+    });
+    let mut clients = [1, 1, 1].map(|seed| rig.client(&key(seed)));
+    let mut strangers = [2, 3, 4].map(|seed| {
+        let mut stranger = rig.dial(&key(seed));
+        stranger.ask(fetch()).unwrap();
+        stranger
+    });
+    for links in [&mut clients, &mut strangers] {
+        links[0].assert_dropped();
+        links[1].ask(fetch()).unwrap();
+        links[2].ask(fetch()).unwrap();
+    }
+}
+
+#[test]
+fn only_the_servers_own_key_may_speak_for_another() {
+    let rig = Rig::start(|_| {});
+    assert_ne!(rig.dial(&rig.key).ask(rig.papers(&key(1))).unwrap(), Answer::Shown);
+
+    let mut impostor = rig.dial(&key(2));
+    impostor.0.send(&relay::encode(&key(1).public())).unwrap();
+    impostor.assert_dropped();
+
+    let mut proxy = rig.dial(&rig.key);
+    proxy.0.send(&relay::encode(&key(1).public())).unwrap();
+    assert_eq!(proxy.ask(rig.papers(&key(1))).unwrap(), Answer::Shown);
+    proxy.0.send(&relay::encode(&key(2).public())).unwrap();
+    proxy.assert_dropped();
+}
+
+#[test]
+fn a_client_that_never_reads_is_cut_off_and_named_while_its_neighbour_is_served() {
+    let mut rig = Rig::start(|config| (config.limits.link_bytes, config.limits.unread_seconds) = (64 << 10, 1));
+    let reports = rig.start_manager(Orders::default());
+    let (mut neighbour, mut flooder) = (rig.client(&key(1)), rig.client(&key(2)));
+    let flood = std::thread::spawn(move || while flooder.tell(fetch()).is_ok() {});
+    while !flood.is_finished() {
+        neighbour.ask(fetch()).unwrap();
+    }
+    reports.wait_for(|report| report.accusations.contains(&accusation(2, Offence::Flooding)));
+    neighbour.ask(fetch()).unwrap();
+}
+
+#[test]
+fn it_serves_before_the_manager_is_up_and_then_obeys_it() {
+    let mut rig = Rig::start(|config| config.advertise = Some("front.example:9".into()));
+    rig.client(&key(1));
+    let reports = rig.start_manager(Orders { scrub: Some(7), ..Orders::default() });
+    let report = reports.wait_for(|report| report.scrub.finished);
+    assert_eq!((report.scrub.number, report.cursor, report.groups.len()), (7, CURSOR, 1));
+    assert_eq!(report.address, "front.example:9");
+}
+
+#[test]
+fn a_data_directory_that_vanishes_is_an_empty_disk() {
+    let mut rig = Rig::start(|_| {});
+    let reports = rig.start_manager(Orders { groups: vec![rig.group()], ..Orders::default() });
+    let mut client = rig.client(&key(1));
+    let old = reports.wait_for(|report| report.cursor == CURSOR);
+    std::fs::rename(&rig.config.data_dir, rig.config.data_dir.with_file_name("gone")).unwrap();
+    client.assert_dropped();
+
+    let first = reports.wait_for(|report| report.disk != old.disk);
+    assert_eq!((first.cursor, first.groups.len()), (Cursor::default(), 0));
+    reports.wait_for(|report| report.groups.len() == 1);
+    rig.client(&key(1));
+}

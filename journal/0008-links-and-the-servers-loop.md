@@ -1,0 +1,49 @@
+# Links, and the server's loop
+
+**The problem.** Before any code, a prototype had put a lone 1 KiB message over rustls at 5.8 µs and the waking of an
+idle core at 30 µs, against about 1 µs for all the cryptography of a fragment. A 4 KiB write is 24 messages. So the
+network layer sets the product's number, and it must also hold 5,000 links and strangers who send anything.
+
+## Who seals the records
+
+| option | what it does with each record | outcome |
+|---|---|---|
+| rustls, buffered | copies it into and out of its own buffers, and allocates for it both ways | measured, below |
+| rustls, unbuffered | I expected no copies. Its source (0.23.49) still queues each plaintext as a fresh `Vec` | read, not built |
+| rustls for the handshake and the key schedule, as with kernel TLS; records sealed by us with the same `aws-lc-rs` | decrypts from one shared read buffer into the buffer that the frames share; encrypts long tails from the caller's `Bytes` | chosen |
+
+`aws-lc-rs` builds with a C compiler alone, runs its AVX-512 AES-GCM here, and can seal and open out of place. `ring`
+was not measured. Kernel TLS was not tried.
+
+Microseconds for each frame, sender and receiver together, on one thread over loopback (`examples/link_cost.rs` in
+`crates/net`; the best of seven short runs, on a machine that was doing other work). The links' figure includes the
+poll; that of rustls has no poll and does not cut frames.
+
+| bytes × batch | links | rustls | links, glibc's defaults | rustls, glibc's defaults |
+|---|---|---|---|---|
+| 1,200 × 1 | 3.51 | 3.87 | 3.50 | 3.89 |
+| 1,200 × 16 | 0.66 | 0.77 | 0.69 | 0.76 |
+| 16,600 × 16 | 5.10 | 7.34 | 5.14 | 15.20 |
+| 266,000 × 1 | 76 | 120 | 167 | 243 |
+| 266,000 × 4 | 90 | 150 | 170 | 157 |
+
+So our own records gain 10 to 15% on small frames, where the system calls dominate, and 30 to 40% on large ones. The
+price is 150 lines of record layer, which the tests run against rustls's own in both roles, with a change of key every
+third record. Batching is worth five times more than either: hence the explicit flush.
+
+The surprise was the allocator. With glibc's default thresholds each large frame's buffer goes back to the kernel and
+is faulted in again, which doubles the cost and hides the gain. The first two columns have the thresholds raised.
+
+An idle link takes 3.6 KiB of the process's memory (10,000 ends, each after a frame of 70 KB), since its buffers are
+shared or freed. A handshake takes 0.33 ms at both ends together, so a turn does at most eight steps of them.
+
+Frames wait unsealed until the socket has room, so a stopped peer costs a bounded queue and no CPU. Sockets are
+registered once, edge-triggered, and a short read is taken to have emptied the socket.
+
+## Back-pressure at the server
+
+Counting requests against answers cannot work, because a member may drop a request without a word. A link is charged
+instead for each request until the store is durable up to what it had been given at the end of that turn, and for each
+answer until the kernel takes it. Both end by themselves. A read is charged for the largest answer that it could have,
+since the driver does not know the block size. The charges of a closed link stay in the server's total, or dialling
+again would shed them.
