@@ -32,7 +32,7 @@ impl Role {
 
     pub fn run_server(self) -> Result<()> {
         let shutdown = prepare()?;
-        anyhow::bail!("this build has no server to run {:?} until {shutdown:?}", self.config)
+        Ok(stonework_server::run(stonework_server::Config::load(&self.config)?, shutdown)?)
     }
 
     pub fn run_gateway(self) -> Result<()> {
