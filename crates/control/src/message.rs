@@ -21,7 +21,7 @@ pub const VERSION: u8 = 1;
 pub const MAX_REQUEST_BYTES: usize = 1 << 20;
 
 /// The longest response.
-pub const MAX_RESPONSE_BYTES: usize = 16 << 20;
+pub const MAX_RESPONSE_BYTES: usize = 4 << 20;
 
 /// The accusations that the manager reads from one request.
 pub const MAX_ACCUSATIONS: usize = 256;

@@ -109,8 +109,10 @@ pub struct Suspect {
     pub name: String,
     /// What it did.
     pub offence: String,
-    /// The distinct nodes that say so.
+    /// Some of the distinct nodes that say so.
     pub accusers: Vec<String>,
+    /// How many those are, listed or not.
+    pub accuser_count: u32,
     /// How often they have said so.
     pub count: u64,
     /// When one last did.

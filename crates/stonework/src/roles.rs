@@ -27,7 +27,7 @@ pub struct Role {
 impl Role {
     pub fn run_manager(self) -> Result<()> {
         let shutdown = prepare()?;
-        anyhow::bail!("this build has no manager to run {:?} until {shutdown:?}", self.config)
+        Ok(stonework_manager::run(stonework_manager::Config::load(&self.config)?, shutdown)?)
     }
 
     pub fn run_server(self) -> Result<()> {

@@ -1,0 +1,62 @@
+//! The manager's TOML file.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use stonework_control::{ConfigError, beside, read_toml};
+use stonework_map::PublicKey;
+
+/// The manager's TOML file. Paths are relative to it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The key that signs the map.
+    pub key_file: PathBuf,
+    /// Where nodes and admins reach it.
+    pub listen: SocketAddr,
+    /// Holds the database.
+    pub data_dir: PathBuf,
+    /// The keys that may do anything.
+    pub admins: Vec<PublicKey>,
+    /// How long a server may be down before it is replaced.
+    #[serde(default = "default_grace_seconds")]
+    pub grace_seconds: u64,
+    /// While more servers than this are down, none is replaced: the fault is likelier to be in the network or the
+    /// power than in their disks. The default is one server in twenty, and at least two.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_down: Option<usize>,
+    /// How many groups a server may be rebuilding as a newcomer at once.
+    #[serde(default = "default_moves_per_server")]
+    pub moves_per_server: NonZeroUsize,
+}
+
+fn default_grace_seconds() -> u64 {
+    600
+}
+
+fn default_moves_per_server() -> NonZeroUsize {
+    const { NonZeroUsize::new(2).unwrap() }
+}
+
+impl Config {
+    /// One with the defaults for all the rest.
+    pub fn new(key_file: PathBuf, listen: SocketAddr, data_dir: PathBuf, admins: Vec<PublicKey>) -> Self {
+        Self {
+            key_file,
+            listen,
+            data_dir,
+            admins,
+            grace_seconds: default_grace_seconds(),
+            max_down: None,
+            moves_per_server: default_moves_per_server(),
+        }
+    }
+
+    /// Reads the file, and resolves its paths.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let config: Self = read_toml(path)?;
+        Ok(Self { key_file: beside(path, &config.key_file), data_dir: beside(path, &config.data_dir), ..config })
+    }
+}

@@ -1,0 +1,14 @@
+//! The one trusted party: it keeps volumes and nodes, places groups, replaces members, and signs the map and grants.
+//!
+//! It is never on the data path. Its decisions are a state machine with time passed in (`manager`), over tables
+//! (`state`) whose changes are committed (`database`) before any answer that rests on them leaves (`service`).
+
+mod config;
+mod database;
+mod manager;
+mod service;
+mod state;
+
+pub use config::Config;
+pub use database::DatabaseError;
+pub use service::{Error, Service, run};

@@ -1,0 +1,156 @@
+//! Attachments, grants and the fences between them.
+//!
+//! The admin attaches a volume to a node, and the node opens it. A grant dies with its attachment: revoking one that
+//! was ever opened moves the volume's fence for that access.
+
+use stonework_control::message::{Reply, Response};
+use stonework_control::{Attachment, AttachmentId, Attachments, Refusal, RefusalKind, SignedOpened};
+use stonework_map::{Access, Grant, GrantId, Signed, VolumeId};
+
+use super::{Manager, names};
+use crate::state::{AttachmentEntry, next};
+
+/// The most nodes that one volume may be attached to.
+const MAX_ATTACHMENTS: usize = 8192;
+
+/// Opens and attaches stop here, so that a node which opens in a loop leaves enough generations to revoke everyone.
+const LAST_GENERATION: u32 = u32::MAX - 2 * MAX_ATTACHMENTS as u32;
+
+impl Manager {
+    pub(super) fn attach(&mut self, name: &str, node: String, access: Access, force: bool) -> Response {
+        let volume = self.find_volume(name)?;
+        let attached_to_node =
+            self.watchers.get(&node).ok_or_else(|| names::not_found("node", &node))?.attachments.len();
+        if self.attached(volume).any(|(_, entry)| entry.node == node && entry.access == access) {
+            return Ok(Reply::Volume(self.volume_view(volume)));
+        }
+        self.check_generations(volume)?;
+        let in_the_way = |entry: &AttachmentEntry| {
+            entry.node != node
+                && entry.access.may_write()
+                && access.may_write()
+                && (entry.access == Access::Exclusive || access == Access::Exclusive)
+        };
+        let rivals = names::list(self.attached(volume).filter(|(_, e)| in_the_way(e)).map(|(_, e)| e.node.as_str()));
+        if !force && !rivals.is_empty() {
+            return Err(Refusal::new(RefusalKind::InUse, format!("{name} is attached for writing to {rivals}"))
+                .hint(format!("run `stonework volume detach {name}` first, or take it over with --force")));
+        }
+        let revoked: Vec<_> =
+            self.attached(volume).filter(|(_, e)| in_the_way(e) || e.node == node).map(|(id, _)| id).collect();
+        if attached_to_node >= Attachments::MAX || self.attached(volume).count() - revoked.len() >= MAX_ATTACHMENTS {
+            let message = format!("a node takes {} volumes, and a volume {MAX_ATTACHMENTS} nodes", Attachments::MAX);
+            return Err(Refusal::new(RefusalKind::InUse, message).hint("detach some first"));
+        }
+        self.revoke(volume, &revoked);
+        tracing::info!(volume = name, node, ?access, "attached a volume");
+        let id = AttachmentId(next(&mut self.state.meta.last_attachment));
+        self.state.attachments.insert(id, AttachmentEntry { volume, node, access, grant: None });
+        self.index_attachment(id);
+        Ok(Reply::Volume(self.volume_view(volume)))
+    }
+
+    pub(super) fn detach(&mut self, name: &str, node: Option<&str>) -> Response {
+        let volume = self.find_volume(name)?;
+        if let Some(node) = node.filter(|&node| !self.watchers.contains_key(node)) {
+            return Err(names::not_found("node", node));
+        }
+        let meant = self.attached(volume).filter(|(_, entry)| node.is_none_or(|node| entry.node == node));
+        self.revoke(volume, &meant.map(|(id, _)| id).collect::<Vec<_>>());
+        Ok(Reply::Volume(self.volume_view(volume)))
+    }
+
+    /// Ends some of a volume's attachments, and fences off the grants that they gave.
+    pub(super) fn revoke(&mut self, volume: VolumeId, attachments: &[AttachmentId]) {
+        let (mut writer, mut reader) = (false, false);
+        for id in attachments {
+            let Some(entry) = self.state.attachments.remove(id) else { continue };
+            tracing::info!(volume = self.state.volumes[&volume].name, node = entry.node, "detached a volume");
+            writer |= entry.grant.is_some() && entry.access.may_write();
+            reader |= entry.grant.is_some() && !entry.access.may_write();
+            self.volume_attachments.entry(volume).or_default().remove(id);
+            self.watchers.entry(entry.node.clone()).or_default().forget(*id);
+            self.wake_watchers(&entry.node);
+        }
+        if writer || reader {
+            self.revise_volume(volume, |volume| {
+                volume.generation.0 += u32::from(writer);
+                volume.read_generation.0 += u32::from(reader);
+            });
+        }
+    }
+
+    pub(super) fn open(&mut self, node: &str, name: &str) -> Response {
+        // A node is not told whether a volume that is not its own exists.
+        let volume = self.volume_names.get(name).copied();
+        let mut own = self.watchers[node].attachments.iter().copied();
+        let Some(id) = own.find(|id| Some(self.state.attachments[id].volume) == volume) else {
+            let message = format!("no volume named {} is attached to {node}", names::quoted(name));
+            return Err(
+                Refusal::new(RefusalKind::NotAttached, message).hint("attach it with `stonework volume attach`")
+            );
+        };
+        let AttachmentEntry { volume, access, .. } = self.state.attachments[&id];
+        if access == Access::Exclusive {
+            self.check_generations(volume)?;
+            self.revise_volume(volume, |volume| volume.generation.0 += 1);
+        }
+        Ok(self.pass(id))
+    }
+
+    pub(super) fn refresh(&mut self, node: &str, id: AttachmentId, grant: GrantId) -> Response {
+        let Some(entry) = self.state.attachments.get(&id).filter(|entry| entry.node == node) else {
+            return Err(Refusal::new(RefusalKind::NotAttached, format!("the volume was detached from {node}")));
+        };
+        // The key is the node's and not the process's, so only the grant tells the holder from one that it deposed.
+        if entry.access == Access::Exclusive && entry.grant.as_ref().is_none_or(|given| given.claim().id != grant) {
+            let message = format!("the volume has since been opened again with the key of {node}");
+            return Err(Refusal::new(RefusalKind::NotAttached, message).hint("run one process for each key"));
+        }
+        Ok(self.pass(id))
+    }
+
+    /// The attachment's records, with a new grant if it has none that is good.
+    fn pass(&mut self, id: AttachmentId) -> Reply {
+        let AttachmentEntry { volume, access, ref node, ref grant } = self.state.attachments[&id];
+        let generation = self.state.volume(volume).fence(access);
+        let grant = match grant.clone().filter(|grant| grant.claim().generation == generation) {
+            Some(grant) => grant,
+            None => {
+                let client = self.state.nodes[node].key;
+                let grant_id = GrantId(next(&mut self.state.meta.last_grant));
+                let grant = Signed::new(Grant { id: grant_id, client, volume, access, generation }, &self.key);
+                self.state.attachments.edit(&id).grant.insert(grant).clone()
+            }
+        };
+        let volume = self.state.volumes[&volume].record.clone();
+        let groups = volume.claim().groups.iter().map(|group| self.state.groups[group].record.clone()).collect();
+        Reply::Opened(Box::new(SignedOpened { attachment: self.attachment(id), volume, grant, groups }))
+    }
+
+    fn check_generations(&self, id: VolumeId) -> Result<(), Refusal> {
+        let volume = self.state.volume(id);
+        if volume.generation.max(volume.read_generation).0 < LAST_GENERATION {
+            return Ok(());
+        }
+        Err(Refusal::new(RefusalKind::Unavailable, "the volume has been opened too many times to be fenced again"))
+    }
+
+    pub(super) fn attachment(&self, id: AttachmentId) -> Attachment {
+        let AttachmentEntry { volume, access, .. } = self.state.attachments[&id];
+        let record = self.state.volume(volume);
+        let revision = record.revision + record.groups.iter().map(|&id| self.state.group(id).revision).sum::<u64>();
+        Attachment { id, volume, name: self.state.volumes[&volume].name.clone(), access, revision }
+    }
+
+    pub(super) fn attached(&self, volume: VolumeId) -> impl Iterator<Item = (AttachmentId, &AttachmentEntry)> {
+        self.volume_attachments.get(&volume).into_iter().flatten().map(|&id| (id, &self.state.attachments[&id]))
+    }
+
+    pub(super) fn index_attachment(&mut self, id: AttachmentId) {
+        let AttachmentEntry { volume, node, .. } = self.state.attachments[&id].clone();
+        self.volume_attachments.entry(volume).or_default().insert(id);
+        self.watchers.entry(node.clone()).or_default().attachments.insert(id);
+        self.wake_watchers(&node);
+    }
+}

@@ -1,0 +1,279 @@
+//! Servers' reports, and the orders that answer them.
+//!
+//! A report is a server's word on itself and may be a lie, so nothing in it bears on any other server's fate.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use stonework_control::message::{Reply, Response};
+use stonework_control::{Orders, Refusal, RefusalKind, Report, ScrubProgress, Usage};
+use stonework_map::{DiskId, Group, GroupId, ServerId};
+use stonework_protocol::member::{Counters, GroupStatus, Standing};
+
+use super::feed::{Feed, Item};
+use super::{Held, Link, Manager, names};
+
+/// A server that has said nothing for this long is down.
+pub(super) const SILENCE: Duration = Duration::from_secs(4);
+
+/// How long the answer to a report is held: at most, at most while the server is at work, and at least.
+const IDLE_PACE: Duration = Duration::from_secs(1);
+const BUSY_PACE: Duration = Duration::from_millis(250);
+const FASTEST_PACE: Duration = Duration::from_millis(10);
+
+/// Starting a feed, and signing anew all that names an address or a disk, are too dear to be done at a liar's pace.
+const FEED_PACE: Duration = Duration::from_millis(100);
+const CHANGE_PACE: Duration = Duration::from_millis(250);
+
+const MAX_ADDRESS_BYTES: usize = 260;
+
+/// What this process has heard from a server.
+pub(super) struct Presence {
+    /// The link of its last report, while it is up.
+    link: Option<Link>,
+    reported_at: Option<Instant>,
+    answered_at: Instant,
+    /// When it last had news or gave some. More is likeliest soon after.
+    stirred_at: Instant,
+    /// No report has changed its entry since then.
+    changed_at: Option<Instant>,
+    pub(super) down_since: Instant,
+    feed: Option<Feed>,
+    /// Whether the orders have changed since it was last answered.
+    orders_changed: bool,
+    /// Empty while it is down.
+    groups: BTreeMap<GroupId, GroupStatus>,
+    pub(super) usage: Usage,
+    pub(super) counters: Counters,
+    pub(super) scrub: ScrubProgress,
+    /// Why it cannot be drained or replaced, by the last plan.
+    pub(super) blocked: Option<String>,
+}
+
+impl Presence {
+    pub(super) fn new(now: Instant) -> Self {
+        Self {
+            link: None,
+            reported_at: None,
+            answered_at: now,
+            stirred_at: now,
+            changed_at: None,
+            down_since: now,
+            feed: None,
+            orders_changed: true,
+            groups: BTreeMap::new(),
+            usage: Usage::default(),
+            counters: Counters::default(),
+            scrub: ScrubProgress::default(),
+            blocked: None,
+        }
+    }
+
+    pub(super) fn is_up(&self) -> bool {
+        self.link.is_some()
+    }
+
+    pub(super) fn has_reported(&self) -> bool {
+        self.reported_at.is_some()
+    }
+
+    /// What it says of itself in the group, in whichever epoch.
+    pub(super) fn last_status(&self, group: GroupId) -> Option<&GroupStatus> {
+        self.groups.get(&group)
+    }
+
+    /// What it says of itself in the group's present epoch.
+    pub(super) fn status(&self, group: &Group) -> Option<&GroupStatus> {
+        self.last_status(group.id).filter(|status| status.epoch == group.epoch)
+    }
+
+    /// Whether it is whole in the group's present epoch, and has passed that check.
+    pub(super) fn is_whole(&self, group: &Group, check: u64) -> bool {
+        self.status(group).is_some_and(|status| status.standing == Standing::Whole && status.checked >= check)
+    }
+
+    fn go_down(&mut self, now: Instant) {
+        self.link = None;
+        self.down_since = now;
+        self.groups.clear();
+    }
+}
+
+impl Manager {
+    pub(super) fn take_report(&mut self, link: Link, server: ServerId, report: Report) {
+        if let Err(refusal) = check_address(&report.address) {
+            return self.responses.push((link, Err(refusal)));
+        }
+        self.take_accusations(self.state.servers[&server].key, &report.accusations);
+        if !self.take_place(server, &report.address, report.disk) {
+            let message = "this server's address or disk changes too often";
+            let refusal = Refusal::new(RefusalKind::Unavailable, message).hint("run one process for each key");
+            return self.responses.push((link, Err(refusal)));
+        }
+        self.take_standings(server, report.groups);
+        let number = self.state.meta.scrub;
+        if report.scrub.finished && report.scrub.number == number && self.state.servers[&server].scrubbed.0 < number {
+            self.state.servers.edit(&server).scrubbed = (number, report.scrub.damaged);
+        }
+
+        let now = self.now;
+        let presence = self.presence(server);
+        (presence.usage, presence.counters, presence.scrub) = (report.usage, report.counters, report.scrub);
+        presence.reported_at = Some(now);
+        let resumed = presence.feed.as_mut().is_some_and(|feed| feed.resume(report.cursor));
+        let earlier_link = presence.link.replace(link);
+        presence.orders_changed |= earlier_link != Some(link);
+        let until = if resumed { self.next_answer(server) } else { self.start_feed(server) };
+        self.hold(link, until, Held::Heartbeat(server));
+        if earlier_link.is_none() {
+            tracing::info!(server = self.state.servers[&server].name, address = report.address, "a server is up");
+            self.plan_soon();
+            self.release_early_requests();
+        }
+    }
+
+    /// Records where the server is and on which disk. False if that has only just changed.
+    fn take_place(&mut self, server: ServerId, address: &str, disk: DiskId) -> bool {
+        let entry = &self.state.servers[&server];
+        let moved = entry.address.as_deref() != Some(address);
+        if !moved && entry.disk == disk {
+            return true;
+        }
+        if self.servers[&server].changed_at.is_some_and(|changed_at| self.now < changed_at + CHANGE_PACE) {
+            return false;
+        }
+        self.presence(server).changed_at = Some(self.now);
+        let entry = self.state.servers.edit(&server);
+        (entry.address, entry.disk) = (Some(address.into()), disk);
+        for id in self.state.groups_of(server).filter(|_| moved).map(|group| group.id).collect::<Vec<_>>() {
+            self.revise_group(id, |group| {
+                let seats = group.members.iter_mut().chain(&mut group.sources);
+                seats
+                    .filter(|seat| seat.endpoint.server == server)
+                    .for_each(|seat| seat.endpoint.address = address.into());
+            });
+        }
+        true
+    }
+
+    fn take_standings(&mut self, server: ServerId, reported: Vec<GroupStatus>) {
+        let is_member =
+            |id: &GroupId| self.state.groups.get(id).is_some_and(|e| e.record.claim().position_of(server).is_some());
+        let groups: BTreeMap<_, _> = reported
+            .into_iter()
+            .filter(|status| is_member(&status.group))
+            .map(|status| {
+                (status.group, GroupStatus { progress_permille: status.progress_permille.min(1000), ..status })
+            })
+            .collect();
+        let gist = |status: &GroupStatus| (status.group, status.epoch, status.standing);
+        if !groups.values().map(gist).eq(self.servers[&server].groups.values().map(gist)) {
+            self.presence(server).stirred_at = self.now;
+            self.plan_soon();
+        }
+        self.presence(server).groups = groups;
+    }
+
+    /// Returns when to send its first page.
+    fn start_feed(&mut self, server: ServerId) -> Instant {
+        let groups = self.state.servers[&server].groups_ever.iter().map(|&id| Item::Group(id));
+        let volumes = self.state.groups_of(server).flat_map(|group| &self.tenants[&group.id].volumes);
+        let items: BTreeSet<_> = groups.chain(volumes.map(|&id| Item::Volume(id))).collect();
+        self.last_feed += 1;
+        let feed = Feed::new(self.last_feed, items);
+        let now = self.now;
+        let presence = self.presence(server);
+        presence.orders_changed = true;
+        if presence.feed.replace(feed).is_some() { presence.answered_at + FEED_PACE } else { now }
+    }
+
+    fn next_answer(&self, server: ServerId) -> Instant {
+        let presence = &self.servers[&server];
+        if presence.orders_changed || presence.feed.as_ref().is_some_and(|feed| !feed.is_empty()) {
+            return presence.answered_at + FASTEST_PACE;
+        }
+        let settled = self.state.servers[&server].scrubbed.0 == self.state.meta.scrub
+            && self.state.seats_of(server).all(|group| presence.is_whole(group, self.state.meta.check));
+        let eager = (self.now.duration_since(presence.stirred_at) / 4).clamp(FASTEST_PACE, BUSY_PACE);
+        self.now + if settled { IDLE_PACE } else { eager }
+    }
+
+    pub(super) fn orders(&mut self, server: ServerId, link: Link) -> Response {
+        let superseded =
+            || Refusal::new(RefusalKind::Unavailable, "this server was removed, or has reported on another connection");
+        let presence = self.servers.get_mut(&server).filter(|presence| presence.link == Some(link));
+        let presence = presence.ok_or_else(superseded)?;
+        let (cursor, page) = presence.feed.as_mut().ok_or_else(superseded)?.next_page();
+        let meta = &self.state.meta;
+        let mut orders = Orders {
+            server,
+            cursor,
+            groups: Vec::new(),
+            volumes: Vec::new(),
+            check: meta.check,
+            scrub: (self.state.servers[&server].scrubbed.0 < meta.scrub).then_some(meta.scrub),
+            rebuild_bytes_per_second: meta.rebuild_bytes_per_second,
+        };
+        for item in page {
+            match item {
+                Item::Group(id) => orders.groups.push(self.state.groups[id].record.clone()),
+                Item::Volume(id) => orders.volumes.push(self.state.volumes[id].record.clone()),
+            }
+        }
+        if std::mem::take(&mut presence.orders_changed) || !orders.groups.is_empty() {
+            presence.stirred_at = self.now;
+        }
+        presence.answered_at = self.now;
+        Ok(Reply::Orders(orders))
+    }
+
+    /// Has the records sent to a server, at once if it is waiting.
+    pub(super) fn tell(&mut self, server: ServerId, items: impl IntoIterator<Item = Item>) {
+        let Some(presence) = self.servers.get_mut(&server) else { return };
+        if let Some(feed) = &mut presence.feed {
+            feed.extend(items);
+        }
+        let until = presence.answered_at + FASTEST_PACE;
+        if let Some(link) = presence.link {
+            self.hasten(link, until);
+        }
+    }
+
+    pub(super) fn wake_servers(&mut self) {
+        for server in self.servers.keys().copied().collect::<Vec<_>>() {
+            self.presence(server).orders_changed = true;
+            self.tell(server, []);
+        }
+    }
+
+    pub(super) fn lose_server_link(&mut self, server: ServerId, link: Link) {
+        if self.servers[&server].link == Some(link) {
+            tracing::warn!(server = self.state.servers[&server].name, "a server is down: its connection closed");
+            let now = self.now;
+            self.presence(server).go_down(now);
+        }
+    }
+
+    pub(super) fn notice_silence(&mut self) {
+        for (id, presence) in &mut self.servers {
+            let silent = presence.reported_at.is_some_and(|reported_at| reported_at + SILENCE <= self.now);
+            if presence.is_up() && silent && self.deaf_until <= self.now {
+                tracing::warn!(server = self.state.servers[id].name, "a server is down: it has stopped reporting");
+                presence.go_down(self.now);
+            }
+        }
+    }
+
+    pub(super) fn presence(&mut self, server: ServerId) -> &mut Presence {
+        self.servers.get_mut(&server).expect("every registered server has a presence")
+    }
+}
+
+fn check_address(address: &str) -> Result<(), Refusal> {
+    let has_port = address.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
+    if has_port && address.len() <= MAX_ADDRESS_BYTES && address.bytes().all(|byte| byte.is_ascii_graphic()) {
+        return Ok(());
+    }
+    Err(Refusal::new(RefusalKind::Invalid, format!("{} is not an address", names::quoted(address)))
+        .hint("a server's address is host:port"))
+}

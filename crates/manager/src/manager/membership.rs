@@ -1,0 +1,272 @@
+//! The one change of membership, and when to make it.
+//!
+//! A move replaces one member of one group in a new epoch, and no other until that newcomer is whole. Replacing the dead,
+//! draining and rebalancing are all this step. No plan is stored: each is worked out afresh from the records and the
+//! latest reports, and so a restart of any party has nothing to resume.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use stonework_map::{Code, Epoch, Group, GroupId, ServerId, Signed};
+use stonework_protocol::member::Standing;
+
+use super::Manager;
+use super::feed::Item;
+use super::placement::{lot, members};
+use crate::state::Intent;
+
+/// News that comes together is planned for together.
+const PLAN_DELAY: Duration = Duration::from_millis(20);
+
+/// Why a member is to leave, from the most urgent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Cause {
+    Dead,
+    Drain,
+    Rebalance,
+}
+
+/// Why a move is not made now.
+enum Hindrance {
+    /// Another move must end first.
+    Busy,
+    /// Something that the admin may have to put right.
+    Blocked(String),
+}
+
+/// The counts that one plan keeps up to date.
+struct Census {
+    seats: BTreeMap<Code, BTreeMap<ServerId, usize>>,
+    /// The groups in which each server is a newcomer.
+    arriving: BTreeMap<ServerId, usize>,
+    /// The servers that may be given a seat.
+    open: Vec<ServerId>,
+}
+
+impl Manager {
+    pub(super) fn plan_soon(&mut self) {
+        self.plan_at.get_or_insert(self.now + PLAN_DELAY);
+    }
+
+    /// Ends the moves that are done, and starts those that can be started.
+    pub(super) fn plan(&mut self) {
+        self.plan_at = None;
+        self.finish_moves();
+        self.forget_abandoned_servers();
+        let too_many_down = self.too_many_down().is_some();
+        if too_many_down {
+            self.calm_since = self.calm_since.max(self.now);
+        }
+        self.servers.values_mut().for_each(|presence| presence.blocked = None);
+        let mut census = self.census();
+        let mut leavers: Vec<_> =
+            self.servers.keys().filter_map(|&server| Some((self.cause(server, too_many_down)?, server))).collect();
+        leavers.sort_unstable();
+        for (cause, server) in leavers {
+            for group in self.state.seats_of(server).map(|group| group.id).collect::<Vec<_>>() {
+                if let Err(Hindrance::Blocked(reason)) = self.try_move(group, server, cause, &mut census) {
+                    self.presence(server).blocked.get_or_insert(reason);
+                }
+            }
+        }
+        // A server that has yet to report to this process would be passed over, and the moves then undone.
+        if !self.expects_servers() {
+            for code in census.seats.keys().copied().collect::<Vec<_>>() {
+                while self.rebalance(code, &mut census) {}
+            }
+        }
+    }
+
+    fn finish_moves(&mut self) {
+        let moving = self.state.groups.iter().filter(|(_, entry)| !entry.record.claim().sources.is_empty());
+        for (id, newcomer) in moving.map(|(&id, entry)| (id, entry.newcomer)).collect::<Vec<_>>() {
+            let group = self.state.group(id);
+            let is_whole = |server| self.servers[&server].is_whole(group, 0);
+            // Each member speaks for itself, so a liar can put this off but cannot bring it on.
+            let all_whole = members(group).all(is_whole);
+            if newcomer.is_some_and(is_whole) {
+                self.state.groups.edit(&id).newcomer = None;
+            }
+            if all_whole {
+                tracing::info!(group = %id, "a move is done");
+                self.revise_group(id, |group| group.sources.clear());
+            }
+        }
+    }
+
+    /// How many members are down and how many may be, if that is too many for any to be replaced.
+    pub(super) fn too_many_down(&self) -> Option<(usize, usize)> {
+        let limit = self.settings.max_down.unwrap_or((self.servers.len() / 20).max(2));
+        let down = self.servers.iter().filter(|&(&server, presence)| {
+            !presence.is_up()
+                && self.state.servers[&server].intent != Intent::Abandon
+                && self.state.seats_of(server).next().is_some()
+        });
+        Some((down.count(), limit)).filter(|&(down, limit)| down > limit)
+    }
+
+    /// What is left of the grace period of a server that is down.
+    pub(super) fn grace_left(&self, server: ServerId) -> Duration {
+        let since = self.servers[&server].down_since.max(self.calm_since);
+        self.settings
+            .grace
+            .saturating_add(since.duration_since(self.now))
+            .saturating_sub(self.now.duration_since(since))
+    }
+
+    fn cause(&self, server: ServerId, too_many_down: bool) -> Option<Cause> {
+        let dead = !self.servers[&server].is_up() && !too_many_down && self.grace_left(server).is_zero();
+        match self.state.servers[&server].intent {
+            Intent::Abandon => Some(Cause::Dead),
+            _ if dead => Some(Cause::Dead),
+            Intent::Drain => Some(Cause::Drain),
+            Intent::Keep => None,
+        }
+    }
+
+    fn census(&self) -> Census {
+        let codes: BTreeSet<_> = self.state.all_groups().map(|group| group.code).collect();
+        let count = |code| self.count_seats(code).into_iter().map(|(server, seats)| (server, seats.all)).collect();
+        let mut arriving: BTreeMap<_, _> = self.servers.keys().map(|&server| (server, 0)).collect();
+        for newcomer in self.state.groups.values().filter_map(|entry| entry.newcomer) {
+            *arriving.entry(newcomer).or_default() += 1;
+        }
+        let open = self.servers.keys().copied().filter(|&server| self.is_open(server)).collect();
+        Census { seats: codes.into_iter().map(|code| (code, count(code))).collect(), arriving, open }
+    }
+
+    /// Makes one move from a server with many seats to one with few, if there is one to make.
+    fn rebalance(&mut self, code: Code, census: &mut Census) -> bool {
+        let seats = &census.seats[&code];
+        let free = census.open.iter().filter(|server| census.arriving[server] < self.settings.moves_per_server);
+        let Some(fewest) = free.map(|server| seats[server]).min() else { return false };
+        let mut donors: Vec<_> = seats.iter().filter(|&(_, &count)| count >= fewest + 2).map(|(&id, _)| id).collect();
+        donors.sort_by_key(|server| Reverse(seats[server]));
+        donors.into_iter().any(|donor| {
+            let groups = self.state.seats_of(donor).filter(|group| group.code == code).map(|group| group.id);
+            let groups: Vec<_> = groups.collect();
+            groups.into_iter().any(|group| self.try_move(group, donor, Cause::Rebalance, census).is_ok())
+        })
+    }
+
+    fn try_move(&mut self, id: GroupId, leaver: ServerId, cause: Cause, census: &mut Census) -> Result<(), Hindrance> {
+        let group = self.state.group(id);
+        self.check_group(group, leaver, cause)?;
+        let heir = self.choose_heir(group, leaver, cause, census)?;
+        let dropped_source = self.make_room_among_sources(group, heir)?;
+
+        let seats = census.seats.entry(group.code).or_default();
+        *seats.entry(leaver).or_default() -= 1;
+        *seats.entry(heir).or_default() += 1;
+        *census.arriving.entry(heir).or_default() += 1;
+
+        let epoch = Epoch(group.epoch.0 + 1);
+        let position = group.position_of(leaver).expect("only members are moved");
+        let seat = self.new_seat(heir, position, epoch);
+        let name = |server| &self.state.servers[&server].name;
+        tracing::info!(group = %id, %epoch, from = name(leaver), to = name(heir), ?cause, "replacing a member");
+        self.revise_group(id, |group| {
+            group.epoch = epoch;
+            group.sources.retain(|source| Some(source.endpoint.server) != dropped_source);
+            group.sources.push(std::mem::replace(&mut group.members[usize::from(position)], seat));
+        });
+        self.state.groups.edit(&id).newcomer = Some(heir);
+        self.introduce(heir, id);
+        Ok(())
+    }
+
+    /// Whether the group can spare the member's vote now.
+    fn check_group(&self, group: &Group, leaver: ServerId, cause: Cause) -> Result<(), Hindrance> {
+        let name = |server| &self.state.servers[&server].name;
+        let waiting_for = |server| match self.servers[&server].is_up() {
+            true => Hindrance::Busy,
+            false => Hindrance::Blocked(format!("{} in group {} is down", name(server), group.id)),
+        };
+        if let Some(newcomer) = self.state.groups[&group.id].newcomer.filter(|&newcomer| newcomer != leaver) {
+            return Err(waiting_for(newcomer));
+        }
+        if cause == Cause::Dead {
+            // With fewer, a newcomer could never catch up, and the dead member's return is the group's only hope.
+            let reports = |&server: &ServerId| {
+                self.servers[&server]
+                    .last_status(group.id)
+                    .is_some_and(|status| status.standing >= Standing::Rebuilding)
+            };
+            if members(group).filter(|&server| server != leaver).filter(reports).count() < group.code.data() {
+                return Err(Hindrance::Blocked(format!("group {} has too few members to rebuild from", group.id)));
+            }
+            return Ok(());
+        }
+        let counted = members(group).filter(|&server| server != leaver || cause == Cause::Rebalance);
+        let lagging = counted.filter(|server| !self.servers[server].is_whole(group, 0));
+        lagging.min_by_key(|server| self.servers[server].is_up()).map_or(Ok(()), |server| Err(waiting_for(server)))
+    }
+
+    /// The failure domains that the leaver's heir must not be in.
+    pub(super) fn taken_domains(&self, group: &Group, leaver: ServerId) -> Vec<&String> {
+        members(group).filter(|&server| server != leaver).map(|server| &self.state.servers[&server].domain).collect()
+    }
+
+    fn choose_heir(
+        &self,
+        group: &Group,
+        leaver: ServerId,
+        cause: Cause,
+        census: &Census,
+    ) -> Result<ServerId, Hindrance> {
+        let seats = &census.seats[&group.code];
+        let taken = self.taken_domains(group, leaver);
+        let eligible = census.open.iter().copied().filter(|&server| {
+            server != leaver
+                && (cause != Cause::Rebalance || seats[&server] + 2 <= seats[&leaver])
+                && !taken.contains(&&self.state.servers[&server].domain)
+        });
+        let is_busy = |server: ServerId| census.arriving[&server] >= self.settings.moves_per_server;
+        // A source that takes another position stops being a source, so it is the last resort.
+        let is_source = |server: ServerId| group.sources.iter().any(|seat| seat.endpoint.server == server);
+        // A group that is short of a member takes whoever is free; any other waits for the server that evens things out.
+        let rank = |&server: &ServerId| {
+            let busy = is_busy(server);
+            (is_source(server), busy && cause == Cause::Dead, seats[&server], busy, lot(group.id, server))
+        };
+        match eligible.min_by_key(rank) {
+            Some(heir) if is_busy(heir) => Err(Hindrance::Busy),
+            Some(heir) => Ok(heir),
+            None => Err(Hindrance::Blocked(format!(
+                "no server outside the other failure domains of group {} is up and has room",
+                group.id
+            ))),
+        }
+    }
+
+    /// The source that must leave the record for the move to be made, if any.
+    fn make_room_among_sources(&self, group: &Group, heir: ServerId) -> Result<Option<ServerId>, Hindrance> {
+        let mut sources = group.sources.iter().map(|seat| seat.endpoint.server);
+        if sources.clone().any(|source| source == heir) {
+            return Ok(Some(heir));
+        }
+        if group.sources.len() < Group::MAX_SOURCES {
+            return Ok(None);
+        }
+        let dead = sources.find(|&source| !self.servers[&source].is_up() && self.grace_left(source).is_zero());
+        dead.map(Some).ok_or_else(|| {
+            Hindrance::Blocked(format!("group {} has had too many moves without becoming whole", group.id))
+        })
+    }
+
+    /// Signs the next revision of a group's record, and tells all whom it concerns.
+    pub(super) fn revise_group(&mut self, id: GroupId, change: impl FnOnce(&mut Group)) {
+        let mut group = self.state.group(id).clone();
+        let named: Vec<_> = group.seats().map(|seat| seat.endpoint.server).collect();
+        change(&mut group);
+        group.revision += 1;
+        self.state.groups.edit(&id).record = Signed::new(group, &self.key);
+        for server in named {
+            self.tell(server, [Item::Group(id)]);
+        }
+        for volume in self.tenants[&id].volumes.iter().copied().collect::<Vec<_>>() {
+            self.wake_watchers_of(volume);
+        }
+    }
+}

@@ -1,0 +1,327 @@
+//! The manager's decisions, as a state machine: no sockets, no clock, no disk.
+//!
+//! What it knows is of three kinds: the [`State`], which is committed; indexes of that, rebuilt at each start; and what
+//! nodes have told this process, which they tell the next one again.
+
+mod attachments;
+mod feed;
+mod heartbeat;
+mod membership;
+mod names;
+mod nodes;
+mod placement;
+mod status;
+mod suspects;
+mod volumes;
+mod watch;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::time::{Duration, Instant};
+
+use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request, Response};
+use stonework_control::{AttachmentId, Refusal, RefusalKind};
+use stonework_map::{GroupId, NodeKey, PublicKey, ServerId, VolumeId};
+
+use self::heartbeat::{Presence, SILENCE};
+use self::suspects::Suspects;
+use self::watch::Watcher;
+use crate::database::Change;
+use crate::state::{State, next};
+
+/// How often it looks for servers that have fallen silent or outstayed their grace.
+const TICK: Duration = Duration::from_millis(500);
+/// A gap this long between two turns means that the manager was stopped, and so heard nothing.
+const BLACKOUT: Duration = Duration::from_secs(2);
+
+/// Whatever the driver needs to find a connection again. Never reused.
+pub(crate) type Link = u64;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Settings {
+    pub(crate) grace: Duration,
+    pub(crate) max_down: Option<usize>,
+    pub(crate) moves_per_server: usize,
+}
+
+/// Whose a key is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Principal {
+    Admin,
+    Server(ServerId),
+    Node(String),
+}
+
+/// A request whose answer waits for news, or for its time.
+enum Held {
+    Heartbeat(ServerId),
+    Watch(String),
+    /// One that depends on who is up, before the servers have had time to say.
+    Early(AdminRequest),
+}
+
+/// The volumes in one group.
+#[derive(Default)]
+struct Tenants {
+    /// The deleted ones too.
+    volumes: BTreeSet<VolumeId>,
+    /// The group's share of their sizes.
+    bytes: u128,
+}
+
+pub(crate) struct Manager {
+    state: State,
+    key: NodeKey,
+    settings: Settings,
+
+    principals: HashMap<PublicKey, Principal>,
+    volume_names: BTreeMap<String, VolumeId>,
+    tenants: BTreeMap<GroupId, Tenants>,
+    volume_attachments: BTreeMap<VolumeId, BTreeSet<AttachmentId>>,
+
+    servers: BTreeMap<ServerId, Presence>,
+    watchers: BTreeMap<String, Watcher>,
+    suspects: Suspects,
+    last_feed: u64,
+
+    held: HashMap<Link, (Instant, Held)>,
+    deadlines: BTreeSet<(Instant, Link)>,
+    responses: Vec<(Link, Response)>,
+    /// The links that have a request whose answer has not been taken.
+    owed: HashSet<Link>,
+
+    now: Instant,
+    /// Until then, a server's silence says nothing about the server.
+    deaf_until: Instant,
+    /// Grace periods count from no earlier than this, when the manager could hear and few servers were down.
+    calm_since: Instant,
+    tick_at: Instant,
+    plan_at: Option<Instant>,
+}
+
+impl Manager {
+    /// `seed` must be fresh for each start.
+    pub(crate) fn new(
+        state: State,
+        key: NodeKey,
+        admins: &[PublicKey],
+        settings: Settings,
+        seed: u64,
+        now: Instant,
+    ) -> Self {
+        let servers = state.servers.iter().map(|(&id, server)| (server.key, Principal::Server(id)));
+        let nodes = state.nodes.iter().map(|(name, node)| (node.key, Principal::Node(name.clone())));
+        let mut manager = Self {
+            principals: admins.iter().map(|&key| (key, Principal::Admin)).chain(servers).chain(nodes).collect(),
+            volume_names: BTreeMap::new(),
+            tenants: state.groups.keys().map(|&id| (id, Tenants::default())).collect(),
+            volume_attachments: BTreeMap::new(),
+            servers: state.servers.keys().map(|&id| (id, Presence::new(now))).collect(),
+            watchers: state.nodes.keys().map(|name| (name.clone(), Watcher::default())).collect(),
+            suspects: Suspects::default(),
+            last_feed: seed >> 1,
+            held: HashMap::new(),
+            deadlines: BTreeSet::new(),
+            responses: Vec::new(),
+            owed: HashSet::new(),
+            now,
+            deaf_until: now + SILENCE,
+            calm_since: now + SILENCE,
+            tick_at: now,
+            plan_at: None,
+            state,
+            key,
+            settings,
+        };
+        for id in manager.state.volumes.keys().copied().collect::<Vec<_>>() {
+            manager.index_volume(id);
+        }
+        for id in manager.state.attachments.keys().copied().collect::<Vec<_>>() {
+            manager.index_attachment(id);
+        }
+        manager
+    }
+
+    /// Refuses a key that nobody registered.
+    pub(crate) fn admit(&self, key: &PublicKey) -> Result<(), Refusal> {
+        if self.principals.contains_key(key) {
+            return Ok(());
+        }
+        Err(Refusal::new(RefusalKind::Unauthorised, format!("the manager does not know the key {key}"))
+            .hint("register it with `stonework server add` or `stonework node add`, or among the manager's `admins`"))
+    }
+
+    /// Whether the link has a request that is not yet answered. It may not send another.
+    pub(crate) fn owes(&self, link: Link) -> bool {
+        self.owed.contains(&link)
+    }
+
+    pub(crate) fn handle_request(&mut self, link: Link, key: PublicKey, request: Request, now: Instant) {
+        self.set_time(now);
+        self.owed.insert(link);
+        let response = match (self.principals.get(&key).cloned(), request) {
+            (Some(Principal::Server(server)), Request::Heartbeat(report)) => {
+                return self.take_report(link, server, *report);
+            }
+            (Some(Principal::Node(node)), Request::Node(request)) => match request {
+                NodeRequest::Watch { seen, serving, wait_ms } => return self.watch(link, node, seen, serving, wait_ms),
+                NodeRequest::Open { volume } => self.open(&node, &volume),
+                NodeRequest::Refresh { attachment, grant } => self.refresh(&node, attachment, grant),
+                NodeRequest::Accuse(accusations) => {
+                    self.take_accusations(key, &accusations);
+                    Ok(Reply::Done)
+                }
+            },
+            (Some(Principal::Admin), Request::Admin(request)) if self.is_early(&request) => {
+                return self.hold(link, self.deaf_until, Held::Early(request));
+            }
+            (Some(Principal::Admin), Request::Admin(request)) => self.obey(request),
+            (_, request) => self.admit(&key).and(Err(wrong_role(&key, &request))),
+        };
+        self.responses.push((link, response));
+    }
+
+    pub(crate) fn handle_link_down(&mut self, link: Link, key: PublicKey, now: Instant) {
+        self.set_time(now);
+        self.owed.remove(&link);
+        self.release(link);
+        match self.principals.get(&key).cloned() {
+            Some(Principal::Server(server)) => self.lose_server_link(server, link),
+            Some(Principal::Node(node)) => self.lose_node_link(&node, link),
+            _ => {}
+        }
+    }
+
+    /// Does the work that is due.
+    pub(crate) fn advance(&mut self, now: Instant) {
+        self.set_time(now);
+        if self.tick_at <= now {
+            self.tick_at = now + TICK;
+            self.notice_silence();
+            self.plan_at = Some(now);
+        }
+        if self.plan_at.is_some_and(|due| due <= now) {
+            self.plan();
+        }
+        while let Some(&(due, link)) = self.deadlines.first()
+            && due <= now
+        {
+            let response = match self.release(link).expect("every deadline is a held request's") {
+                Held::Heartbeat(server) => self.orders(server, link),
+                Held::Watch(node) => self.attachments_of(&node).map(Reply::Attachments),
+                Held::Early(request) => self.obey(request),
+            };
+            self.responses.push((link, response));
+        }
+    }
+
+    /// When to call [`Manager::advance`] if nothing else happens.
+    pub(crate) fn poll_timeout(&self) -> Instant {
+        let held = self.deadlines.first().map(|&(due, _)| due);
+        [held, self.plan_at].into_iter().flatten().fold(self.tick_at, Instant::min)
+    }
+
+    /// The changes to commit, and the responses to send once they are durable.
+    pub(crate) fn take_outputs(&mut self) -> (Vec<Change>, Vec<(Link, Response)>) {
+        self.responses.iter().for_each(|(link, _)| _ = self.owed.remove(link));
+        (self.state.take_changes(), std::mem::take(&mut self.responses))
+    }
+
+    fn set_time(&mut self, now: Instant) {
+        if now.duration_since(self.now) >= BLACKOUT {
+            self.deaf_until = now + SILENCE;
+            self.calm_since = self.deaf_until;
+        }
+        self.now = now;
+    }
+
+    fn obey(&mut self, request: AdminRequest) -> Response {
+        match request {
+            AdminRequest::CreateVolume(spec) => self.create_volume(spec),
+            AdminRequest::ListVolumes { after } => Ok(self.list_volumes(after)),
+            AdminRequest::ShowVolume { name } => Ok(Reply::Volume(self.volume_view(self.find_volume(&name)?))),
+            AdminRequest::ResizeVolume { name, size_bytes } => self.resize_volume(&name, size_bytes),
+            AdminRequest::DeleteVolume { name, force } => self.delete_volume(&name, force),
+            AdminRequest::Attach { volume, node, access, force } => self.attach(&volume, node, access, force),
+            AdminRequest::Detach { volume, node } => self.detach(&volume, node.as_deref()),
+            AdminRequest::AddServer { name, key, domain } => self.add_server(name, key, domain),
+            AdminRequest::ListServers => Ok(self.list_servers()),
+            AdminRequest::DrainServer { name, drain } => self.drain_server(&name, drain),
+            AdminRequest::RemoveServer { name, force } => self.remove_server(&name, force),
+            AdminRequest::AddNode { name, key, role } => self.add_node(name, key, role),
+            AdminRequest::ListNodes { after } => Ok(self.list_nodes(after)),
+            AdminRequest::RemoveNode { name, force } => self.remove_node(&name, force),
+            AdminRequest::Status { check } => Ok(Reply::Status(Box::new(self.status(check)))),
+            AdminRequest::StartCheck => {
+                self.wake_servers();
+                Ok(Reply::Number(next(&mut self.state.meta.check)))
+            }
+            AdminRequest::StartScrub => {
+                self.wake_servers();
+                Ok(Reply::Number(next(&mut self.state.meta.scrub)))
+            }
+            AdminRequest::SetRebuildRate { bytes_per_second: Some(0) } => {
+                Err(Refusal::new(RefusalKind::Invalid, "at a rate of 0 nothing would ever be repaired"))
+            }
+            AdminRequest::SetRebuildRate { bytes_per_second } => {
+                self.wake_servers();
+                self.state.meta.rebuild_bytes_per_second = bytes_per_second;
+                Ok(Reply::Done)
+            }
+        }
+    }
+
+    fn is_early(&self, request: &AdminRequest) -> bool {
+        matches!(request, AdminRequest::CreateVolume(_) | AdminRequest::Status { .. }) && self.expects_servers()
+    }
+
+    /// Whether a server that has been up before may only be on its way back to a manager that has just started.
+    fn expects_servers(&self) -> bool {
+        self.now < self.deaf_until
+            && self
+                .servers
+                .iter()
+                .any(|(id, server)| !server.has_reported() && self.state.servers[id].address.is_some())
+    }
+
+    fn release_early_requests(&mut self) {
+        if self.now < self.deaf_until && !self.expects_servers() {
+            let early = self.held.iter().filter(|(_, (_, held))| matches!(held, Held::Early(_)));
+            for link in early.map(|(&link, _)| link).collect::<Vec<_>>() {
+                self.hasten(link, self.now);
+            }
+        }
+    }
+
+    fn hold(&mut self, link: Link, until: Instant, held: Held) {
+        self.release(link);
+        self.held.insert(link, (until, held));
+        self.deadlines.insert((until, link));
+    }
+
+    /// Answers the link's request no later than `until`, if one is held.
+    fn hasten(&mut self, link: Link, until: Instant) {
+        if let Some((due, _)) = self.held.get_mut(&link)
+            && until < *due
+        {
+            self.deadlines.remove(&(*due, link));
+            self.deadlines.insert((until, link));
+            *due = until;
+        }
+    }
+
+    fn release(&mut self, link: Link) -> Option<Held> {
+        let (due, held) = self.held.remove(&link)?;
+        self.deadlines.remove(&(due, link));
+        Some(held)
+    }
+}
+
+fn wrong_role(key: &PublicKey, request: &Request) -> Refusal {
+    let role = match request {
+        Request::Heartbeat(_) => "a server",
+        Request::Node(_) => "a gateway or a client",
+        Request::Admin(_) => "an admin",
+    };
+    Refusal::new(RefusalKind::Unauthorised, format!("only {role} may ask that, and the key {key} has another role"))
+        .hint("check which configuration file is in use")
+}

@@ -1,0 +1,162 @@
+//! Which servers make a group, and which groups hold a volume.
+//!
+//! Each code has a pool of groups that its volumes share. The pool grows while n servers have seats to spare, and so
+//! each server's groups and peers stay bounded however large the fleet is. Nothing here depends on the usage that
+//! servers report, so a liar cannot draw data to itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use stonework_control::{Refusal, RefusalKind};
+use stonework_map::{Code, EXTENT_BYTES, Endpoint, Epoch, Group, GroupId, Position, Seat, ServerId, Signed};
+
+use super::feed::Item;
+use super::{Manager, names};
+use crate::state::{GroupEntry, Intent, next};
+
+/// No group is founded on a server that has this many seats under one code. So many newcomers share the rebuilding of a
+/// dead server, and one seat more or less is under a tenth of a server's fill.
+pub(super) const SEATS_PER_SERVER: usize = 12;
+
+/// The lengths of a volume's list of groups. The shortest is for small volumes, which may yet grow.
+const MIN_GROUPS: usize = 4;
+const USUAL_GROUPS: usize = 8;
+const MAX_GROUPS: usize = 16;
+
+/// A server's seats under one code.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Seats {
+    pub(super) all: usize,
+    /// Those at positions that hold the data itself, which readers prefer.
+    data: usize,
+}
+
+pub(super) fn members(group: &Group) -> impl Iterator<Item = ServerId> + '_ {
+    group.members.iter().map(|seat| seat.endpoint.server)
+}
+
+/// Breaks ties differently in each group, so that a dead server's groups have different peers and heirs.
+pub(super) fn lot(group: GroupId, server: ServerId) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    (group, server).hash(&mut hasher);
+    hasher.finish()
+}
+
+impl Manager {
+    /// The list of groups for a new volume, founding some if the pool has room.
+    pub(super) fn place_volume(&mut self, code: Code, size_bytes: u64) -> Result<Vec<GroupId>, Refusal> {
+        let mut seats = self.count_seats(code);
+        let mut chosen = Vec::new();
+        let mut uses = vec![0; self.state.meta.last_server as usize + 1];
+        for _ in 0..self.list_length(code, size_bytes) {
+            let founded = self.found_group(code, &mut seats);
+            let Some(group) = founded.or_else(|| self.lightest_group(code, &chosen, &uses)) else { break };
+            members(self.state.group(group)).for_each(|server| uses[server.0 as usize] += 1);
+            chosen.push(group);
+        }
+        if chosen.is_empty() { Err(self.no_place(code)) } else { Ok(chosen) }
+    }
+
+    /// In a small cluster, a length that gives every server the same number of the volume's seats.
+    fn list_length(&self, code: Code, size_bytes: u64) -> usize {
+        let servers = self.state.servers.values().filter(|server| server.intent == Intent::Keep).count().max(1);
+        let even = (USUAL_GROUPS..=MAX_GROUPS).find(|length| (length * code.width()).is_multiple_of(servers));
+        let extents = size_bytes.div_ceil(EXTENT_BYTES).clamp(MIN_GROUPS as u64, MAX_GROUPS as u64) as usize;
+        even.unwrap_or(USUAL_GROUPS).min(extents)
+    }
+
+    /// Every registered server's seats under `code`.
+    pub(super) fn count_seats(&self, code: Code) -> BTreeMap<ServerId, Seats> {
+        let mut seats: BTreeMap<_, _> = self.servers.keys().map(|&server| (server, Seats::default())).collect();
+        for seat in self.state.all_groups().filter(|group| group.code == code).flat_map(|group| &group.members) {
+            count_seat(&mut seats, seat, code);
+        }
+        seats
+    }
+
+    /// Whether the server may be given a seat now.
+    pub(super) fn is_open(&self, server: ServerId) -> bool {
+        let presence = &self.servers[&server];
+        presence.is_up() && !presence.usage.full && self.state.servers[&server].intent == Intent::Keep
+    }
+
+    fn found_group(&mut self, code: Code, seats: &mut BTreeMap<ServerId, Seats>) -> Option<GroupId> {
+        let id = GroupId(self.state.meta.last_group + 1);
+        let spare = seats.iter().filter(|&(&server, seats)| seats.all < SEATS_PER_SERVER && self.is_open(server));
+        let mut founders: Vec<_> = spare.map(|(&server, _)| server).collect();
+        founders.sort_by_cached_key(|&server| (seats[&server].all, lot(id, server)));
+        let mut domains = BTreeSet::new();
+        founders.retain(|server| domains.len() < code.width() && domains.insert(&self.state.servers[server].domain));
+        if founders.len() < code.width() {
+            return None;
+        }
+        founders.sort_by_key(|server| seats[server].data);
+
+        let epoch = Epoch(1);
+        let seat = |(position, &server): (usize, &ServerId)| Seat {
+            founding_disk: Some(self.state.servers[&server].disk),
+            ..self.new_seat(server, position as Position, epoch)
+        };
+        let members: Vec<_> = founders.iter().enumerate().map(seat).collect();
+        members.iter().for_each(|seat| count_seat(seats, seat, code));
+        let group = Group { id, revision: 1, epoch, code, members, sources: Vec::new() };
+        next(&mut self.state.meta.last_group);
+        self.state.groups.insert(id, GroupEntry { record: Signed::new(group, &self.key), newcomer: None });
+        self.tenants.entry(id).or_default();
+        founders.into_iter().for_each(|server| self.introduce(server, id));
+        Some(id)
+    }
+
+    pub(super) fn new_seat(&self, server: ServerId, position: Position, since: Epoch) -> Seat {
+        let entry = &self.state.servers[&server];
+        let address = entry.address.clone().expect("only servers that are up take seats");
+        Seat { endpoint: Endpoint { server, key: entry.key, address }, position, since, founding_disk: None }
+    }
+
+    /// Tells a server all about a group that it has joined.
+    pub(super) fn introduce(&mut self, server: ServerId, group: GroupId) {
+        self.state.servers.edit(&server).groups_ever.insert(group);
+        let volumes: Vec<_> = self.tenants[&group].volumes.iter().map(|&id| Item::Volume(id)).collect();
+        self.tell(server, volumes.into_iter().chain([Item::Group(group)]));
+    }
+
+    /// Of the groups that can take writes, the one whose members the volume uses least so far, and then the emptiest.
+    fn lightest_group(&self, code: Code, chosen: &[GroupId], uses: &[usize]) -> Option<GroupId> {
+        let pool = self.state.all_groups().zip(self.tenants.values());
+        let pool = pool.filter(|(group, _)| group.code == code && !chosen.contains(&group.id));
+        let overlap = |group: &Group| members(group).map(|server| uses[server.0 as usize]).sum::<usize>();
+        let mut ranked: Vec<_> = pool.map(|(group, tenants)| (overlap(group), tenants.bytes, group.id)).collect();
+        let can_write = |id: GroupId| {
+            let able = members(self.state.group(id)).map(|server| &self.servers[&server]);
+            able.filter(|presence| presence.is_up() && !presence.usage.full).count() >= code.data() + code.faults()
+        };
+        let best = ranked.iter().min()?.2;
+        if can_write(best) {
+            return Some(best);
+        }
+        ranked.sort_unstable();
+        // A volume's list never changes, so a passing outage must not cut it short.
+        ranked.iter().map(|&(_, _, id)| id).find(|&id| can_write(id)).or(Some(best))
+    }
+
+    fn no_place(&self, code: Code) -> Refusal {
+        let kept = || self.state.servers.iter().filter(|(_, server)| server.intent == Intent::Keep);
+        let registered = kept().map(|(_, server)| &server.domain).collect::<BTreeSet<_>>().len();
+        let open = kept().filter(|(id, _)| self.is_open(**id)).map(|(_, server)| &server.domain);
+        let needs = format!("code {code} needs {} servers in different failure domains", code.width());
+        if registered >= code.width() {
+            let message = format!("{needs}, and only {} are up and have room", open.collect::<BTreeSet<_>>().len());
+            return Refusal::new(RefusalKind::NoPlace, message).hint("`stonework server list` shows which are not");
+        }
+        let add = format!("add {} in new domains", names::count(code.width() - registered, "server"));
+        let smallest = Code::default();
+        let hint = if registered >= smallest.width() { format!("{add}, or use --code {smallest}") } else { add };
+        Refusal::new(RefusalKind::NoPlace, format!("{needs}, and this cluster has {registered}")).hint(hint)
+    }
+}
+
+fn count_seat(seats: &mut BTreeMap<ServerId, Seats>, seat: &Seat, code: Code) {
+    let seats = seats.entry(seat.endpoint.server).or_default();
+    seats.all += 1;
+    seats.data += usize::from(usize::from(seat.position) < code.data());
+}

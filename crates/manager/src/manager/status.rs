@@ -1,0 +1,212 @@
+//! The cluster's health, by the latest reports.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stonework_control::{Health, MoveView, ScrubView, ServerCounts, Space, Status};
+use stonework_map::{Group, ServerId};
+use stonework_protocol::member::Standing;
+
+use super::placement::members;
+use super::{Manager, names};
+use crate::state::Intent;
+
+/// The longest list in a status.
+const LISTED: usize = 1000;
+
+/// What a member that is up still has to do in a group, from the gravest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Lag {
+    Starting,
+    CatchingUp,
+    Rebuilding,
+    Checking,
+}
+
+impl Manager {
+    /// Members count as whole only if they have passed `check`.
+    pub(super) fn status(&mut self, check: u64) -> Status {
+        // Between the end of one move and the start of the next, a drain would seem to be over.
+        if self.plan_at.is_some() {
+            self.plan();
+        }
+        let healths: Vec<_> =
+            self.state.all_groups().map(|group| (group.id, self.group_health(group, check))).collect();
+        let mut affected = BTreeMap::new();
+        for &(group, health) in healths.iter().filter(|(_, health)| *health != Health::Ok) {
+            for &volume in &self.tenants[&group].volumes {
+                affected.entry(volume).and_modify(|worst| *worst = health.max(*worst)).or_insert(health);
+            }
+        }
+        affected.retain(|&volume, _| !self.state.volume(volume).deleted);
+        let with = |health| affected.iter().filter(move |(_, worst)| **worst == health).map(|(volume, _)| volume);
+        let listed = with(Health::Unavailable).chain(with(Health::Degraded)).take(LISTED);
+        let groups_with = |wanted| healths.iter().filter(|(_, health)| *health == wanted).count();
+        let (reasons, notes) = self.explain(check, groups_with(Health::Unavailable));
+        Status {
+            health: healths.iter().map(|&(_, health)| health).max().unwrap_or(Health::Ok),
+            reasons,
+            notes,
+            volumes_affected: listed.map(|volume| self.state.volumes[volume].name.clone()).collect(),
+            volumes_affected_count: affected.len() as u64,
+            volumes_unavailable_count: with(Health::Unavailable).count() as u64,
+            volumes: self.volume_names.len() as u64,
+            groups: healths.len() as u32,
+            groups_ok: groups_with(Health::Ok) as u32,
+            progress_permille: self.progress_permille(check),
+            moves: self.moves(),
+            servers: self.server_counts(),
+            space: self.space(),
+            suspects: self.list_suspects(),
+            scrub: self.scrub_view(),
+            rebuild_bytes_per_second: self.state.meta.rebuild_bytes_per_second,
+        }
+    }
+
+    fn group_health(&self, group: &Group, check: u64) -> Health {
+        let presences = || members(group).map(|server| &self.servers[&server]);
+        // A member that is an epoch behind moves up as soon as it hears, and a founder has nothing to catch up on.
+        let can_write = presences().filter(|presence| presence.is_up() && !presence.usage.full).filter(|presence| {
+            presence.last_status(group.id).map_or(group.epoch.0 == 1, |status| status.standing > Standing::Starting)
+        });
+        if can_write.count() < group.code.data() + group.code.faults() {
+            Health::Unavailable
+        } else if group.sources.is_empty() && presences().all(|it| it.is_whole(group, check) && !it.usage.full) {
+            Health::Ok
+        } else {
+            Health::Degraded
+        }
+    }
+
+    /// The reasons and the notes.
+    fn explain(&self, check: u64, unavailable: usize) -> (Vec<String>, Vec<String>) {
+        let (mut reasons, mut notes) = (Vec::new(), Vec::new());
+        if unavailable > 0 {
+            reasons.push(format!("too few members can take a write in {}", names::count(unavailable, "group")));
+        }
+        let too_many_down = self.too_many_down();
+        if let Some((down, limit)) = too_many_down {
+            reasons.push(format!(
+                "{down} servers are down, over the limit of {limit}, so none is being replaced; bring them back, or \
+                 give up on some with `stonework server remove --force`"
+            ));
+        }
+        for (&id, presence) in &self.servers {
+            let name = &self.state.servers[&id].name;
+            let is_member = self.state.seats_of(id).next().is_some();
+            if let Some(trouble) = self.trouble(id, check, is_member && too_many_down.is_none()) {
+                if is_member { &mut reasons } else { &mut notes }.push(format!("{name} {trouble}"));
+            }
+            if let Some(reason) = &presence.blocked {
+                notes.push(format!("{name} cannot be replaced yet: {reason}"));
+            }
+        }
+        let moving = self.state.all_groups().filter(|group| !group.sources.is_empty()).count();
+        if moving > 0 {
+            reasons.push(format!("a member is being replaced in {}", names::count(moving, "group")));
+        }
+        reasons.truncate(LISTED);
+        notes.truncate(LISTED);
+        (reasons, notes)
+    }
+
+    fn trouble(&self, server: ServerId, check: u64, replaceable: bool) -> Option<String> {
+        let (entry, presence) = (&self.state.servers[&server], &self.servers[&server]);
+        if entry.address.is_none() {
+            return Some("has never reported".into());
+        }
+        if !presence.is_up() {
+            let down = format!("has been down for {} s", (self.now - presence.down_since).as_secs());
+            let left = self.grace_left(server).as_secs();
+            let waiting = replaceable && left > 0 && entry.intent == Intent::Keep;
+            return Some(if waiting { format!("{down}, and will be replaced in {left} s") } else { down });
+        }
+        if presence.usage.full {
+            return Some("has a full disk and refuses new data; trim or delete volumes, or add servers".into());
+        }
+        let lags: Vec<_> = self.state.seats_of(server).filter_map(|group| self.lag(server, group, check)).collect();
+        let doing = match lags.iter().min()? {
+            Lag::Starting => "is starting",
+            Lag::CatchingUp => "is catching up",
+            Lag::Rebuilding => "is rebuilding",
+            Lag::Checking => "is comparing its data with its peers'",
+        };
+        Some(format!("{doing} in {}", names::count(lags.len(), "group")))
+    }
+
+    fn lag(&self, server: ServerId, group: &Group, check: u64) -> Option<Lag> {
+        let Some(status) = self.servers[&server].status(group) else { return Some(Lag::Starting) };
+        match status.standing {
+            Standing::Starting => Some(Lag::Starting),
+            Standing::CatchingUp => Some(Lag::CatchingUp),
+            Standing::Rebuilding => Some(Lag::Rebuilding),
+            Standing::Whole => (status.checked < check).then_some(Lag::Checking),
+        }
+    }
+
+    fn progress_permille(&self, check: u64) -> u16 {
+        let seats = self.state.all_groups().flat_map(|group| members(group).map(move |server| (group, server)));
+        let lagging = seats.filter(|(group, server)| !self.servers[server].is_whole(group, check));
+        mean_permille(lagging.map(|(group, server)| self.member_permille(group, server)))
+    }
+
+    fn member_permille(&self, group: &Group, server: ServerId) -> u16 {
+        self.servers[&server].status(group).map_or(0, |status| status.progress_permille)
+    }
+
+    fn moves(&self) -> Vec<MoveView> {
+        let name = |server| self.state.servers[&server].name.clone();
+        let moves = self.state.groups.values().filter_map(|entry| {
+            let (group, to) = (entry.record.claim(), entry.newcomer?);
+            let from = name(group.sources.last()?.endpoint.server);
+            Some(MoveView { group: group.id, from, to: name(to), progress_permille: self.member_permille(group, to) })
+        });
+        moves.take(LISTED).collect()
+    }
+
+    fn server_counts(&self) -> ServerCounts {
+        let leaving = self.state.servers.iter().filter(|(_, server)| server.intent != Intent::Keep);
+        ServerCounts {
+            total: self.servers.len() as u32,
+            up: self.servers.values().filter(|presence| presence.is_up()).count() as u32,
+            draining: leaving.filter(|&(&id, _)| self.state.groups_of(id).next().is_some()).count() as u32,
+        }
+    }
+
+    fn space(&self) -> Space {
+        let usages = || self.servers.values().filter(|presence| presence.is_up()).map(|presence| presence.usage);
+        let volumes = self.state.volumes.values().map(|entry| entry.record.claim()).filter(|volume| !volume.deleted);
+        Space {
+            used_bytes: usages().map(|usage| usage.used_bytes).fold(0, u64::saturating_add),
+            free_bytes: usages().map(|usage| usage.free_bytes).fold(0, u64::saturating_add),
+            provisioned_bytes: volumes.map(|volume| volume.size_bytes).fold(0, u64::saturating_add),
+        }
+    }
+
+    fn scrub_view(&self) -> Option<ScrubView> {
+        let number = Some(self.state.meta.scrub).filter(|&number| number > 0)?;
+        let (mut finished, mut damaged, mut down, mut progress) = (0, 0u64, BTreeSet::new(), Vec::new());
+        for (id, entry) in self.state.servers.iter() {
+            let presence = &self.servers[id];
+            if entry.scrubbed.0 == number {
+                finished += 1;
+                damaged = damaged.saturating_add(entry.scrubbed.1);
+                progress.push(1000);
+            } else if !presence.is_up() {
+                down.insert(entry.name.clone());
+            } else if presence.scrub.number == number {
+                damaged = damaged.saturating_add(presence.scrub.damaged);
+                progress.push(presence.scrub.progress_permille.min(1000));
+            } else {
+                progress.push(0);
+            }
+        }
+        let (servers, progress_permille) = (self.servers.len() as u32, mean_permille(progress.into_iter()));
+        Some(ScrubView { number, servers, finished, down: down.into_iter().collect(), progress_permille, damaged })
+    }
+}
+
+/// Where there is nothing to do, all of it is done.
+fn mean_permille(values: impl Iterator<Item = u16>) -> u16 {
+    let (sum, count) = values.fold((0, 0), |(sum, count), value| (sum + u64::from(value), count + 1));
+    sum.checked_div(count).map_or(1000, |mean| mean as u16)
+}

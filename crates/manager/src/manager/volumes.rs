@@ -1,0 +1,160 @@
+//! Creating, growing and deleting volumes.
+
+use stonework_control::message::{Reply, Response};
+use stonework_control::{Refusal, RefusalKind, VolumeSpec, VolumeView};
+use stonework_map::{Generation, Signed, Volume, VolumeId};
+
+use super::feed::Item;
+use super::{Manager, names};
+use crate::state::{VolumeEntry, next};
+
+/// A page of the list ends once it has this many volumes and attachments.
+const PAGE_ROWS: usize = 1024;
+
+impl Manager {
+    pub(super) fn create_volume(&mut self, spec: VolumeSpec) -> Response {
+        let VolumeSpec { name, size_bytes, block_bytes, code } = spec;
+        names::check("volume", &name)?;
+        if !block_bytes.is_power_of_two() || !(4096..=65536).contains(&block_bytes) {
+            let message = format!("a block size of {block_bytes} bytes is not offered");
+            return Err(Refusal::new(RefusalKind::Invalid, message).hint("use 4K, 8K, 16K, 32K or 64K"));
+        }
+        check_size(size_bytes, block_bytes)?;
+        if self.volume_names.contains_key(&name) {
+            let message = format!("a volume named {name} already exists");
+            return Err(Refusal::new(RefusalKind::Exists, message).hint("choose another name, or delete that volume"));
+        }
+        let groups = self.place_volume(code, size_bytes)?;
+        let id = VolumeId(next(&mut self.state.meta.last_volume));
+        let first = Generation(1);
+        let volume = Volume {
+            id,
+            revision: 1,
+            size_bytes,
+            block_bytes,
+            code,
+            groups,
+            generation: first,
+            read_generation: first,
+            deleted: false,
+        };
+        tracing::info!(volume = name, %id, size_bytes, block_bytes, %code, "created a volume");
+        self.state.volumes.insert(id, VolumeEntry { name, record: Signed::new(volume, &self.key) });
+        self.index_volume(id);
+        self.publish_volume(id);
+        Ok(Reply::Volume(self.volume_view(id)))
+    }
+
+    pub(super) fn resize_volume(&mut self, name: &str, size_bytes: u64) -> Response {
+        let id = self.find_volume(name)?;
+        let volume = self.state.volume(id);
+        check_size(size_bytes, volume.block_bytes)?;
+        if size_bytes < volume.size_bytes {
+            let message = format!("{name} has {} bytes, and a volume can only grow", volume.size_bytes);
+            return Err(Refusal::new(RefusalKind::Invalid, message).hint("trim it to give space back"));
+        }
+        if size_bytes > volume.size_bytes {
+            tracing::info!(volume = name, size_bytes, "resized a volume");
+            self.revise_volume(id, |volume| volume.size_bytes = size_bytes);
+        }
+        Ok(Reply::Volume(self.volume_view(id)))
+    }
+
+    pub(super) fn delete_volume(&mut self, name: &str, force: bool) -> Response {
+        let id = self.find_volume(name)?;
+        let attachments: Vec<_> = self.attached(id).map(|(attachment, _)| attachment).collect();
+        if !force && !attachments.is_empty() {
+            let nodes = names::list(self.attached(id).map(|(_, entry)| entry.node.as_str()));
+            return Err(Refusal::new(RefusalKind::InUse, format!("{name} is attached to {nodes}"))
+                .hint(format!("run `stonework volume detach {name}` first, or use --force")));
+        }
+        self.revoke(id, &attachments);
+        self.revise_volume(id, |volume| volume.deleted = true);
+        self.volume_names.remove(name);
+        self.volume_attachments.remove(&id);
+        tracing::info!(volume = name, %id, "deleted a volume");
+        Ok(Reply::Done)
+    }
+
+    pub(super) fn list_volumes(&self, after: Option<String>) -> Reply {
+        let mut rows = 0;
+        let views = self.volume_names.range(names::after(after)).map(|(_, &id)| self.volume_view(id));
+        let page = views.take_while(|view| {
+            let fits = rows < PAGE_ROWS;
+            rows += 1 + view.attachments.len();
+            fits
+        });
+        Reply::Volumes(page.collect())
+    }
+
+    pub(super) fn find_volume(&self, name: &str) -> Result<VolumeId, Refusal> {
+        self.volume_names.get(name).copied().ok_or_else(|| names::not_found("volume", name))
+    }
+
+    pub(super) fn volume_view(&self, id: VolumeId) -> VolumeView {
+        let volume = self.state.volume(id);
+        VolumeView {
+            name: self.state.volumes[&id].name.clone(),
+            id,
+            size_bytes: volume.size_bytes,
+            block_bytes: volume.block_bytes,
+            code: volume.code,
+            generation: volume.generation,
+            groups: volume.groups.clone(),
+            attachments: self.attached(id).map(|(attachment, entry)| self.attachment_view(attachment, entry)).collect(),
+        }
+    }
+
+    /// Signs the next revision of a volume's record, and tells all whom it concerns.
+    pub(super) fn revise_volume(&mut self, id: VolumeId, change: impl FnOnce(&mut Volume)) {
+        let mut volume = self.state.volume(id).clone();
+        let old_share = share_bytes(&volume);
+        change(&mut volume);
+        volume.revision += 1;
+        for group in &volume.groups {
+            let tenants = self.tenants.entry(*group).or_default();
+            tenants.bytes = tenants.bytes - old_share + share_bytes(&volume);
+        }
+        self.state.volumes.edit(&id).record = Signed::new(volume, &self.key);
+        self.publish_volume(id);
+    }
+
+    pub(super) fn index_volume(&mut self, id: VolumeId) {
+        let volume = self.state.volume(id);
+        for group in &volume.groups {
+            let tenants = self.tenants.entry(*group).or_default();
+            tenants.volumes.insert(id);
+            tenants.bytes += share_bytes(volume);
+        }
+        if !volume.deleted {
+            self.volume_names.insert(self.state.volumes[&id].name.clone(), id);
+        }
+    }
+
+    fn publish_volume(&mut self, id: VolumeId) {
+        let seats = self.state.volume(id).groups.iter().flat_map(|&group| self.state.group(group).seats());
+        for server in seats.map(|seat| seat.endpoint.server).collect::<Vec<_>>() {
+            self.tell(server, [Item::Volume(id)]);
+        }
+        self.wake_watchers_of(id);
+    }
+}
+
+/// What a volume could put in each of its groups.
+fn share_bytes(volume: &Volume) -> u128 {
+    if volume.deleted { 0 } else { u128::from(volume.size_bytes) / volume.groups.len() as u128 }
+}
+
+fn check_size(size_bytes: u64, block_bytes: u32) -> Result<(), Refusal> {
+    let block_bytes = u64::from(block_bytes);
+    if size_bytes > Volume::MAX_BYTES {
+        let message = format!("a size of {size_bytes} bytes is too large");
+        return Err(Refusal::new(RefusalKind::Invalid, message).hint("the largest volume has 8 PiB"));
+    }
+    if size_bytes == 0 || !size_bytes.is_multiple_of(block_bytes) {
+        let message = format!("a size of {size_bytes} bytes is not one or more whole blocks of {block_bytes}");
+        let nearest = size_bytes.max(1).next_multiple_of(block_bytes);
+        return Err(Refusal::new(RefusalKind::Invalid, message).hint(format!("use a size of {nearest}")));
+    }
+    Ok(())
+}

@@ -1,0 +1,229 @@
+//! All that the manager must not forget, held in memory, with note kept of what has yet to be committed.
+//!
+//! A row's key is one byte that names its table, then the entry's key in Borsh. Its value is the entry in Borsh.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stonework_control::{AttachmentId, Role};
+use stonework_map::{Access, DiskId, Grant, Group, GroupId, PublicKey, ServerId, Signed, Volume, VolumeId};
+use stonework_protocol::member;
+
+use crate::database::{Change, DatabaseError, Row};
+
+/// The key of the row of [`Meta`]. Each format of the rows has its own, so that a release refuses the others.
+const META_KEY: &[u8] = b"meta 1";
+
+/// The counters, which only rise, and the orders that apply to all servers.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Meta {
+    pub(crate) manager: PublicKey,
+    pub(crate) last_server: u32,
+    pub(crate) last_group: u32,
+    pub(crate) last_volume: u64,
+    pub(crate) last_attachment: u64,
+    pub(crate) last_grant: u64,
+    pub(crate) check: u64,
+    pub(crate) scrub: u64,
+    pub(crate) rebuild_bytes_per_second: Option<u64>,
+}
+
+/// What the admin wants of a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Intent {
+    Keep,
+    Drain,
+    /// Replace it as if it were dead, and then forget it.
+    Abandon,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ServerEntry {
+    pub(crate) name: String,
+    pub(crate) key: PublicKey,
+    pub(crate) domain: String,
+    pub(crate) intent: Intent,
+    /// As last reported.
+    pub(crate) address: Option<String>,
+    /// As last reported.
+    pub(crate) disk: DiskId,
+    /// Every group that has ever named it. It may come back on a disk of any age, and must hear that it has left them.
+    pub(crate) groups_ever: BTreeSet<GroupId>,
+    /// The last scrub that it finished, and the damage that it found then.
+    pub(crate) scrubbed: (u64, u64),
+}
+
+/// A gateway or a library client.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct NodeEntry {
+    pub(crate) key: PublicKey,
+    pub(crate) role: Role,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct GroupEntry {
+    pub(crate) record: Signed<Group>,
+    /// The member that began this epoch, until it has said that it is whole. Only it may be replaced meanwhile.
+    pub(crate) newcomer: Option<ServerId>,
+}
+
+/// A deleted volume keeps its entry for good, for the servers that come back on old disks.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct VolumeEntry {
+    pub(crate) name: String,
+    pub(crate) record: Signed<Volume>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct AttachmentEntry {
+    pub(crate) volume: VolumeId,
+    pub(crate) node: String,
+    pub(crate) access: Access,
+    /// The last one given.
+    pub(crate) grant: Option<Signed<Grant>>,
+}
+
+/// A map that cannot be changed without the change being noted.
+pub(crate) struct Table<K, V> {
+    tag: u8,
+    entries: BTreeMap<K, V>,
+    dirty: BTreeSet<K>,
+}
+
+impl<K, V> Deref for Table<K, V> {
+    type Target = BTreeMap<K, V>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.entries
+    }
+}
+
+impl<K: Ord + Clone + BorshSerialize + BorshDeserialize, V: BorshSerialize + BorshDeserialize> Table<K, V> {
+    fn load(tag: u8, rows: &[Row]) -> Result<Self, DatabaseError> {
+        let entries = rows
+            .iter()
+            .filter_map(|(key, value)| Some((key.strip_prefix(&[tag])?, value)))
+            .map(|(key, value)| Ok((decode(key)?, decode(value)?)))
+            .collect::<Result<_, DatabaseError>>()?;
+        Ok(Self { tag, entries, dirty: BTreeSet::new() })
+    }
+
+    pub(crate) fn insert(&mut self, key: K, value: V) {
+        self.dirty.insert(key.clone());
+        self.entries.insert(key, value);
+    }
+
+    pub(crate) fn remove(&mut self, key: &K) -> Option<V> {
+        self.dirty.insert(key.clone());
+        self.entries.remove(key)
+    }
+
+    /// The entry, which must exist.
+    pub(crate) fn edit(&mut self, key: &K) -> &mut V {
+        self.dirty.insert(key.clone());
+        self.entries.get_mut(key).expect("only entries that were just found are edited")
+    }
+
+    fn take_changes(&mut self, changes: &mut Vec<Change>) {
+        for key in std::mem::take(&mut self.dirty) {
+            changes.push((encode(&(self.tag, &key)), self.entries.get(&key).map(encode)));
+        }
+    }
+}
+
+fn encode(value: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to memory cannot fail")
+}
+
+fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DatabaseError> {
+    borsh::from_slice(bytes).map_err(|_| DatabaseError::Format)
+}
+
+pub(crate) struct State {
+    pub(crate) meta: Meta,
+    committed_meta: Option<Meta>,
+    pub(crate) servers: Table<ServerId, ServerEntry>,
+    pub(crate) nodes: Table<String, NodeEntry>,
+    pub(crate) groups: Table<GroupId, GroupEntry>,
+    pub(crate) volumes: Table<VolumeId, VolumeEntry>,
+    pub(crate) attachments: Table<AttachmentId, AttachmentEntry>,
+}
+
+impl State {
+    /// Reads the rows, of which a new database has none.
+    pub(crate) fn load(rows: &[Row], manager: PublicKey) -> Result<Self, DatabaseError> {
+        let committed_meta = match rows.iter().find(|(key, _)| key == META_KEY) {
+            Some((_, value)) => Some(decode::<Meta>(value)?),
+            None if rows.is_empty() => None,
+            None => return Err(DatabaseError::Format),
+        };
+        let meta = committed_meta.clone().unwrap_or(Meta {
+            manager,
+            last_server: 0,
+            last_group: 0,
+            last_volume: 0,
+            last_attachment: 0,
+            last_grant: 0,
+            check: 0,
+            scrub: 0,
+            rebuild_bytes_per_second: member::Settings::default().rebuild_bytes_per_second,
+        });
+        if meta.manager != manager {
+            return Err(DatabaseError::OtherKey(meta.manager));
+        }
+        Ok(Self {
+            meta,
+            committed_meta,
+            servers: Table::load(b's', rows)?,
+            nodes: Table::load(b'n', rows)?,
+            groups: Table::load(b'g', rows)?,
+            volumes: Table::load(b'v', rows)?,
+            attachments: Table::load(b'a', rows)?,
+        })
+    }
+
+    /// What has changed since the last call.
+    pub(crate) fn take_changes(&mut self) -> Vec<Change> {
+        let mut changes = Vec::new();
+        if self.committed_meta.as_ref() != Some(&self.meta) {
+            changes.push((META_KEY.to_vec(), Some(encode(&self.meta))));
+            self.committed_meta = Some(self.meta.clone());
+        }
+        self.servers.take_changes(&mut changes);
+        self.nodes.take_changes(&mut changes);
+        self.groups.take_changes(&mut changes);
+        self.volumes.take_changes(&mut changes);
+        self.attachments.take_changes(&mut changes);
+        changes
+    }
+
+    pub(crate) fn group(&self, id: GroupId) -> &Group {
+        self.groups[&id].record.claim()
+    }
+
+    pub(crate) fn all_groups(&self) -> impl Iterator<Item = &Group> {
+        self.groups.values().map(|entry| entry.record.claim())
+    }
+
+    pub(crate) fn volume(&self, id: VolumeId) -> &Volume {
+        self.volumes[&id].record.claim()
+    }
+
+    /// The groups that name the server now, as a member or a source.
+    pub(crate) fn groups_of(&self, server: ServerId) -> impl Iterator<Item = &Group> {
+        let groups = self.servers[&server].groups_ever.iter().map(|&id| self.group(id));
+        groups.filter(move |group| group.seats().any(|seat| seat.endpoint.server == server))
+    }
+
+    /// The groups that the server is a member of.
+    pub(crate) fn seats_of(&self, server: ServerId) -> impl Iterator<Item = &Group> {
+        self.groups_of(server).filter(move |group| group.position_of(server).is_some())
+    }
+}
+
+/// Takes a counter's next value.
+pub(crate) fn next<T: Copy + std::ops::AddAssign + From<u8>>(counter: &mut T) -> T {
+    *counter += T::from(1);
+    *counter
+}
