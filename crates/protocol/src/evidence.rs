@@ -26,11 +26,11 @@ pub enum Offence {
     /// Certain.
     #[error("showed a forged record, secret or proof")]
     Forgery,
-    /// Certain.
-    #[error("reported a version older than one that it had acknowledged")]
+    /// Likely: it may have been cut off.
+    #[error("keeps reporting versions older than those of the other members")]
     Forgot,
-    /// Likely: members claim such a thing only while another is being rebuilt.
-    #[error("reported a version that no other member holds")]
+    /// Likely: it may be so slow that whole writes overtake the question.
+    #[error("keeps reporting versions that no other member holds")]
     Invented,
     /// Likely: the writer that carried the tags may have spoiled them.
     #[error("gave tags that other members reject")]

@@ -6,6 +6,7 @@
 
 pub mod client;
 mod evidence;
+mod finish;
 pub mod member;
 mod sets;
 pub mod storage;

@@ -1,138 +1,395 @@
 //! A client's side of the protocol: calls on runs of whole blocks.
-#![allow(unused_variables)]
 
-use bytes::Bytes;
-use stonework_map::{Endpoint, GroupId, Pass, PublicKey, ServerId, VolumeId};
+mod call;
+mod context;
+mod fence;
+mod level;
+mod pursuit;
+mod read;
+mod reports;
+mod roster;
+mod thin;
+mod write;
 
-use crate::wire::{Request, Response};
-use crate::{Accusation, BlockSet, Clock, Run, Time};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
-/// Names a call until it ends.
-pub type CallId = u64;
+pub use call::{Call, CallId, Event, Failure, Outcome};
+use context::{Context, INTRODUCTION, Operation, Shared};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use stonework_map::{Endpoint, Grant, Group, GroupId, Pass, PublicKey, ServerId, Signed, Verified, Volume, VolumeId};
+use stonework_seal::MAX_WIDTH;
 
-/// Something to do on an open volume. A call asks again and again until it can end: it never times out.
-#[derive(Clone, Debug)]
-#[allow(missing_docs, reason = "each variant explains its fields")]
-pub enum Call {
-    /// Shows the grant to one of the volume's groups, and ends once m+f members have it. Older grants are then fenced.
-    Fence { volume: VolumeId, group: GroupId },
-    /// Reads a run of at most [`Run::MAX_BYTES`].
-    Read { run: Run },
-    /// Writes a run of at most [`Run::MAX_BYTES`].
-    Write { run: Run, data: Bytes },
-    /// Makes every block of a run, of any length, read as zeros. Each gets a version, written before or not.
-    Trim { run: Run },
-    /// Finds the blocks of a run, of any length, that may hold data. For the others it counts as a read of zeros.
-    Probe { run: Run },
-    /// Finds the extents of one group, from `from` and before `until`, that may hold data; it may stop early. For the
-    /// others it counts as a read of zeros.
-    Scan { volume: VolumeId, group: GroupId, from: u32, until: u32 },
+use crate::wire::{Answer, Refusal, Request, Response};
+use crate::{Clock, Offence, Positions, Run, Time};
+
+/// The pause before a call asks again of those that have answered in vain. It doubles each time.
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_millis(640);
+/// The least and the most time before a call takes an unanswered request for lost.
+const SHORTEST_TIMEOUT: Duration = Duration::from_millis(250);
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(4);
+/// Timers are looked at no more often than this, since that goes over every call.
+const TIMER_GRAIN: Duration = Duration::from_millis(4);
+
+struct OpenVolume {
+    volume: Verified<Volume>,
+    grant: Verified<Grant>,
+    is_fenced: bool,
+    /// See [`Context::shown`].
+    shown: BTreeMap<GroupId, [u32; MAX_WIDTH]>,
 }
 
-/// What a call returns.
-#[derive(Clone, Debug, PartialEq)]
-#[allow(missing_docs, reason = "each variant explains its fields")]
-pub enum Outcome {
-    /// Of a fence, a write or a trim.
-    Done,
-    /// Of a read, with the number of rounds that it took. A block is `unsettled` (by its index in the extent) if the
-    /// grant is exclusive and a write by an earlier holder could still surface. The holder must then shut out its own
-    /// writes to that block, read it again and, if it is still unsettled, write it back, before it tells anyone.
-    Read { data: Bytes, unsettled: Option<Box<BlockSet>>, rounds: u32 },
-    /// Of a probe: the blocks, by index in the extent, that may hold data.
-    Probed(Box<BlockSet>),
-    /// Of a scan: the extents that may hold data, of those before `until`, which is past `from`.
-    Scanned { extents: Vec<u32>, until: u32 },
-}
-
-/// Why a call ended without an outcome.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Failure {
-    /// The volume was closed. A write may or may not take effect.
-    #[error("the volume is closed")]
-    Closed,
-    /// More than f servers have no room. Each block of the write has taken effect or never will.
-    #[error("the servers' disks are full")]
-    Full,
-    /// The call is outside the volume or its grant, or has the wrong length.
-    #[error("the call is outside the volume or its grant")]
-    Invalid,
-}
-
-/// What a client tells whoever drives it.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Event {
-    /// A call has ended.
-    Ended(CallId, Result<Outcome, Failure>),
-    /// A server has proved that the volume's grant is revoked. Its calls stall until it is opened anew or closed.
-    Fenced(VolumeId),
-    /// A server did something wrong.
-    Accused(Accusation),
+/// A call in progress.
+struct Task {
+    volume: VolumeId,
+    group: GroupId,
+    /// `None` only while it is being made.
+    operation: Option<Box<dyn Operation>>,
+    outstanding: [u16; MAX_WIDTH],
+    /// Those that were asked again at once since the last timer. Doing that only once leaves a liar no game.
+    nudged: Positions,
+    started: Time,
+    pause: Duration,
+    next_timer: Time,
+    lost_at: Time,
+    has_news: bool,
+    has_ended: bool,
 }
 
 /// Any number of calls on any number of volumes, under one key.
 ///
 /// Give it every input at hand, call [`Client::advance`] once, and then drain its outputs.
-pub struct Client {}
+pub struct Client {
+    manager: PublicKey,
+    volumes: BTreeMap<VolumeId, OpenVolume>,
+    groups: BTreeMap<GroupId, Verified<Group>>,
+    tasks: BTreeMap<CallId, Box<Task>>,
+    /// The calls with answers that they have yet to act on.
+    news: Vec<CallId>,
+    /// Groups whose epoch has risen since the last `advance`.
+    moved: Vec<GroupId>,
+    next_call: CallId,
+    next_timer: Option<Time>,
+    /// A moving average of how long calls take, so that a busy cluster is not asked twice.
+    usual_duration: Duration,
+    shared: Shared,
+}
 
 impl Client {
     /// `seed` must be secret and fresh, since the secrets of writes are drawn from it.
     pub fn new(manager: PublicKey, seed: [u8; 32]) -> Self {
-        unimplemented!()
+        let mut rng = ChaCha20Rng::from_seed(seed);
+        Self {
+            manager,
+            volumes: BTreeMap::new(),
+            groups: BTreeMap::new(),
+            tasks: BTreeMap::new(),
+            news: Vec::new(),
+            moved: Vec::new(),
+            // An answer to an earlier process with this key must not pass for an answer to this one.
+            next_call: rng.random::<u64>() >> 1,
+            next_timer: None,
+            usual_duration: Duration::ZERO,
+            shared: Shared {
+                roster: Default::default(),
+                requests: VecDeque::new(),
+                events: VecDeque::new(),
+                rng,
+                last_stamp: 0,
+            },
+        }
     }
 
     /// Opens a volume, or brings its records up to date. Calls in progress go on under the new ones.
     pub fn open(&mut self, pass: &Pass) {
-        unimplemented!()
+        pass.groups.iter().for_each(|group| self.learn_group(group.clone()));
+        let (volume, grant) = (pass.volume.clone(), pass.grant.clone());
+        let is_fenced = self.volumes.get(&volume.id).is_some_and(|old| old.is_fenced && old.grant.id == grant.id);
+        self.volumes.insert(volume.id, OpenVolume { volume, grant, is_fenced, shown: BTreeMap::new() });
     }
 
     /// Ends the volume's calls with [`Failure::Closed`], and forgets it.
     pub fn close(&mut self, volume: VolumeId) {
-        unimplemented!()
+        self.volumes.remove(&volume);
+        for (call, task) in self.tasks.extract_if(.., |_, task| task.volume == volume) {
+            if !task.has_ended {
+                self.shared.events.push_back(Event::Ended(call, Err(Failure::Closed)));
+            }
+        }
     }
 
     /// Starts a call.
     pub fn start(&mut self, call: Call, clock: Clock) -> CallId {
-        unimplemented!()
+        self.restart_moved(clock);
+        let id = self.next_call;
+        self.next_call += 1;
+        let (volume, group) = match self.locate(&call) {
+            Ok(place) => place,
+            Err(failure) => {
+                self.shared.events.push_back(Event::Ended(id, Err(failure)));
+                return id;
+            }
+        };
+        let pause = FIRST_PAUSE.max(self.usual_duration * 2).min(LONGEST_PAUSE);
+        let task = Task {
+            volume,
+            group,
+            operation: None,
+            outstanding: [0; MAX_WIDTH],
+            nudged: Positions::default(),
+            started: clock.now,
+            pause,
+            next_timer: clock.now + pause,
+            lost_at: clock.now + self.timeout(),
+            has_news: false,
+            has_ended: false,
+        };
+        self.next_timer = Some(self.next_timer.map_or(task.next_timer, |next| next.min(task.next_timer)));
+        self.tasks.insert(id, Box::new(task));
+        self.with_context(id, clock, |operation, context| {
+            operation.insert(make_operation(call, context)).begin(context);
+        });
+        id
+    }
+
+    /// Checks a call against its volume and grant, and finds its group.
+    fn locate(&self, call: &Call) -> Result<(VolumeId, GroupId), Failure> {
+        let id = match call {
+            Call::Fence { volume, .. } | Call::Scan { volume, .. } => *volume,
+            Call::Read { run } | Call::Write { run, .. } | Call::Trim { run } | Call::Probe { run } => {
+                run.extent().volume
+            }
+        };
+        let OpenVolume { volume, grant, .. } = self.volumes.get(&id).ok_or(Failure::Closed)?;
+        let bytes = |run: &Run| usize::from(run.count) * volume.block_len();
+        let holder = |run: &Run| {
+            let is_inside = run.count > 0 && run.indices().end <= volume.blocks_in(run.extent().index);
+            is_inside.then(|| volume.group_of(run.extent().index))
+        };
+        let group = match call {
+            Call::Fence { group, .. } => Some(*group),
+            Call::Scan { group, from, until, .. } => (from < until).then_some(*group),
+            Call::Probe { run } => holder(run),
+            Call::Read { run } => holder(run).filter(|_| bytes(run) <= Run::MAX_BYTES),
+            Call::Trim { run } => holder(run).filter(|_| grant.access.may_write()),
+            Call::Write { run, data } => holder(run)
+                .filter(|_| grant.access.may_write() && bytes(run) <= Run::MAX_BYTES && bytes(run) == data.len()),
+        };
+        let is_usable = |group: &GroupId| self.groups.get(group).is_some_and(|group| group.code == volume.code);
+        Ok((id, group.filter(is_usable).ok_or(Failure::Invalid)?))
     }
 
     /// Takes a response from a server whose key the network has checked.
     pub fn handle_response(&mut self, from: ServerId, response: Response, clock: Clock) {
-        unimplemented!()
+        let Response { id, epoch, answer } = response;
+        let Some(peer) = self.shared.roster.get_mut(from) else { return };
+        peer.note_answer();
+        let is_stranger = answer == Answer::Refused(Refusal::Unacquainted);
+        peer.session = peer.session.wrapping_add(is_stranger.into());
+        match &answer {
+            Answer::Refused(Refusal::NewerEpoch(group)) => self.take_group(from, group, clock),
+            Answer::Refused(Refusal::Fenced(volume)) => self.take_fence(from, volume, clock),
+            _ => {}
+        }
+        self.restart_moved(clock);
+        let Some(task) = self.tasks.get_mut(&id.task).filter(|_| id.step != INTRODUCTION) else { return };
+        let group = &self.groups[&task.group];
+        let Some(member) = group.position_of(from).filter(|_| epoch == group.epoch) else { return };
+        let outstanding = &mut task.outstanding[usize::from(member)];
+        *outstanding = outstanding.saturating_sub(1);
+        if !std::mem::replace(&mut task.has_news, true) {
+            self.news.push(id.task);
+        }
+        let deserves_nudge = is_stranger && task.nudged.insert(member);
+        self.with_operation(id.task, clock, |operation, context| match deserves_nudge {
+            true => operation.repeat(context, Positions::only(member)),
+            false => operation.take(context, member, id.step, answer),
+        });
+    }
+
+    fn take_group(&mut self, from: ServerId, group: &Signed<Group>, clock: Clock) {
+        if self.groups.get(&group.claim().id).is_some_and(|known| known.revision < group.claim().revision) {
+            match group.clone().verify(&self.manager) {
+                Ok(group) => self.learn_group(group),
+                Err(_) => self.shared.accuse(from, Offence::Forgery, clock),
+            }
+        }
+    }
+
+    fn learn_group(&mut self, group: Verified<Group>) {
+        let known = self.groups.get(&group.id);
+        if known.is_some_and(|known| known.revision >= group.revision) {
+            return;
+        }
+        if known.is_some_and(|known| known.epoch != group.epoch) {
+            self.moved.push(group.id);
+            self.volumes.values_mut().for_each(|open| _ = open.shown.remove(&group.id));
+        }
+        self.shared.roster.learn(&group);
+        self.groups.insert(group.id, group);
+    }
+
+    /// Starts the calls of groups in a new epoch afresh. It comes before anything else is done with them.
+    fn restart_moved(&mut self, clock: Clock) {
+        while let Some(group) = self.moved.pop() {
+            self.tasks.retain(|_, task| task.group != group || !task.has_ended);
+            for call in self.calls_where(|task| task.group == group) {
+                self.with_operation(call, clock, |operation, context| {
+                    context.outstanding.fill(0);
+                    operation.begin(context);
+                });
+            }
+        }
+    }
+
+    fn take_fence(&mut self, from: ServerId, volume: &Signed<Volume>, clock: Clock) {
+        let claim = volume.claim();
+        let Some(open) = self.volumes.get_mut(&claim.id).filter(|open| !open.is_fenced) else { return };
+        if claim.deleted || claim.fence(open.grant.access) > open.grant.generation {
+            open.is_fenced = volume.clone().verify(&self.manager).is_ok();
+            match open.is_fenced {
+                true => self.shared.events.push_back(Event::Fenced(claim.id)),
+                false => self.shared.accuse(from, Offence::Forgery, clock),
+            }
+        }
     }
 
     /// The link to `server` broke or could not be made, so reads should avoid it.
-    pub fn handle_link_down(&mut self, server: ServerId, clock: Clock) {
-        unimplemented!()
+    pub fn handle_link_down(&mut self, server: ServerId, _clock: Clock) {
+        if let Some(peer) = self.shared.roster.get_mut(server) {
+            peer.is_down = true;
+            peer.session = peer.session.wrapping_add(1);
+        }
     }
 
     /// A link to `server` works again, so what it missed should be sent without waiting for a timer.
     pub fn handle_link_up(&mut self, server: ServerId, clock: Clock) {
-        unimplemented!()
+        self.restart_moved(clock);
+        let Some(peer) = self.shared.roster.get_mut(server).filter(|peer| peer.is_down) else { return };
+        peer.note_answer();
+        peer.session = peer.session.wrapping_add(1);
+        for call in self.calls_where(|task| !task.has_ended) {
+            self.with_operation(call, clock, |operation, context| {
+                if let Some(member) = context.group.position_of(server)
+                    && std::mem::take(&mut context.outstanding[usize::from(member)]) > 0
+                {
+                    operation.repeat(context, Positions::only(member));
+                }
+            });
+            self.news.push(call);
+        }
     }
 
     /// Acts on the inputs so far, and on the timers that are due.
     pub fn advance(&mut self, clock: Clock) {
-        unimplemented!()
+        self.restart_moved(clock);
+        let mut news = std::mem::take(&mut self.news);
+        news.drain(..).for_each(|call| self.advance_call(call, clock));
+        self.news = news;
+        if self.next_timer.is_some_and(|due| due <= clock.now) {
+            self.tasks.retain(|_, task| !task.has_ended || task.next_timer > clock.now);
+            self.calls_where(|task| task.next_timer <= clock.now).into_iter().for_each(|call| self.retry(call, clock));
+            let next = self.tasks.values().map(|task| task.next_timer).min();
+            self.next_timer = next.map(|next| next.max(clock.now + TIMER_GRAIN));
+        }
+    }
+
+    fn advance_call(&mut self, call: CallId, clock: Clock) {
+        let progress =
+            |operation: &mut dyn Operation, context: &mut Context| (operation.advance(context), operation.lingers());
+        let Some((result, lingers)) = self.with_operation(call, clock, progress) else { return };
+        let Some(task) = self.tasks.get_mut(&call) else { return };
+        task.has_news = false;
+        if let Some(result) = result {
+            let duration = clock.now.saturating_sub(task.started).min(self.usual_duration * 4 + FIRST_PAUSE);
+            self.usual_duration = (self.usual_duration * 7 + duration) / 8;
+            (task.has_ended, task.next_timer) = (true, clock.now + FIRST_PAUSE);
+            self.shared.events.push_back(Event::Ended(call, result));
+        }
+        if task.has_ended && !lingers {
+            self.tasks.remove(&call);
+        }
+    }
+
+    /// Asks again of the members that owe the call no answer, and of all if what they owe is overdue.
+    fn retry(&mut self, call: CallId, clock: Clock) {
+        let timeout = self.timeout();
+        let Some(task) = self.tasks.get_mut(&call) else { return };
+        if task.lost_at <= clock.now {
+            task.outstanding.fill(0);
+            task.lost_at = clock.now + clock.now.saturating_sub(task.started).clamp(timeout, LONGEST_TIMEOUT);
+        }
+        task.nudged = Positions::default();
+        task.pause = (task.pause * 2).min(LONGEST_PAUSE);
+        task.next_timer = clock.now + task.pause;
+        self.with_operation(call, clock, |operation, context| {
+            operation.lose_patience(context);
+            let idle = context.everyone().iter().filter(|&member| context.outstanding[usize::from(member)] == 0);
+            operation.repeat(context, idle.collect());
+        });
+        self.advance_call(call, clock);
+    }
+
+    fn timeout(&self) -> Duration {
+        (self.usual_duration * 6).clamp(SHORTEST_TIMEOUT, LONGEST_TIMEOUT)
+    }
+
+    fn calls_where(&self, test: impl Fn(&Task) -> bool) -> Vec<CallId> {
+        self.tasks.iter().filter(|(_, task)| test(task)).map(|(&call, _)| call).collect()
+    }
+
+    fn with_operation<T>(
+        &mut self,
+        call: CallId,
+        clock: Clock,
+        act: impl FnOnce(&mut dyn Operation, &mut Context) -> T,
+    ) -> Option<T> {
+        self.with_context(call, clock, |operation, context| Some(act(operation.as_deref_mut()?, context)))?
+    }
+
+    fn with_context<T>(
+        &mut self,
+        call: CallId,
+        clock: Clock,
+        act: impl FnOnce(&mut Option<Box<dyn Operation>>, &mut Context) -> T,
+    ) -> Option<T> {
+        let task = self.tasks.get_mut(&call)?;
+        let OpenVolume { volume, grant, shown, .. } = self.volumes.get_mut(&task.volume)?;
+        let (group, shown) = (self.groups.get(&task.group)?, shown.entry(task.group).or_default());
+        let (outstanding, shared) = (&mut task.outstanding, &mut self.shared);
+        Some(act(&mut task.operation, &mut Context { call, clock, volume, grant, group, shown, outstanding, shared }))
     }
 
     /// When to call [`Client::advance`] if nothing else happens.
     pub fn poll_timeout(&self) -> Option<Time> {
-        unimplemented!()
+        if self.moved.is_empty() { self.next_timer.filter(|_| !self.tasks.is_empty()) } else { Some(Time::ZERO) }
     }
 
     /// The next request to send. It may be dropped if the server is away or its queue is full.
     pub fn poll_request(&mut self) -> Option<(ServerId, Request)> {
-        unimplemented!()
+        self.shared.requests.pop_front()
     }
 
     /// The next event.
     pub fn poll_event(&mut self) -> Option<Event> {
-        unimplemented!()
+        self.shared.events.pop_front()
     }
 
     /// Where a server is, by the newest record that names it.
     pub fn endpoint(&self, server: ServerId) -> Option<&Endpoint> {
-        unimplemented!()
+        self.shared.roster.get(server).map(|peer| &peer.endpoint)
+    }
+}
+
+fn make_operation(call: Call, context: &mut Context) -> Box<dyn Operation> {
+    match call {
+        Call::Fence { .. } => Box::new(fence::Fence::default()),
+        Call::Read { run } => Box::new(read::Read::new(context, run)),
+        Call::Write { run, data } => Box::new(write::Write::new(context, run, Some(&data))),
+        Call::Trim { run } => Box::new(write::Write::new(context, run, None)),
+        Call::Probe { run } => Box::new(thin::Probe::new(context, run)),
+        Call::Scan { from, until, .. } => Box::new(thin::Scan::new(context, from, until)),
     }
 }

@@ -1,16 +1,49 @@
 //! A server's side of the protocol, in all of its groups.
-#![allow(unused_variables)]
+//!
+//! A request comes in at the `door`, and is answered by `serve` or `peers` from the `holdings`. In each group the server
+//! has a `place`, where it takes a term (`greeting`), compares itself with its peers (`survey`), catches up (`mend`,
+//! `finishing`), rebuilds pieces (`pull`) and drops abandoned writes (`sweep`).
 
+mod common;
+mod door;
+mod finishing;
+mod greeting;
+mod holdings;
+mod mend;
+mod notes;
+mod outbox;
+mod pager;
+mod peers;
+mod place;
+mod progress;
+mod pull;
+mod serve;
 mod settings;
 mod status;
+mod survey;
+mod sweep;
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use common::{Common, Echo, OWN_LINK};
+use holdings::Holdings;
+use notes::{GroupNote, Key, Notes};
+use outbox::Outbox;
+use place::{Place, seat_of};
 pub use settings::Settings;
 pub use status::{Counters, GroupStatus, Standing};
-use stonework_map::{Endpoint, Group, NodeKey, PublicKey, ServerId, Verified, Volume};
+use stonework_map::{
+    Endpoint, ExtentId, Grant, GrantId, Group, GroupId, NodeKey, PublicKey, ServerId, Verified, Volume,
+};
 
 use crate::storage::Storage;
-use crate::wire::{Request, Response};
-use crate::{Accusation, Clock, Time};
+use crate::wire::{Answer, Refusal, Request, Response};
+use crate::{Accusation, Clock, Culprit, Notice, Offence, Time};
+
+/// The most extents that one call of `advance` looks at for data to give up.
+const SLICE: usize = 256;
+/// Pending versions are looked over once in this many ticks.
+const SWEEP_TICKS: u32 = 5;
 
 /// Who sent a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,88 +70,329 @@ pub enum Output {
 /// Give it every input at hand, call [`Member::advance`] once, have the store sync, and drain its outputs; drain them
 /// again whenever the store's `durable` moves.
 pub struct Member<S> {
-    storage: S,
+    common: Common<S>,
+    /// The newest record of each group that it is in or has left.
+    records: BTreeMap<GroupId, Verified<Group>>,
+    /// Its part in each group that it is a member of.
+    places: BTreeMap<GroupId, Place>,
+    grants: BTreeMap<GrantId, Verified<Grant>>,
+    endpoints: BTreeMap<ServerId, Endpoint>,
+    acquaintances: BTreeSet<PublicKey>,
+    check: u64,
+    next_tick: Time,
+    ticks: u32,
+    /// The group that worked last, so that they take turns.
+    last_worked: GroupId,
 }
 
 impl<S: Storage> Member<S> {
     /// Starts on a disk that may be its own, an old one or an empty one. `seed` must be fresh for each start.
-    pub fn new(storage: S, key: NodeKey, manager: PublicKey, settings: Settings, seed: [u8; 32], clock: Clock) -> Self {
-        unimplemented!()
+    pub fn new(
+        mut storage: S,
+        key: NodeKey,
+        manager: PublicKey,
+        settings: Settings,
+        seed: [u8; 32],
+        clock: Clock,
+    ) -> Self {
+        let Notes { groups, volumes, extents } = Notes::load(&mut storage);
+        let next_tick = clock.now + settings.tick;
+        let common = Common {
+            holdings: Holdings::new(storage, extents, &settings, clock.now),
+            public_key: key.public(),
+            key,
+            manager,
+            settings,
+            clock,
+            volumes: BTreeMap::new(),
+            volumes_by_group: BTreeSet::new(),
+            discard_from: Some(ExtentId::default()),
+            last_note: 0,
+            throttled_until: Time::ZERO,
+            outputs: Outbox::new(),
+            echoes: Outbox::new(),
+            pair_keys: BTreeMap::new(),
+            next_task: u32::from_le_bytes([seed[0], seed[1], seed[2], seed[3]]),
+        };
+        let mut member = Self {
+            common,
+            records: BTreeMap::new(),
+            places: BTreeMap::new(),
+            grants: BTreeMap::new(),
+            endpoints: BTreeMap::new(),
+            acquaintances: BTreeSet::new(),
+            check: 0,
+            next_tick,
+            ticks: 0,
+            last_worked: GroupId::default(),
+        };
+        volumes
+            .into_iter()
+            .flat_map(|volume| volume.verified_before())
+            .for_each(|volume| member.common.index_volume(volume));
+        for GroupNote { record, notices, is_newcomer } in groups {
+            let Ok(group) = record.verified_before() else { continue };
+            if let Some(seat) = seat_of(&group, &member.common.public_key) {
+                let place = Place::new(&mut member.common, group.clone(), seat.position, notices, is_newcomer);
+                member.places.insert(group.id, place);
+            }
+            member.index_group(group);
+        }
+        member.handle_losses();
+        member
     }
 
     /// Takes a request.
     pub fn handle_request(&mut self, caller: Caller, request: Request, clock: Clock) {
-        unimplemented!()
+        self.common.clock = clock;
+        self.dispatch(caller, request);
     }
 
     /// Takes a response from a peer whose key the network has checked.
-    pub fn handle_response(&mut self, from: ServerId, response: Response, clock: Clock) {
-        unimplemented!()
+    pub fn handle_response(&mut self, from: ServerId, Response { id, epoch, answer }: Response, clock: Clock) {
+        self.common.clock = clock;
+        let is_genuine = match &answer {
+            Answer::Refused(Refusal::NewerEpoch(group)) => self.learn_signed_group(group).is_ok(),
+            Answer::Refused(Refusal::Fenced(volume)) if self.common.volumes.contains_key(&volume.claim().id) => {
+                self.common.learn_signed_volume(volume).is_ok()
+            }
+            _ => true,
+        };
+        if !is_genuine {
+            return self.common.accuse(Culprit::Server(from), Offence::Forgery);
+        }
+        if let Some(place) = self.places.get_mut(&GroupId((id.task >> 32) as u32))
+            && place.group.epoch == epoch
+        {
+            place.take(&mut self.common, from, id, answer);
+            place.greeting.release().into_iter().for_each(|(caller, request)| self.dispatch(caller, request));
+        }
+        self.handle_losses();
     }
 
     /// Takes a group's record from the manager. One that names this server nowhere makes it give up the group's data.
     pub fn handle_group(&mut self, group: Verified<Group>, clock: Clock) {
-        unimplemented!()
+        self.common.clock = clock;
+        if self.records.get(&group.id).is_none_or(|known| known.revision < group.revision) {
+            self.learn_group(group);
+        }
+    }
+
+    fn learn_group(&mut self, group: Verified<Group>) {
+        let common = &mut self.common;
+        let seat = seat_of(&group, &common.public_key);
+        let old = self.places.remove(&group.id);
+        let is_same_seat = |place: &Place| {
+            let old = &place.group.members[usize::from(place.position)];
+            seat.is_some_and(|seat| (seat.position, seat.since) == (old.position, old.since))
+        };
+        if let Some(mut place) = old.filter(is_same_seat) {
+            place.update(common, group.clone());
+            self.places.insert(group.id, place);
+        } else if let Some(seat) = seat {
+            let is_newcomer = seat.founding_disk != Some(common.holdings.storage.disk());
+            let notices = vec![Notice::default(); group.code.width()];
+            let mut place = Place::new(common, group.clone(), seat.position, notices, is_newcomer);
+            place.comparison.check(self.check);
+            place.save(common);
+            self.places.insert(group.id, place);
+        } else {
+            let note = GroupNote { record: group.signed().clone(), notices: Vec::new(), is_newcomer: true };
+            common.set_note(&Key::Group(group.id), &note);
+            common.discard_from = Some(ExtentId::default());
+        }
+        self.index_group(group);
+    }
+
+    fn index_group(&mut self, group: Verified<Group>) {
+        if group.seats().any(|seat| seat.endpoint.key == self.common.public_key) {
+            self.endpoints.extend(group.seats().map(|seat| (seat.endpoint.server, seat.endpoint.clone())));
+            self.acquaintances.extend(group.seats().map(|seat| seat.endpoint.key));
+        }
+        self.records.insert(group.id, group);
     }
 
     /// Takes a volume's record from the manager. One that says `deleted` makes it give up the volume's data.
     pub fn handle_volume(&mut self, volume: Verified<Volume>, clock: Clock) {
-        unimplemented!()
+        self.common.clock = clock;
+        self.common.learn_volume(volume);
     }
 
-    /// Compares everything with the peers now. [`GroupStatus::checked`] takes `number`, which should not fall, once a
+    /// Compares everything with the peers, if `number` is higher than the last. [`GroupStatus::checked`] takes it once a
     /// comparison that began after this call has left nothing lacking.
     pub fn check(&mut self, number: u64, clock: Clock) {
-        unimplemented!()
+        self.common.clock = clock;
+        self.check = self.check.max(number);
+        for place in self.places.values_mut() {
+            place.comparison.check(number);
+            place.is_stirred = true;
+        }
     }
 
     /// Changes the throttle on rebuilding.
     pub fn set_rebuild_rate(&mut self, bytes_per_second: Option<u64>) {
-        unimplemented!()
+        self.common.settings.rebuild_bytes_per_second = bytes_per_second;
     }
 
     /// Does a bounded share of the work that is due.
     pub fn advance(&mut self, clock: Clock) {
-        unimplemented!()
+        self.common.clock = clock;
+        self.take_echoes();
+        self.take_damage();
+        if self.next_tick <= clock.now {
+            self.tick();
+        }
+        let (is_throttled, last) = (self.common.is_throttled(), self.last_worked);
+        let has_work = |place: &Place| place.is_stirred || !is_throttled && place.has_backlog();
+        let later = self.places.range(last..).filter(|(group, _)| **group != last);
+        let next = later.chain(self.places.range(..=last)).find(|(_, place)| has_work(place)).map(|(group, _)| *group);
+        if let Some(place) = next.and_then(|group| self.places.get_mut(&group)) {
+            self.last_worked = place.group.id;
+            place.work(&mut self.common);
+        }
+        self.handle_losses();
+        self.discard();
+    }
+
+    fn take_echoes(&mut self) {
+        let clock = self.common.clock;
+        while let Some(echo) = self.common.echoes.pop(self.common.holdings.storage.durable()) {
+            match echo {
+                Echo::Request(request) => {
+                    self.dispatch(Caller { key: self.common.public_key, link: OWN_LINK }, request)
+                }
+                Echo::Response(response) => {
+                    if let Some(place) = self.places.get(&GroupId((response.id.task >> 32) as u32)) {
+                        self.handle_response(place.server(place.position), response, clock);
+                    }
+                }
+            }
+        }
+    }
+
+    fn place_of(&mut self, extent: ExtentId) -> Option<(&mut Place, &mut Common<S>)> {
+        let group = self.common.volumes.get(&extent.volume)?.group_of(extent.index);
+        Some((self.places.get_mut(&group)?, &mut self.common))
+    }
+
+    fn take_damage(&mut self) {
+        while let Some(extent) = self.common.holdings.poll_damage() {
+            if let Some((place, _)) = self.place_of(extent) {
+                place.pulls.want(extent);
+            }
+        }
+        self.handle_losses();
+    }
+
+    fn handle_losses(&mut self) {
+        while let Some(extent) = self.common.holdings.newly_lost.pop() {
+            if let Some((place, common)) = self.place_of(extent) {
+                place.handle_loss(common, extent);
+            }
+        }
+    }
+
+    fn tick(&mut self) {
+        let (now, settings) = (self.common.clock.now, &self.common.settings);
+        (self.next_tick, self.ticks) = (now + settings.tick, self.ticks.wrapping_add(1));
+        self.common.holdings.expire_recents(now.saturating_sub(settings.retention));
+        let mut released = Vec::new();
+        for place in self.places.values_mut().filter(|place| place.is_busy() || place.next_comparison() <= now) {
+            place.tick(&mut self.common);
+            released.append(&mut place.greeting.release());
+        }
+        released.into_iter().for_each(|(caller, request)| self.dispatch(caller, request));
+        if self.ticks.is_multiple_of(SWEEP_TICKS) {
+            self.begin_sweeps();
+        }
+    }
+
+    fn begin_sweeps(&mut self) {
+        let common = &mut self.common;
+        let mut abandoned = BTreeMap::<GroupId, Vec<_>>::new();
+        for (&(block, version), pending) in &common.holdings.pending {
+            if pending.since + common.settings.sweep_after <= common.clock.now
+                && let Some(volume) = common.volumes.get(&block.extent.volume)
+            {
+                let versions = abandoned.entry(volume.group_of(block.extent.index)).or_default();
+                versions.extend((versions.len() < sweep::MOST_VERSIONS).then_some((block, version)));
+            }
+        }
+        for (group, versions) in abandoned {
+            if let Some(place) =
+                self.places.get_mut(&group).filter(|place| place.sweep.is_none() && place.greeting.is_speaking())
+            {
+                place.begin_sweep(common, &versions);
+            }
+        }
+    }
+
+    /// Gives up, a slice at a time, the extents of deleted volumes and of groups that this server has left for good.
+    fn discard(&mut self) {
+        let common = &mut self.common;
+        for _ in 0..SLICE {
+            let Some(extent) = common.discard_from.take().and_then(|from| common.holdings.next_extent(from)) else {
+                return;
+            };
+            common.discard_from = Some(ExtentId { index: extent.index + 1, ..extent });
+            let has_left = |group: &Verified<Group>| group.seats().all(|seat| seat.endpoint.key != common.public_key);
+            let is_unwanted = |volume: &Verified<Volume>| {
+                volume.deleted || self.records.get(&volume.group_of(extent.index)).is_some_and(has_left)
+            };
+            if common.volumes.get(&extent.volume).is_some_and(is_unwanted) {
+                return common.holdings.discard(extent);
+            }
+        }
     }
 
     /// When to call [`Member::advance`] if nothing else happens.
     pub fn poll_timeout(&self) -> Option<Time> {
-        unimplemented!()
+        let (common, holdings) = (&self.common, &self.common.holdings);
+        if common.discard_from.is_some() || common.echoes.is_ready(holdings.storage.durable()) {
+            return Some(common.clock.now);
+        }
+        let for_place = |place: &Place| match () {
+            () if place.is_stirred || place.has_backlog() && !common.is_throttled() => common.clock.now,
+            () if place.has_backlog() => common.throttled_until.min(self.next_tick),
+            () if place.is_busy() => self.next_tick,
+            () => place.next_comparison().max(self.next_tick),
+        };
+        let for_versions = (holdings.has_recents() || !holdings.pending.is_empty()).then_some(self.next_tick);
+        self.places.values().map(for_place).chain(for_versions).min()
     }
 
     /// The next output.
     pub fn poll_output(&mut self) -> Option<Output> {
-        unimplemented!()
+        self.common.outputs.pop(self.common.holdings.storage.durable())
     }
 
     /// Where a peer is, by the newest record that names it.
     pub fn endpoint(&self, server: ServerId) -> Option<&Endpoint> {
-        unimplemented!()
+        self.endpoints.get(&server)
     }
 
     /// Whether `key` is a peer's or has shown a grant. The driver owes a stranger very little.
     pub fn knows(&self, key: &PublicKey) -> bool {
-        unimplemented!()
+        self.acquaintances.contains(key)
     }
 
     /// Its state in each group that it is a member of.
     pub fn groups(&self) -> Vec<GroupStatus> {
-        unimplemented!()
+        self.places.values().map(Place::status).collect()
     }
 
     /// Its counts.
     pub fn counters(&self) -> Counters {
-        unimplemented!()
+        self.common.holdings.counters()
     }
 
     /// The store, for the driver to sync, scrub and read ahead with.
     pub fn storage(&mut self) -> &mut S {
-        &mut self.storage
+        &mut self.common.holdings.storage
     }
 
     /// Stops, as in a crash.
     pub fn into_storage(self) -> S {
-        self.storage
+        self.common.holdings.storage
     }
 }

@@ -1,0 +1,69 @@
+//! What a client can be asked to do, and what comes of it.
+
+use bytes::Bytes;
+use stonework_map::{GroupId, VolumeId};
+
+use crate::{Accusation, BlockSet, Run};
+
+/// Names a call until it ends.
+pub type CallId = u64;
+
+/// Something to do on an open volume. A call asks again and again until it can end: it never times out.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Call {
+    /// Shows the grant to one of the volume's groups, and ends once m+f members have it. Older grants are then fenced.
+    Fence { volume: VolumeId, group: GroupId },
+    /// Reads a run of at most [`Run::MAX_BYTES`].
+    Read { run: Run },
+    /// Writes a run of at most [`Run::MAX_BYTES`].
+    Write { run: Run, data: Bytes },
+    /// Makes every block of a run, of any length, read as zeros. Each gets a version, written before or not.
+    Trim { run: Run },
+    /// Finds the blocks of a run, of any length, that may hold data. For the others it counts as a read of zeros.
+    Probe { run: Run },
+    /// Finds the extents of one group, from `from` and before `until`, that may hold data; it may stop early. For the
+    /// others it counts as a read of zeros.
+    Scan { volume: VolumeId, group: GroupId, from: u32, until: u32 },
+}
+
+/// What a call returns.
+#[derive(Clone, Debug, PartialEq)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Outcome {
+    /// Of a fence, a write or a trim.
+    Done,
+    /// Of a read, with the number of rounds that it took. A block is `unsettled` (by its index in the extent) if the
+    /// grant is exclusive and a write by an earlier holder could still surface. The holder must then shut out its own
+    /// writes to that block, read it again and, if it is still unsettled, write it back, before it tells anyone.
+    Read { data: Bytes, unsettled: Option<Box<BlockSet>>, rounds: u32 },
+    /// Of a probe: the blocks, by index in the extent, that may hold data.
+    Probed(Box<BlockSet>),
+    /// Of a scan: the extents that may hold data, of those before `until`, which is past `from`.
+    Scanned { extents: Vec<u32>, until: u32 },
+}
+
+/// Why a call ended without an outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// The volume was closed. A write may or may not take effect.
+    #[error("the volume is closed")]
+    Closed,
+    /// More than f servers have no room. Each block of the write has taken effect or never will.
+    #[error("the servers' disks are full")]
+    Full,
+    /// The call is outside the volume or its grant, or has the wrong length.
+    #[error("the call is outside the volume or its grant")]
+    Invalid,
+}
+
+/// What a client tells whoever drives it.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// A call has ended.
+    Ended(CallId, Result<Outcome, Failure>),
+    /// A server has proved that the volume's grant is revoked. Its calls stall until it is opened anew or closed.
+    Fenced(VolumeId),
+    /// A server did something wrong.
+    Accused(Accusation),
+}

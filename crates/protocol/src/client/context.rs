@@ -1,0 +1,160 @@
+//! What an operation sees of the client that runs it.
+
+use std::collections::VecDeque;
+
+use rand::Rng;
+use rand_chacha::ChaCha20Rng;
+use stonework_map::{Code, Grant, Group, Position, ServerId, Verified, Volume};
+use stonework_seal::MAX_WIDTH;
+
+use super::roster::{Peer, Roster, SHUN_LIAR};
+use super::{CallId, Event, Failure, Outcome};
+use crate::finish::Finish;
+use crate::wire::{Answer, Ask, Papers, Refusal, Request, RequestId};
+use crate::{Accusation, Clock, Culprit, Offence, Positions, Secret};
+
+/// The step of a Show that no operation waits for.
+pub(super) const INTRODUCTION: u32 = u32::MAX;
+
+/// One call, as a state machine. It sees only answers of the current epoch, from current members.
+pub(super) trait Operation: Send {
+    /// Sends the first requests; or forgets all that was heard and sends them again, in a new epoch.
+    fn begin(&mut self, context: &mut Context);
+
+    /// Takes note of an answer. The work that follows from it waits for `advance`, when more may have come.
+    fn take(&mut self, context: &mut Context, from: Position, step: u32, answer: Answer);
+
+    /// Asks `members` again for whatever is still wanted of them.
+    fn repeat(&mut self, context: &mut Context, members: Positions);
+
+    /// The call has waited long enough to stop hoping for the best case.
+    fn lose_patience(&mut self, _context: &mut Context) {}
+
+    /// Acts on the answers so far, and gives the result once there is one.
+    fn advance(&mut self, context: &mut Context) -> Option<Result<Outcome, Failure>>;
+
+    /// Whether it can still do good after its result, for a moment.
+    fn lingers(&self) -> bool {
+        false
+    }
+}
+
+/// What all of a client's calls share.
+pub(super) struct Shared {
+    pub roster: Roster,
+    pub requests: VecDeque<(ServerId, Request)>,
+    pub events: VecDeque<Event>,
+    pub rng: ChaCha20Rng,
+    pub last_stamp: u64,
+}
+
+impl Shared {
+    pub fn accuse(&mut self, server: ServerId, offence: Offence, clock: Clock) {
+        self.events.push_back(Event::Accused(Accusation { culprit: Culprit::Server(server), offence }));
+        if let Some(peer) = self.roster.get_mut(server).filter(|_| offence != Offence::Silent) {
+            peer.shun(clock.now + SHUN_LIAR);
+        }
+    }
+}
+
+pub(super) struct Context<'a> {
+    pub call: CallId,
+    pub clock: Clock,
+    pub volume: &'a Verified<Volume>,
+    pub grant: &'a Verified<Grant>,
+    pub group: &'a Verified<Group>,
+    /// For each member, its session when it was last shown the three records above.
+    pub shown: &'a mut [u32; MAX_WIDTH],
+    /// For each member, how many of this call's requests it has yet to answer.
+    pub outstanding: &'a mut [u16; MAX_WIDTH],
+    pub shared: &'a mut Shared,
+}
+
+impl Context<'_> {
+    pub fn code(&self) -> Code {
+        self.group.code
+    }
+
+    pub fn everyone(&self) -> Positions {
+        Positions::all(self.code().width())
+    }
+
+    fn server(&self, member: Position) -> ServerId {
+        self.group.members[usize::from(member)].endpoint.server
+    }
+
+    pub fn peer(&mut self, member: Position) -> &mut Peer {
+        let server = self.server(member);
+        self.shared.roster.get_mut(server).expect("the roster learns every group")
+    }
+
+    pub fn papers(&self) -> Ask {
+        let (volume, grant) = (Some(self.volume.signed().clone()), Some(self.grant.signed().clone()));
+        Ask::Show(Box::new(Papers { group: self.group.signed().clone(), volume, grant }))
+    }
+
+    /// Sends a request, after the records that it rests on if the member may not have seen them.
+    pub fn send(&mut self, member: Position, step: u32, ask: Ask) {
+        let now = self.clock.now;
+        let peer = self.peer(member);
+        let (session, is_silent) = (peer.session, peer.note_request(now));
+        if is_silent {
+            self.accuse(member, Offence::Silent);
+        }
+        let is_stranger = std::mem::replace(&mut self.shown[usize::from(member)], session) != session;
+        if is_stranger && !matches!(ask, Ask::Show(_)) {
+            self.push(member, INTRODUCTION, self.papers());
+        }
+        let outstanding = &mut self.outstanding[usize::from(member)];
+        *outstanding = outstanding.saturating_add(1);
+        self.push(member, step, ask);
+    }
+
+    fn push(&mut self, member: Position, step: u32, ask: Ask) {
+        let id = RequestId { task: self.call, step };
+        let request = Request { id, group: self.group.id, epoch: self.group.epoch, grant: Some(self.grant.id), ask };
+        self.shared.requests.push_back((self.server(member), request));
+    }
+
+    pub fn send_to(&mut self, members: Positions, step: u32, ask: &Ask) {
+        members.iter().for_each(|member| self.send(member, step, ask.clone()));
+    }
+
+    pub fn send_commits(&mut self, finish: &mut Finish, step: u32) {
+        while let Some((member, commit)) = finish.poll_commit() {
+            self.send(member, step, commit);
+        }
+    }
+
+    /// Hands `finish` an answer to a Prepare, a Vouch or a Commit.
+    pub fn feed(&mut self, finish: &mut Finish, from: Position, answer: Answer) {
+        match answer {
+            Answer::Tags { term, macs, .. } => {
+                if !finish.take_tags(from, term, macs) {
+                    self.accuse(from, Offence::Malformed);
+                }
+            }
+            Answer::Committed { starts } => finish.take_acknowledgement(from, starts),
+            Answer::Refused(Refusal::TooFewTags { forged, voided }) => {
+                let convicted = finish.take_refusal(from, forged, voided);
+                convicted.iter().for_each(|giver| self.accuse(giver, Offence::BadTags));
+            }
+            Answer::Refused(_) => {}
+            _ => self.accuse(from, Offence::Malformed),
+        }
+    }
+
+    pub fn accuse(&mut self, member: Position, offence: Offence) {
+        self.shared.accuse(self.server(member), offence, self.clock);
+    }
+
+    pub fn fresh_secret(&mut self) -> Secret {
+        Secret(self.shared.rng.random())
+    }
+
+    /// This client's clock, made monotonic. Another's stamp never moves it.
+    pub fn fresh_stamp(&mut self) -> u64 {
+        self.shared.last_stamp = self.shared.last_stamp.saturating_add(1).max(self.clock.wall_ns);
+        self.shared.last_stamp
+    }
+}

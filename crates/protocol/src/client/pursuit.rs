@@ -1,0 +1,325 @@
+//! The slow part of a read. Every open version at or above the floor is a candidate, and all are pursued at once,
+//! since a liar's may never finish.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use stonework_map::{BlockId, Position};
+use stonework_seal::{Offer, Wanted};
+
+use super::context::Context;
+use super::read::{Harvest, false_offerers};
+use super::reports::{Ballot, Reports};
+use crate::finish::{Finish, floor};
+use crate::wire::{Answer, Ask, Found, Refusal};
+use crate::{Offence, Opened, Positions, Run, RunVersion, Starts, Version};
+
+/// How many candidates one member may have put forward for a block. Its first and its latest are kept.
+const CANDIDATES_FOR_EACH_MEMBER: usize = 4;
+/// How many unanswered fetches are remembered for each member.
+const FETCHES_FOR_EACH_MEMBER: usize = 64;
+
+struct Candidate {
+    opened: Opened,
+    proposer: Position,
+    /// The round of the answer that made it known.
+    found_round: u32,
+    /// The latest round that contributed to it.
+    rounds: u32,
+    /// Those that have served a piece under exactly this version.
+    served: Positions,
+    pieces: Vec<Bytes>,
+    has_new_pieces: bool,
+    block: Option<Vec<u8>>,
+    /// Those at or above it, and the terms in which they said so.
+    reached: Positions,
+    starts: Vec<Starts>,
+    settled: Positions,
+    fetched: Positions,
+    heard: Positions,
+    /// With the step of its requests.
+    finish: Option<(u32, Finish)>,
+}
+
+impl Candidate {
+    fn new(width: usize, opened: Opened, proposer: Position, round: u32) -> Self {
+        let none = Positions::default();
+        Self {
+            opened,
+            proposer,
+            found_round: round,
+            rounds: round,
+            served: none,
+            pieces: vec![Bytes::new(); width],
+            has_new_pieces: false,
+            block: None,
+            reached: none,
+            starts: vec![Starts::default(); width],
+            settled: none,
+            fetched: none,
+            heard: none,
+            finish: None,
+        }
+    }
+
+    fn take_piece(&mut self, from: Position, piece: Bytes, round: u32) {
+        if self.block.is_none() && self.served.insert(from) {
+            self.pieces[usize::from(from)] = piece;
+            self.has_new_pieces = true;
+            self.rounds = self.rounds.max(round);
+        }
+    }
+
+    fn take_reached(&mut self, from: Position, starts: &Starts, round: u32, quorum: usize) {
+        if !self.is_complete(quorum) {
+            self.reached.insert(from);
+            self.starts[usize::from(from)].clone_from(starts);
+            self.rounds = self.rounds.max(round);
+        }
+    }
+
+    fn take_report(&mut self, from: Position, reports: &Reports, slot: u16, quorum: usize) {
+        let (report, version) = (reports.report(slot.into()), self.opened.version);
+        if report.committed.version >= version {
+            self.take_reached(from, &reports.starts, reports.round, quorum);
+        }
+        if report.committed.version == version {
+            self.heard.insert(from);
+            if report.piece_bytes > 0 || version.is_empty() {
+                self.take_piece(from, reports.shared_piece(slot.into()), reports.round);
+            }
+            if !report.unsettled {
+                self.settled.insert(from);
+            }
+        }
+    }
+
+    /// Whether m members are at or above it.
+    fn is_complete(&self, quorum: usize) -> bool {
+        self.reached.len() >= quorum
+            && Starts::believed(self.reached, |member| &self.starts[usize::from(member)]).len() >= quorum
+    }
+
+    /// Those that could still tell something new in answer to a Fetch.
+    fn worth_fetching(&self, everyone: Positions, quorum: usize) -> Positions {
+        let for_pieces = if self.block.is_none() { everyone - self.served } else { Positions::default() };
+        for_pieces | if self.is_complete(quorum) { Positions::default() } else { everyone - self.reached }
+    }
+
+    fn decode(&mut self, context: &mut Context) {
+        let code = context.code();
+        if self.block.is_some() || self.served.len() < code.data() || !std::mem::take(&mut self.has_new_pieces) {
+            return;
+        }
+        let mut block = vec![0; context.volume.block_len()];
+        if !self.opened.version.is_empty() {
+            let offer = |position| Offer { position, piece: &self.pieces[usize::from(position)] };
+            let offers: Vec<Offer> = self.served.iter().map(offer).collect();
+            let wanted = Wanted { digest: self.opened.version.digest, offers: &offers };
+            let verdict = code.recover(block.len(), &[wanted], &mut block)[0];
+            let liars = false_offerers(&offers, verdict.false_offers);
+            liars.iter().for_each(|liar| context.accuse(liar, Offence::FalseFragment));
+            if !verdict.recovered {
+                return;
+            }
+        }
+        self.block = Some(block);
+    }
+}
+
+struct Fetch {
+    step: u32,
+    round: u32,
+    wanted: Vec<(u16, Version)>,
+}
+
+/// The candidates for each block of a read that the first round left open.
+pub(super) struct Pursuits {
+    run: Run,
+    by_slot: BTreeMap<u16, Vec<Candidate>>,
+    /// For each member, the fetches that it has yet to answer.
+    fetches: Vec<VecDeque<Fetch>>,
+    /// The round of requests that are repeated after a wait.
+    retry_round: u32,
+    last_step: u32,
+}
+
+impl Pursuits {
+    /// Steps from here up are not Reads.
+    pub const FIRST_STEP: u32 = 1 << 16;
+
+    pub fn new(context: &mut Context, harvest: &Harvest, ballot: &Ballot) -> Box<Self> {
+        let by_slot = harvest.open.iter().map(|slot| (slot, Vec::new())).collect();
+        let fetches = (0..context.code().width()).map(|_| VecDeque::new()).collect();
+        let mut pursuits = Self { run: harvest.run, by_slot, fetches, retry_round: 0, last_step: Self::FIRST_STEP };
+        // The first pass finds the candidates, and the second shows each of them every report.
+        for _ in 0..2 {
+            ballot.iter().for_each(|(member, reports)| pursuits.take_reports(context, member, reports));
+        }
+        Box::new(pursuits)
+    }
+
+    pub fn take_reports(&mut self, context: &mut Context, from: Position, reports: &Reports) {
+        let (code, mut is_forger) = (context.code(), false);
+        for (&slot, candidates) in &mut self.by_slot {
+            let opened = reports.report(slot.into()).committed;
+            if !candidates.iter().any(|candidate| candidate.opened.version == opened.version) {
+                if opened.is_genuine() {
+                    make_room(candidates, from);
+                    candidates.push(Candidate::new(code.width(), opened, from, reports.round));
+                } else {
+                    is_forger = true;
+                }
+            }
+            candidates.iter_mut().for_each(|candidate| candidate.take_report(from, reports, slot, code.data()));
+        }
+        if is_forger {
+            context.accuse(from, Offence::Forgery);
+        }
+    }
+
+    pub fn take(&mut self, context: &mut Context, from: Position, step: u32, answer: Answer) {
+        let fetches = &mut self.fetches[usize::from(from)];
+        if let Some(fetch) = fetches.iter().position(|fetch| fetch.step == step).and_then(|at| fetches.remove(at)) {
+            let is_sound = match answer {
+                Answer::Fetched { starts, found, pieces } => {
+                    self.take_fetched(context, from, &fetch, &starts, &found, pieces).is_some()
+                }
+                other => matches!(other, Answer::Refused(_)),
+            };
+            if !is_sound {
+                context.accuse(from, Offence::Malformed);
+            }
+            return;
+        }
+        let is_its_own = |candidate: &&mut Candidate| candidate.finish.as_ref().is_some_and(|(own, _)| *own == step);
+        let Some(candidate) = self.by_slot.values_mut().flatten().find(is_its_own) else { return };
+        let round = candidate.found_round.max(self.retry_round) + 3;
+        match &answer {
+            Answer::Committed { starts } => candidate.take_reached(from, starts, round, context.code().data()),
+            // A member that vouches has rebuilt its piece, if it lacked it.
+            Answer::Tags { .. } if candidate.block.is_none() => candidate.fetched.remove(from),
+            Answer::Refused(Refusal::NotNow) => return,
+            _ => {}
+        }
+        if let Some((_, finish)) = &mut candidate.finish {
+            context.feed(finish, from, answer);
+        }
+    }
+
+    fn take_fetched(
+        &mut self,
+        context: &Context,
+        from: Position,
+        fetch: &Fetch,
+        starts: &Starts,
+        found: &[Found],
+        mut pieces: Bytes,
+    ) -> Option<()> {
+        (found.len() == fetch.wanted.len()).then_some(())?;
+        for ((index, version), found) in fetch.wanted.iter().zip(found) {
+            let length = found.piece_bytes.unwrap_or(0) as usize;
+            let piece = (length <= pieces.len()).then(|| pieces.split_to(length))?;
+            let mut candidates = self.by_slot.get_mut(&(index - self.run.first.index)).into_iter().flatten();
+            let Some(candidate) = candidates.find(|candidate| candidate.opened.version == *version) else { continue };
+            candidate.heard.insert(from);
+            if found.piece_bytes.is_some() {
+                candidate.take_piece(from, piece, fetch.round);
+            }
+            if found.reached {
+                candidate.take_reached(from, starts, fetch.round, context.code().data());
+            }
+        }
+        Some(())
+    }
+
+    pub fn repeat(&mut self, context: &mut Context, members: Positions, round: u32) {
+        self.retry_round = round;
+        for candidate in self.by_slot.values_mut().flatten() {
+            candidate.fetched = candidate.fetched - members;
+            if let Some((step, finish)) = &mut candidate.finish {
+                let for_pieces =
+                    if candidate.block.is_none() { members - candidate.served } else { Positions::default() };
+                context.send_to(members & finish.lacking() | for_pieces, *step, &finish.vouch());
+                finish.repeat(members);
+            }
+        }
+    }
+
+    /// Delivers the blocks that have a candidate which is decoded and complete, and pursues the others.
+    pub fn advance(&mut self, context: &mut Context, harvest: &mut Harvest, ballot: &Ballot, is_impatient: bool) {
+        let code = context.code();
+        let mut wanted = vec![(0, Vec::new()); code.width()];
+        for (slot, mut candidates) in std::mem::take(&mut self.by_slot) {
+            if !harvest.open.contains(slot) {
+                continue;
+            }
+            let first_reports = ballot.iter().map(|(_, reports)| reports.report(slot.into()).committed.version);
+            let floor = floor(code, first_reports).unwrap_or(Version::HIGHEST);
+            let mut eligible: Vec<_> = candidates.iter_mut().filter(|it| it.opened.version >= floor).collect();
+            eligible.iter_mut().for_each(|candidate| candidate.decode(context));
+            let ready = eligible.iter().filter(|it| it.block.is_some() && it.is_complete(code.data()));
+            if let Some(Candidate { opened, block: Some(block), settled, rounds, .. }) =
+                ready.min_by_key(|candidate| candidate.rounds)
+            {
+                harvest.block(slot).copy_from_slice(block);
+                harvest.deliver(context, slot, opened.version, *settled, *rounds);
+                continue;
+            }
+            let block = self.run.extent().block(self.run.first.index + slot);
+            for candidate in eligible {
+                for member in (candidate.worth_fetching(context.everyone(), code.data()) - candidate.fetched).iter() {
+                    candidate.fetched.insert(member);
+                    let (round, wanted) = &mut wanted[usize::from(member)];
+                    *round = self.retry_round.max(candidate.found_round + 1).max(*round);
+                    wanted.push((block.index, candidate.opened.version));
+                }
+                self.finish(context, block, candidate, is_impatient);
+            }
+            self.by_slot.insert(slot, candidates);
+        }
+        (0..).zip(wanted).for_each(|(member, (round, wanted))| self.fetch(context, member, round, &wanted));
+    }
+
+    /// Finishes the candidate, unless its writer is about to. One that cannot be decoded gets the same after a wait,
+    /// since a Vouch makes members rebuild their pieces from sources that a client does not ask.
+    fn finish(&mut self, context: &mut Context, block: BlockId, candidate: &mut Candidate, is_impatient: bool) {
+        let (code, Opened { version, secret }) = (context.code(), candidate.opened);
+        let has_heard_enough = candidate.heard.len() >= code.data() + code.faults();
+        let is_due = is_impatient || has_heard_enough && candidate.block.is_some();
+        if is_due && candidate.finish.is_none() && version != Version::UNWRITTEN {
+            let finish = Finish::new(code, RunVersion::single(block, &version), secret);
+            let step = self.next_step();
+            context.send_to(context.everyone(), step, &finish.vouch());
+            candidate.finish = Some((step, finish));
+        }
+        if let Some((step, finish)) = &mut candidate.finish {
+            context.send_commits(finish, *step);
+        }
+    }
+
+    fn fetch(&mut self, context: &mut Context, member: Position, round: u32, wanted: &[(u16, Version)]) {
+        for wanted in wanted.chunks(Run::MAX_BYTES / context.volume.block_len()) {
+            let step = self.next_step();
+            let fetches = &mut self.fetches[usize::from(member)];
+            if fetches.len() == FETCHES_FOR_EACH_MEMBER {
+                fetches.pop_front();
+            }
+            fetches.push_back(Fetch { step, round, wanted: wanted.to_vec() });
+            context.send(member, step, Ask::Fetch { extent: self.run.extent(), wanted: wanted.to_vec() });
+        }
+    }
+
+    fn next_step(&mut self) -> u32 {
+        self.last_step = (self.last_step + 1).clamp(Self::FIRST_STEP, u32::MAX - 1);
+        self.last_step
+    }
+}
+
+/// Drops the second of a member's candidates if it has too many, so that a liar cannot crowd out another's.
+fn make_room(candidates: &mut Vec<Candidate>, proposer: Position) {
+    let own: Vec<usize> = (0..candidates.len()).filter(|&at| candidates[at].proposer == proposer).collect();
+    if own.len() >= CANDIDATES_FOR_EACH_MEMBER {
+        candidates.remove(own[1]);
+    }
+}

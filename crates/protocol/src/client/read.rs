@@ -1,0 +1,277 @@
+//! A read: one round if m members agree, and a pursuit of each block on which they do not.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use stonework_map::{Access, Position};
+use stonework_seal::{Offer, Wanted};
+
+use super::context::{Context, Operation};
+use super::pursuit::Pursuits;
+use super::reports::{Ballot, Reports, Vote};
+use super::{Failure, Outcome};
+use crate::wire::{Answer, Ask};
+use crate::{BlockSet, Offence, Positions, Run, Version};
+
+/// How long a member that cannot answer reads is asked last.
+const SHUN_UNREADY: Duration = Duration::from_millis(200);
+
+type Offers<'a> = SmallVec<[Offer<'a>; 10]>;
+
+/// The result as it fills up. Blocks go by their slot, which counts from the start of the run.
+pub(super) struct Harvest {
+    pub run: Run,
+    block_len: usize,
+    data: Vec<u8>,
+    /// The slots that have no value yet.
+    pub open: BlockSet,
+    open_count: usize,
+    /// Slots whose value is known but not yet known to be settled, with the members that said it is.
+    doubtful: BTreeMap<u16, (Version, Positions)>,
+    rounds: u32,
+}
+
+impl Harvest {
+    pub fn block(&mut self, slot: u16) -> &mut [u8] {
+        &mut self.data[usize::from(slot) * self.block_len..][..self.block_len]
+    }
+
+    /// The block's bytes are in place, or the version is empty.
+    pub fn deliver(&mut self, context: &Context, slot: u16, version: Version, settled: Positions, rounds: u32) {
+        if version.is_empty() {
+            self.block(slot).fill(0);
+        }
+        self.open.remove(slot);
+        self.open_count -= 1;
+        self.rounds = self.rounds.max(rounds);
+        let is_inherited =
+            context.grant.access == Access::Exclusive && version.rank.generation < context.grant.generation;
+        if is_inherited && settled.len() < context.code().data() {
+            self.doubtful.insert(slot, (version, settled));
+        }
+    }
+}
+
+pub(super) struct Read {
+    harvest: Harvest,
+    ballot: Ballot,
+    asked: Positions,
+    /// The round of the latest Read sent. A Read's step is its round.
+    round: u32,
+    has_news: bool,
+    is_impatient: bool,
+    pursuits: Option<Box<Pursuits>>,
+}
+
+impl Read {
+    pub fn new(context: &Context, run: Run) -> Self {
+        let (block_len, count) = (context.volume.block_len(), usize::from(run.count));
+        let (data, open, doubtful) = (vec![0; block_len * count], (0..run.count).collect(), BTreeMap::new());
+        Self {
+            harvest: Harvest { run, block_len, data, open, open_count: count, doubtful, rounds: 1 },
+            ballot: Ballot::new(context.code().width()),
+            asked: Positions::default(),
+            round: 0,
+            has_news: false,
+            is_impatient: false,
+            pursuits: None,
+        }
+    }
+
+    fn ask(&mut self, context: &mut Context, members: Positions) {
+        if !members.is_empty() {
+            self.round = (self.round + 1).min(Pursuits::FIRST_STEP - 1);
+            self.asked = self.asked | members;
+            context.send_to(members, self.round, &Ask::Read { run: self.harvest.run, with_pieces: true });
+        }
+    }
+
+    fn ask_the_rest(&mut self, context: &mut Context) {
+        self.ask(context, context.everyone() - self.asked);
+    }
+
+    /// Delivers every open block for which m first reports agree, and come with consistent fragments.
+    fn count_votes(&mut self, context: &mut Context) {
+        let (code, open) = (context.code(), self.harvest.open);
+        let mut unchecked: SmallVec<[(u16, Vote); 1]> = SmallVec::new();
+        let mut last_vote = None;
+        for slot in (0..self.harvest.run.count).filter(|&slot| open.contains(slot)) {
+            let Some(vote) = self.ballot.winner(slot.into(), code.data()) else { continue };
+            if last_vote.is_none_or(|(_, last): (u16, Vote)| vote.voters.len() < last.voters.len()) {
+                last_vote = Some((slot, vote));
+            }
+            let offers = offers(&self.ballot, slot, vote.voters);
+            let has_spare = offers.len() >= code.data() + code.faults();
+            if vote.version.is_empty() || has_spare && code.decode_unanimous(&offers, self.harvest.block(slot)) {
+                self.harvest.deliver(context, slot, vote.version, vote.settled, self.rounds_of(vote));
+            } else if offers.len() >= code.data() {
+                unchecked.push((slot, vote));
+            }
+        }
+        for neighbours in unchecked.chunk_by(|(left, _), (right, _)| left + 1 == *right) {
+            self.check_and_deliver(context, neighbours);
+        }
+        if let Some((slot, vote)) = last_vote {
+            self.judge(context, slot, vote);
+        }
+    }
+
+    /// Checks the fragments of neighbouring blocks against their seals, in one pass.
+    fn check_and_deliver(&mut self, context: &mut Context, votes: &[(u16, Vote)]) {
+        let block_len = self.harvest.block_len;
+        let offered: SmallVec<[Offers; 1]> =
+            votes.iter().map(|(slot, vote)| offers(&self.ballot, *slot, vote.voters)).collect();
+        let wanted: SmallVec<[Wanted; 1]> = votes
+            .iter()
+            .zip(&offered)
+            .map(|((_, vote), offers)| Wanted { digest: vote.version.digest, offers })
+            .collect();
+        let blocks = &mut self.harvest.data[usize::from(votes[0].0) * block_len..][..votes.len() * block_len];
+        let verdicts = context.code().recover(block_len, &wanted, blocks);
+        let mut liars = Positions::default();
+        for ((&(slot, vote), offers), verdict) in votes.iter().zip(&offered).zip(verdicts) {
+            liars = liars | false_offerers(offers, verdict.false_offers);
+            if verdict.recovered {
+                let rounds = self.rounds_of(vote);
+                self.harvest.deliver(context, slot, vote.version, vote.settled, rounds);
+            }
+        }
+        liars.iter().for_each(|liar| context.accuse(liar, Offence::FalseFragment));
+    }
+
+    fn rounds_of(&self, vote: Vote) -> u32 {
+        vote.voters.iter().map(|voter| self.ballot.of(voter).round).max().unwrap_or(1)
+    }
+
+    /// Notes who agreed with the vote on one block, so that later reads ask them first.
+    fn judge(&self, context: &mut Context, slot: u16, vote: Vote) {
+        let now = context.clock.now;
+        for (member, reports) in self.ballot.iter() {
+            let report = reports.report(slot.into());
+            if vote.voters.contains(member) {
+                if vote.version != Version::UNWRITTEN {
+                    context.peer(member).note_agreement();
+                }
+                continue;
+            }
+            // In a race, those that are behind hold the newer version as a pending one.
+            let suspicion = match report.committed.version < vote.version {
+                true => (!report.unsettled).then_some(Offence::Forgot),
+                false => (vote.settled == vote.voters).then_some(Offence::Invented),
+            };
+            if let Some(offence) = context.peer(member).note_outvoted(suspicion, now) {
+                context.accuse(member, offence);
+            }
+        }
+    }
+
+    /// Whether answers still to come could show a doubtful block to be settled, which would spare a write.
+    fn awaits_settling(&mut self, context: &Context) -> bool {
+        let (ballot, quorum) = (&self.ballot, context.code().data());
+        self.harvest.doubtful.retain(|&slot, (version, settled)| {
+            for (member, reports) in ballot.iter() {
+                let report = reports.report(slot.into());
+                if report.committed.version == *version && !report.unsettled {
+                    settled.insert(member);
+                }
+            }
+            settled.len() < quorum
+        });
+        let silent = (context.everyone() - ballot.answered).len();
+        !self.is_impatient && self.harvest.doubtful.values().any(|(_, settled)| settled.len() + silent >= quorum)
+    }
+}
+
+fn offers(ballot: &Ballot, slot: u16, voters: Positions) -> Offers<'_> {
+    let offer = |position| Offer { position, piece: ballot.of(position).piece(slot.into()) };
+    voters.iter().map(offer).filter(|offer| !offer.piece.is_empty()).collect()
+}
+
+pub(super) fn false_offerers(offers: &[Offer], false_offers: u64) -> Positions {
+    (0..64).zip(offers).filter(|(bit, _)| false_offers >> bit & 1 == 1).map(|(_, offer)| offer.position).collect()
+}
+
+impl Operation for Read {
+    fn begin(&mut self, context: &mut Context) {
+        let code = context.code();
+        if !self.asked.is_empty() {
+            (self.ballot, self.asked, self.pursuits) = (Ballot::new(code.width()), Positions::default(), None);
+        }
+        let best = context.shared.roster.best(context.group, code.data() + code.faults(), context.clock.now);
+        self.ask(context, best);
+    }
+
+    fn take(&mut self, context: &mut Context, from: Position, step: u32, answer: Answer) {
+        if step >= Pursuits::FIRST_STEP {
+            if let Some(pursuits) = &mut self.pursuits {
+                pursuits.take(context, from, step, answer);
+            }
+            return;
+        }
+        let reports = match answer {
+            Answer::Reports { starts, reports, pieces } => {
+                Reports::new(self.harvest.run.count, step, starts, reports, pieces)
+            }
+            Answer::Refused(_) => {
+                let until = context.clock.now + SHUN_UNREADY;
+                context.peer(from).shun(until);
+                return self.ask_the_rest(context);
+            }
+            _ => None,
+        };
+        let Some(reports) = reports else {
+            context.accuse(from, Offence::Malformed);
+            return self.ask_the_rest(context);
+        };
+        if let Some(pursuits) = &mut self.pursuits {
+            pursuits.take_reports(context, from, &reports);
+        }
+        if !self.ballot.answered.contains(from) {
+            self.ballot.insert(from, reports);
+            self.has_news = true;
+        }
+    }
+
+    fn repeat(&mut self, context: &mut Context, members: Positions) {
+        match &mut self.pursuits {
+            Some(pursuits) => {
+                pursuits.repeat(context, members, self.round + 1);
+                self.ask(context, members);
+            }
+            None => self.ask(context, members - self.ballot.answered),
+        }
+    }
+
+    fn lose_patience(&mut self, context: &mut Context) {
+        self.is_impatient = true;
+        self.ask_the_rest(context);
+    }
+
+    fn advance(&mut self, context: &mut Context) -> Option<Result<Outcome, Failure>> {
+        if self.harvest.open_count > 0 {
+            if self.ballot.answered.len() < context.code().data() {
+                return None;
+            }
+            if std::mem::take(&mut self.has_news) {
+                self.count_votes(context);
+            }
+        }
+        if self.harvest.open_count > 0 {
+            self.ask_the_rest(context);
+            let pursuits = self.pursuits.get_or_insert_with(|| Pursuits::new(context, &self.harvest, &self.ballot));
+            pursuits.advance(context, &mut self.harvest, &self.ballot, self.is_impatient);
+        }
+        if self.harvest.open_count > 0 {
+            return None;
+        }
+        if self.awaits_settling(context) {
+            self.ask_the_rest(context);
+            return None;
+        }
+        let Harvest { run, data, doubtful, rounds, .. } = &mut self.harvest;
+        let unsettled = || Box::new(doubtful.keys().map(|slot| run.first.index + slot).collect());
+        let unsettled = (!doubtful.is_empty()).then(unsettled);
+        Some(Ok(Outcome::Read { data: std::mem::take(data).into(), unsettled, rounds: *rounds }))
+    }
+}

@@ -1,0 +1,121 @@
+//! One member's answer to a Read, and the count of votes among several.
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use stonework_map::Position;
+
+use crate::wire::Report;
+use crate::{Positions, Starts, Version};
+
+/// An answer whose lengths add up.
+pub(super) struct Reports {
+    pub starts: Starts,
+    /// The round of the request that it answers.
+    pub round: u32,
+    reports: Vec<Report>,
+    pieces: Bytes,
+    /// Where each block's piece ends.
+    ends: SmallVec<[u32; 4]>,
+}
+
+impl Reports {
+    pub fn new(count: u16, round: u32, starts: Starts, reports: Vec<Report>, pieces: Bytes) -> Option<Self> {
+        let mut end = 0_u32;
+        let ends = reports.iter().map(|report| {
+            end = end.checked_add(report.piece_bytes)?;
+            Some(end)
+        });
+        let ends = ends.collect::<Option<_>>()?;
+        (reports.len() == usize::from(count) && end as usize == pieces.len()).then_some(Self {
+            starts,
+            round,
+            reports,
+            pieces,
+            ends,
+        })
+    }
+
+    /// `slot` counts from the start of the run.
+    pub fn report(&self, slot: usize) -> &Report {
+        &self.reports[slot]
+    }
+
+    /// Empty if none came.
+    pub fn piece(&self, slot: usize) -> &[u8] {
+        let end = self.ends[slot] as usize;
+        &self.pieces[end - self.reports[slot].piece_bytes as usize..end]
+    }
+
+    pub fn shared_piece(&self, slot: usize) -> Bytes {
+        self.pieces.slice_ref(self.piece(slot))
+    }
+}
+
+/// The members that report one version of one block.
+#[derive(Clone, Copy)]
+pub(super) struct Vote {
+    pub version: Version,
+    pub voters: Positions,
+    /// Those of them that hold nothing higher.
+    pub settled: Positions,
+}
+
+/// Each member's first answer.
+pub(super) struct Ballot {
+    answers: Vec<Option<Reports>>,
+    pub answered: Positions,
+    /// The last question put to `believed`, and its answer: the blocks of a run mostly have the same voters.
+    memo: (Positions, usize),
+}
+
+impl Ballot {
+    pub fn new(width: usize) -> Self {
+        let none = Positions::default();
+        Self { answers: (0..width).map(|_| None).collect(), answered: none, memo: (none, 0) }
+    }
+
+    pub fn insert(&mut self, from: Position, reports: Reports) {
+        self.answers[usize::from(from)] = Some(reports);
+        self.answered.insert(from);
+        self.memo = (Positions::default(), 0);
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Position, &Reports)> {
+        (0..).zip(&self.answers).filter_map(|(member, reports)| Some((member, reports.as_ref()?)))
+    }
+
+    /// `member` has answered.
+    pub fn of(&self, member: Position) -> &Reports {
+        self.answers[usize::from(member)].as_ref().expect("only members that answered are looked up")
+    }
+
+    /// The version of the block that `quorum` members report, if their answers do not void each other.
+    pub fn winner(&mut self, slot: usize, quorum: usize) -> Option<Vote> {
+        let mut uncounted = self.answered;
+        while uncounted.len() >= quorum {
+            let version = self.of(uncounted.iter().next()?).report(slot).committed.version;
+            let mut vote = Vote { version, voters: Positions::default(), settled: Positions::default() };
+            for member in uncounted.iter() {
+                let report = self.of(member).report(slot);
+                if report.committed.version == version {
+                    vote.voters.insert(member);
+                    if !report.unsettled {
+                        vote.settled.insert(member);
+                    }
+                }
+            }
+            if vote.voters.len() >= quorum {
+                return (self.believed(vote.voters) >= quorum).then_some(vote);
+            }
+            uncounted = uncounted - vote.voters;
+        }
+        None
+    }
+
+    fn believed(&mut self, voters: Positions) -> usize {
+        if self.memo.0 != voters {
+            self.memo = (voters, Starts::believed(voters, |member| &self.of(member).starts).len());
+        }
+        self.memo.1
+    }
+}

@@ -1,0 +1,124 @@
+//! What a client thinks of each server. It decides whom to ask first, and never what to believe.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use stonework_map::{Endpoint, Group, Position, ServerId};
+
+use crate::{Offence, Positions, Time};
+
+/// A server that has answered nothing for this long is asked last.
+const SLOW: Duration = Duration::from_millis(20);
+/// A server that has answered nothing for this long, though asked often, is reported.
+const SILENT: Duration = Duration::from_secs(5);
+const SILENT_REQUESTS: u32 = 32;
+/// How long a server is asked last after a lie.
+pub(super) const SHUN_LIAR: Duration = Duration::from_secs(10);
+/// Each disagreement adds four to a score and each agreement takes one off, so a rare race never reaches this.
+const SCORE_LIMIT: u32 = 64;
+
+/// One server.
+pub(super) struct Peer {
+    pub endpoint: Endpoint,
+    /// Rises whenever the server may have forgotten what it was shown.
+    pub session: u32,
+    pub is_down: bool,
+    /// When the first request went out since its last answer, and how many have.
+    unanswered: Option<(Time, u32)>,
+    shunned_until: Time,
+    outvoted_score: u32,
+    suspicious_score: u32,
+}
+
+impl Peer {
+    /// True if it has just become worth reporting as silent.
+    pub fn note_request(&mut self, now: Time) -> bool {
+        let (since, count) = self.unanswered.get_or_insert((now, 0));
+        *count = count.saturating_add(1);
+        let silent = !self.is_down && *count > SILENT_REQUESTS && now.saturating_sub(*since) > SILENT;
+        if silent {
+            self.unanswered = Some((now - SLOW, 0));
+        }
+        silent
+    }
+
+    pub fn note_answer(&mut self) {
+        self.unanswered = None;
+        self.is_down = false;
+    }
+
+    pub fn note_agreement(&mut self) {
+        self.outvoted_score = self.outvoted_score.saturating_sub(1);
+        self.suspicious_score = self.suspicious_score.saturating_sub(1);
+    }
+
+    /// It reported another version than m others. `suspicion` says why a race is an unlikely excuse, and comes back if
+    /// that keeps happening.
+    pub fn note_outvoted(&mut self, suspicion: Option<Offence>, now: Time) -> Option<Offence> {
+        self.outvoted_score = (self.outvoted_score + 4).min(SCORE_LIMIT);
+        self.shun(now + Duration::from_millis(4 << (self.outvoted_score / 8)));
+        self.suspicious_score += if suspicion.is_some() { 4 } else { 0 };
+        (self.suspicious_score >= SCORE_LIMIT).then(|| self.suspicious_score = 0).and(suspicion)
+    }
+
+    pub fn shun(&mut self, until: Time) {
+        self.shunned_until = self.shunned_until.max(until);
+    }
+
+    /// Lower is better; zero if there is nothing against it.
+    fn handicap(&self, now: Time) -> Duration {
+        let waited = self.unanswered.map_or(Duration::ZERO, |(since, _)| now.saturating_sub(since));
+        match self.shunned_until.saturating_sub(now) {
+            _ if self.is_down => Duration::MAX,
+            shunned if waited >= SLOW => shunned.max(waited),
+            shunned => shunned,
+        }
+    }
+}
+
+/// Every server that a group record has named.
+#[derive(Default)]
+pub(super) struct Roster(BTreeMap<ServerId, Peer>);
+
+impl Roster {
+    pub fn learn(&mut self, group: &Group) {
+        for Endpoint { server, key, address } in group.members.iter().map(|seat| &seat.endpoint) {
+            let endpoint = Endpoint { server: *server, key: *key, address: address.clone() };
+            match self.0.get_mut(server) {
+                Some(peer) => peer.endpoint = endpoint,
+                None => {
+                    let (session, shunned_until) = (1, Time::ZERO);
+                    let (is_down, unanswered, outvoted_score, suspicious_score) = (false, None, 0, 0);
+                    let peer = Peer {
+                        endpoint,
+                        session,
+                        is_down,
+                        unanswered,
+                        shunned_until,
+                        outvoted_score,
+                        suspicious_score,
+                    };
+                    self.0.insert(*server, peer);
+                }
+            }
+        }
+    }
+
+    pub fn get(&self, server: ServerId) -> Option<&Peer> {
+        self.0.get(&server)
+    }
+
+    pub fn get_mut(&mut self, server: ServerId) -> Option<&mut Peer> {
+        self.0.get_mut(&server)
+    }
+
+    /// The `count` members most likely to answer soon and truly. Data positions go first, since they need no decoding.
+    pub fn best(&self, group: &Group, count: usize, now: Time) -> Positions {
+        let handicap = |server| self.get(server).map_or(Duration::MAX, |peer| peer.handicap(now));
+        let mut ranked: SmallVec<[(Duration, Position); 12]> =
+            group.members.iter().map(|seat| (handicap(seat.endpoint.server), seat.position)).collect();
+        ranked.sort_unstable();
+        ranked.iter().take(count).map(|&(_, position)| position).collect()
+    }
+}

@@ -1,0 +1,138 @@
+//! What a server's groups have in common: its store, its keys, the volumes' records and the way out.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use stonework_map::{BadRecord, ExtentId, GroupId, NodeKey, PublicKey, ServerId, Signed, Verified, Volume, VolumeId};
+
+use super::holdings::Holdings;
+use super::notes::{self, Key};
+use super::outbox::Outbox;
+use super::{Caller, Output, Settings};
+use crate::storage::{Sequence, Storage};
+use crate::tag::PairKeys;
+use crate::wire::{Answer, Request, RequestId, Response};
+use crate::{Accusation, Clock, Culprit, Offence};
+
+/// The link on which a member asks itself.
+pub(super) const OWN_LINK: u64 = u64::MAX;
+
+/// A message from a member to itself, which is one of the n like any other.
+pub(super) enum Echo {
+    Request(Request),
+    Response(Response),
+}
+
+/// Where the answer to a request goes.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ReplyTo {
+    pub caller: Caller,
+    pub id: RequestId,
+    pub epoch: stonework_map::Epoch,
+}
+
+pub(super) struct Common<S> {
+    pub holdings: Holdings<S>,
+    pub key: NodeKey,
+    pub public_key: PublicKey,
+    pub manager: PublicKey,
+    pub settings: Settings,
+    pub clock: Clock,
+    pub volumes: BTreeMap<VolumeId, Verified<Volume>>,
+    pub volumes_by_group: BTreeSet<(GroupId, VolumeId)>,
+    /// Where to go on looking for data to give up, if there may be any.
+    pub discard_from: Option<ExtentId>,
+    /// The latest change to a group's or a volume's note. Every answer rests on it.
+    pub last_note: Sequence,
+    /// Background repair waits until then.
+    pub throttled_until: Duration,
+    pub outputs: Outbox<Output>,
+    pub echoes: Outbox<Echo>,
+    pub pair_keys: BTreeMap<PublicKey, PairKeys>,
+    pub next_task: u32,
+}
+
+impl<S: Storage> Common<S> {
+    /// An id for requests to peers. It names the group, so that an answer finds its way back.
+    pub fn new_task(&mut self, group: GroupId) -> u64 {
+        self.next_task = self.next_task.wrapping_add(1);
+        u64::from(group.0) << 32 | u64::from(self.next_task)
+    }
+
+    pub fn pair_keys(&mut self, peer: &PublicKey) -> PairKeys {
+        self.pair_keys.entry(*peer).or_insert_with(|| PairKeys::new(&self.key, peer)).clone()
+    }
+
+    pub fn set_note(&mut self, key: &Key, value: &impl borsh::BorshSerialize) {
+        notes::set(&mut self.holdings.storage, key, value);
+        self.last_note = self.holdings.storage.written();
+    }
+
+    /// Answers once every change so far is durable.
+    pub fn reply(&mut self, to: ReplyTo, answer: Answer) {
+        self.reply_after(self.holdings.storage.written(), to, answer);
+    }
+
+    /// Answers once the change `rests_on` is durable.
+    pub fn reply_after(&mut self, rests_on: Sequence, to: ReplyTo, answer: Answer) {
+        let (rests_on, response) = (rests_on.max(self.last_note), Response { id: to.id, epoch: to.epoch, answer });
+        match to.caller.link {
+            OWN_LINK => self.echoes.push(rests_on, Echo::Response(response)),
+            link => self.outputs.push(rests_on, Output::Respond(link, response)),
+        }
+    }
+
+    pub fn ask(&mut self, peer: ServerId, request: Request) {
+        self.outputs.push(self.last_note, Output::Ask(peer, request));
+    }
+
+    pub fn accuse(&mut self, culprit: Culprit, offence: Offence) {
+        self.outputs.push(0, Output::Accused(Accusation { culprit, offence }));
+    }
+
+    /// Takes a volume's record from anyone, if it is newer than the one at hand.
+    pub fn learn_signed_volume(&mut self, volume: &Signed<Volume>) -> Result<(), BadRecord> {
+        if self.is_news(volume.claim()) {
+            self.learn_volume(volume.clone().verify(&self.manager)?);
+        }
+        Ok(())
+    }
+
+    pub fn learn_volume(&mut self, volume: Verified<Volume>) {
+        if self.is_news(&volume) {
+            self.set_note(&Key::Volume(volume.id), volume.signed());
+            self.index_volume(volume);
+        }
+    }
+
+    fn is_news(&self, volume: &Volume) -> bool {
+        self.volumes.get(&volume.id).is_none_or(|known| known.revision < volume.revision)
+    }
+
+    pub fn index_volume(&mut self, volume: Verified<Volume>) {
+        self.volumes_by_group.extend(volume.groups.iter().map(|&group| (group, volume.id)));
+        if volume.deleted {
+            self.discard_from = Some(ExtentId::default());
+        }
+        self.volumes.insert(volume.id, volume);
+    }
+
+    /// The extent's volume, if it is not deleted and `group` holds that extent of it.
+    pub fn volume_of(&self, extent: ExtentId, group: GroupId) -> Option<&Verified<Volume>> {
+        self.volumes.get(&extent.volume).filter(|volume| !volume.deleted && volume.group_of(extent.index) == group)
+    }
+
+    pub fn is_throttled(&self) -> bool {
+        self.settings.rebuild_bytes_per_second.is_some() && self.throttled_until > self.clock.now
+    }
+
+    /// Counts background repair against the throttle.
+    pub fn spend(&mut self, bytes: usize) {
+        if let Some(rate) = self.settings.rebuild_bytes_per_second {
+            let cost = Duration::from_secs_f64(bytes as f64 / rate.max(1024) as f64);
+            // A little credit makes up for timers that fire late.
+            let earliest = self.clock.now.saturating_sub(Duration::from_millis(5));
+            self.throttled_until = self.throttled_until.max(earliest) + cost;
+        }
+    }
+}

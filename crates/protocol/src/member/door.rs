@@ -1,0 +1,204 @@
+//! Every request comes in here: its epoch, its grant and its bounds are checked before anything is done for it.
+
+use stonework_map::{Access, ExtentId, Grant, Group, GroupId, Position, Signed, Verified, Volume, VolumeId};
+
+use super::common::ReplyTo;
+use super::place::seat_of;
+use super::serve::{self, Denial, Served};
+use super::{Caller, Member};
+use crate::storage::Storage;
+use crate::wire::{Answer, Ask, Papers, Refusal, Request};
+use crate::{Culprit, Offence};
+
+/// The most grants that are remembered. A client whose grant was forgotten shows it again.
+const MOST_GRANTS: usize = 1 << 17;
+
+/// In what right a caller asks.
+#[derive(Clone, Copy)]
+enum Right {
+    Client(VolumeId, Access),
+    Member(Position),
+}
+
+/// The volume that a request is about; and its extent and the end of its blocks there, if it names any.
+fn scope(ask: &Ask) -> Result<(VolumeId, Option<(ExtentId, u16)>), Denial> {
+    let run = match ask {
+        Ask::Prepare { version, .. } | Ask::Commit { version, .. } | Ask::Vouch { version, .. } => version.run(),
+        Ask::Read { run, .. } => *run,
+        Ask::Fetch { extent, wanted } if wanted.len() <= stonework_map::MAX_BLOCKS_IN_EXTENT => {
+            let end = wanted.iter().map(|(index, _)| index.saturating_add(1)).max().unwrap_or(0);
+            return Ok((extent.volume, Some((*extent, end))));
+        }
+        Ask::Scan { volume, .. } => return Ok((*volume, None)),
+        _ => return Err(Offence::Malformed.into()),
+    };
+    if run.count == 0 {
+        return Err(Offence::Malformed.into());
+    }
+    Ok((run.extent().volume, Some((run.extent(), run.indices().end))))
+}
+
+impl<S: Storage> Member<S> {
+    pub(super) fn dispatch(&mut self, caller: Caller, request: Request) {
+        let to = ReplyTo { caller, id: request.id, epoch: request.epoch };
+        let group = request.group;
+        if let Err(Denial(refusal, offence)) = self.serve(to, request) {
+            if let Some(offence) = offence {
+                let seat = self.records.get(&group).and_then(|group| seat_of(group, &caller.key));
+                let culprit = seat.map_or(Culprit::Caller(caller.key), |seat| Culprit::Server(seat.endpoint.server));
+                self.common.accuse(culprit, offence);
+            }
+            // Only a refusal that carries a report says anything of the blocks.
+            let is_report = matches!(refusal, Refusal::FarStamp { .. });
+            let rests_on = if is_report { self.common.holdings.storage.written() } else { 0 };
+            self.common.reply_after(rests_on, to, Answer::Refused(refusal));
+        }
+        self.handle_losses();
+    }
+
+    fn serve(&mut self, to: ReplyTo, request: Request) -> Served {
+        if let Ask::Show(papers) = &request.ask {
+            self.take_papers(&to.caller, papers)?;
+        }
+        let right = self.admit(&to.caller, &request)?;
+        let common = &mut self.common;
+        let place = self.places.get_mut(&request.group);
+        match (&request.ask, right) {
+            (Ask::Show(_), _) => {
+                common.reply_after(0, to, Answer::Shown);
+                Ok(())
+            }
+            (Ask::Void { notice, .. } | Ask::Survey { notice, .. } | Ask::List { notice, .. }, Right::Member(from)) => {
+                let place = place.filter(|place| place.position != from).ok_or(Refusal::Invalid)?;
+                place.record_notice(common, from, *notice);
+                match request.ask {
+                    Ask::Void { blocks, .. } => place.void(common, to, from, &blocks),
+                    Ask::Survey { from: key, .. } => place.survey(to, from, key),
+                    Ask::List { extent, .. } => place.list(common, to, extent),
+                    _ => Ok(()),
+                }
+            }
+            (Ask::Commit { .. } | Ask::Vouch { .. } | Ask::Fetch { .. }, _)
+            | (Ask::Read { .. } | Ask::Scan { .. }, Right::Client(..))
+            | (Ask::Prepare { .. }, Right::Client(_, Access::Exclusive | Access::Shared)) => {
+                self.serve_blocks(to, request, right)
+            }
+            _ => Err(Offence::Trespass.into()),
+        }
+    }
+
+    fn serve_blocks(&mut self, to: ReplyTo, request: Request, right: Right) -> Served {
+        let volume = self.volume_for(&request.ask, request.group, right)?;
+        let (common, place) = (&mut self.common, self.places.get_mut(&request.group));
+        if let Ask::Fetch { extent, wanted } = &request.ask {
+            let starts = place.filter(|place| place.greeting.is_speaking()).map(|place| place.greeting.starts());
+            return serve::fetch(common, to, &volume, *extent, wanted, starts);
+        }
+        let place = place.ok_or(Refusal::Invalid)?;
+        if !place.greeting.is_speaking() {
+            return place.greeting.hold(to.caller, request).map_or(Ok(()), |_| Err(Refusal::NotNow.into()));
+        }
+        match request.ask {
+            Ask::Prepare { version, .. } if version.rank.generation > volume.generation => {
+                Err(Offence::Trespass.into())
+            }
+            Ask::Prepare { version, pieces } => place.prepare(common, to, &volume, &version, &pieces),
+            Ask::Commit { version, secret, tags } => place.commit(common, to, &volume, &version, secret, &tags),
+            Ask::Vouch { version, secret } => place.vouch(common, to, &volume, version, &secret),
+            Ask::Read { run, with_pieces } => place.read(common, to, &volume, run, with_pieces),
+            Ask::Scan { from, until, .. } => place.scan(common, to, &volume, from, until),
+            _ => Err(Offence::Malformed.into()),
+        }
+    }
+
+    /// Checks the epoch, and the grant or the caller's seat.
+    fn admit(&self, caller: &Caller, request: &Request) -> Result<Right, Denial> {
+        let group = self.records.get(&request.group).filter(|group| group.epoch >= request.epoch);
+        let group = group.ok_or(Refusal::Unacquainted)?;
+        if group.epoch > request.epoch {
+            return Err(Refusal::NewerEpoch(Box::new(group.signed().clone())).into());
+        }
+        let Some(grant) = request.grant else {
+            return seat_of(group, &caller.key)
+                .map(|seat| Right::Member(seat.position))
+                .ok_or(Offence::Trespass.into());
+        };
+        let grant = self.grants.get(&grant).ok_or(Refusal::Unacquainted)?;
+        if grant.client != caller.key {
+            return Err(Offence::Trespass.into());
+        }
+        let volume = self.common.volumes.get(&grant.volume).ok_or(Refusal::Unacquainted)?;
+        if volume.deleted || volume.fence(grant.access) > grant.generation {
+            let offence = matches!(request.ask, Ask::Prepare { .. }).then_some(Offence::Deposed);
+            return Err(Denial(Refusal::Fenced(Box::new(volume.signed().clone())), offence));
+        }
+        // The record that goes with the grant raises the fence, and must be here before the grant is used.
+        if volume.fence(grant.access) < grant.generation {
+            return Err(Refusal::Unacquainted.into());
+        }
+        Ok(Right::Client(grant.volume, grant.access))
+    }
+
+    /// The volume that a request is about, if the caller may use it and `group` holds the blocks named.
+    fn volume_for(&self, ask: &Ask, group: GroupId, right: Right) -> Result<Verified<Volume>, Denial> {
+        let (id, blocks) = scope(ask)?;
+        if matches!(right, Right::Client(granted, _) if granted != id) {
+            return Err(Offence::Trespass.into());
+        }
+        let volume = self.common.volumes.get(&id).ok_or(Refusal::Unacquainted)?;
+        let is_ours =
+            blocks.map_or_else(|| volume.groups.contains(&group), |(extent, _)| volume.group_of(extent.index) == group);
+        if !is_ours {
+            return Err(Offence::Trespass.into());
+        }
+        if volume.deleted {
+            return Err(Refusal::Fenced(Box::new(volume.signed().clone())).into());
+        }
+        // The volume may have grown since this record.
+        if blocks.is_some_and(|(extent, end)| end > volume.blocks_in(extent.index)) {
+            return Err(Refusal::Unacquainted.into());
+        }
+        Ok(volume.clone())
+    }
+
+    /// Anyone may pass on what the manager signed. Only what concerns this server is kept.
+    fn take_papers(&mut self, caller: &Caller, Papers { group, volume, grant }: &Papers) -> Served {
+        self.learn_signed_group(group).map_err(|_| Offence::Forgery)?;
+        let group = group.claim().id;
+        if !self.records.contains_key(&group) {
+            return Err(Refusal::Invalid.into());
+        }
+        if let Some(volume) = volume.as_ref().filter(|volume| volume.claim().groups.contains(&group)) {
+            self.common.learn_signed_volume(volume).map_err(|_| Offence::Forgery)?;
+        }
+        grant.as_ref().map_or(Ok(()), |grant| self.take_grant(caller, grant))
+    }
+
+    fn take_grant(&mut self, caller: &Caller, grant: &Signed<Grant>) -> Served {
+        if grant.claim().client != caller.key {
+            return Err(Offence::Trespass.into());
+        }
+        if !self.grants.contains_key(&grant.claim().id) {
+            let grant = grant.clone().verify(&self.common.manager).map_err(|_| Offence::Forgery)?;
+            if self.grants.len() >= MOST_GRANTS {
+                self.grants.pop_first();
+            }
+            self.acquaintances.insert(caller.key);
+            self.grants.insert(grant.id, grant);
+        }
+        Ok(())
+    }
+
+    /// Takes a group's record from anyone, if it is newer than the one at hand or gives this server a seat.
+    pub(super) fn learn_signed_group(&mut self, group: &Signed<Group>) -> Result<(), stonework_map::BadRecord> {
+        let (claim, key) = (group.claim(), self.common.public_key);
+        let is_news = match self.records.get(&claim.id) {
+            Some(known) => known.revision < claim.revision,
+            None => claim.seats().any(|seat| seat.endpoint.key == key),
+        };
+        if is_news {
+            self.learn_group(group.clone().verify(&self.common.manager)?);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,94 @@
+//! A member finishes another's write as a reader would: Vouch, then Commit.
+
+use stonework_map::{BlockId, Position};
+
+use super::common::Common;
+use super::place::Place;
+use crate::finish::Finish;
+use crate::storage::Storage;
+use crate::wire::{Answer, Refusal, RequestId};
+use crate::{Offence, Opened, Positions, RunVersion};
+
+/// The most versions being finished on the word of one peer, so that a liar cannot crowd out the others.
+const MOST_FOR_EACH_PEER: usize = 32;
+const MOST_TICKS: u32 = 24;
+
+pub(super) struct Finishing {
+    finish: Finish,
+    proposer: Position,
+    ticks: u32,
+}
+
+impl Place {
+    /// Begins to finish a version that `proposer` says it has committed.
+    pub fn finish<S: Storage>(&mut self, common: &mut Common<S>, block: BlockId, opened: &Opened, proposer: Position) {
+        let version = RunVersion::single(block, &opened.version);
+        let running = || self.finishings.values();
+        if running().filter(|other| other.proposer == proposer).count() >= MOST_FOR_EACH_PEER
+            || running().any(|other| other.finish.version == version)
+        {
+            return;
+        }
+        if !opened.is_genuine() {
+            return self.accuse(common, proposer, Offence::Forgery);
+        }
+        let (task, finish) = (common.new_task(self.group.id), Finish::new(self.code(), version, opened.secret));
+        self.ask_to_vouch(common, task, &finish, self.everyone());
+        self.finishings.insert(task, Finishing { finish, proposer, ticks: 0 });
+    }
+
+    fn ask_to_vouch<S: Storage>(&self, common: &mut Common<S>, task: u64, finish: &Finish, members: Positions) {
+        let volume = common.volumes.get(&finish.version.first.extent.volume).cloned();
+        (members & self.others())
+            .iter()
+            .for_each(|member| self.introduce(common, self.server(member), volume.as_ref()));
+        self.ask(common, members, RequestId { task, step: 0 }, &finish.vouch());
+    }
+
+    fn send_commits<S: Storage>(&self, common: &mut Common<S>, task: u64, finish: &mut Finish) {
+        while let Some((member, commit)) = finish.poll_commit() {
+            self.ask_server(common, self.server(member), RequestId { task, step: 0 }, commit);
+        }
+    }
+
+    pub fn take_finishing_answer<S: Storage>(
+        &mut self,
+        common: &mut Common<S>,
+        from: Position,
+        task: u64,
+        answer: Answer,
+    ) {
+        let Some(mut finishing) = self.finishings.remove(&task) else { return };
+        let finish = &mut finishing.finish;
+        match answer {
+            Answer::Tags { term, macs, .. } => _ = finish.take_tags(from, term, macs),
+            Answer::Committed { starts } => finish.take_acknowledgement(from, starts),
+            Answer::Refused(Refusal::TooFewTags { forged, voided }) => _ = finish.take_refusal(from, forged, voided),
+            _ => {}
+        }
+        self.send_commits(common, task, finish);
+        if !(finish.is_complete() && finish.acknowledged().contains(self.position)) {
+            self.finishings.insert(task, finishing);
+        }
+    }
+
+    pub fn tick_finishings<S: Storage>(&mut self, common: &mut Common<S>) {
+        for (task, mut finishing) in std::mem::take(&mut self.finishings) {
+            let Finishing { finish, proposer, ticks } = &mut finishing;
+            *ticks += 1;
+            if *ticks >= MOST_TICKS {
+                // A correct member's committed version is held by m, so only a few can fail to vouch for it.
+                if finish.lacking().len() > self.code().data() + self.code().faults() - 1 {
+                    self.accuse(common, *proposer, Offence::Invented);
+                }
+                continue;
+            }
+            if ticks.is_multiple_of(3) {
+                self.ask_to_vouch(common, task, finish, finish.lacking());
+                finish.repeat(self.everyone());
+                self.send_commits(common, task, finish);
+            }
+            self.finishings.insert(task, finishing);
+        }
+    }
+}

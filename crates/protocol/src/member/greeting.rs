@@ -1,0 +1,203 @@
+//! Taking a term at every start, and learning those of the other members.
+//!
+//! The member asks m others for its last start number, takes the next, and says nothing in it until m others have
+//! recorded that. It refuses a peer's tags until that peer has told it its own oldest valid term.
+
+use std::collections::BTreeMap;
+
+use stonework_map::{GroupId, NodeKey, Position};
+
+use super::Caller;
+use super::common::Common;
+use super::place::Place;
+use crate::storage::Storage;
+use crate::wire::{Ask, Request, RequestId};
+use crate::{Notice, Offence, Positions, Starts, Term};
+
+/// The most ticks between two attempts to reach a member that is away.
+const LONGEST_PAUSE_TICKS: u32 = 20;
+/// The most requests that wait for a term, which normally takes a few milliseconds.
+const MOST_WAITING: usize = 32;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Asking { highest_start: u32 },
+    Announcing,
+    Speaking,
+}
+
+pub(super) struct Greeting {
+    pub task: u64,
+    position: Position,
+    stage: Stage,
+    /// The term of the tags that it gives. During a sweep it is ahead of its own notice for a moment.
+    pub term: Term,
+    /// The oldest valid term of each member, this one included.
+    pub notices: Vec<Notice>,
+    /// Those that have answered at this stage; from `Announcing` on, by recording the start number.
+    answered: Positions,
+    /// Those whose notice has been heard since this start.
+    pub greeted: Positions,
+    ticks: u32,
+    prompted: BTreeMap<Position, (Term, u32)>,
+    pub waiting: Vec<(Caller, Request)>,
+}
+
+fn proof(key: &NodeKey, group: GroupId, start: u32) -> [u8; 16] {
+    let message = [&key.seed()[..], &group.0.to_le_bytes(), &start.to_le_bytes()].concat();
+    let hash = blake3::keyed_hash(b"stonework 1 proof of a start....", &message);
+    std::array::from_fn(|index| hash.as_bytes()[index])
+}
+
+impl Greeting {
+    pub fn new(task: u64, position: Position, notices: Vec<Notice>) -> Self {
+        Self {
+            task,
+            position,
+            stage: Stage::Asking { highest_start: notices[usize::from(position)].term.start },
+            term: Term::default(),
+            notices,
+            answered: Positions::default(),
+            greeted: Positions::only(position),
+            ticks: 0,
+            prompted: BTreeMap::new(),
+            waiting: Vec::new(),
+        }
+    }
+
+    pub fn is_speaking(&self) -> bool {
+        self.stage == Stage::Speaking
+    }
+
+    pub fn is_done(&self, others: Positions) -> bool {
+        self.is_speaking() && self.lacking(others).is_empty() && self.waiting.is_empty()
+    }
+
+    fn lacking(&self, members: Positions) -> Positions {
+        match self.stage {
+            Stage::Asking { .. } => members - self.answered,
+            _ => members - (self.answered & self.greeted),
+        }
+    }
+
+    /// This member's own notice, once it has taken a term.
+    pub fn notice(&self) -> Option<Notice> {
+        (!matches!(self.stage, Stage::Asking { .. })).then(|| self.notices[usize::from(self.position)])
+    }
+
+    pub fn starts(&self) -> Starts {
+        let start = |(member, notice): (Position, &Notice)| match self.greeted.contains(member) {
+            true => notice.term.start,
+            false => Starts::UNKNOWN,
+        };
+        Starts((0..).zip(&self.notices).map(start).collect())
+    }
+
+    /// Whether a tag that `giver` gave in `term` still counts.
+    pub fn believes(&self, giver: Position, term: Term) -> bool {
+        self.greeted.contains(giver) && term >= self.notices[usize::from(giver)].term
+    }
+
+    /// Whether a Void from `member` should be met with one at once. That happens once for each of its notices and each
+    /// tick, so that two members that both lack something cannot keep each other busy.
+    pub fn may_prompt(&mut self, member: Position, notice: Notice) -> bool {
+        self.prompted.insert(member, (notice.term, self.ticks)) != Some((notice.term, self.ticks))
+    }
+
+    pub fn enter_epoch(&mut self, replaced: Positions) {
+        replaced.iter().for_each(|member| self.notices[usize::from(member)] = Notice::default());
+        (self.answered, self.greeted, self.ticks) = (self.answered - replaced, self.greeted - replaced, 0);
+    }
+
+    /// Keeps a request until there is a term to answer in, or hands it back if there is no room.
+    pub fn hold(&mut self, caller: Caller, request: Request) -> Option<Request> {
+        if self.waiting.len() >= MOST_WAITING || self.ticks > 1 {
+            return Some(request);
+        }
+        self.waiting.push((caller, request));
+        None
+    }
+
+    /// The requests that have waited for long enough, one way or the other.
+    pub fn release(&mut self) -> Vec<(Caller, Request)> {
+        if self.is_speaking() || self.ticks > 1 { std::mem::take(&mut self.waiting) } else { Vec::new() }
+    }
+}
+
+impl Place {
+    /// Sends Void to those of `members` that have yet to answer. Before there is a term, it voids nothing.
+    pub fn greet<S: Storage>(&self, common: &mut Common<S>, members: Positions) {
+        let members = self.greeting.lacking(members & self.others());
+        members.iter().for_each(|member| self.introduce(common, self.server(member), None));
+        let void = Ask::Void { notice: self.greeting.notice().unwrap_or_default(), blocks: Vec::new() };
+        self.ask(common, members, RequestId { task: self.greeting.task, step: 0 }, &void);
+    }
+
+    pub fn tick_greeting<S: Storage>(&mut self, common: &mut Common<S>) {
+        let ticks = self.greeting.ticks.saturating_add(1);
+        self.greeting.ticks = ticks;
+        if ticks < LONGEST_PAUSE_TICKS || ticks.is_multiple_of(LONGEST_PAUSE_TICKS) {
+            self.greet(common, self.others());
+        }
+    }
+
+    /// Records, durably, that a member's older terms are void.
+    pub fn record_notice<S: Storage>(&mut self, common: &mut Common<S>, member: Position, notice: Notice) {
+        let known = &mut self.greeting.notices[usize::from(member)];
+        if notice.term > known.term {
+            *known = notice;
+            self.save(common);
+        }
+    }
+
+    pub fn take_greeting<S: Storage>(
+        &mut self,
+        common: &mut Common<S>,
+        from: Position,
+        yours: Notice,
+        theirs: Option<Notice>,
+    ) {
+        if let Some(theirs) = theirs {
+            self.record_notice(common, from, theirs);
+            self.greeting.greeted.insert(from);
+        }
+        let start = yours.term.start;
+        if start > 0 && yours.proof != proof(&common.key, self.group.id, start) {
+            return self.accuse(common, from, Offence::Forgery);
+        }
+        let quorum = self.code().data();
+        let greeting = &mut self.greeting;
+        if let Stage::Asking { highest_start } = &mut greeting.stage {
+            *highest_start = start.max(*highest_start);
+            greeting.answered.insert(from);
+            let highest_start = *highest_start;
+            if greeting.answered.len() >= quorum {
+                self.announce(common, highest_start + 1);
+            }
+        } else if start > greeting.term.start {
+            // An earlier start got its number to this member alone before it ended.
+            self.announce(common, start + 1);
+        } else if start == greeting.term.start {
+            greeting.answered.insert(from);
+            if greeting.answered.len() >= quorum {
+                greeting.stage = Stage::Speaking;
+            }
+        }
+    }
+
+    /// Voids all that this member has said, if it has said anything in its term.
+    pub fn renew_term<S: Storage>(&mut self, common: &mut Common<S>) {
+        if self.greeting.is_speaking() {
+            self.announce(common, self.greeting.term.start + 1);
+        }
+    }
+
+    fn announce<S: Storage>(&mut self, common: &mut Common<S>, start: u32) {
+        let greeting = &mut self.greeting;
+        (greeting.stage, greeting.term) = (Stage::Announcing, Term { start, sweep: 0 });
+        (greeting.answered, greeting.ticks) = (Positions::default(), 0);
+        let notice = Notice { term: greeting.term, proof: proof(&common.key, self.group.id, start) };
+        self.record_notice(common, self.position, notice);
+        self.greet(common, self.others());
+    }
+}

@@ -1,0 +1,399 @@
+//! The versions that a server holds: committed, pending above that, and recent below it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+
+use stonework_map::{BlockId, ExtentId, MAX_BLOCKS_IN_EXTENT, PublicKey, VolumeId};
+
+use super::notes::{self, Key, Summary};
+use super::{Counters, Settings};
+use crate::storage::{BlockRecord, Damage, Sequence, Storage};
+use crate::{BlockSet, Opened, Run, Time, Version};
+
+/// What a version costs besides its piece, so that trims count against budgets too.
+const OVERHEAD_BYTES: u64 = 256;
+/// Blocks that share a slot wait for each other's syncs, which costs only time.
+const TOUCHED_SLOTS: usize = 1 << 13;
+
+/// A version above the committed one.
+pub(super) struct Pending {
+    /// Whose quota it counts against; nobody's, if it is from before this start.
+    payer: Option<PublicKey>,
+    bytes: u32,
+    /// When tags were last given for it.
+    pub since: Time,
+    /// The sweep that is out to drop it. Giving tags cancels that.
+    pub sweep: Option<u64>,
+}
+
+/// One volume's retired versions, oldest first.
+#[derive(Default)]
+struct Recents {
+    queue: VecDeque<(Time, BlockId, Version, u32)>,
+    bytes: u64,
+}
+
+pub(super) struct Holdings<S> {
+    pub storage: S,
+    pub pending: BTreeMap<(BlockId, Version), Pending>,
+    charges: BTreeMap<(VolumeId, Option<PublicKey>), u64>,
+    recents: BTreeMap<VolumeId, Recents>,
+    recent_bytes_limit: u64,
+    /// Every extent in which a record was ever set.
+    pub extents: BTreeMap<ExtentId, Option<Summary>>,
+    /// Blocks whose records the store lost, until they have been caught up on.
+    pub lost: BTreeMap<ExtentId, BlockSet>,
+    /// Extents in which `lost` has grown, for the member to act on.
+    pub newly_lost: Vec<ExtentId>,
+    /// By a hash of the block: the latest change to it.
+    touched: Vec<Sequence>,
+    pub counters: Counters,
+}
+
+fn versions_of(first: BlockId, last: BlockId) -> RangeInclusive<(BlockId, Version)> {
+    (first, Version::UNWRITTEN)..=(last, Version::HIGHEST)
+}
+
+fn slot(block: BlockId) -> usize {
+    let extent = (block.extent.volume.0 << 32 ^ u64::from(block.extent.index)).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+    ((extent >> 40) as usize + usize::from(block.index)) % TOUCHED_SLOTS
+}
+
+pub(super) fn blocks_of(extent: ExtentId) -> impl Iterator<Item = BlockId> {
+    (0..MAX_BLOCKS_IN_EXTENT as u16).map(move |index| extent.block(index))
+}
+
+impl<S: Storage> Holdings<S> {
+    pub fn new(storage: S, extents: Vec<(ExtentId, Option<Summary>)>, settings: &Settings, now: Time) -> Self {
+        let mut holdings = Self {
+            storage,
+            pending: BTreeMap::new(),
+            charges: BTreeMap::new(),
+            recents: BTreeMap::new(),
+            recent_bytes_limit: settings.recent_bytes,
+            extents: extents.into_iter().collect(),
+            lost: BTreeMap::new(),
+            newly_lost: Vec::new(),
+            touched: vec![0; TOUCHED_SLOTS],
+            counters: Counters::default(),
+        };
+        for piece in holdings.storage.loose_pieces() {
+            if piece.version > holdings.record_or_blank(piece.block).committed.version {
+                holdings.add_pending(piece.block, piece.version, piece.bytes, None, now);
+            } else {
+                holdings.storage.remove_piece(piece.block, &piece.version);
+            }
+        }
+        holdings
+    }
+
+    /// The block's record, unless the store lost it. A committed trim needs no piece, so it always counts as held.
+    pub fn record(&mut self, block: BlockId) -> Option<BlockRecord> {
+        let Ok(record) = self.storage.record(block) else {
+            self.note_lost(block.extent, Some(block.index));
+            return None;
+        };
+        Some(BlockRecord { held: record.held || record.committed.version.is_empty(), ..record })
+    }
+
+    /// The block's record, for storing and committing, where a lost one is like that of an old disk.
+    pub fn record_or_blank(&mut self, block: BlockId) -> BlockRecord {
+        self.record(block).unwrap_or(BlockRecord { held: true, ..BlockRecord::UNWRITTEN })
+    }
+
+    fn note_lost(&mut self, extent: ExtentId, known: Option<u16>) {
+        let mut lost = self.lost.get(&extent).copied().unwrap_or_default();
+        if known.is_some_and(|index| lost.contains(index)) {
+            return;
+        }
+        let before = lost.len();
+        let unreadable = blocks_of(extent).filter(|&block| self.storage.record(block).is_err());
+        unreadable.map(|block| block.index).chain(known).for_each(|index| lost.insert(index));
+        if lost.len() > before {
+            self.counters.damaged += (lost.len() - before) as u64;
+            self.lost.insert(extent, lost);
+            self.newly_lost.push(extent);
+            self.invalidate(extent);
+            // A recent version may now be above the committed one, and must not expire if it is prepared again.
+            self.expire_recents_of(extent.volume, Time::MAX, 0);
+        }
+    }
+
+    /// The block has been caught up on, so what its record says is true again.
+    pub fn note_found(&mut self, block: BlockId) {
+        if !self.lost.get(&block.extent).is_some_and(|lost| lost.contains(block.index)) {
+            return;
+        }
+        if self.storage.record(block).is_err() {
+            self.set_record(block, &Opened::UNWRITTEN, None);
+        }
+        let lost = self.lost.entry(block.extent).or_default();
+        lost.remove(block.index);
+        if lost.is_empty() {
+            self.lost.remove(&block.extent);
+        }
+    }
+
+    /// Takes in the store's next finding, and returns its extent.
+    pub fn poll_damage(&mut self) -> Option<ExtentId> {
+        match self.storage.poll_damage()? {
+            Damage::Records(extent, _) => {
+                self.note_lost(extent, None);
+                Some(extent)
+            }
+            Damage::Piece(block, version) => {
+                self.counters.damaged += 1;
+                if self.pending.contains_key(&(block, version)) {
+                    self.sweep(block, version);
+                } else if self.extents.contains_key(&block.extent) {
+                    self.invalidate(block.extent);
+                }
+                Some(block.extent)
+            }
+        }
+    }
+
+    /// The latest change that an answer about the run may rest on.
+    pub fn last_change(&self, run: Run) -> Sequence {
+        run.blocks().map(|block| self.touched[slot(block)]).max().unwrap_or(0)
+    }
+
+    fn touch(&mut self, block: BlockId) {
+        self.touched[slot(block)] = self.storage.written();
+    }
+
+    /// Comes before any change to the extent's records, so that no crash leaves a false summary.
+    pub fn invalidate(&mut self, extent: ExtentId) {
+        if self.extents.insert(extent, None) != Some(None) {
+            notes::set(&mut self.storage, &Key::Extent(extent), &None::<Summary>);
+        }
+    }
+
+    fn set_record(&mut self, block: BlockId, committed: &Opened, swept: Option<Version>) {
+        self.invalidate(block.extent);
+        self.storage.set_record(block, committed, swept.as_ref().filter(|&&swept| swept > committed.version));
+        self.touch(block);
+    }
+
+    /// The highest version that the block holds or has swept, if that is above its committed one.
+    pub fn unsettled(&self, block: BlockId, record: &BlockRecord) -> Option<Version> {
+        let pending = self.pending.range(versions_of(block, block)).next_back().map(|((_, version), _)| *version);
+        pending.max(record.swept)
+    }
+
+    pub fn has_pending_in(&self, extent: ExtentId) -> bool {
+        self.pending.range(versions_of(extent.block(0), extent.block(u16::MAX))).next().is_some()
+    }
+
+    /// The first extent at or after `from` that has a record or a pending version.
+    pub fn next_extent(&self, from: ExtentId) -> Option<ExtentId> {
+        let recorded = self.extents.range(from..).next().map(|(extent, _)| *extent);
+        let pending = self.pending.range((from.block(0), Version::UNWRITTEN)..).next();
+        recorded.into_iter().chain(pending.map(|((block, _), _)| block.extent)).min()
+    }
+
+    /// Whether a tag for the version would be true.
+    pub fn can_vouch(&self, block: BlockId, version: &Version, record: &BlockRecord) -> bool {
+        match version.cmp(&record.committed.version) {
+            std::cmp::Ordering::Less => true,
+            std::cmp::Ordering::Equal => record.held,
+            std::cmp::Ordering::Greater => self.pending.contains_key(&(block, *version)),
+        }
+    }
+
+    /// Tags are about to be given for the version, which cancels any sweep of it.
+    pub fn renew(&mut self, block: BlockId, version: &Version, now: Time) {
+        if let Some(pending) = self.pending.get_mut(&(block, *version)) {
+            (pending.since, pending.sweep) = (now, None);
+        }
+    }
+
+    /// Whether `payer` stays within `quota` bytes with `count` more pieces of `bytes` in all.
+    pub fn can_afford(&self, payer: PublicKey, volume: VolumeId, count: usize, bytes: usize, quota: u64) -> bool {
+        let charged = self.charges.get(&(volume, Some(payer))).copied().unwrap_or(0);
+        charged + count as u64 * OVERHEAD_BYTES + bytes as u64 <= quota
+    }
+
+    /// Stores a consistent piece as what its version makes it: pending, the committed one, or recent.
+    pub fn store(
+        &mut self,
+        block: BlockId,
+        version: Version,
+        piece: &[u8],
+        record: &BlockRecord,
+        payer: Option<PublicKey>,
+        now: Time,
+    ) {
+        if version < record.committed.version {
+            self.storage.put_piece(block, &version, piece);
+            return self.retire(block, version, piece.len() as u32, now);
+        }
+        if self.can_vouch(block, &version, record) {
+            return self.renew(block, &version, now);
+        }
+        if version == record.committed.version {
+            self.invalidate(block.extent);
+        } else {
+            self.add_pending(block, version, piece.len() as u32, payer, now);
+        }
+        self.storage.put_piece(block, &version, piece);
+        self.touch(block);
+    }
+
+    fn add_pending(&mut self, block: BlockId, version: Version, bytes: u32, payer: Option<PublicKey>, now: Time) {
+        self.pending.insert((block, version), Pending { payer, bytes, since: now, sweep: None });
+        *self.charges.entry((block.extent.volume, payer)).or_default() += u64::from(bytes) + OVERHEAD_BYTES;
+    }
+
+    fn take_pending(&mut self, block: BlockId, version: Version) -> Option<u32> {
+        let Pending { payer, bytes, .. } = self.pending.remove(&(block, version))?;
+        if let std::collections::btree_map::Entry::Occupied(mut charge) =
+            self.charges.entry((block.extent.volume, payer))
+        {
+            *charge.get_mut() -= u64::from(bytes) + OVERHEAD_BYTES;
+            if *charge.get() == 0 {
+                charge.remove();
+            }
+        }
+        Some(bytes)
+    }
+
+    /// Commits a version above the one in `record`, and retires all below it. False if its piece is missing.
+    pub fn commit(
+        &mut self,
+        block: BlockId,
+        opened: &Opened,
+        record: &BlockRecord,
+        piece_len: usize,
+        now: Time,
+    ) -> bool {
+        self.set_record(block, opened, record.swept);
+        let old = record.committed.version;
+        if old != Version::UNWRITTEN {
+            self.retire(block, old, if old.is_empty() { 0 } else { piece_len as u32 }, now);
+        }
+        let is_held = self.take_pending(block, opened.version).is_some();
+        while let Some((&(_, lower), _)) =
+            self.pending.range((block, Version::UNWRITTEN)..(block, opened.version)).next()
+        {
+            let bytes = self.take_pending(block, lower).unwrap_or(0);
+            self.retire(block, lower, bytes, now);
+        }
+        is_held || opened.version.is_empty()
+    }
+
+    fn retire(&mut self, block: BlockId, version: Version, bytes: u32, now: Time) {
+        let recents = self.recents.entry(block.extent.volume).or_default();
+        recents.queue.push_back((now, block, version, bytes));
+        recents.bytes += u64::from(bytes) + OVERHEAD_BYTES;
+        if recents.bytes > self.recent_bytes_limit {
+            self.expire_recents_of(block.extent.volume, Time::ZERO, self.recent_bytes_limit);
+        }
+    }
+
+    /// Drops the versions that were retired before `cutoff`, and then the oldest until the rest fit in `limit`.
+    fn expire_recents_of(&mut self, volume: VolumeId, cutoff: Time, limit: u64) {
+        let Some(recents) = self.recents.get_mut(&volume) else { return };
+        while let Some(&(retired, block, version, bytes)) = recents.queue.front()
+            && (retired < cutoff || recents.bytes > limit)
+        {
+            recents.queue.pop_front();
+            recents.bytes -= u64::from(bytes) + OVERHEAD_BYTES;
+            self.storage.remove_piece(block, &version);
+        }
+        if recents.queue.is_empty() {
+            self.recents.remove(&volume);
+        }
+    }
+
+    /// Drops the versions that were retired before `cutoff`.
+    pub fn expire_recents(&mut self, cutoff: Time) {
+        for volume in self.recents.keys().copied().collect::<Vec<_>>() {
+            self.expire_recents_of(volume, cutoff, u64::MAX);
+        }
+    }
+
+    pub fn has_recents(&self) -> bool {
+        !self.recents.is_empty()
+    }
+
+    /// Drops a pending version, and remembers that it was here: it may have been handed on.
+    pub fn sweep(&mut self, block: BlockId, version: Version) {
+        self.mark_unsettled(block, version);
+        self.take_pending(block, version);
+        self.storage.remove_piece(block, &version);
+        self.counters.swept_versions += 1;
+    }
+
+    pub fn mark_unsettled(&mut self, block: BlockId, version: Version) {
+        let record = self.record_or_blank(block);
+        if Some(version) > record.swept {
+            self.set_record(block, &record.committed, Some(version));
+        }
+    }
+
+    /// Gives up all that is held of an extent.
+    pub fn discard(&mut self, extent: ExtentId) {
+        let all = versions_of(extent.block(0), extent.block(u16::MAX));
+        for (block, version) in self.pending.range(all).map(|(key, _)| *key).collect::<Vec<_>>() {
+            self.take_pending(block, version);
+            self.storage.remove_piece(block, &version);
+        }
+        self.expire_recents_of(extent.volume, Time::MAX, 0);
+        self.lost.remove(&extent);
+        if self.extents.contains_key(&extent) {
+            self.invalidate(extent);
+            self.extents.remove(&extent);
+            self.storage.remove_extent(extent);
+            notes::remove(&mut self.storage, &Key::Extent(extent));
+        }
+    }
+
+    /// The digest of an extent in which nothing is committed.
+    pub fn blank_digest() -> [u8; 32] {
+        digest(&[])
+    }
+
+    /// Whether [`Holdings::summary`] has to read the extent's records.
+    pub fn is_changed(&self, extent: ExtentId) -> bool {
+        self.extents.get(&extent) == Some(&None)
+    }
+
+    /// `None` if some of its records are lost.
+    pub fn summary(&mut self, extent: ExtentId, blocks: u16) -> Option<Summary> {
+        let mut summary = Summary { digest: Self::blank_digest(), has_holes: false, has_swept: false };
+        match self.extents.get(&extent) {
+            _ if self.lost.contains_key(&extent) => return None,
+            Some(Some(summary)) => return Some(*summary),
+            None => return Some(summary),
+            Some(None) => {}
+        }
+        let mut versions = Vec::new();
+        for block in blocks_of(extent).take(blocks.into()) {
+            let record = self.record(block)?;
+            summary.has_holes |= !record.held;
+            summary.has_swept |= record.swept.is_some();
+            if record.committed.version != Version::UNWRITTEN {
+                borsh::to_writer(&mut versions, &(block.index, record.committed.version)).ok()?;
+            }
+        }
+        summary.digest = digest(&versions);
+        self.extents.insert(extent, Some(summary));
+        notes::set(&mut self.storage, &Key::Extent(extent), &Some(summary));
+        Some(summary)
+    }
+
+    pub fn counters(&self) -> Counters {
+        Counters {
+            pending_versions: self.pending.len() as u64,
+            pending_bytes: self.charges.values().sum(),
+            recent_versions: self.recents.values().map(|recents| recents.queue.len() as u64).sum(),
+            ..self.counters.clone()
+        }
+    }
+}
+
+/// A true hash of the list. A sum of hashes would be cheaper to keep up, but a lying writer could steer it.
+fn digest(versions: &[u8]) -> [u8; 32] {
+    blake3::keyed_hash(b"stonework 1 digest of an extent.", versions).into()
+}

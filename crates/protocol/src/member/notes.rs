@@ -1,0 +1,73 @@
+//! What a member keeps in its store's notes. A key is a letter and then an id; values are Borsh.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stonework_map::{ExtentId, Group, GroupId, Signed, Volume, VolumeId};
+
+use crate::Notice;
+use crate::storage::Storage;
+
+/// A member's durable state in one group.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct GroupNote {
+    pub record: Signed<Group>,
+    /// The latest from each member, this one included.
+    pub notices: Vec<Notice>,
+    /// It took its seat with an empty disk, and has not caught up since.
+    pub is_newcomer: bool,
+}
+
+/// An extent's records, summed up. The note of an extent that has changed since holds none.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Summary {
+    /// Of the committed versions.
+    pub digest: [u8; 32],
+    /// Some committed version lacks its piece.
+    pub has_holes: bool,
+    /// Some block has swept a version above its committed one.
+    pub has_swept: bool,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+pub(super) enum Key {
+    Group(GroupId) = b'g',
+    Volume(VolumeId) = b'v',
+    Extent(ExtentId) = b'e',
+}
+
+fn bytes(value: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to memory cannot fail")
+}
+
+pub(super) fn set(storage: &mut impl Storage, key: &Key, value: &impl BorshSerialize) {
+    storage.set_note(&bytes(key), Some(&bytes(value)));
+}
+
+pub(super) fn remove(storage: &mut impl Storage, key: &Key) {
+    storage.set_note(&bytes(key), None);
+}
+
+/// Every note, by kind.
+#[derive(Default)]
+pub(super) struct Notes {
+    pub groups: Vec<GroupNote>,
+    pub volumes: Vec<Signed<Volume>>,
+    pub extents: Vec<(ExtentId, Option<Summary>)>,
+}
+
+impl Notes {
+    /// The store checks its notes and its format's version, so one that does not parse is a bug, and is fatal.
+    pub fn load(storage: &mut impl Storage) -> Self {
+        let mut notes = Self::default();
+        for (key, value) in storage.notes() {
+            let parsed = Key::try_from_slice(&key).and_then(|key| match key {
+                Key::Group(_) => borsh::from_slice(&value).map(|note| notes.groups.push(note)),
+                Key::Volume(_) => borsh::from_slice(&value).map(|volume| notes.volumes.push(volume)),
+                Key::Extent(extent) => borsh::from_slice(&value).map(|summary| notes.extents.push((extent, summary))),
+            });
+            parsed.expect("a store returns only the notes that it was given");
+        }
+        notes
+    }
+}

@@ -1,0 +1,88 @@
+//! The answers to Void, Survey and List, which only members ask. A member gives them even while it is catching up, or
+//! a power cut would leave everyone waiting; but not from a disk that was empty.
+
+use stonework_map::{BlockId, ExtentId, MAX_BLOCKS_IN_EXTENT, Position};
+
+use super::common::{Common, ReplyTo};
+use super::holdings::blocks_of;
+use super::pager::Pager;
+use super::place::Place;
+use super::serve::Served;
+use crate::storage::Storage;
+use crate::wire::{Answer, Listing, PAGE_ENTRIES, Refusal, SurveyKey};
+use crate::{BlockSet, Offence, Positions, Version};
+
+impl Place {
+    /// The extent's blocks that this member knows that it knows nothing of.
+    fn unknown<S: Storage>(&self, common: &Common<S>, extent: ExtentId) -> BlockSet {
+        let mut unknown = if self.is_newcomer { self.progress.behind(extent) } else { BlockSet::default() };
+        common
+            .holdings
+            .lost
+            .get(&extent)
+            .into_iter()
+            .flat_map(|lost| lost.iter())
+            .for_each(|index| unknown.insert(index));
+        unknown
+    }
+
+    pub fn void<S: Storage>(
+        &mut self,
+        common: &mut Common<S>,
+        to: ReplyTo,
+        from: Position,
+        blocks: &[BlockId],
+    ) -> Served {
+        if blocks.len() > PAGE_ENTRIES || blocks.iter().any(|block| usize::from(block.index) >= MAX_BLOCKS_IN_EXTENT) {
+            return Err(Offence::Malformed.into());
+        }
+        let mut committed = Vec::with_capacity(blocks.len());
+        for &block in blocks {
+            let is_ours = common.volume_of(block.extent, self.group.id).is_some();
+            let record = if is_ours { common.holdings.record(block) } else { None };
+            committed.push(
+                record.filter(|_| !self.unknown(common, block.extent).contains(block.index)).map(|it| it.committed),
+            );
+        }
+        let (yours, mine) = (self.greeting.notices[usize::from(from)], self.greeting.notice());
+        common.reply(to, Answer::Voided { yours, mine, committed });
+        // A member that is heard from is up, so whatever is wanted of it need not wait for a tick.
+        if self.greeting.may_prompt(from, yours) {
+            self.greet(common, Positions::only(from));
+        }
+        Ok(())
+    }
+
+    pub fn survey(&mut self, to: ReplyTo, from: Position, key: SurveyKey) -> Served {
+        if self.is_newcomer {
+            return Err(Refusal::NotNow.into());
+        }
+        // A question that is repeated while its page is being made must not start the page over.
+        match self.pagers.get_mut(&from).filter(|(asked, _)| asked.id == to.id) {
+            Some((asked, _)) => *asked = to,
+            None => _ = self.pagers.insert(from, (to, Pager::new(key))),
+        }
+        self.is_stirred = true;
+        Ok(())
+    }
+
+    pub fn list<S: Storage>(&mut self, common: &mut Common<S>, to: ReplyTo, extent: ExtentId) -> Served {
+        let blocks = common.volume_of(extent, self.group.id).map_or(0, |volume| volume.blocks_in(extent.index));
+        let volume = common.volumes.get(&extent.volume).filter(|volume| volume.groups.contains(&self.group.id));
+        let volume = volume.map(|volume| volume.signed().clone());
+        let (mut committed, mut unsettled) = (Vec::new(), Vec::new());
+        let holdings = &mut common.holdings;
+        if holdings.next_extent(extent) == Some(extent) {
+            for block in blocks_of(extent).take(blocks.into()) {
+                let Some(record) = holdings.record(block) else { continue };
+                committed.extend(
+                    (record.committed.version != Version::UNWRITTEN).then_some((block.index, record.committed)),
+                );
+                unsettled.extend(holdings.unsettled(block, &record).map(|version| (block.index, version)));
+            }
+        }
+        let lost = self.unknown(common, extent);
+        common.reply(to, Answer::Listed(Box::new(Listing { volume, lost, committed, unsettled })));
+        Ok(())
+    }
+}

@@ -1,0 +1,275 @@
+//! The one repair: fetch m pieces of a version, and rebuild this member's own.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use stonework_map::{ExtentId, Position, PublicKey, ServerId};
+use stonework_seal::{Offer, Wanted};
+
+use super::common::{Common, ReplyTo};
+use super::holdings::blocks_of;
+use super::place::Place;
+use crate::storage::Storage;
+use crate::wire::{Answer, Ask, Found, Refusal, RequestId};
+use crate::{Culprit, Offence, Run, RunVersion, Version};
+
+/// The most pulls at a time in one group: to fill holes, and for the Vouches of one caller.
+const MOST_FOR_HOLES: usize = 4;
+const MOST_FOR_EACH_CALLER: usize = 16;
+const MOST_RUNNING: usize = 256;
+const MOST_TICKS: u32 = 12;
+/// The data that one pull rebuilds under a throttle, so that it holds up the clients of no server for long.
+const THROTTLED_BYTES: usize = 256 << 10;
+/// Holes that could not be filled are tried again after this many ticks.
+const STUCK_TICKS: u32 = 10;
+
+/// A Vouch that waits for a pull.
+pub(super) struct Waiter {
+    pub to: ReplyTo,
+    pub version: RunVersion,
+}
+
+struct Pull {
+    extent: ExtentId,
+    wanted: Vec<(u16, Version)>,
+    is_done: Vec<bool>,
+    /// From each member or source that has answered: its position, and a piece or none for each version wanted.
+    answers: BTreeMap<ServerId, (Position, Vec<Option<Bytes>>)>,
+    has_news: bool,
+    has_asked_sources: bool,
+    /// `None` if it fills holes.
+    waiter: Option<Waiter>,
+    ticks: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Pulls {
+    running: BTreeMap<u64, Pull>,
+    /// Extents that may have holes: committed versions without their pieces.
+    wanting: BTreeSet<ExtentId>,
+    /// The extent being rebuilt, with the holes that no pull has taken yet.
+    current: (ExtentId, Vec<(u16, Version)>),
+    /// Extents whose holes wait for a later tick.
+    postponed: BTreeSet<ExtentId>,
+    ticks: u32,
+}
+
+impl Pulls {
+    /// Says whether it is news.
+    pub fn want(&mut self, extent: ExtentId) -> bool {
+        self.wanting.insert(extent)
+    }
+
+    /// For a hole that a Prepare on its way may yet fill, or one that cannot be filled now.
+    pub fn want_later(&mut self, extent: ExtentId) {
+        self.postponed.insert(extent);
+    }
+
+    pub fn owns(&self, task: u64) -> bool {
+        self.running.contains_key(&task)
+    }
+
+    pub fn start_over(&mut self) {
+        let running = std::mem::take(&mut self.running).into_values();
+        self.wanting.extend(running.filter(|pull| pull.waiter.is_none()).map(|pull| pull.extent));
+    }
+
+    fn for_holes(&self) -> impl Iterator<Item = &Pull> {
+        self.running.values().filter(|pull| pull.waiter.is_none())
+    }
+
+    pub fn extents_left(&self) -> usize {
+        self.wanting.len() + self.postponed.len() + usize::from(!self.current.1.is_empty())
+    }
+
+    pub fn has_holes(&self) -> bool {
+        self.extents_left() > 0 || self.for_holes().next().is_some()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.extents_left() == 0 && self.running.is_empty()
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        !(self.wanting.is_empty() && self.current.1.is_empty()) && self.for_holes().count() < MOST_FOR_HOLES
+    }
+
+    pub fn has_room_for(&self, caller: &PublicKey) -> bool {
+        let waiters = self.running.values().filter_map(|pull| pull.waiter.as_ref());
+        self.running.len() < MOST_RUNNING
+            && waiters.filter(|waiter| waiter.to.caller.key == *caller).count() < MOST_FOR_EACH_CALLER
+    }
+}
+
+impl Place {
+    pub fn pull<S: Storage>(
+        &mut self,
+        common: &mut Common<S>,
+        extent: ExtentId,
+        wanted: Vec<(u16, Version)>,
+        waiter: Option<Waiter>,
+    ) {
+        let (task, is_done, answers) = (common.new_task(self.group.id), vec![false; wanted.len()], BTreeMap::new());
+        let pull =
+            Pull { extent, wanted, is_done, answers, has_news: false, has_asked_sources: false, waiter, ticks: 0 };
+        self.fetch(common, task, &pull);
+        self.pulls.running.insert(task, pull);
+    }
+
+    /// Asks those that have not answered.
+    fn fetch<S: Storage>(&self, common: &mut Common<S>, task: u64, pull: &Pull) {
+        let sources = self.group.sources.iter().filter(|_| pull.has_asked_sources);
+        for server in self.group.members.iter().chain(sources).map(|seat| seat.endpoint.server) {
+            if server != self.server(self.position) && !pull.answers.contains_key(&server) {
+                let fetch = Ask::Fetch { extent: pull.extent, wanted: pull.wanted.clone() };
+                self.ask_server(common, server, RequestId { task, step: 0 }, fetch);
+            }
+        }
+    }
+
+    pub fn take_fetched<S: Storage>(&mut self, common: &mut Common<S>, from: ServerId, task: u64, answer: Answer) {
+        let seat = self.group.seats().find(|seat| seat.endpoint.server == from);
+        let (Some(seat), Some(pull)) = (seat, self.pulls.running.get_mut(&task)) else { return };
+        let Answer::Fetched { found, mut pieces, .. } = answer else { return };
+        let split = |found: &Found| match found.piece_bytes.map(|length| length as usize) {
+            Some(length) => (length <= pieces.len()).then(|| Some(pieces.split_to(length))),
+            None => Some(None),
+        };
+        match found.iter().map(split).collect::<Option<Vec<_>>>().filter(|pieces| pieces.len() == pull.wanted.len()) {
+            Some(pieces) => pull.has_news |= pull.answers.insert(from, (seat.position, pieces)).is_none(),
+            None => common.accuse(Culprit::Server(from), Offence::Malformed),
+        }
+    }
+
+    pub fn tick_pulls<S: Storage>(&mut self, common: &mut Common<S>) {
+        self.pulls.ticks = self.pulls.ticks.wrapping_add(1);
+        if self.pulls.ticks.is_multiple_of(STUCK_TICKS) {
+            self.pulls.wanting.append(&mut self.pulls.postponed);
+        }
+        for (task, mut pull) in std::mem::take(&mut self.pulls.running) {
+            pull.ticks += 1;
+            if pull.ticks >= MOST_TICKS {
+                self.end_pull(common, pull);
+                continue;
+            }
+            if pull.ticks.is_multiple_of(3) {
+                pull.has_asked_sources = true;
+                self.fetch(common, task, &pull);
+            }
+            self.pulls.running.insert(task, pull);
+        }
+    }
+
+    /// Rebuilds what one pull has gathered, and begins another if there are holes and the throttle allows.
+    pub fn rebuild<S: Storage>(&mut self, common: &mut Common<S>) {
+        let quorum = self.code().data();
+        let ripe = self.pulls.running.extract_if(.., |_, pull| pull.has_news && pull.answers.len() >= quorum).next();
+        if let Some((task, mut pull)) = ripe {
+            pull.has_news = false;
+            self.install(common, &mut pull);
+            let asked = self.others().len() + if pull.has_asked_sources { self.group.sources.len() } else { 0 };
+            let is_exhausted = pull.answers.len() >= asked;
+            let has_sources_left = !pull.has_asked_sources && !self.group.sources.is_empty();
+            if pull.is_done.iter().all(|&is_done| is_done) || is_exhausted && !has_sources_left {
+                self.end_pull(common, pull);
+            } else {
+                if is_exhausted {
+                    pull.has_asked_sources = true;
+                    self.fetch(common, task, &pull);
+                }
+                self.pulls.running.insert(task, pull);
+            }
+            self.is_stirred = true;
+        }
+        if self.pulls.has_backlog() && !common.is_throttled() {
+            self.pull_holes(common);
+            self.is_stirred = true;
+        }
+    }
+
+    fn pull_holes<S: Storage>(&mut self, common: &mut Common<S>) {
+        if self.pulls.current.1.is_empty() {
+            // Going round in order keeps an extent that is wanted again and again from starving the rest.
+            let (wanting, last) = (&mut self.pulls.wanting, self.pulls.current.0);
+            let later = wanting.range(last..).find(|&&extent| extent != last);
+            let Some(extent) = later.or(wanting.first()).copied() else { return };
+            wanting.remove(&extent);
+            let blocks = common.volume_of(extent, self.group.id).map_or(0, |volume| volume.blocks_in(extent.index));
+            let records = blocks_of(extent)
+                .take(blocks.into())
+                .filter_map(|block| Some((block.index, common.holdings.record(block)?)));
+            let holes =
+                records.filter(|(_, record)| !record.held).map(|(index, record)| (index, record.committed.version));
+            self.pulls.current = (extent, holes.collect());
+        }
+        let (extent, holes) = (self.pulls.current.0, &mut self.pulls.current.1);
+        let block_len = common.volume_of(extent, self.group.id).map(|volume| volume.block_len());
+        let Some(block_len) = block_len.filter(|_| !holes.is_empty()) else { return holes.clear() };
+        if common.holdings.storage.is_full() {
+            holes.clear();
+            return self.pulls.want_later(extent);
+        }
+        let bytes = if common.settings.rebuild_bytes_per_second.is_some() { THROTTLED_BYTES } else { Run::MAX_BYTES };
+        let wanted: Vec<_> = holes.drain(..holes.len().min(bytes / block_len)).collect();
+        common.spend(wanted.len() * self.code().piece_len(block_len));
+        self.pull(common, extent, wanted, None);
+    }
+
+    /// Rebuilds and stores every piece for which m positions have served enough.
+    fn install<S: Storage>(&mut self, common: &mut Common<S>, pull: &mut Pull) {
+        let Some(block_len) = common.volume_of(pull.extent, self.group.id).map(|volume| volume.block_len()) else {
+            return pull.is_done.fill(true);
+        };
+        let code = self.code();
+        let servers_and_offers = |slot: usize| {
+            pull.answers.iter().filter_map(move |(server, (position, pieces))| {
+                Some((*server, Offer { position: *position, piece: pieces[slot].as_deref()? }))
+            })
+        };
+        let positions = |slot| servers_and_offers(slot).map(|(_, offer)| offer.position).collect::<crate::Positions>();
+        let ripe = (0..pull.wanted.len()).filter(|&slot| !pull.is_done[slot] && positions(slot).len() >= code.data());
+        let (trims, slots): (Vec<usize>, Vec<usize>) = ripe.partition(|&slot| pull.wanted[slot].1.is_empty());
+        let offers: Vec<SmallVec<[Offer; 12]>> =
+            slots.iter().map(|&slot| servers_and_offers(slot).map(|(_, offer)| offer).collect()).collect();
+        let wanted: Vec<Wanted> = slots
+            .iter()
+            .zip(&offers)
+            .map(|(&slot, offers)| Wanted { digest: pull.wanted[slot].1.digest, offers })
+            .collect();
+        let mut pieces: Vec<(usize, Vec<u8>)> = trims.into_iter().map(|slot| (slot, Vec::new())).collect();
+        let mut liars = BTreeSet::new();
+        for (&slot, (verdict, piece)) in slots.iter().zip(code.rebuild(block_len, self.position, &wanted)) {
+            let offerers = (0..64).zip(servers_and_offers(slot));
+            liars.extend(
+                offerers.filter(|(bit, _)| verdict.false_offers >> bit & 1 == 1).map(|(_, (server, _))| server),
+            );
+            pieces.extend(verdict.recovered.then_some((slot, piece)));
+        }
+        liars.into_iter().for_each(|liar| common.accuse(Culprit::Server(liar), Offence::FalseFragment));
+
+        let (holdings, payer) = (&mut common.holdings, pull.waiter.as_ref().map(|waiter| waiter.to.caller.key));
+        for (slot, piece) in pieces {
+            let (block, version) = (pull.extent.block(pull.wanted[slot].0), pull.wanted[slot].1);
+            let record = holdings.record_or_blank(block);
+            if !holdings.can_vouch(block, &version, &record) {
+                holdings.store(block, version, &piece, &record, payer, common.clock.now);
+                holdings.counters.rebuilt_pieces += 1;
+                holdings.counters.rebuilt_bytes += piece.len() as u64;
+            }
+            pull.is_done[slot] = true;
+        }
+    }
+
+    fn end_pull<S: Storage>(&mut self, common: &mut Common<S>, pull: Pull) {
+        if let Some(Waiter { to, version }) = pull.waiter {
+            if !self.greeting.is_speaking() || !self.give_tags_if_held(common, to, &version).is_empty() {
+                common.reply_after(0, to, Answer::Refused(Refusal::NotNow));
+            }
+        } else if pull.is_done.contains(&false) {
+            // The likely reason is that the peers have moved on to a newer version.
+            self.mends.want(pull.extent);
+            self.pulls.want_later(pull.extent);
+        }
+    }
+}

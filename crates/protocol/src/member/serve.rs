@@ -1,0 +1,305 @@
+//! The answers to Prepare, Vouch, Commit, Read, Fetch and Scan. The caller's right to ask has been checked.
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use stonework_map::{ExtentId, Volume};
+
+use super::common::{Common, ReplyTo};
+use super::place::Place;
+use super::pull::Waiter;
+use crate::storage::{BlockRecord, Storage};
+use crate::tag::{Subject, Tag};
+use crate::wire::{Answer, Found, PAGE_ENTRIES, Refusal, Report};
+use crate::{Offence, Opened, Positions, Rank, Run, RunVersion, Secret, Starts, Version};
+
+/// A refusal, and what it says of the caller.
+pub(super) struct Denial(pub Refusal, pub Option<Offence>);
+
+impl From<Refusal> for Denial {
+    fn from(refusal: Refusal) -> Self {
+        Self(refusal, None)
+    }
+}
+
+impl From<Offence> for Denial {
+    fn from(offence: Offence) -> Self {
+        Self(Refusal::Invalid, Some(offence))
+    }
+}
+
+/// `Ok` if an answer has been sent, or will be.
+pub(super) type Served = Result<(), Denial>;
+
+type Records = SmallVec<[BlockRecord; 4]>;
+
+fn fits_a_message(blocks: usize, volume: &Volume) -> Served {
+    if blocks * volume.block_len() <= Run::MAX_BYTES { Ok(()) } else { Err(Offence::Malformed.into()) }
+}
+
+fn opens(secret: &Secret, version: &RunVersion) -> Served {
+    if secret.lock() == version.lock { Ok(()) } else { Err(Offence::Forgery.into()) }
+}
+
+fn records<S: Storage>(common: &mut Common<S>, run: Run) -> Records {
+    run.blocks().map(|block| common.holdings.record_or_blank(block)).collect()
+}
+
+fn highest_rank(records: &Records) -> Rank {
+    records.iter().map(|record| record.committed.version.rank).max().unwrap_or_default()
+}
+
+impl Place {
+    /// Whether the run's records may be reported. If not, catching up on them goes first from now on.
+    fn may_report<S: Storage>(&mut self, common: &mut Common<S>, run: Run) -> bool {
+        let is_caught_up = self.progress.covers(run);
+        if !is_caught_up {
+            self.mend_now(common, run.extent());
+        }
+        is_caught_up && common.holdings.newly_lost.is_empty()
+    }
+
+    pub fn prepare<S: Storage>(
+        &mut self,
+        common: &mut Common<S>,
+        to: ReplyTo,
+        volume: &Volume,
+        version: &RunVersion,
+        pieces: &[u8],
+    ) -> Served {
+        let (run, settings) = (version.run(), &common.settings);
+        let (quota, stamp_limit) = (settings.quota_bytes, settings.stamp_limit.as_nanos() as u64);
+        let is_trim = pieces.is_empty() && version.versions().all(|(_, version)| version.is_empty());
+        if !is_trim {
+            fits_a_message(run.count.into(), volume)?;
+            let check = self.code().check(volume.block_len(), self.position, &version.digests, pieces);
+            check.map_err(|_| Offence::InconsistentWrite)?;
+        }
+        let records = records(common, run);
+        let highest = highest_rank(&records);
+        let report = self.may_report(common, run).then_some(highest);
+
+        let holdings = &mut common.holdings;
+        let lacking = version
+            .versions()
+            .zip(&records)
+            .any(|((block, version), record)| !holdings.can_vouch(block, &version, record));
+        let is_near = version.rank.stamp <= common.clock.wall_ns.saturating_add(stamp_limit)
+            || version.rank <= Rank { stamp: highest.stamp.saturating_add(1), ..highest };
+        if lacking && !is_near {
+            return Err(Denial(Refusal::FarStamp { committed: report }, Some(Offence::FarStamp)));
+        }
+        if lacking && !holdings.can_afford(to.caller.key, volume.id, run.count.into(), pieces.len(), quota) {
+            return Err(Denial(Refusal::OverQuota, Some(Offence::Hoarding)));
+        }
+        let has_room = is_trim || !holdings.storage.is_full();
+        if lacking && !has_room {
+            return Err(Refusal::Full.into());
+        }
+        let piece_len = pieces.len() / usize::from(run.count);
+        for (slot, ((block, version), record)) in version.versions().zip(&records).enumerate() {
+            if has_room || version >= record.committed.version {
+                let piece = &pieces[slot * piece_len..][..piece_len];
+                holdings.store(block, version, piece, record, Some(to.caller.key), common.clock.now);
+            }
+        }
+        self.give_tags(common, to, version, report);
+        Ok(())
+    }
+
+    fn give_tags<S: Storage>(
+        &self,
+        common: &mut Common<S>,
+        to: ReplyTo,
+        version: &RunVersion,
+        committed: Option<Rank>,
+    ) {
+        let (subject, term) = (Subject::new(self.group.id, self.group.epoch, version), self.greeting.term);
+        let macs = self.keys.iter().map(|keys| keys.give(&subject, term)).collect();
+        common.reply_after(common.holdings.last_change(version.run()), to, Answer::Tags { term, macs, committed });
+    }
+
+    /// Gives tags, or else returns what it would need for that.
+    pub fn give_tags_if_held<S: Storage>(
+        &self,
+        common: &mut Common<S>,
+        to: ReplyTo,
+        version: &RunVersion,
+    ) -> Vec<(u16, Version)> {
+        let records = records(common, version.run());
+        let lacking = version
+            .versions()
+            .zip(&records)
+            .filter(|((block, version), record)| !common.holdings.can_vouch(*block, version, record));
+        let lacking: Vec<_> = lacking.map(|((block, version), _)| (block.index, version)).collect();
+        if lacking.is_empty() {
+            version.versions().for_each(|(block, version)| common.holdings.renew(block, &version, common.clock.now));
+            self.give_tags(common, to, version, None);
+        }
+        lacking
+    }
+
+    pub fn vouch<S: Storage>(
+        &mut self,
+        common: &mut Common<S>,
+        to: ReplyTo,
+        volume: &Volume,
+        version: RunVersion,
+        secret: &Secret,
+    ) -> Served {
+        opens(secret, &version)?;
+        let lacking = self.give_tags_if_held(common, to, &version);
+        if lacking.is_empty() {
+            return Ok(());
+        }
+        let with_data = lacking.iter().filter(|(_, version)| !version.is_empty()).count();
+        fits_a_message(with_data, volume)?;
+        let bytes = with_data * self.code().piece_len(volume.block_len());
+        if !common.holdings.can_afford(to.caller.key, volume.id, lacking.len(), bytes, common.settings.quota_bytes) {
+            return Err(Denial(Refusal::OverQuota, Some(Offence::Hoarding)));
+        }
+        if bytes > 0 && common.holdings.storage.is_full() {
+            return Err(Refusal::Full.into());
+        }
+        if !self.pulls.has_room_for(&to.caller.key) {
+            return Err(Refusal::NotNow.into());
+        }
+        self.pull(common, version.first.extent, lacking, Some(Waiter { to, version }));
+        Ok(())
+    }
+
+    pub fn commit<S: Storage>(
+        &mut self,
+        common: &mut Common<S>,
+        to: ReplyTo,
+        volume: &Volume,
+        version: &RunVersion,
+        secret: Secret,
+        tags: &[Tag],
+    ) -> Served {
+        let records = records(common, version.run());
+        let mut rising = version
+            .versions()
+            .zip(&records)
+            .filter(|((_, version), record)| *version > record.committed.version)
+            .peekable();
+        if rising.peek().is_some() {
+            opens(&secret, version)?;
+            self.check_tags(version, tags)?;
+        }
+        let (piece_len, mut is_held) = (self.code().piece_len(volume.block_len()), true);
+        for ((block, version), record) in rising {
+            is_held &= common.holdings.commit(block, &Opened { version, secret }, record, piece_len, common.clock.now);
+        }
+        if !is_held {
+            self.pulls.want_later(version.first.extent);
+            self.comparison.hurry(common.settings.compare_every);
+        }
+        let answer = Answer::Committed { starts: self.greeting.starts() };
+        common.reply_after(common.holdings.last_change(version.run()), to, answer);
+        Ok(())
+    }
+
+    /// Needs valid tags from m+f distinct members.
+    fn check_tags(&self, version: &RunVersion, tags: &[Tag]) -> Served {
+        let (code, subject) = (self.code(), Subject::new(self.group.id, self.group.epoch, version));
+        let [mut valid, mut forged, mut voided] = [Positions::default(); 3];
+        for tag in tags.iter().take(code.width()) {
+            let keys = self.keys.get(usize::from(tag.from)).ok_or(Offence::Malformed)?;
+            let kind = match keys.accepts(&subject, tag) {
+                true if self.greeting.believes(tag.from, tag.term) => &mut valid,
+                true => &mut voided,
+                false => &mut forged,
+            };
+            kind.insert(tag.from);
+            if valid.len() >= code.data() + code.faults() {
+                return Ok(());
+            }
+        }
+        let offence = (forged.len() > code.faults()).then_some(Offence::ForgedTags);
+        Err(Denial(Refusal::TooFewTags { forged, voided }, offence))
+    }
+
+    pub fn read<S: Storage>(
+        &mut self,
+        common: &mut Common<S>,
+        to: ReplyTo,
+        volume: &Volume,
+        run: Run,
+        with_pieces: bool,
+    ) -> Served {
+        let count = if with_pieces { usize::from(run.count) } else { 0 };
+        fits_a_message(count, volume)?;
+        if !self.may_report(common, run) {
+            return Err(Refusal::NotNow.into());
+        }
+        let mut pieces = Vec::with_capacity(count * self.code().piece_len(volume.block_len()));
+        let mut reports = Vec::with_capacity(run.count.into());
+        let holdings = &mut common.holdings;
+        let has_pending = holdings.has_pending_in(run.extent());
+        for block in run.blocks() {
+            let record = holdings.record(block).ok_or(Refusal::NotNow)?;
+            let (version, before) = (record.committed.version, pieces.len());
+            if with_pieces && !version.is_empty() && !holdings.storage.read_piece(block, &version, &mut pieces) {
+                self.pulls.want_later(block.extent);
+            }
+            let unsettled = record.swept.is_some() || has_pending && holdings.unsettled(block, &record).is_some();
+            reports.push(Report {
+                committed: record.committed,
+                unsettled,
+                piece_bytes: (pieces.len() - before) as u32,
+            });
+        }
+        let answer = Answer::Reports { starts: self.greeting.starts(), reports, pieces: pieces.into() };
+        common.reply_after(common.holdings.last_change(run), to, answer);
+        Ok(())
+    }
+
+    pub fn scan<S: Storage>(
+        &self,
+        common: &mut Common<S>,
+        to: ReplyTo,
+        volume: &Volume,
+        from: u32,
+        until: u32,
+    ) -> Served {
+        if !self.progress.covers_volume(volume.id) {
+            return Err(Refusal::NotNow.into());
+        }
+        let next = |index| {
+            common.holdings.next_extent(ExtentId { volume: volume.id, index }).filter(|it| it.volume == volume.id)
+        };
+        let in_use = std::iter::successors(next(from), |extent| next(extent.index + 1)).map(|extent| extent.index);
+        let own = in_use.take_while(|&index| index < until).filter(|&index| volume.group_of(index) == self.group.id);
+        let answer = Answer::Scanned { starts: self.greeting.starts(), extents: own.take(PAGE_ENTRIES).collect() };
+        common.reply(to, answer);
+        Ok(())
+    }
+}
+
+/// Serves what is held, whatever the server's standing. `starts` is `None` if it casts no votes.
+pub(super) fn fetch<S: Storage>(
+    common: &mut Common<S>,
+    to: ReplyTo,
+    volume: &Volume,
+    extent: ExtentId,
+    wanted: &[(u16, Version)],
+    starts: Option<Starts>,
+) -> Served {
+    fits_a_message(wanted.iter().filter(|(_, version)| !version.is_empty()).count(), volume)?;
+    let (mut found, mut pieces, mut rests_on) = (Vec::with_capacity(wanted.len()), Vec::new(), 0);
+    let holdings = &mut common.holdings;
+    for (block, version) in wanted.iter().map(|(index, version)| (extent.block(*index), version)) {
+        let (committed, before) = (holdings.record(block).map(|record| record.committed.version), pieces.len());
+        let is_held = version.is_empty() && committed == Some(*version)
+            || holdings.storage.read_piece(block, version, &mut pieces);
+        let reached = starts.is_some() && committed >= Some(*version);
+        found.push(Found { piece_bytes: is_held.then_some((pieces.len() - before) as u32), reached });
+        rests_on = holdings.last_change(Run { first: block, count: 1 }).max(rests_on);
+    }
+    common.reply_after(
+        rests_on,
+        to,
+        Answer::Fetched { starts: starts.unwrap_or_default(), found, pieces: Bytes::from(pieces) },
+    );
+    Ok(())
+}

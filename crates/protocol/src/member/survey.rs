@@ -1,0 +1,242 @@
+//! Comparing a group's contents with the peers', page by page, so that the cost follows the difference.
+//!
+//! An extent is in order if m other members have its very digest, or lack it as this one does. Any other is mended.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stonework_map::{ExtentId, Position};
+
+use super::common::Common;
+use super::holdings::Holdings;
+use super::pager::Pager;
+use super::place::Place;
+use crate::storage::Storage;
+use crate::wire::{Ask, PAGE_ENTRIES, RequestId, SurveyEntry, SurveyKey};
+use crate::{BlockSet, Offence, Positions, Time};
+
+/// The survey waits while this many extents wait to be mended.
+const MOST_BACKLOG: usize = 4096;
+/// A sign of a gap brings the next comparison forward, but leaves this share of the usual pause between two.
+const HURRIED_SHARE: u32 = 16;
+
+/// What one member says of an extent.
+#[derive(Clone, Copy, PartialEq)]
+struct Claim {
+    digest: Option<[u8; 32]>,
+    unsettled: bool,
+}
+
+/// A page, reduced to its extents.
+struct Page {
+    extents: BTreeMap<ExtentId, Claim>,
+    /// Where it stops speaking; `None` if it goes to the end.
+    reach: Option<SurveyKey>,
+}
+
+impl Page {
+    fn new(entries: &[SurveyEntry]) -> Self {
+        let claim = |entry: &SurveyEntry| match *entry {
+            SurveyEntry::Extent { extent, digest, unsettled } => Some((extent, Claim { digest, unsettled })),
+            SurveyEntry::Volume(_) => None,
+        };
+        let after = |SurveyKey { volume, extent }| SurveyKey {
+            volume,
+            extent: Some(extent.map_or(0, |index: u32| index.saturating_add(1))),
+        };
+        let reach = entries.get(PAGE_ENTRIES - 1).map(|last| after(last.key()));
+        Self { extents: entries.iter().filter_map(claim).collect(), reach }
+    }
+}
+
+fn reaches(reach: Option<SurveyKey>, extent: ExtentId) -> bool {
+    reach.is_none_or(|reach| SurveyKey { volume: extent.volume, extent: Some(extent.index) } < reach)
+}
+
+/// Orders reaches, the end last.
+fn distance(reach: &Option<SurveyKey>) -> (bool, Option<SurveyKey>) {
+    (reach.is_none(), *reach)
+}
+
+/// One page of a pass over the group.
+struct Round {
+    task: u64,
+    from: SurveyKey,
+    own: Pager,
+    pages: BTreeMap<Position, Page>,
+    ticks: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Comparison {
+    round: Option<Round>,
+    /// When the next pass begins, if none is running.
+    pub due: Time,
+    last_ended: Time,
+    /// A pass has ended in this epoch.
+    has_passed: bool,
+    /// The check numbers: asked for, taken by the running pass, by the last pass, and found whole after.
+    wanted_check: u64,
+    running_check: u64,
+    passed_check: u64,
+    pub checked: u64,
+    /// The extents that this pass has found in need of work.
+    extents_found: usize,
+}
+
+impl Comparison {
+    pub fn is_running(&self) -> bool {
+        self.round.is_some()
+    }
+
+    pub fn has_passed(&self) -> bool {
+        self.has_passed
+    }
+
+    pub fn start_over(&mut self) {
+        *self = Self { wanted_check: self.wanted_check, ..Self::default() };
+    }
+
+    pub fn check(&mut self, number: u64) {
+        if number > self.wanted_check {
+            (self.wanted_check, self.due) = (number, Time::ZERO);
+        }
+    }
+
+    /// The member has seen a sign that it missed writes.
+    pub fn hurry(&mut self, usual_pause: Duration) {
+        self.due = self.due.min(self.last_ended + usual_pause / HURRIED_SHARE);
+    }
+
+    pub fn confirm_check(&mut self) {
+        self.checked = self.passed_check;
+    }
+
+    pub fn permille(&self, extents_left: usize, is_whole: bool) -> u16 {
+        let done = self.extents_found.saturating_sub(extents_left);
+        if is_whole { 1000 } else { (done * 999 / (self.extents_found + usize::from(self.is_running())).max(1)) as u16 }
+    }
+}
+
+impl Place {
+    fn begin_round<S: Storage>(&mut self, common: &mut Common<S>, from: SurveyKey) {
+        let task = common.new_task(self.group.id);
+        self.comparison.round = Some(Round { task, from, own: Pager::new(from), pages: BTreeMap::new(), ticks: 0 });
+        self.ask_for_pages(common);
+        self.is_stirred = true;
+    }
+
+    fn ask_for_pages<S: Storage>(&self, common: &mut Common<S>) {
+        let (Some(round), Some(notice)) = (&self.comparison.round, self.greeting.notice()) else { return };
+        let silent = self.others() - round.pages.keys().copied().collect::<Positions>();
+        self.ask(common, silent, RequestId { task: round.task, step: 0 }, &Ask::Survey { notice, from: round.from });
+    }
+
+    pub fn tick_comparison<S: Storage>(&mut self, common: &mut Common<S>) {
+        let Some(round) = &mut self.comparison.round else { return };
+        round.ticks += 1;
+        if round.ticks.is_multiple_of(4) {
+            self.ask_for_pages(common);
+        }
+    }
+
+    pub fn take_page<S: Storage>(
+        &mut self,
+        common: &mut Common<S>,
+        from: Position,
+        task: u64,
+        entries: Vec<SurveyEntry>,
+    ) {
+        let Some(round) = self.comparison.round.as_mut().filter(|round| round.task == task) else { return };
+        let is_sound = entries.len() <= PAGE_ENTRIES
+            && entries.is_sorted_by(|left, right| left.key() < right.key())
+            && entries.first().is_none_or(|first| first.key() >= round.from);
+        if !is_sound {
+            return self.accuse(common, from, Offence::Malformed);
+        }
+        for entry in &entries {
+            if let SurveyEntry::Volume(volume) = entry
+                && (!volume.claim().groups.contains(&self.group.id) || common.learn_signed_volume(volume).is_err())
+            {
+                return self.accuse(common, from, Offence::Forgery);
+            }
+        }
+        round.pages.entry(from).or_insert_with(|| Page::new(&entries));
+    }
+
+    /// Begins a pass if one is due, and goes on to the next page if enough is known of this one.
+    pub fn compare<S: Storage>(&mut self, common: &mut Common<S>) {
+        let (now, comparison) = (common.clock.now, &mut self.comparison);
+        let Some(round) = &mut comparison.round else {
+            if comparison.due <= now {
+                (comparison.running_check, comparison.due) = (comparison.wanted_check, Time::MAX);
+                comparison.extents_found = self.pulls.extents_left();
+                self.begin_round(common, SurveyKey::default());
+            }
+            return;
+        };
+        round.own.work(common, self.group.id);
+        self.is_stirred |= !round.own.is_done();
+        if !round.own.is_done() || self.mends.len() > MOST_BACKLOG {
+            return;
+        }
+        let Some((until, differing)) = self.weigh_pages::<S>() else { return };
+        let Some(round) = self.comparison.round.take() else { return };
+        let with_holes = round.own.with_holes.into_iter().filter(|&extent| reaches(until, extent));
+        self.comparison.extents_found += with_holes.filter(|&extent| self.pulls.want(extent)).count() + differing.len();
+        for extent in differing {
+            if !self.progress.has_dealt_with(extent) {
+                self.progress.fall_behind(extent, BlockSet::ALL);
+            }
+            self.mends.want(extent);
+        }
+        self.progress.advance_frontier(until);
+        if let Some(next) = until {
+            return self.begin_round(common, next);
+        }
+        let comparison = &mut self.comparison;
+        (comparison.has_passed, comparison.passed_check, comparison.last_ended) = (true, comparison.running_check, now);
+        // The pause differs between members, so that they do not all ask at once.
+        let pause = common.settings.compare_every.mul_f64(1.0 + f64::from(common.next_task % 64) / 256.0);
+        comparison.due = comparison.due.min(now + pause);
+        self.is_stirred |= comparison.due <= now;
+    }
+
+    /// How far this member and m others have spoken, and the extents before there that need mending; or `None` to
+    /// wait for more pages.
+    fn weigh_pages<S: Storage>(&self) -> Option<(Option<SurveyKey>, Vec<ExtentId>)> {
+        let (round, code) = (self.comparison.round.as_ref()?, self.code());
+        let mut reach_of_each: Vec<_> = round.pages.values().map(|page| page.reach).collect();
+        reach_of_each.sort_by_key(|reach| std::cmp::Reverse(distance(reach)));
+        let reach = *reach_of_each.get(code.data() - 1)?;
+        let own = Page::new(&round.own.entries);
+        let until = std::cmp::min_by_key(own.reach, reach, distance);
+
+        let pages = round.pages.values().chain([&own]);
+        let mut extents: Vec<_> = pages.flat_map(|page| page.extents.keys().copied()).collect();
+        extents.retain(|&extent| reaches(until, extent));
+        extents.sort_unstable();
+        extents.dedup();
+
+        let blank = Claim { digest: Some(Holdings::<S>::blank_digest()), unsettled: false };
+        let may_wait = round.ticks < 2 && round.pages.len() < self.others().len();
+        let mut differing = Vec::new();
+        for extent in extents {
+            let claim = |page: &Page| page.extents.get(&extent).copied().unwrap_or(blank);
+            let claims = || round.pages.values().filter(|page| reaches(page.reach, extent)).map(claim);
+            let (digest, needs_flags) = (claim(&own).digest, !self.progress.has_dealt_with(extent));
+            let agrees =
+                |claim: &Claim| digest.is_some() && claim.digest == digest && !(needs_flags && claim.unsettled);
+            let agreeing = claims().filter(agrees).count();
+            if agreeing >= code.data() {
+                continue;
+            }
+            // A difference that only f members claim may be made up, and the pages still to come would outvote it.
+            if may_wait && claims().count() - agreeing <= code.faults() {
+                return None;
+            }
+            differing.push(extent);
+        }
+        Some((until, differing))
+    }
+}
