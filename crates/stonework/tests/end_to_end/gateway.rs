@@ -1,0 +1,195 @@
+//! The gateway's sockets, locks and limits.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::os::unix::net::UnixStream;
+use std::sync::Barrier;
+use std::time::Duration;
+
+use stonework_control::VolumeSpec;
+use stonework_dev::{Signal, VOLUME};
+use stonework_map::Access;
+use stonework_nbd::{Probe, wire};
+
+use crate::harness::{MIB, Region, Run, TestCluster, connect, eventually, tool};
+
+/// Restarts the gateway with these lines of TOML in its configuration.
+fn configure(cluster: &TestCluster, lines: &str) {
+    cluster.stop("gateway-0").unwrap();
+    cluster.gateways()[0].configure(|table| table.extend(lines.parse::<toml::Table>().unwrap())).unwrap();
+    cluster.start(&["gateway-0"]).unwrap();
+}
+
+/// A connection on which requests can be sent without waiting for their replies.
+fn raw(cluster: &TestCluster, volume: &str) -> TcpStream {
+    let stream = TcpStream::connect(cluster.nbd()).unwrap();
+    Probe::open(&stream, volume).unwrap();
+    stream
+}
+
+fn request(kind: u16, offset: u64, length_bytes: u32) -> Vec<u8> {
+    let (magic, flags, cookie) = (wire::REQUEST_MAGIC.to_be_bytes(), [0; 2], [0; 8]);
+    [&magic[..], &flags, &kind.to_be_bytes(), &cookie, &offset.to_be_bytes(), &length_bytes.to_be_bytes()].concat()
+}
+
+fn signal_half(cluster: &TestCluster, signal: Signal) {
+    cluster.servers()[..3].iter().for_each(|server| cluster.signal(&server.name, signal).unwrap());
+}
+
+#[test]
+fn racing_writes_to_parts_of_one_block_all_stay() {
+    const CONNECTIONS: u64 = 8;
+    let cluster = TestCluster::up("--servers 6");
+    configure(&cluster, "workers = 3");
+    let start = Barrier::new(CONNECTIONS as usize);
+    std::thread::scope(|scope| {
+        for sector in 0..CONNECTIONS {
+            // The sectors straddle the edge of an extent, so that one of them lies in two blocks of two groups.
+            let offset = 4 * MIB - 3 * 512 - 100 + sector * 512;
+            let (mut disk, start) = (cluster.disk(), &start);
+            scope.spawn(move || {
+                start.wait();
+                for round in 1..=100 {
+                    let byte = if round % 7 == 0 { 0 } else { round };
+                    if byte == 0 { disk.write_zeroes(offset, 512) } else { disk.write(offset, &[byte; 512]) }.unwrap();
+                    assert_eq!(disk.read(offset, 512).unwrap(), [byte; 512], "a neighbour undid the write");
+                }
+            });
+        }
+    });
+    assert_eq!(cluster.disk().read(4 * MIB - 3 * 512 - 100, 4096).unwrap(), [100; 4096]);
+}
+
+#[test]
+fn a_write_to_part_of_a_block_never_undoes_a_write_of_the_whole() {
+    let cluster = TestCluster::up("--servers 6");
+    configure(&cluster, "workers = 2");
+    let (mut whole, mut part) = (cluster.disk(), cluster.disk());
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for round in 1..=200 {
+                whole.write(0, &[round; 4096]).unwrap();
+                assert_eq!(whole.read(512, 3584).unwrap(), [round; 3584]);
+            }
+        });
+        while !writer.is_finished() {
+            part.write(0, &[255; 512]).unwrap();
+        }
+    });
+}
+
+#[test]
+fn the_writes_of_a_closed_connection_land_before_those_of_the_next() {
+    let cluster = TestCluster::up("--servers 6");
+    configure(&cluster, "workers = 2");
+    // It holds the first worker, so that the old connection and the new one get different ones.
+    let mut bystander = cluster.disk();
+    bystander.write(0, &[1; 4096]).unwrap();
+    signal_half(&cluster, Signal::STOP);
+    // Twice the window, so that the last of them is not even stamped until the servers are back.
+    let mut old = raw(&cluster, VOLUME);
+    for offset in (0..16).rev().map(|index| index * MIB) {
+        old.write_all(&[request(wire::CMD_WRITE, offset, MIB as u32), vec![2; MIB as usize]].concat()).unwrap();
+    }
+    drop(old);
+    drop(bystander);
+    std::thread::sleep(Duration::from_millis(500));
+
+    let mut new = cluster.disk();
+    std::thread::scope(|scope| {
+        scope.spawn(|| new.write(0, &[3; 4096]).unwrap());
+        std::thread::sleep(Duration::from_millis(200));
+        signal_half(&cluster, Signal::CONT);
+    });
+    assert!(new.read(4096, MIB as u32).unwrap().iter().all(|&byte| byte == 2));
+    assert_eq!(new.read(0, 4096).unwrap(), [3; 4096]);
+}
+
+#[test]
+fn clients_that_never_read_take_bounded_memory_and_hold_up_no_other_volume() {
+    let cluster = TestCluster::up("--servers 6");
+    configure(&cluster, "workers = 1\nmemory_bytes = 33554432");
+    let mut admin = cluster.admin().unwrap();
+    let code = cluster.settings().code;
+    admin.create_volume(VolumeSpec { name: "other".into(), size_bytes: 64 * MIB, block_bytes: 4096, code }).unwrap();
+    admin.attach("other", "gateway-0", Access::Exclusive, false).unwrap();
+    let mut region = Region::filled(&mut cluster.disk(), 0..4 * MIB);
+
+    let hog = |_| {
+        let mut stream = raw(&cluster, VOLUME);
+        stream.write_all(&request(wire::CMD_READ, 0, 4 * MIB as u32).repeat(1000)).unwrap();
+        stream
+    };
+    let hogs: Vec<_> = (0..16).map(hog).collect();
+    eventually("the other volume is served", || connect(cluster.nbd(), "other").is_ok());
+    let mut other = connect(cluster.nbd(), "other").unwrap();
+    Region::filled(&mut other, 0..32 * MIB).check(&mut other);
+
+    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.gateways()[0].pid().unwrap())).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    let peak_kib: u64 = peak.trim_end_matches("kB").trim().parse().unwrap();
+    assert!(peak_kib < 300 << 10, "the gateway took {peak_kib} KiB");
+    drop(hogs);
+    region.check(&mut cluster.disk());
+}
+
+#[test]
+fn a_unix_socket_is_served_and_replaced_only_when_stale() {
+    let cluster = TestCluster::up("--servers 6");
+    let path = cluster.path("nbd.sock");
+    configure(&cluster, &format!("unix_socket = {path:?}"));
+    let open = || UnixStream::connect(&path).and_then(|stream| Probe::open(stream, ""));
+    eventually("the socket answers", || open().is_ok());
+    open().unwrap().write(1, b"over a socket").unwrap();
+
+    let twin = cluster.gateways()[0].config.with_file_name("twin.toml");
+    let mut table: toml::Table = std::fs::read_to_string(&cluster.gateways()[0].config).unwrap().parse().unwrap();
+    table.remove("listen");
+    std::fs::write(&twin, table.to_string()).unwrap();
+    cluster.command("gateway --config").arg(&twin).fails_with("choose another `unix_socket`");
+    open().unwrap().write(0, b"!").unwrap();
+
+    cluster.kill("gateway-0").unwrap();
+    cluster.start(&["gateway-0"]).unwrap();
+    eventually("the socket answers again", || open().is_ok());
+    assert_eq!(open().unwrap().read(0, 14).unwrap(), b"!over a socket");
+    cluster.stop("gateway-0").unwrap();
+    assert!(!path.exists());
+}
+
+#[test]
+fn tls_admits_only_clients_with_a_certificate() {
+    let cluster = TestCluster::up("--servers 6 --size 16M");
+    let (keys, strangers) = (cluster.path("keys"), cluster.path("strangers"));
+    [&keys, &strangers].into_iter().try_for_each(std::fs::create_dir).unwrap();
+    for name in ["ca", "server", "client"] {
+        let mut openssl = tool("openssl");
+        openssl.current_dir(&keys).args("req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes".split(' '));
+        openssl.args(format!("-subj /CN={name} -keyout {name}-key.pem -out {name}-cert.pem").split(' '));
+        if name != "ca" {
+            openssl.args("-CA ca-cert.pem -CAkey ca-key.pem -addext basicConstraints=CA:FALSE".split(' '));
+            openssl.args(["-addext", "subjectAltName=IP:127.0.0.1"]);
+        }
+        openssl.succeeds();
+    }
+    std::fs::copy(keys.join("ca-cert.pem"), strangers.join("ca-cert.pem")).unwrap();
+    let [certificate, key, ca] = ["server-cert.pem", "server-key.pem", "ca-cert.pem"].map(|name| keys.join(name));
+    configure(
+        &cluster,
+        &format!("[tls]\ncertificate_file = {certificate:?}\nkey_file = {key:?}\nclient_ca_file = {ca:?}"),
+    );
+
+    let image = |directory: &std::path::Path| {
+        let credentials = format!("tls-creds-x509,id=tls,endpoint=client,dir={}", directory.display());
+        let options = format!("driver=nbd,host=127.0.0.1,port={},export={VOLUME},tls-creds=tls", cluster.port.first);
+        let mut qemu = tool("qemu-io");
+        qemu.args(["--object", &credentials, "--image-opts", &options]);
+        qemu
+    };
+    image(&keys).args(["-c", "write -P 7 512 9M", "-c", "read -P 7 512 9M", "-c", "read -P 0 0 512"]).succeeds();
+    image(&strangers).args(["-c", "read 0 512"]).fails_with("can't open");
+    assert_eq!(
+        connect(cluster.nbd(), VOLUME).err().map(|error| error.kind()),
+        Some(std::io::ErrorKind::PermissionDenied)
+    );
+}
