@@ -291,7 +291,7 @@ impl ManagerClient {
                 Err(Error::Unreachable { .. }) => {}
                 _ => return status,
             }
-            std::thread::sleep(Duration::from_millis(100));
+            std::thread::sleep((started.elapsed() / 8).clamp(Duration::from_millis(20), Duration::from_millis(250)));
         }
     }
 

@@ -13,7 +13,7 @@ use crate::output;
 pub struct Admin {
     /// An admin's configuration file, which names its key and the manager
     #[arg(long, env = "STONEWORK_CONFIG", value_name = "FILE", global = true, display_order = 100)]
-    config: Option<PathBuf>,
+    pub config: Option<PathBuf>,
     /// Print JSON
     #[arg(long, global = true, display_order = 101)]
     pub json: bool,

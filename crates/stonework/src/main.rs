@@ -5,7 +5,12 @@ mod dev;
 mod key;
 mod node;
 mod output;
+mod progress;
 mod roles;
+mod scrub;
+mod server;
+mod status;
+mod throttle;
 mod volume;
 
 use std::process::ExitCode;
@@ -28,6 +33,12 @@ enum Command {
     Dev(dev::Arguments),
     /// Create, attach and manage volumes
     Volume(volume::Arguments),
+    /// Show the cluster's health
+    Status(status::Arguments),
+    /// Have every server read and check all its data now
+    Scrub(scrub::Arguments),
+    /// Show or set the limit on how fast servers rebuild
+    Throttle(throttle::Arguments),
     /// Register the gateways and library clients that volumes are attached to
     Node(node::Arguments),
     /// Make a node's key, or show its public half
@@ -35,8 +46,8 @@ enum Command {
     Key(key::Command),
     /// Run the manager, which keeps the map and signs grants
     Manager(roles::Role),
-    /// Run a server, which holds fragments on its disk
-    Server(roles::Role),
+    /// Add, list, drain and remove servers; or, with only --config, run one
+    Server(server::Arguments),
     /// Run a gateway, which serves volumes over NBD
     Gateway(roles::Role),
 }
@@ -45,10 +56,13 @@ fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Dev(arguments) => dev::run(arguments),
         Command::Volume(arguments) => volume::run(arguments),
+        Command::Status(arguments) => status::run(arguments),
+        Command::Scrub(arguments) => scrub::run(arguments),
+        Command::Throttle(arguments) => throttle::run(arguments),
         Command::Node(arguments) => node::run(arguments),
         Command::Key(command) => key::run(command),
         Command::Manager(role) => role.run_manager(),
-        Command::Server(role) => role.run_server(),
+        Command::Server(arguments) => server::run(arguments),
         Command::Gateway(role) => role.run_gateway(),
     }
 }

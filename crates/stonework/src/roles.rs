@@ -21,7 +21,7 @@ const DEFAULT_LOG: &str = "warn,stonework=info";
 pub struct Role {
     /// The node's configuration file
     #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    pub config: PathBuf,
 }
 
 impl Role {

@@ -1,0 +1,144 @@
+//! `stonework server`: with a command, the servers of a cluster; with only `--config`, one server in the foreground.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use serde_json::json;
+use stonework_control::{ManagerClient, ServerState, ServerView, Size};
+use stonework_map::PublicKey;
+
+use crate::admin::Admin;
+use crate::output::{say, table};
+use crate::progress::follow;
+use crate::roles::Role;
+
+#[derive(Args)]
+#[command(arg_required_else_help = true)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Option<Command>,
+    /// Alone: run the server that this file configures. With a command: an admin's file [env: STONEWORK_CONFIG]
+    #[arg(long, value_name = "FILE", global = true, display_order = 100)]
+    config: Option<PathBuf>,
+    /// Print JSON
+    #[arg(long, global = true, display_order = 101)]
+    json: bool,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Register a server, which takes its share of the data once it runs
+    Add {
+        /// What to call it
+        name: String,
+        /// Its public key, as `stonework key generate` printed it
+        #[arg(long)]
+        key: PublicKey,
+        /// Its failure domain, such as a rack. No group has two servers in one [default: a domain of its own]
+        #[arg(long, visible_alias = "rack")]
+        domain: Option<String>,
+    },
+    /// List the servers
+    List,
+    /// Move all of a server's data to others, and wait until that is done. It goes on if this command is stopped
+    Drain {
+        /// The server
+        name: String,
+        /// Return at once; `stonework status` shows the progress
+        #[arg(long)]
+        no_wait: bool,
+        /// Stop draining it, and let it take its share again
+        #[arg(long, conflicts_with = "no_wait")]
+        cancel: bool,
+    },
+    /// Forget a server that has been drained or replaced
+    Remove {
+        /// The server
+        name: String,
+        /// It is gone for good: rebuild its data on others now, and forget it when that is done
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+pub fn run(Arguments { command, config, json }: Arguments) -> Result<()> {
+    let Some(command) = command else {
+        let config = config.context("there is nothing to do\nhint: pass --config to run a server, or see --help")?;
+        return Role { config }.run_server();
+    };
+    let admin = Admin { config: config.or_else(|| std::env::var_os("STONEWORK_CONFIG").map(Into::into)), json };
+    let mut manager = admin.connect()?;
+    match command {
+        Command::Add { name, key, domain } => {
+            let server = manager.add_server(&name, key, domain.as_ref().unwrap_or(&name))?;
+            admin.print(&server, |server| say!("added {name} in the failure domain {}", server.domain))
+        }
+        Command::List => admin.print(&manager.list_servers()?, |servers| list(servers)),
+        Command::Drain { name, cancel: true, .. } => {
+            admin.print(&manager.drain_server(&name, false)?, |_| say!("{name} takes its share again"))
+        }
+        Command::Drain { name, no_wait: true, .. } => admin.print(&manager.drain_server(&name, true)?, |server| {
+            say!("{name} is {}", server.state);
+            server.blocked.iter().for_each(|reason| say!("it has to wait: {reason}"));
+        }),
+        Command::Drain { name, .. } => {
+            admin.print(&drain(&mut manager, &name)?, |_| say!("{name} is drained, and can be removed"))
+        }
+        Command::Remove { name, force } => {
+            manager.remove_server(&name, force)?;
+            let removed = manager.list_servers()?.iter().all(|server| server.name != name);
+            admin.print(&json!({ "name": name, "removed": removed }), |_| match removed {
+                true => say!("removed {name}"),
+                false => {
+                    say!("{name} is being replaced, and will then be removed; `stonework status` shows the progress")
+                }
+            })
+        }
+    }
+}
+
+fn drain(manager: &mut ManagerClient, name: &str) -> Result<ServerView> {
+    let held = |server: &ServerView| server.groups + server.source_groups;
+    let at_first = held(&manager.drain_server(name, true)?).max(1);
+    follow(|progress| {
+        let server = manager.list_servers()?.into_iter().find(|server| server.name == name);
+        let server = server.filter(|server| server.state != ServerState::Active);
+        let server = server.with_context(|| format!("someone else has removed {name}, or cancelled its drain"))?;
+        let left = held(&server);
+        let moves = manager.status()?.moves;
+        let moving = moves.iter().filter(|it| it.from == name).map(|it| u32::from(it.progress_permille));
+        let permille = (at_first.saturating_sub(left) * 1000 + moving.sum::<u32>()) / at_first;
+        let reason = server.blocked.as_ref().map_or(String::new(), |reason| format!("; waiting: {reason}"));
+        progress.show(permille.min(1000) as u16, &format!("{left} of {at_first} groups left{reason}"));
+        Ok((server.state == ServerState::Drained).then_some(server))
+    })
+}
+
+fn list(servers: &[ServerView]) {
+    table(["NAME", "DOMAIN", "ADDRESS", "STATE", "GROUPS", "WHOLE", "USED", "FREE"], servers.iter().map(row));
+    for server in servers {
+        server.blocked.iter().for_each(|reason| say!("{} cannot be replaced yet: {reason}", server.name));
+    }
+}
+
+fn row(server: &ServerView) -> [String; 8] {
+    let mut state = String::from(if server.up { "up" } else { "down" });
+    if server.state != ServerState::Active {
+        state += &format!(", {}", server.state);
+    }
+    if server.up && server.full {
+        state += ", full";
+    }
+    let size = |bytes| if server.up { Size(bytes).rounded() } else { "-".into() };
+    [
+        server.name.clone(),
+        server.domain.clone(),
+        server.address.clone().unwrap_or_else(|| "-".into()),
+        state,
+        server.groups.to_string(),
+        server.whole_groups.to_string(),
+        size(server.used_bytes),
+        size(server.free_bytes),
+    ]
+}
