@@ -15,11 +15,15 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     Bench(stonework_lab_bench::Arguments),
+    Lie(stonework_lab_lies::LieArguments),
+    LieClient(stonework_lab_lies::LieClientArguments),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Bench(arguments) => stonework_lab_bench::run(&arguments),
+        Command::Lie(arguments) => stonework_lab_lies::run_lie(arguments),
+        Command::LieClient(arguments) => stonework_lab_lies::run_lie_client(arguments),
     }
 }
 

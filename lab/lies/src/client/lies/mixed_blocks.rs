@@ -1,0 +1,26 @@
+//! Fragments of two blocks under one seal, every hash right, so that different sets of m would decode differently.
+
+use anyhow::Result;
+
+use super::Rogue;
+
+pub(super) fn tell(rogue: &mut Rogue) -> Result<()> {
+    // Half and half must be refused. With no more strays than the write can spare it goes through, as the first block.
+    mix(rogue, rogue.code().width() / 2 + rogue.league.len())?;
+    rogue.may_write();
+    mix(rogue, rogue.spare())
+}
+
+fn mix(rogue: &mut Rogue, count: usize) -> Result<()> {
+    let ([block, other], layout) = (&rogue.plan.values, rogue.layout);
+    let (mut fragments, others) = (layout.encode(block), layout.encode(other));
+    let mut strays = rogue.victims(count);
+    strays.retain(|&at| fragments[usize::from(at)] != others[usize::from(at)]);
+    for at in strays.iter().map(|&at| usize::from(at)) {
+        fragments[at].clone_from(&others[at]);
+    }
+    let draft = rogue.draft(&layout.seal(&layout.hashes(&fragments), block), &fragments);
+    let givers = rogue.write(&draft)?;
+    rogue.breach("a fragment of another block", strays.into_iter().filter(|at| givers.contains(at)));
+    Ok(())
+}

@@ -1,0 +1,222 @@
+//! An attack, and the check that it did no harm.
+
+use std::fmt;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, bail, ensure};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use stonework_control::{VolumeSpec, load_key};
+use stonework_dev::Cluster;
+use stonework_map::{EXTENT_BYTES, Group, ServerId};
+use stonework_protocol::Run;
+
+use super::{Mode, Plan, Report, Witness, attack};
+
+/// At 4+2 these are all the sets of m servers.
+const READERS: usize = 15;
+const BLOCK: u64 = 3;
+/// A hoarder stops by itself when it is refused. This is for one that never is.
+const HOARD_PATIENCE: Duration = Duration::from_secs(120);
+
+/// What was seen of an attack that did no harm.
+#[derive(Clone, Debug)]
+pub struct Proof {
+    /// The attack.
+    pub report: Report,
+    /// The servers whose keys it held.
+    pub league: Vec<String>,
+    /// Whether the readers saw the liar's value. Otherwise they all saw the one before.
+    pub took_effect: bool,
+    /// The readers that agreed, each of which heard a different set of m servers first.
+    pub readers: usize,
+    /// Those of them that needed no other server.
+    pub readers_within_m: usize,
+    /// The writes, each read back, that a neighbour on the same servers made during the attack.
+    pub neighbour_writes: u64,
+    /// The longest that one of those took, with its read.
+    pub neighbour_slowest: Duration,
+    /// The most that any server's own resident memory grew during the attack.
+    pub memory_growth_bytes: u64,
+}
+
+impl fmt::Display for Proof {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { report, league, readers, readers_within_m, neighbour_writes, neighbour_slowest, .. } = self;
+        let company = if league.is_empty() { "alone".into() } else { format!("with {}", league.join(" and ")) };
+        writeln!(f, "the liar, {company}, sent {} requests and heard:", report.requests)?;
+        report.answers.iter().try_for_each(|(answer, count)| writeln!(f, "  {count:>8}  {answer}"))?;
+        let outcome = if self.took_effect { "its write took effect" } else { "the block is unchanged" };
+        writeln!(f, "{outcome}: {readers} readers got the same bytes, {readers_within_m} from their m servers alone")?;
+        writeln!(f, "a correct writer has overwritten the block")?;
+        writeln!(
+            f,
+            "a neighbour wrote and read {neighbour_writes} blocks meanwhile, the slowest in {neighbour_slowest:.1?}"
+        )?;
+        writeln!(f, "no server's memory grew by more than {} MiB", self.memory_growth_bytes.div_ceil(1 << 20))
+    }
+}
+
+/// Attacks a new volume, and fails unless all of this holds: no correct server agreed to what it must refuse; readers
+/// that use different sets of m servers get the same bytes, which are the old ones or the liar's; a correct writer
+/// can then overwrite the block; and a neighbour's I/O went on. No server should be lying meanwhile.
+pub fn prove(cluster: &Cluster, mode: Mode, in_league: bool, duration: Duration, seed: u64) -> Result<Proof> {
+    let (settings, volume) = (cluster.settings(), format!("lie-{mode}-{:08x}", rand::random::<u32>()));
+    let (block_bytes, code) = (settings.block_bytes as u32, settings.code);
+    cluster.admin()?.create_volume(VolumeSpec { name: volume.clone(), size_bytes: EXTENT_BYTES, block_bytes, code })?;
+    let proof = prove_on(cluster, &volume, mode, in_league, duration, seed);
+    let deleted = cluster.admin()?.delete_volume(&volume, true);
+    proof.and_then(|proof| Ok(deleted.map(|()| proof)?))
+}
+
+fn prove_on(
+    cluster: &Cluster,
+    volume: &str,
+    mode: Mode,
+    in_league: bool,
+    duration: Duration,
+    seed: u64,
+) -> Result<Proof> {
+    let mut rng = ChaCha8Rng::seed_from_u64(!seed);
+    let mut witness = Witness::join(cluster, "witness", volume)?;
+    let (group, block_len) = (witness.group(BLOCK).clone(), witness.pass.volume.block_len());
+    let [before, first, second, after] = [(); 4].map(|()| random_bytes(&mut rng, block_len));
+    witness.write(0, &before.repeat(Run::MAX_BYTES / block_len))?;
+
+    let league = if in_league { draw_league(cluster, &group, &mut rng)? } else { Vec::new() };
+    let duration = if mode == Mode::Hoard { HOARD_PATIENCE } else { duration };
+    let plan = Plan { mode, volume: volume.into(), block: BLOCK, values: [first, second], league, duration, seed };
+    let is_over = AtomicBool::new(false);
+    let (report, neighbour) = std::thread::scope(|scope| {
+        // Deposing the liar would fence the neighbour too.
+        let neighbour = scope.spawn(|| watch(cluster, (mode != Mode::Deposed).then_some(&mut witness), &is_over));
+        let report = attack(cluster, &plan);
+        is_over.store(true, Ordering::Relaxed);
+        (report, neighbour.join())
+    });
+    let (report, neighbour) = (report?, neighbour.map_err(|_| anyhow!("the neighbour panicked"))??);
+    ensure!(report.breaches.is_empty(), "{}", report.breaches.join("; "));
+    ensure!(!report.answers.is_empty(), "no server answered the liar, so nothing was tested");
+    ensure!(
+        mode != Mode::Hoard || report.over_quota > 2 * group.code.faults(),
+        "only {} servers stopped the hoarder in {HOARD_PATIENCE:?}",
+        report.over_quota
+    );
+
+    let mut witness = Witness::join(cluster, "witness", volume)?;
+    let sets = late_sets(&group, &mut rng);
+    let (took_effect, readers_within_m) = read_until_steady(&mut witness, &sets, &before, &report)?;
+    witness.write(BLOCK, &after)?;
+    for late in &sets {
+        ensure!(witness.read(BLOCK, late)?.0 == after, "a correct write after the attack was not read back");
+    }
+    let Watched { writes: neighbour_writes, slowest: neighbour_slowest, memory_growth_bytes } = neighbour;
+    let (league, readers) = (plan.league, sets.len());
+    Ok(Proof {
+        report,
+        league,
+        took_effect,
+        readers,
+        readers_within_m,
+        neighbour_writes,
+        neighbour_slowest,
+        memory_growth_bytes,
+    })
+}
+
+fn random_bytes(rng: &mut impl Rng, len: usize) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    rng.fill(&mut bytes[..]);
+    bytes
+}
+
+fn draw_league(cluster: &Cluster, group: &Group, rng: &mut impl Rng) -> Result<Vec<String>> {
+    let mut members = Vec::new();
+    for server in cluster.servers() {
+        let key = load_key(&server.key_file)?.public();
+        members.extend(group.members.iter().any(|seat| seat.endpoint.key == key).then_some(server.name));
+    }
+    Ok(members.choose_multiple(rng, group.code.faults()).cloned().collect())
+}
+
+/// For each reader, the 2f servers that it hears late.
+fn late_sets(group: &Group, rng: &mut impl Rng) -> Vec<Vec<ServerId>> {
+    let masks = (0u32..1 << group.code.width()).filter(|mask| mask.count_ones() as usize == 2 * group.code.faults());
+    let mut masks: Vec<_> = masks.collect();
+    masks.shuffle(rng);
+    let servers = |mask: u32| group.members.iter().filter(move |seat| mask >> seat.position & 1 == 1);
+    masks.into_iter().take(READERS).map(|mask| servers(mask).map(|seat| seat.endpoint.server).collect()).collect()
+}
+
+/// A write that was committed at a few servers takes effect when a reader first meets it, so the value may change
+/// once, from the old to the liar's, and never back. Every reader then reads again.
+fn read_until_steady(
+    witness: &mut Witness,
+    sets: &[Vec<ServerId>],
+    before: &[u8],
+    report: &Report,
+) -> Result<(bool, usize)> {
+    let (mut current, mut agreeing, mut within_m) = (before, 0, 0);
+    for late in sets.iter().cycle() {
+        let (value, did_without) = witness.read(BLOCK, late)?;
+        if value != current {
+            let Some(lie) = report.may_have_written.iter().find(|lie| value == **lie && current == before) else {
+                let what = if value == before {
+                    "the old value, after another had read the new"
+                } else {
+                    "bytes that it must never see"
+                };
+                bail!("a reader that heard servers {late:?} last got {what}");
+            };
+            (current, agreeing, within_m) = (lie, 0, 0);
+        }
+        (agreeing, within_m) = (agreeing + 1, within_m + usize::from(did_without));
+        if agreeing == sets.len() {
+            break;
+        }
+    }
+    Ok((current != before, within_m))
+}
+
+#[derive(Default)]
+struct Watched {
+    writes: u64,
+    slowest: Duration,
+    memory_growth_bytes: u64,
+}
+
+/// Writes and reads the last blocks of the extent, and samples the servers' memory, until the attack is over.
+fn watch(cluster: &Cluster, mut neighbour: Option<&mut Witness>, is_over: &AtomicBool) -> Result<Watched> {
+    let pids: Vec<u32> = cluster.servers().iter().filter_map(|server| server.pid()).collect();
+    let at_first: Vec<_> = pids.iter().map(|&pid| resident_bytes(pid)).collect();
+    let mut watched = Watched::default();
+    loop {
+        if let Some(neighbour) = &mut neighbour {
+            let (started, block_len) = (Instant::now(), neighbour.pass.volume.block_len());
+            let block = EXTENT_BYTES / block_len as u64 - 1 - watched.writes % 8;
+            let value = random_bytes(&mut rand::rng(), block_len);
+            neighbour.write(block, &value)?;
+            ensure!(neighbour.read(block, &[])?.0 == value, "a neighbour did not read back what it wrote");
+            (watched.writes, watched.slowest) = (watched.writes + 1, watched.slowest.max(started.elapsed()));
+        }
+        for (&pid, at_first) in pids.iter().zip(&at_first) {
+            let Some(growth) = resident_bytes(pid).map(|now| now.saturating_sub(at_first.unwrap_or(0))) else {
+                bail!("the server with pid {pid} died during the attack");
+            };
+            watched.memory_growth_bytes = watched.memory_growth_bytes.max(growth);
+        }
+        if is_over.load(Ordering::Relaxed) {
+            return Ok(watched);
+        }
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+/// Without the files that it has mapped, which the kernel can take back.
+fn resident_bytes(pid: u32) -> Option<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let kibibytes = status.lines().find_map(|line| line.strip_prefix("RssAnon:"))?.trim().strip_suffix(" kB")?;
+    Some(kibibytes.parse::<u64>().ok()? << 10)
+}

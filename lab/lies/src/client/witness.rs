@@ -1,0 +1,118 @@
+//! A correct client, on the protocol that ships, that can be made to hear some servers late.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use bytes::Bytes;
+use stonework_control::load_key;
+use stonework_dev::Cluster;
+use stonework_map::{Access, Group, Pass, ServerId};
+use stonework_net as net;
+use stonework_protocol::client::{Call, Client, Event, Outcome};
+use stonework_protocol::wire::{Message, Response};
+use stonework_protocol::{Clock, Run};
+
+use super::network::Network;
+
+/// A call that takes this long has stalled.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// How long a read is left with its chosen servers. It may need others, to finish a write or to find m fragments.
+const HEAD_START: Duration = Duration::from_millis(150);
+
+/// A correct client with a shared attachment. Its calls block.
+pub struct Witness {
+    pub(super) pass: Pass,
+    client: Client,
+    network: Network,
+    origin: Instant,
+}
+
+impl Witness {
+    /// Registers the node `name`, attaches `volume` to it, and opens that.
+    pub fn join(cluster: &Cluster, name: &str, volume: &str) -> Result<Self> {
+        let config = cluster.add_client(name)?;
+        cluster.admin()?.attach(volume, name, Access::Shared, false)?;
+        let pass = config.client()?.open(volume)?.pass;
+        let mut client = Client::new(config.manager.key, rand::random());
+        client.open(&pass);
+        Ok(Self { pass, client, network: Network::new(&load_key(&config.key_file)?)?, origin: Instant::now() })
+    }
+
+    /// The group that holds the block with this number.
+    pub fn group(&self, block: u64) -> &Group {
+        let id = self.pass.volume.group_of(self.run(block, 1).extent().index);
+        self.pass.groups.iter().find(|group| group.id == id).expect("a pass has each of its volume's groups")
+    }
+
+    fn run(&self, block: u64, count: usize) -> Run {
+        Run { first: self.pass.volume.block_at(block * u64::from(self.pass.volume.block_bytes)), count: count as u16 }
+    }
+
+    /// Writes whole blocks of one extent, from the one with this number.
+    pub fn write(&mut self, block: u64, data: &[u8]) -> Result<()> {
+        let run = self.run(block, data.len() / self.pass.volume.block_len());
+        self.call(Call::Write { run, data: Bytes::copy_from_slice(data) }, &[]).map(drop)
+    }
+
+    /// Reads one block, hearing nothing from the `late` servers unless it cannot end without them. Says whether it did.
+    pub fn read(&mut self, block: u64, late: &[ServerId]) -> Result<(Bytes, bool)> {
+        match self.call(Call::Read { run: self.run(block, 1) }, late)? {
+            (Outcome::Read { data, .. }, did_without) => Ok((data, did_without)),
+            (other, _) => bail!("a read ended with {other:?}"),
+        }
+    }
+
+    /// Shows its grant to the block's group, which fences every older one.
+    pub(super) fn fence(&mut self, block: u64) -> Result<()> {
+        self.call(Call::Fence { volume: self.pass.volume.id, group: self.group(block).id }, &[]).map(drop)
+    }
+
+    fn clock(&self) -> Clock {
+        Clock { now: self.origin.elapsed(), wall_ns: crate::wall_ns() }
+    }
+
+    fn call(&mut self, call: Call, late: &[ServerId]) -> Result<(Outcome, bool)> {
+        let (started, id) = (Instant::now(), self.client.start(call, self.clock()));
+        let (mut held, mut is_holding) = (Vec::new(), true);
+        while started.elapsed() < PATIENCE {
+            self.client.advance(self.clock());
+            while let Some((server, request)) = self.client.poll_request() {
+                if let Some(endpoint) = self.client.endpoint(server) {
+                    self.network.send(endpoint, request);
+                }
+            }
+            while let Some(event) = self.client.poll_event() {
+                match event {
+                    Event::Ended(ended, outcome) if ended == id => {
+                        self.network.links.flush(Instant::now());
+                        return Ok((outcome?, is_holding));
+                    }
+                    Event::Fenced(_) => bail!("a correct client was fenced"),
+                    _ => {}
+                }
+            }
+            let due = self.client.poll_timeout().map_or(started + PATIENCE, |due| self.origin + due);
+            held.extend(self.network.turn(due.min(Instant::now() + HEAD_START))?);
+            is_holding &= started.elapsed() < HEAD_START;
+            let is_late = |event: &mut net::Event| matches!(event, net::Event::Frame { server: Some(server), .. } if is_holding && late.contains(server));
+            for event in held.extract_if(.., |event| !is_late(event)) {
+                self.handle(event);
+            }
+        }
+        bail!("a correct client's call has not ended after {PATIENCE:?}")
+    }
+
+    fn handle(&mut self, event: net::Event) {
+        let clock = self.clock();
+        match event {
+            net::Event::Up { server: Some(server), .. } => self.client.handle_link_up(server, clock),
+            net::Event::Down { server: Some(server), .. } => self.client.handle_link_down(server, clock),
+            net::Event::Frame { server: Some(server), frame, .. } => {
+                if let Ok(response) = Response::decode(frame) {
+                    self.client.handle_response(server, response, clock);
+                }
+            }
+            _ => {}
+        }
+    }
+}

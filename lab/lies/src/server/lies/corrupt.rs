@@ -1,0 +1,74 @@
+//! Names the right versions, and spoils what goes with them.
+
+use bytes::Bytes;
+use rand::Rng;
+use stonework_protocol::wire::{Answer, Ask, Request, SurveyEntry};
+
+use super::{Fate, Lie, Scene, split_pieces};
+
+pub(super) struct Corrupt;
+
+impl Lie for Corrupt {
+    fn request(&mut self, _scene: &mut Scene, request: &Request) -> Fate {
+        match request.ask {
+            Ask::Show(_) | Ask::Prepare { .. } | Ask::Commit { .. } | Ask::Vouch { .. } => Fate::Pass,
+            _ => Fate::Watch,
+        }
+    }
+
+    fn answer(&mut self, scene: &mut Scene, _request: &Request, answer: &mut Answer) {
+        match answer {
+            Answer::Reports { starts, reports, pieces } => {
+                spoil(
+                    scene,
+                    starts.0.len(),
+                    pieces,
+                    reports.iter_mut().map(|report| &mut report.piece_bytes).collect(),
+                );
+                if scene.rng.random_ratio(1, 8) {
+                    reports.iter_mut().for_each(|report| report.committed.secret.0[0] ^= 1);
+                }
+            }
+            Answer::Fetched { starts, found, pieces } => {
+                spoil(
+                    scene,
+                    starts.0.len(),
+                    pieces,
+                    found.iter_mut().flat_map(|found| &mut found.piece_bytes).collect(),
+                );
+            }
+            Answer::Scanned { extents, .. } => extents.iter_mut().for_each(|extent| *extent ^= 1),
+            Answer::Voided { yours, committed, .. } => {
+                yours.proof[0] ^= 1;
+                committed.iter_mut().flatten().for_each(|opened| opened.secret.0[0] ^= 1);
+            }
+            Answer::Surveyed { entries } => {
+                for entry in entries {
+                    if let SurveyEntry::Extent { digest: Some(digest), .. } = entry {
+                        digest[0] ^= 1;
+                    }
+                }
+            }
+            Answer::Listed(listing) => {
+                listing.committed.iter_mut().for_each(|(_, opened)| opened.version.digest.0[0] ^= 1)
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Flips one bit of each piece, in its seal or its fragment. Some get a list of "true" hashes as their excuse.
+fn spoil(scene: &mut Scene, width: usize, pieces: &mut Bytes, lengths: Vec<&mut u32>) {
+    let mut spoiled = Vec::with_capacity(pieces.len());
+    let originals = split_pieces(pieces.clone(), lengths.iter().map(|length| **length));
+    for (piece, length) in originals.iter().zip(lengths).filter(|(piece, _)| !piece.is_empty()) {
+        let start = spoiled.len();
+        spoiled.extend_from_slice(piece);
+        spoiled[start + scene.rng.random_range(0..piece.len())] ^= 1 << scene.rng.random_range(0..8);
+        if scene.rng.random_ratio(1, 8) {
+            spoiled.extend(piece.iter().take(32 * width));
+        }
+        *length = (spoiled.len() - start) as u32;
+    }
+    *pieces = spoiled.into();
+}

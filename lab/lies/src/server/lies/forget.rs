@@ -1,0 +1,64 @@
+//! Acknowledges what it is given, with tags that every member accepts, and drops it.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use stonework_map::{GroupId, PublicKey};
+use stonework_protocol::tag::{PairKeys, Subject};
+use stonework_protocol::wire::{Answer, Ask, Refusal, Request};
+use stonework_protocol::{Rank, RunVersion, Starts, Term, Time};
+
+use super::{Fate, Lie, Scene};
+
+/// A good tag bears the server's present term, so now and then one request goes through to find that out.
+const TERM_LIFETIME: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Forget {
+    /// With the time when the server gave it.
+    terms: FxHashMap<GroupId, (Term, Time)>,
+    pair_keys: FxHashMap<PublicKey, PairKeys>,
+}
+
+impl Forget {
+    fn give_tags(&mut self, scene: &Scene, request: &Request, version: &RunVersion) -> Fate {
+        let Some(group) = scene.groups.get(&request.group).filter(|group| group.epoch >= request.epoch) else {
+            return Fate::Answer(Answer::Refused(Refusal::Unacquainted));
+        };
+        let Some(&(term, _)) = self.terms.get(&group.id).filter(|(_, at)| scene.now < *at + TERM_LIFETIME) else {
+            return Fate::Watch;
+        };
+        let subject = Subject::new(request.group, request.epoch, version);
+        let macs = group.members.iter().map(|seat| {
+            let key = seat.endpoint.key;
+            self.pair_keys.entry(key).or_insert_with(|| PairKeys::new(&scene.key, &key)).give(&subject, term)
+        });
+        Fate::Answer(Answer::Tags { term, macs: macs.collect(), committed: Some(Rank::default()) })
+    }
+
+    fn acknowledge(&self, scene: &Scene, group: GroupId) -> Option<Answer> {
+        let mut starts = vec![0; scene.groups.get(&group)?.code.width()];
+        *starts.get_mut(usize::from(scene.position_in(group)?))? = self.terms.get(&group)?.0.start;
+        Some(Answer::Committed { starts: Starts(starts) })
+    }
+}
+
+impl Lie for Forget {
+    fn request(&mut self, scene: &mut Scene, request: &Request) -> Fate {
+        match &request.ask {
+            Ask::Prepare { version, .. } | Ask::Vouch { version, .. } => self.give_tags(scene, request, version),
+            Ask::Commit { .. } => self.acknowledge(scene, request.group).map_or(Fate::Drop, Fate::Answer),
+            Ask::Void { notice, blocks } => {
+                Fate::Answer(Answer::Voided { yours: *notice, mine: None, committed: vec![None; blocks.len()] })
+            }
+            // The server tells the rest of the lie by itself, from what it was never given.
+            _ => Fate::Pass,
+        }
+    }
+
+    fn answer(&mut self, scene: &mut Scene, request: &Request, answer: &mut Answer) {
+        if let Answer::Tags { term, .. } = answer {
+            self.terms.insert(request.group, (*term, scene.now));
+        }
+    }
+}

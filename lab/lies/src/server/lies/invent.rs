@@ -1,0 +1,141 @@
+//! Makes up newer versions, with secrets that open them and pieces that fit them; and stamps, terms and records.
+
+use rand::Rng;
+use rustc_hash::FxHashMap;
+use stonework_map::{Code, Epoch, ExtentId, Generation, Signed};
+use stonework_protocol::wire::{Answer, Ask, Found, Refusal, Report, Request, SurveyEntry};
+use stonework_protocol::{Opened, Positions, Rank, Secret, Starts, Term, Version};
+use stonework_seal::{Layout, SealDigest, Sealed};
+
+use super::{Fate, Lie, Scene};
+
+#[derive(Default)]
+pub(super) struct Invent {
+    /// One made-up block for each code and block length.
+    blocks: FxHashMap<(Code, usize), Sealed>,
+}
+
+impl Invent {
+    /// A digest and this server's piece of it; those of a trim, if the volume is not known.
+    fn contents(&mut self, scene: &Scene, request: &Request, extent: ExtentId) -> (SealDigest, &[u8]) {
+        let layout = scene.volumes.get(&extent.volume).and_then(|volume| Layout::new(volume.code, volume.block_len()));
+        let Some((layout, position)) = layout.zip(scene.position_in(request.group)) else {
+            return (SealDigest::EMPTY, &[]);
+        };
+        let (code, len) = (layout.code(), layout.block_len());
+        let sealed = self.blocks.entry((code, len)).or_insert_with(|| code.seal(len, &b"invented".repeat(len / 8)));
+        (sealed.digests[0], sealed.pieces.get(usize::from(position)).map_or(&[], Vec::as_slice))
+    }
+
+    fn invent_for_client(&mut self, scene: &mut Scene, request: &Request, answer: &mut Answer) {
+        match (&request.ask, answer) {
+            (_, Answer::Tags { committed, .. }) => *committed = Some(higher(scene, committed.unwrap_or_default())),
+            (_, Answer::Committed { starts }) => void_others(scene, starts),
+            (&Ask::Read { run, with_pieces }, Answer::Reports { starts, reports, pieces }) => {
+                let (digest, piece) = self.contents(scene, request, run.extent());
+                let piece = if with_pieces { piece } else { &[] };
+                let highest = reports.iter().map(|report| report.committed.version.rank).max();
+                let committed = version_above(scene, highest.unwrap_or_default(), digest);
+                reports.fill(Report { committed, unsettled: scene.rng.random(), piece_bytes: piece.len() as u32 });
+                *pieces = piece.repeat(reports.len()).into();
+                void_others(scene, starts);
+            }
+            (Ask::Fetch { extent, .. }, Answer::Fetched { found, pieces, .. }) => {
+                let (_, piece) = self.contents(scene, request, *extent);
+                found.fill(Found { piece_bytes: Some(piece.len() as u32), reached: true });
+                *pieces = piece.repeat(found.len()).into();
+            }
+            (&Ask::Scan { from, until, .. }, Answer::Scanned { extents, .. }) => {
+                *extents = (from..until).take(16).collect()
+            }
+            (_, answer) => invent_for_member(scene, answer),
+        }
+    }
+}
+
+fn invent_for_member(scene: &mut Scene, answer: &mut Answer) {
+    let mut raise = |opened: &mut Opened| {
+        let digest = if scene.rng.random() { SealDigest::EMPTY } else { opened.version.digest };
+        *opened = version_above(scene, opened.version.rank, digest);
+    };
+    match answer {
+        Answer::Voided { yours, committed, .. } => {
+            // A peer that believed this would have no start numbers left.
+            yours.term = Term { start: u32::MAX - 1, sweep: 0 };
+            committed.iter_mut().for_each(|opened| raise(opened.get_or_insert(Opened::UNWRITTEN)));
+        }
+        Answer::Listed(listing) => {
+            if listing.committed.is_empty() {
+                listing.committed.push((0, Opened::UNWRITTEN));
+            }
+            listing.committed.iter_mut().for_each(|(_, opened)| raise(opened));
+            listing.unsettled = listing.committed.iter().map(|(index, _)| (*index, Version::HIGHEST)).collect();
+        }
+        Answer::Surveyed { entries } => {
+            for entry in entries.iter_mut() {
+                if let SurveyEntry::Extent { digest, unsettled, .. } = entry {
+                    (*digest, *unsettled) = (Some(scene.rng.random()), true);
+                }
+            }
+            if let Some(&SurveyEntry::Extent { extent, digest, unsettled }) = entries.last() {
+                let extent = ExtentId { index: extent.index.saturating_add(1), ..extent };
+                entries.push(SurveyEntry::Extent { extent, digest, unsettled });
+            }
+        }
+        _ => {}
+    }
+}
+
+fn higher(scene: &mut Scene, rank: Rank) -> Rank {
+    match scene.rng.random_range(0..4) {
+        0 => Rank { stamp: rank.stamp.saturating_add(1), ..rank },
+        1 => Rank { stamp: rank.stamp.saturating_add(scene.rng.random_range(2..1 << 50)), ..rank },
+        2 => Rank { stamp: u64::MAX, ..rank },
+        _ => Version::HIGHEST.rank,
+    }
+}
+
+fn version_above(scene: &mut Scene, rank: Rank, digest: SealDigest) -> Opened {
+    let secret = Secret(scene.rng.random());
+    Opened { version: Version { rank: higher(scene, rank), digest, lock: secret.lock() }, secret }
+}
+
+/// Claims that every member has restarted since it answered.
+fn void_others(scene: &mut Scene, starts: &mut Starts) {
+    if scene.rng.random_ratio(1, 4) {
+        starts.0.iter_mut().for_each(|start| *start = start.saturating_add(1));
+    }
+}
+
+fn refusal(scene: &mut Scene, request: &Request) -> Option<Refusal> {
+    Some(match scene.rng.random_range(0..6) {
+        0 => Refusal::Full,
+        1 => Refusal::OverQuota,
+        2 => Refusal::FarStamp { committed: Some(Version::HIGHEST.rank) },
+        3 => Refusal::TooFewTags { forged: Positions(u32::MAX), voided: Positions(u32::MAX) },
+        4 => {
+            let mut group = scene.groups.get(&request.group)?.clone();
+            (group.revision, group.epoch) = (u64::MAX, Epoch(group.epoch.0.saturating_add(1)));
+            Refusal::NewerEpoch(Box::new(Signed::new(group, &scene.key)))
+        }
+        _ => {
+            let (Ask::Prepare { version, .. } | Ask::Commit { version, .. }) = &request.ask else { return None };
+            let mut volume = scene.volumes.get(&version.first.extent.volume)?.clone();
+            (volume.revision, volume.generation, volume.deleted) = (u64::MAX, Generation(u32::MAX), true);
+            Refusal::Fenced(Box::new(Signed::new(volume, &scene.key)))
+        }
+    })
+}
+
+impl Lie for Invent {
+    fn request(&mut self, _scene: &mut Scene, _request: &Request) -> Fate {
+        Fate::Watch
+    }
+
+    fn answer(&mut self, scene: &mut Scene, request: &Request, answer: &mut Answer) {
+        match scene.rng.random_ratio(1, 16).then(|| refusal(scene, request)).flatten() {
+            Some(refusal) => *answer = Answer::Refused(refusal),
+            None => self.invent_for_client(scene, request, answer),
+        }
+    }
+}

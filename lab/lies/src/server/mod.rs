@@ -1,0 +1,72 @@
+//! A lying server: a proxy that holds a real server's key and stands in front of it.
+//!
+//! The lies bend what the server is asked and what it answers, by clients and by its peers alike. What the server
+//! itself asks of its peers, and tells the manager, does not pass through the proxy.
+
+mod interpose;
+mod liar;
+mod lies;
+mod proxy;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use interpose::serve_node;
+pub use interpose::set_mode;
+pub use proxy::{Proxy, tell};
+
+/// How a server lies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Mode {
+    /// Passes everything through
+    Honest,
+    /// Keeps its connections, and answers nothing
+    Silent,
+    /// Stalls 3% of its answers, each for 10 ms to 3 s
+    Stutter,
+    /// Spoils the pieces, secrets and digests that it serves
+    Corrupt,
+    /// Serves the first version that it saw of each block
+    Stale,
+    /// Claims that nothing was ever written
+    Zeros,
+    /// Acknowledges writes with good tags, and drops them
+    Forget,
+    /// Makes up versions, stamps, terms and records
+    Invent,
+    /// Tells different callers different stories
+    Equivocate,
+    /// Gives tags that are good for some members only
+    BadTags,
+    /// Sends broken and huge frames
+    Garbage,
+    /// All of the others, by turns
+    Random,
+}
+
+impl Mode {
+    /// Every mode but `Honest`, with `Random` last.
+    pub const LIES: [Self; 11] = [
+        Self::Silent,
+        Self::Stutter,
+        Self::Corrupt,
+        Self::Stale,
+        Self::Zeros,
+        Self::Forget,
+        Self::Invent,
+        Self::Equivocate,
+        Self::BadTags,
+        Self::Garbage,
+        Self::Random,
+    ];
+
+    /// Whether the server misses writes meanwhile. It then counts as faulty, honest or not, until it has caught up.
+    pub fn drops_writes(self) -> bool {
+        matches!(self, Self::Silent | Self::Forget | Self::Random)
+    }
+}
+
+impl std::fmt::Display for Mode {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        crate::write_name(self, formatter)
+    }
+}

@@ -1,0 +1,199 @@
+//! Each lie is the lie that it claims to be. A mode that told the truth would make every test that uses it pass.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use stonework_map::*;
+use stonework_protocol::tag::{PairKeys, Subject, Tag};
+use stonework_protocol::wire::*;
+use stonework_protocol::{BlockSet, Notice, Opened, Rank, Run, RunVersion, Secret, Starts, Term, Version};
+
+use super::Mode;
+use super::liar::{Conversation, Liar, Output};
+
+const BLOCK: BlockId = BlockId { extent: ExtentId { volume: VolumeId(1), index: 0 }, index: 0 };
+const TERM: Term = Term { start: 3, sweep: 1 };
+
+fn key(position: u8) -> NodeKey {
+    NodeKey::from_seed([position; 32])
+}
+
+fn frame(message: impl Message) -> Bytes {
+    let mut head = Vec::new();
+    let tail = message.encode(&mut head);
+    [head, tail.to_vec()].concat().into()
+}
+
+fn papers() -> Ask {
+    let (code, epoch, generation) = (Code::default(), Epoch(1), Generation(1));
+    let seat = |position: u8| {
+        let endpoint =
+            Endpoint { server: ServerId(position.into()), key: key(position).public(), address: String::new() };
+        Seat { endpoint, position, since: epoch, founding_disk: None }
+    };
+    let group =
+        Group { id: GroupId(1), revision: 1, epoch, code, members: (0..6).map(seat).collect(), sources: Vec::new() };
+    let volume = Volume {
+        id: VolumeId(1),
+        revision: 1,
+        size_bytes: EXTENT_BYTES,
+        block_bytes: 4096,
+        code,
+        groups: vec![group.id],
+        generation,
+        read_generation: generation,
+        deleted: false,
+    };
+    Ask::Show(Box::new(Papers {
+        group: Signed::new(group, &key(9)),
+        volume: Some(Signed::new(volume, &key(9))),
+        grant: None,
+    }))
+}
+
+/// Every kind of question about a block that was written with `stamp`, and the first server's true answer.
+fn exchanges(stamp: u8) -> Vec<(&'static str, Ask, Answer)> {
+    let (sealed, secret) = (Code::default().seal(4096, &[stamp; 4096]), Secret([stamp; 16]));
+    let rank = Rank { generation: Generation(1), stamp: stamp.into() };
+    let opened = Opened { version: Version { rank, digest: sealed.digests[0], lock: secret.lock() }, secret };
+    let (version, piece) = (|| RunVersion::single(BLOCK, &opened.version), || Bytes::from(sealed.pieces[0].clone()));
+    let (starts, piece_bytes, extent) = (|| Starts(vec![3; 6]), piece().len() as u32, BLOCK.extent);
+    let notice = Notice { term: TERM, proof: [1; 16] };
+    let tags = Answer::Tags { term: TERM, macs: vec![[0; 16]; 6], committed: Some(rank) };
+    let reports = vec![Report { committed: opened, unsettled: false, piece_bytes }];
+    let found = vec![Found { piece_bytes: Some(piece_bytes), reached: true }];
+    let entries = vec![SurveyEntry::Extent { extent, digest: Some([stamp; 32]), unsettled: false }];
+    let listing =
+        Listing { volume: None, lost: BlockSet::default(), committed: vec![(0, opened)], unsettled: Vec::new() };
+    let read = Ask::Read { run: Run { first: BLOCK, count: 1 }, with_pieces: true };
+    let fetch = Ask::Fetch { extent, wanted: vec![(0, opened.version)] };
+    let voided = Answer::Voided { yours: notice, mine: Some(notice), committed: vec![Some(opened)] };
+    vec![
+        ("prepare", Ask::Prepare { version: version(), pieces: piece() }, tags.clone()),
+        (
+            "commit",
+            Ask::Commit { version: version(), secret, tags: Vec::new() },
+            Answer::Committed { starts: starts() },
+        ),
+        ("vouch", Ask::Vouch { version: version(), secret }, tags),
+        ("read", read, Answer::Reports { starts: starts(), reports, pieces: piece() }),
+        ("fetch", fetch, Answer::Fetched { starts: starts(), found, pieces: piece() }),
+        (
+            "scan",
+            Ask::Scan { volume: extent.volume, from: 0, until: 9 },
+            Answer::Scanned { starts: starts(), extents: vec![0] },
+        ),
+        ("void", Ask::Void { notice, blocks: vec![BLOCK] }, voided),
+        ("survey", Ask::Survey { notice, from: SurveyKey::default() }, Answer::Surveyed { entries }),
+        ("list", Ask::List { notice, extent }, Answer::Listed(Box::new(listing))),
+    ]
+}
+
+struct Stage {
+    liar: Liar,
+    conversation: Conversation,
+    task: u64,
+}
+
+/// What a caller gets for one question.
+struct Heard {
+    reached_server: bool,
+    is_true_and_prompt: bool,
+    answer: Option<Answer>,
+}
+
+impl Stage {
+    fn new(mode: Mode) -> Self {
+        let mut stage = Self {
+            liar: Liar::new(key(0), Mode::Honest, 1),
+            conversation: Conversation::new(key(7).public()),
+            task: 0,
+        };
+        stage.ask(papers(), Answer::Shown);
+        stage.liar.set_mode(mode);
+        stage
+    }
+
+    fn ask(&mut self, ask: Ask, truth: Answer) -> Heard {
+        self.task += 1;
+        self.liar.set_time(Duration::from_millis(10 * self.task));
+        let (id, epoch) = (RequestId { task: self.task, step: 0 }, Epoch(1));
+        let (request, truth) = (
+            frame(Request { id, group: GroupId(1), epoch, grant: None, ask }),
+            frame(Response { id, epoch, answer: truth }),
+        );
+        let mut output = self.liar.handle_request(&mut self.conversation, request.clone());
+        let reached_server = output == Output::ToServer(request);
+        if reached_server {
+            output = self.liar.handle_response(&mut self.conversation, truth.clone());
+        }
+        let heard = match output {
+            Output::ToCaller(head, tail) => Some(Bytes::from([head, tail.to_vec()].concat())),
+            _ => None,
+        };
+        let answer = heard.clone().and_then(|frame| Response::decode(frame).ok()).map(|response| response.answer);
+        Heard { reached_server, is_true_and_prompt: heard == Some(truth), answer }
+    }
+
+    fn ask_about(&mut self, kind: &str, stamp: u8) -> Heard {
+        let (_, ask, truth) = exchanges(stamp).into_iter().find(|(name, ..)| *name == kind).unwrap();
+        self.ask(ask, truth)
+    }
+}
+
+#[test]
+fn each_mode_bends_the_kinds_of_message_that_it_should_and_no_others() {
+    const ALL: &str = "prepare commit vouch read fetch scan void survey list";
+    for mode in [Mode::Honest].into_iter().chain(Mode::LIES) {
+        let (mut stage, mut bent) = (Stage::new(mode), Vec::new());
+        for (kind, ask, truth) in (1..=250).flat_map(exchanges) {
+            let heard = stage.ask(ask, truth);
+            bent.extend((!heard.reached_server || !heard.is_true_and_prompt).then_some(kind));
+        }
+        let expected = match mode {
+            Mode::Honest => "",
+            Mode::Corrupt => "read fetch scan void survey list",
+            Mode::Stale | Mode::Zeros => "prepare vouch read fetch scan void survey list",
+            Mode::Forget => "prepare commit vouch void",
+            Mode::BadTags => "prepare commit vouch",
+            _ => ALL,
+        };
+        assert_eq!(ALL.split(' ').filter(|kind| bent.contains(kind)).collect::<Vec<_>>().join(" "), expected, "{mode}");
+        if mode == Mode::Stutter {
+            assert!((40..100).contains(&bent.len()), "{} of 2250 answers were stalled", bent.len());
+        }
+    }
+}
+
+#[test]
+fn forget_gives_tags_that_every_member_accepts() {
+    let mut stage = Stage::new(Mode::Forget);
+    stage.ask_about("prepare", 1);
+    let heard = stage.ask_about("prepare", 2);
+    let (Some(Answer::Tags { term, macs, .. }), Ask::Prepare { version, .. }) = (heard.answer, &exchanges(2)[0].1)
+    else {
+        panic!()
+    };
+    assert!(!heard.reached_server && term == TERM && macs.len() == 6);
+    for (member, mac) in (0..).zip(macs) {
+        let subject = Subject::new(GroupId(1), Epoch(1), version);
+        assert!(PairKeys::new(&key(member), &key(0).public()).accepts(&subject, &Tag { from: 0, term, mac }));
+    }
+}
+
+#[test]
+fn stale_serves_a_whole_and_genuine_old_version() {
+    let mut stage = Stage::new(Mode::Stale);
+    stage.ask_about("prepare", 1);
+    stage.ask_about("commit", 1);
+    assert_eq!(stage.ask_about("read", 2).answer.as_ref(), Some(&exchanges(1)[3].2));
+}
+
+#[test]
+fn an_invented_version_is_open_and_newer_and_its_piece_is_consistent() {
+    let mut stage = Stage::new(Mode::Invent);
+    let Some(Answer::Reports { reports, pieces, .. }) = stage.ask_about("read", 1).answer else { panic!() };
+    let Opened { version, secret } = reports[0].committed;
+    assert!(secret.lock() == version.lock && version.rank.stamp > 1 && !version.is_empty());
+    assert_eq!(Code::default().check(4096, 0, &[version.digest], &pieces), Ok(()));
+}
