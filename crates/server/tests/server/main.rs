@@ -5,7 +5,7 @@ mod rig;
 use std::io::Write;
 use std::net::TcpStream;
 
-use rig::{CURSOR, Rig, VOLUME, key};
+use rig::{CURSOR, Caller, Rig, VOLUME, grant_of, key};
 use stonework_control::{Cursor, Orders};
 use stonework_map::ExtentId;
 use stonework_protocol::wire::{Answer, Ask, MAX_MESSAGE_BYTES};
@@ -84,13 +84,14 @@ fn the_oldest_link_of_a_key_and_the_oldest_stranger_make_way() {
 #[test]
 fn only_the_servers_own_key_may_speak_for_another() {
     let rig = Rig::start(|_| {});
-    assert_ne!(rig.dial(&rig.key).ask(rig.papers(&key(1))).unwrap(), Answer::Shown);
+    let own_link = || Caller(rig.dial(&rig.key).0, grant_of(&key(1)));
+    assert_ne!(own_link().ask(rig.papers(&key(1))).unwrap(), Answer::Shown);
 
     let mut impostor = rig.dial(&key(2));
     impostor.0.send(&relay::encode(&key(1).public())).unwrap();
     impostor.assert_dropped();
 
-    let mut proxy = rig.dial(&rig.key);
+    let mut proxy = own_link();
     proxy.0.send(&relay::encode(&key(1).public())).unwrap();
     assert_eq!(proxy.ask(rig.papers(&key(1))).unwrap(), Answer::Shown);
     proxy.0.send(&relay::encode(&key(2).public())).unwrap();

@@ -19,10 +19,13 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 pub const CURSOR: Cursor = Cursor { feed: 1, position: 1 };
 pub const VOLUME: VolumeId = VolumeId(1);
 const GROUP: GroupId = GroupId(1);
-const GRANT: GrantId = GrantId(1);
 
 pub fn key(seed: u8) -> NodeKey {
     NodeKey::from_seed([seed; 32])
+}
+
+pub fn grant_of(client: &NodeKey) -> GrantId {
+    GrantId(client.seed()[0].into())
 }
 
 fn manager_key() -> NodeKey {
@@ -48,7 +51,8 @@ impl Rig {
         let manager = TcpListener::bind("127.0.0.1:0").unwrap();
         let addresses = vec![manager.local_addr().unwrap().to_string()];
         let listen = ([127, 0, 0, 1], 0).into();
-        let mut config = Config::new(key_file, listen, data_dir, ManagerAddress { addresses, key: manager_key().public() });
+        let mut config =
+            Config::new(key_file, listen, data_dir, ManagerAddress { addresses, key: manager_key().public() });
         configure(&mut config);
         let server = Server::start(config.clone()).unwrap();
         let (address, shutdown) = (server.address().to_string(), Arc::new(AtomicBool::new(false)));
@@ -74,7 +78,8 @@ impl Rig {
     }
 
     pub fn dial(&self, key: &NodeKey) -> Caller {
-        Caller(Connection::connect(&self.address, key, &self.key.public(), wire::PROTOCOL_NAME, PATIENCE).unwrap())
+        let link = Connection::connect(&self.address, key, &self.key.public(), wire::PROTOCOL_NAME, PATIENCE);
+        Caller(link.unwrap(), grant_of(key))
     }
 
     /// A caller that has shown its grant.
@@ -108,7 +113,8 @@ impl Rig {
             read_generation: generation,
             deleted: false,
         };
-        let grant = Grant { id: GRANT, client: client.public(), volume: VOLUME, access: Access::Shared, generation };
+        let grant =
+            Grant { id: grant_of(client), client: client.public(), volume: VOLUME, access: Access::Shared, generation };
         let (volume, grant) = (Signed::new(volume, &manager_key()), Signed::new(grant, &manager_key()));
         Ask::Show(Box::new(Papers { group, volume: Some(volume), grant: Some(grant) }))
     }
@@ -143,11 +149,13 @@ impl Reports {
     }
 }
 
-pub struct Caller(pub Connection);
+/// A link, and the grant that its requests name.
+pub struct Caller(pub Connection, pub GrantId);
 
 impl Caller {
     pub fn tell(&mut self, ask: Ask) -> Result<(), Error> {
-        let request = Request { id: RequestId { task: 1, step: 0 }, group: GROUP, epoch: Epoch(1), grant: Some(GRANT), ask };
+        let request =
+            Request { id: RequestId { task: 1, step: 0 }, group: GROUP, epoch: Epoch(1), grant: Some(self.1), ask };
         let mut frame = Vec::new();
         let pieces = request.encode(&mut frame);
         frame.extend(pieces);
