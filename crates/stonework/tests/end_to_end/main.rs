@@ -1,6 +1,13 @@
 //! Real processes, driven through the command and the tools that operators use. One binary, since linking is slow.
 
 mod attachments;
+mod dev_cluster;
 mod gateway;
 mod harness;
+mod healing;
 mod library;
+mod mistakes;
+mod outages;
+mod tools;
+mod trust;
+mod volumes;

@@ -56,6 +56,7 @@ impl TestCluster {
     }
 
     /// A running cluster whose servers have these lines of TOML in their configuration.
+    #[allow(dead_code)]
     pub fn with_servers_configured(shape: Shape, lines: &str) -> Self {
         let mut this = Self::empty();
         let shape = Shape { port: Some(this.port.first), ..shape };

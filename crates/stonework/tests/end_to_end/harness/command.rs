@@ -1,7 +1,7 @@
 //! Running programs, and judging how they ended.
 
 use std::ffi::OsStr;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 
 use super::PATIENCE;
 
@@ -53,5 +53,24 @@ impl Run for Command {
         assert!(matches!(output.status.code(), Some(1 | 2)), "{self:?} ended with {}:\n{complaint}", output.status);
         assert!(complaint.contains(words), "{self:?} did not say {words:?}:\n{complaint}");
         complaint
+    }
+}
+
+/// A [`tool`] that runs beside the test, and ends with it.
+pub struct Background(pub Child);
+
+impl Background {
+    /// Sends a signal, such as `TERM`, and waits for the end.
+    pub fn end_with(&mut self, signal: &str) -> ExitStatus {
+        if self.0.try_wait().unwrap().is_none() {
+            tool("sh").arg("-c").arg(format!("kill -{signal} {}", self.0.id())).succeeds();
+        }
+        self.0.wait().unwrap()
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        self.end_with("TERM");
     }
 }

@@ -1,7 +1,5 @@
 //! A throwaway dev cluster, and ways to check what it stores.
 
-#![allow(dead_code, unused_imports, reason = "each test file uses its own part of this")]
-
 mod cluster;
 mod command;
 mod load;
@@ -9,8 +7,8 @@ mod region;
 
 use std::time::{Duration, Instant};
 
-pub use cluster::{Port, TestCluster};
-pub use command::{Run, stonework, tool};
+pub use cluster::TestCluster;
+pub use command::{Background, Run, stonework, tool};
 pub use load::Load;
 pub use region::{Disk, Region, connect};
 
