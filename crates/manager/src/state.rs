@@ -24,7 +24,7 @@ pub(crate) struct Meta {
     pub(crate) last_volume: u64,
     pub(crate) last_attachment: u64,
     pub(crate) last_grant: u64,
-    pub(crate) check: u64,
+    pub(crate) last_check: u64,
     pub(crate) scrub: u64,
     pub(crate) rebuild_bytes_per_second: Option<u64>,
 }
@@ -165,7 +165,7 @@ impl State {
             last_volume: 0,
             last_attachment: 0,
             last_grant: 0,
-            check: 0,
+            last_check: 0,
             scrub: 0,
             rebuild_bytes_per_second: member::Settings::default().rebuild_bytes_per_second,
         });

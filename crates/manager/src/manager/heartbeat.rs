@@ -12,6 +12,7 @@ use stonework_protocol::member::{Counters, GroupStatus, Standing};
 
 use super::feed::{Feed, Item};
 use super::{Held, Link, Manager, names};
+use crate::state::next;
 
 /// A server that has said nothing for this long is down.
 pub(super) const SILENCE: Duration = Duration::from_secs(4);
@@ -41,6 +42,10 @@ pub(super) struct Presence {
     feed: Option<Feed>,
     /// Whether the orders have changed since it was last answered.
     orders_changed: bool,
+    /// The last check that it was told to make.
+    pub(super) check: u64,
+    /// The check that it was given when it came up. It may have been cut off and missed writes without knowing.
+    check_on_return: u64,
     /// Empty while it is down.
     groups: BTreeMap<GroupId, GroupStatus>,
     pub(super) usage: Usage,
@@ -61,6 +66,8 @@ impl Presence {
             down_since: now,
             feed: None,
             orders_changed: true,
+            check: 0,
+            check_on_return: 0,
             groups: BTreeMap::new(),
             usage: Usage::default(),
             counters: Counters::default(),
@@ -87,8 +94,9 @@ impl Presence {
         self.last_status(group.id).filter(|status| status.epoch == group.epoch)
     }
 
-    /// Whether it is whole in the group's present epoch, and has passed that check.
+    /// Whether it is whole in the group's present epoch, and has passed that check and the one on its return.
     pub(super) fn is_whole(&self, group: &Group, check: u64) -> bool {
+        let check = check.max(self.check_on_return);
         self.status(group).is_some_and(|status| status.standing == Standing::Whole && status.checked >= check)
     }
 
@@ -127,6 +135,9 @@ impl Manager {
         self.hold(link, until, Held::Heartbeat(server));
         if earlier_link.is_none() {
             tracing::info!(server = self.state.servers[&server].name, address = report.address, "a server is up");
+            let check = next(&mut self.state.meta.last_check);
+            let presence = self.presence(server);
+            (presence.check, presence.check_on_return) = (check, check);
             self.plan_soon();
             self.release_early_requests();
         }
@@ -166,7 +177,7 @@ impl Manager {
                 (status.group, GroupStatus { progress_permille: status.progress_permille.min(1000), ..status })
             })
             .collect();
-        let gist = |status: &GroupStatus| (status.group, status.epoch, status.standing);
+        let gist = |status: &GroupStatus| (status.group, status.epoch, status.standing, status.checked);
         if !groups.values().map(gist).eq(self.servers[&server].groups.values().map(gist)) {
             self.presence(server).stirred_at = self.now;
             self.plan_soon();
@@ -193,7 +204,7 @@ impl Manager {
             return presence.answered_at + FASTEST_PACE;
         }
         let settled = self.state.servers[&server].scrubbed.0 == self.state.meta.scrub
-            && self.state.seats_of(server).all(|group| presence.is_whole(group, self.state.meta.check));
+            && self.state.seats_of(server).all(|group| presence.is_whole(group, presence.check));
         let eager = (self.now.duration_since(presence.stirred_at) / 4).clamp(FASTEST_PACE, BUSY_PACE);
         self.now + if settled { IDLE_PACE } else { eager }
     }
@@ -210,7 +221,7 @@ impl Manager {
             cursor,
             groups: Vec::new(),
             volumes: Vec::new(),
-            check: meta.check,
+            check: presence.check,
             scrub: (self.state.servers[&server].scrubbed.0 < meta.scrub).then_some(meta.scrub),
             rebuild_bytes_per_second: meta.rebuild_bytes_per_second,
         };

@@ -12,6 +12,8 @@ mod nodes;
 mod placement;
 mod status;
 mod suspects;
+#[cfg(test)]
+mod tests;
 mod volumes;
 mod watch;
 
@@ -252,8 +254,10 @@ impl Manager {
             AdminRequest::RemoveNode { name, force } => self.remove_node(&name, force),
             AdminRequest::Status { check } => Ok(Reply::Status(Box::new(self.status(check)))),
             AdminRequest::StartCheck => {
+                let check = next(&mut self.state.meta.last_check);
+                self.servers.values_mut().for_each(|presence| presence.check = check);
                 self.wake_servers();
-                Ok(Reply::Number(next(&mut self.state.meta.check)))
+                Ok(Reply::Number(check))
             }
             AdminRequest::StartScrub => {
                 self.wake_servers();

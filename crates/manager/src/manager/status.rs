@@ -139,7 +139,7 @@ impl Manager {
             Standing::Starting => Some(Lag::Starting),
             Standing::CatchingUp => Some(Lag::CatchingUp),
             Standing::Rebuilding => Some(Lag::Rebuilding),
-            Standing::Whole => (status.checked < check).then_some(Lag::Checking),
+            Standing::Whole => (!self.servers[&server].is_whole(group, check)).then_some(Lag::Checking),
         }
     }
 

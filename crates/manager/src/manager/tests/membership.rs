@@ -1,0 +1,201 @@
+//! Drains, deaths and newcomers. The world checks the rules of every move.
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use stonework_control::{Health, RefusalKind, ServerState};
+use stonework_map::ServerId;
+use stonework_protocol::{Accusation, Culprit, Offence};
+
+use super::world::{GIB, GRACE, SECOND, World};
+
+#[test]
+fn every_original_server_is_drained_and_removed() {
+    let mut world = World::with_volume(6);
+    assert_eq!(world.drain(0).unwrap_err().kind, RefusalKind::NoPlace);
+    for index in 0..6 {
+        world.add_server(&format!("rack-{index}"));
+        assert_eq!(world.remove(index, false).unwrap_err().kind, RefusalKind::InUse);
+        world.drain(index).unwrap();
+        world.run(SECOND);
+        world.restart_manager(SECOND);
+        world.run(30 * SECOND);
+        assert_eq!(world.views()[0].state, ServerState::Drained);
+        let id = ServerId(index as u32 + 1);
+        let mut groups = world.servers[index].groups.values();
+        assert!(
+            groups.all(|(group, _)| group.seats().all(|seat| seat.endpoint.server != id)),
+            "it has been told to free its data"
+        );
+        world.remove(index, false).unwrap();
+    }
+    assert_eq!((world.seats(), world.moves, world.status().health), (vec![8; 6], 48, Health::Ok));
+}
+
+#[test]
+fn a_drain_waits_for_a_member_that_is_down_and_says_so() {
+    let mut world = World::with_volume(7);
+    world.kill(1);
+    world.drain(0).unwrap();
+    world.run(GRACE / 2);
+    assert!(world.views()[0].blocked.as_ref().is_some_and(|reason| reason.contains("s1 in group")));
+    world.start(1);
+    world.run(GRACE);
+    assert_eq!(world.views()[0].state, ServerState::Drained);
+}
+
+#[test]
+fn a_dead_server_is_replaced_after_its_grace_by_many_and_takes_its_share_again_if_it_returns() {
+    let mut world = World::new(24);
+    (0..8).for_each(|index| drop(world.create(&format!("v{index}"), "4+2", GIB).unwrap()));
+    world.run(5 * SECOND);
+    let before = world.seats();
+    world.servers[0].paused = true;
+    world.run(GRACE);
+    assert_eq!((world.moves, world.status().health), (0, Health::Degraded));
+    world.run(20 * SECOND);
+    assert_eq!((world.moves as u32, world.seats()[0], world.status().health), (before[0], 0, Health::Ok));
+    assert!(world.seats().iter().zip(&before).filter(|(now, before)| now > before).count() >= 10);
+
+    world.kill(0);
+    world.start(0);
+    world.run(SECOND / 10);
+    assert!(world.servers[0].groups.len() >= before[0] as usize, "it hears of the groups that it has left");
+    world.run(30 * SECOND);
+    assert!(world.seats()[0] + 1 >= before[0]);
+}
+
+#[test]
+fn none_is_replaced_while_many_are_down_nor_at_once_when_some_return() {
+    let mut world = World::with_volume(16);
+    (0..3).for_each(|index| world.kill(index));
+    world.run(3 * GRACE);
+    assert_eq!(world.moves, 0);
+    assert!(world.status().reasons.iter().any(|reason| reason.contains("over the limit of 2")));
+    world.start(2);
+    world.run(GRACE - 2 * SECOND);
+    assert_eq!(world.moves, 0);
+    world.run(20 * SECOND);
+    assert_eq!(world.status().health, Health::Ok);
+}
+
+#[test]
+fn a_server_that_is_given_up_for_dead_is_replaced_at_once_and_forgotten() {
+    let mut world = World::with_volume(8);
+    world.kill(0);
+    world.remove(0, true).unwrap();
+    world.run(20 * SECOND);
+    assert_eq!((world.views().len(), world.status().health), (7, Health::Ok));
+}
+
+#[test]
+fn the_time_that_the_manager_was_dead_or_stopped_counts_against_nobody() {
+    let mut world = World::with_volume(8);
+    world.servers[0].paused = true;
+    world.restart_manager(10 * GRACE);
+    world.run(GRACE / 2);
+    world.now += 10 * GRACE;
+    world.run(GRACE / 2);
+    assert_eq!((world.moves, world.status().servers.up), (0, 7));
+}
+
+#[test]
+fn a_group_with_too_few_left_keeps_its_dead_members() {
+    let mut world = World::with_volume(6);
+    world.manager.settings.max_down = Some(6);
+    (0..3).for_each(|index| world.kill(index));
+    (0..3).for_each(|rack| world.add_server(&format!("rack-{rack}")));
+    world.run(2 * GRACE);
+    assert_eq!((world.moves, world.status().health), (0, Health::Unavailable));
+}
+
+#[test]
+fn a_newcomer_that_dies_is_itself_replaced_and_its_sources_are_kept() {
+    let mut world = World::with_volume(6);
+    world.add_server("rack-0");
+    world.servers[6].stuck = true;
+    world.drain(0).unwrap();
+    world.run(20 * SECOND);
+    assert_eq!(world.moves, 2, "no more than its limit");
+    world.kill(6);
+    world.add_server("rack-0");
+    world.run(2 * GRACE);
+    assert_eq!((world.seats(), world.status().health), (vec![0, 8, 8, 8, 8, 8, 0, 8], Health::Ok));
+}
+
+#[test]
+fn a_source_becomes_a_member_again_when_nobody_else_can() {
+    let mut world = World::with_volume(6);
+    world.add_server("rack-6");
+    world.run(SECOND / 2);
+    assert_eq!(world.moves, 2);
+    world.kill(6);
+    world.run(2 * GRACE);
+    assert_eq!((world.seats(), world.status().health), (vec![8, 8, 8, 8, 8, 8, 0], Health::Ok));
+}
+
+#[test]
+fn a_new_server_takes_its_share_within_its_failure_domain() {
+    let mut world = World::with_volume(6);
+    world.add_server("rack-3");
+    world.run(30 * SECOND);
+    assert_eq!((world.seats(), world.moves), (vec![8, 8, 8, 4, 8, 8, 4], 4));
+}
+
+#[test]
+fn accusations_are_shown_and_bounded_and_move_nothing() {
+    let mut world = World::with_volume(8);
+    let against_s0 = Accusation { culprit: Culprit::Server(ServerId(1)), offence: Offence::Silent };
+    (1..8).for_each(|index| world.servers[index].accusations = vec![against_s0]);
+    world.run(2 * SECOND);
+    for round in 0..20 {
+        let invented = (0..250).map(|index| super::world::key(&format!("{round}-{index}")));
+        let flood = invented.map(|key| Accusation { culprit: Culprit::Caller(key), offence: Offence::Trespass });
+        world.servers[7].accusations = flood.collect();
+        world.run(2 * SECOND);
+    }
+    world.run(2 * GRACE);
+    let status = world.status();
+    assert_eq!((world.moves, status.health, status.suspects.len()), (0, Health::Ok, 65));
+    assert_eq!((status.suspects[0].name.as_str(), status.suspects[0].accuser_count), ("s0", 6));
+}
+
+#[test]
+fn a_new_address_is_a_new_revision_and_no_new_epoch() {
+    let mut world = World::with_volume(6);
+    world.servers[0].port = 9;
+    world.run(2 * SECOND);
+    let mut groups = world.servers[1].groups.values().map(|(group, _)| group);
+    assert!(groups.all(|it| it.epoch.0 == 1 && it.seats().any(|seat| seat.endpoint.address == "host-1:9")));
+}
+
+#[test]
+fn any_mixture_of_faults_keeps_the_rules_and_ends_even_and_ok() {
+    for seed in 0..30 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut world = World::with_volume(8);
+        for _ in 0..40 {
+            let index = random.random_range(0..world.servers.len());
+            match random.random_range(0..12) {
+                0 => world.add_server(&format!("rack-{}", world.servers.len())),
+                1 => drop(world.drain(index)),
+                2 => drop(world.remove(index, random.random_ratio(1, 4))),
+                3 => world.restart_manager(SECOND),
+                4 => world.servers[index].stuck ^= true,
+                5 | 6 => world.kill(index),
+                _ => world.start(index),
+            }
+            world.run([SECOND / 5, SECOND, 3 * SECOND, GRACE][random.random_range(0..4)]);
+        }
+        for server in &mut world.servers {
+            (server.running, server.stuck) = (true, false);
+        }
+        (0..6).for_each(|_| world.add_server(&format!("rack-{}", world.servers.len())));
+        world.run(3 * GRACE);
+        assert_eq!(world.status().health, Health::Ok, "seed {seed}: {:?}", world.status());
+        let (active, rest): (Vec<_>, Vec<_>) =
+            world.views().into_iter().partition(|it| it.state == ServerState::Active);
+        assert!(rest.iter().all(|server| server.state == ServerState::Drained), "seed {seed}");
+        let seats = || active.iter().map(|server| server.groups);
+        assert!(seats().max().unwrap() <= seats().min().unwrap() + 1, "seed {seed}");
+    }
+}

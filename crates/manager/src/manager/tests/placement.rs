@@ -1,0 +1,76 @@
+//! How evenly volumes and seats are spread.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stonework_map::{Group, ServerId};
+
+use super::world::{GIB, SECOND, World};
+use crate::manager::placement::{SEATS_PER_SERVER, members};
+
+/// The least and the most, as shares of the mean.
+fn spread(values: impl Iterator<Item = u128>) -> (f64, f64) {
+    let values: Vec<_> = values.collect();
+    let mean = values.iter().sum::<u128>() as f64 / values.len() as f64;
+    (*values.iter().min().unwrap() as f64 / mean, *values.iter().max().unwrap() as f64 / mean)
+}
+
+fn fill(world: &World) -> (f64, f64) {
+    let manager = &world.manager;
+    let bytes = |&server: &ServerId| manager.state.seats_of(server).map(|it| manager.tenants[&it.id].bytes).sum();
+    spread(manager.servers.keys().map(bytes))
+}
+
+#[test]
+fn one_volume_uses_every_server_of_a_small_cluster_alike() {
+    for (servers, code) in [(6, "4+2"), (7, "4+2"), (8, "4+2"), (9, "4+2"), (13, "8+4"), (14, "8+4"), (16, "4+2")] {
+        let mut world = World::new(servers);
+        world.create("v", code, 16 << 40).unwrap();
+        assert_eq!(fill(&world), (1.0, 1.0), "{servers} servers at {code}");
+        world.run(10 * SECOND);
+        assert_eq!(world.moves, 0);
+    }
+}
+
+#[test]
+fn volumes_share_a_bounded_pool_of_groups_and_each_is_spread_evenly() {
+    let mut world = World::new(8);
+    for index in 0..50 {
+        world.create(&format!("v{index}"), "4+2", (1 + index % 7) * GIB).unwrap();
+    }
+    assert_eq!(world.seats(), [SEATS_PER_SERVER as u32; 8]);
+    let state = &world.manager.state;
+    for &id in state.volumes.keys() {
+        let groups = || state.volume(id).groups.iter().map(|&group| state.group(group));
+        let uses = state.servers.keys().map(|&server| groups().filter(|it| it.position_of(server).is_some()).count());
+        assert!(uses.clone().all(|count| (5..=7).contains(&count)), "{:?}", uses.collect::<Vec<_>>());
+    }
+    let (least, most) = fill(&world);
+    assert!(least > 0.97 && most < 1.03, "{least} to {most}");
+}
+
+#[test]
+fn a_fleet_fills_evenly_with_few_peers_and_one_percent_more_servers_move_one_percent() {
+    let mut world = World::in_racks(600, 30);
+    for index in 0..2000 {
+        world.create(&format!("v{index}"), "4+2", (10 << (index % 5)) * GIB).unwrap();
+    }
+    let (least, most) = fill(&world);
+    println!("fill: {least:.3} to {most:.3} of the mean");
+    assert!(least > 0.9 && most < 1.1);
+    let mut peers = BTreeMap::<_, BTreeSet<_>>::new();
+    let pairs = |group: &Group| members(group).map(|server| (server, members(group).collect())).collect();
+    for (server, group) in world.manager.state.all_groups().flat_map(|it| -> Vec<(_, Vec<_>)> { pairs(it) }) {
+        peers.entry(server).or_default().extend(group);
+    }
+    assert!(peers.values().all(|peers| peers.len() <= 1 + 5 * SEATS_PER_SERVER));
+
+    world.run(3 * SECOND);
+    let seats = world.seats().iter().sum::<u32>() as usize;
+    (0..6).for_each(|rack| world.add_server(&format!("rack-{rack}")));
+    world.run(20 * SECOND);
+    let (least, most) = fill(&world);
+    println!("{} of {seats} seats moved; fill: {least:.3} to {most:.3} of the mean", world.moves);
+    assert!(world.seats().iter().all(|&seats| seats + 1 >= SEATS_PER_SERVER as u32));
+    assert!(world.moves <= seats / 100);
+    assert!(least > 0.9 && most < 1.1);
+}

@@ -1,0 +1,72 @@
+//! When the cluster is `ok`.
+
+use stonework_control::Health::{Degraded, Ok as Fine, Unavailable};
+use stonework_control::message::{AdminRequest, Reply};
+
+use super::world::{SECOND, World};
+
+fn number(world: &mut World, request: AdminRequest) -> u64 {
+    let Ok(Reply::Number(number)) = world.admin(request) else { panic!() };
+    number
+}
+
+#[test]
+fn health_follows_the_members_and_names_the_cause() {
+    let mut world = World::with_volume(6);
+    assert_eq!((world.status().health, world.status().reasons), (Fine, vec![]));
+    world.kill(0);
+    let status = world.status();
+    assert_eq!((status.health, status.volumes_affected), (Degraded, vec!["v".into()]));
+    assert!(status.reasons[0].starts_with("s0 has been down"));
+    world.servers[1].paused = true;
+    world.run(6 * SECOND);
+    assert_eq!((world.status().health, world.status().volumes_unavailable_count), (Unavailable, 1));
+
+    world.servers[1].paused = false;
+    world.start(0);
+    world.run(SECOND);
+    assert_eq!(world.status().reasons, ["s0 is rebuilding in 8 groups"]);
+    world.servers[2].full = true;
+    world.run(3 * SECOND);
+    let status = world.status();
+    assert!(status.health == Degraded && status.reasons[0].starts_with("s2 has a full disk"));
+}
+
+#[test]
+fn a_check_is_passed_only_by_reports_made_after_it_even_across_a_restart() {
+    let mut world = World::with_volume(6);
+    let first = number(&mut world, AdminRequest::StartCheck);
+    world.run(SECOND);
+    assert_eq!(world.status_since(first).health, Fine);
+
+    world.restart_manager(SECOND);
+    let status = world.status();
+    assert_eq!((status.servers.up, status.health), (6, Degraded), "it waits for them, and they may have missed writes");
+    world.run(SECOND);
+    world.servers[0].paused = true;
+    let second = number(&mut world, AdminRequest::StartCheck);
+    world.run(SECOND);
+    assert_eq!((world.status().health, world.status_since(second).health), (Fine, Degraded));
+    world.servers[0].paused = false;
+    world.run(SECOND);
+    assert_eq!(world.status_since(second).health, Fine);
+}
+
+#[test]
+fn a_scrub_reaches_each_server_once_and_the_throttle_outlives_a_restart() {
+    let mut world = World::with_volume(6);
+    world.kill(0);
+    number(&mut world, AdminRequest::StartScrub);
+    world.admin(AdminRequest::SetRebuildRate { bytes_per_second: Some(5) }).unwrap();
+    world.run(2 * SECOND);
+    let scrub = world.status().scrub.unwrap();
+    assert_eq!((scrub.finished, scrub.down), (5, vec!["s0".into()]));
+
+    world.restart_manager(SECOND);
+    world.start(0);
+    world.run(3 * SECOND);
+    let scrub = world.status().scrub.unwrap();
+    assert_eq!((scrub.finished, scrub.damaged), (6, 6));
+    let mut orders = world.servers.iter().map(|server| &server.orders);
+    assert!(orders.all(|orders| orders.scrub.is_none() && orders.rebuild_bytes_per_second == Some(5)));
+}

@@ -1,0 +1,324 @@
+//! A manager, its database and servers that only report. Every change to a group is checked against the rules.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request, Response};
+use stonework_control::{Cursor, Orders, Report, Role, ScrubProgress, ServerView, Status, Usage, VolumeSpec};
+use stonework_map::{Access, DiskId, Epoch, Group, GroupId, NodeKey, PublicKey, Record, ServerId, Volume, VolumeId};
+use stonework_protocol::Accusation;
+use stonework_protocol::member::{GroupStatus, Standing};
+
+use crate::manager::{Link, Manager, Settings};
+use crate::state::State;
+
+pub const GRACE: Duration = Duration::from_secs(60);
+pub const SECOND: Duration = Duration::from_secs(1);
+pub const GIB: u64 = 1 << 30;
+const STEP: Duration = Duration::from_millis(100);
+const REBUILD: Duration = Duration::from_secs(2);
+const MOVES_PER_SERVER: usize = 2;
+
+pub fn key(name: &str) -> PublicKey {
+    let mut bytes = [0; 32];
+    bytes[..name.len()].copy_from_slice(name.as_bytes());
+    PublicKey(bytes)
+}
+
+fn manager_key() -> NodeKey {
+    NodeKey::from_seed([7; 32])
+}
+
+/// One process of a server.
+#[derive(Default)]
+pub struct Server {
+    pub running: bool,
+    /// It keeps its connection, and says nothing.
+    pub paused: bool,
+    /// It never gets as far as being whole.
+    pub stuck: bool,
+    pub full: bool,
+    pub port: u16,
+    pub accusations: Vec<Accusation>,
+    /// Each record, and when its epoch was first seen.
+    pub groups: BTreeMap<GroupId, (Group, Instant)>,
+    pub volumes: BTreeMap<VolumeId, Volume>,
+    pub orders: Orders,
+    pub records_received: usize,
+    link: Option<Link>,
+    waiting: bool,
+}
+
+impl Server {
+    fn report(&mut self, id: ServerId, now: Instant) -> Report {
+        let seats = self.groups.values().filter(|(group, _)| group.position_of(id).is_some());
+        let groups = seats.map(|(group, seen_at)| {
+            let whole = !self.stuck && *seen_at + REBUILD <= now;
+            let standing = if whole { Standing::Whole } else { Standing::Rebuilding };
+            let checked = if whole { self.orders.check } else { 0 };
+            GroupStatus { group: group.id, epoch: group.epoch, standing, checked, progress_permille: 500 }
+        });
+        let number = self.orders.scrub.unwrap_or(0);
+        Report {
+            cursor: self.orders.cursor,
+            address: format!("host-{id}:{}", self.port),
+            disk: DiskId(id.0.into()),
+            usage: Usage { full: self.full, ..Usage::default() },
+            groups: groups.collect(),
+            scrub: ScrubProgress { number, finished: true, progress_permille: 1000, damaged: 1 },
+            accusations: std::mem::take(&mut self.accusations),
+            ..Report::default()
+        }
+    }
+
+    fn obey(&mut self, orders: Orders, now: Instant) {
+        for group in orders.groups.iter().map(|group| group.claim().clone()) {
+            let known = self.groups.get(&group.id).filter(|(known, _)| known.epoch == group.epoch);
+            let seen_at = known.map_or(now, |&(_, seen_at)| seen_at);
+            self.groups.insert(group.id, (group, seen_at));
+        }
+        self.volumes.extend(orders.volumes.iter().map(|volume| (volume.claim().id, volume.claim().clone())));
+        self.records_received += orders.groups.len() + orders.volumes.len();
+        self.orders = orders;
+    }
+}
+
+pub struct World {
+    pub manager: Manager,
+    pub now: Instant,
+    /// `s0` is the first, and has the id 1.
+    pub servers: Vec<Server>,
+    /// How many members have been replaced.
+    pub moves: usize,
+    rows: BTreeMap<Vec<u8>, Vec<u8>>,
+    last_link: Link,
+    answers: BTreeMap<Link, Response>,
+    server_links: BTreeMap<Link, usize>,
+    groups: BTreeMap<GroupId, Group>,
+    said_whole: BTreeSet<(GroupId, Epoch, ServerId)>,
+}
+
+fn start_manager(rows: &BTreeMap<Vec<u8>, Vec<u8>>, now: Instant) -> Manager {
+    let rows: Vec<_> = rows.clone().into_iter().collect();
+    let state = State::load(&rows, manager_key().public()).unwrap();
+    let settings = Settings { grace: GRACE, max_down: None, moves_per_server: MOVES_PER_SERVER };
+    Manager::new(state, manager_key(), &[key("admin")], settings, rand::random(), now)
+}
+
+impl World {
+    /// Servers in domains of their own, and the gateways `a`, `b` and `c`.
+    pub fn new(servers: usize) -> Self {
+        Self::in_racks(servers, usize::MAX)
+    }
+
+    pub fn in_racks(servers: usize, racks: usize) -> Self {
+        let now = Instant::now();
+        let mut world = Self {
+            manager: start_manager(&BTreeMap::new(), now),
+            now,
+            servers: Vec::new(),
+            moves: 0,
+            rows: BTreeMap::new(),
+            last_link: 0,
+            answers: BTreeMap::new(),
+            server_links: BTreeMap::new(),
+            groups: BTreeMap::new(),
+            said_whole: BTreeSet::new(),
+        };
+        (0..servers).for_each(|index| world.add_server(&format!("rack-{}", index % racks)));
+        for name in ["a", "b", "c"] {
+            world.admin(AdminRequest::AddNode { name: name.into(), key: key(name), role: Role::Gateway }).unwrap();
+        }
+        world.run(5 * SECOND);
+        world
+    }
+
+    /// With the volume `v`, and every member whole.
+    pub fn with_volume(servers: usize) -> Self {
+        let mut world = Self::new(servers);
+        world.create("v", "4+2", 4 * GIB).unwrap();
+        world.run(5 * SECOND);
+        world
+    }
+
+    pub fn add_server(&mut self, domain: &str) {
+        let name = format!("s{}", self.servers.len());
+        self.admin(AdminRequest::AddServer { key: key(&name), name, domain: domain.into() }).unwrap();
+        self.servers.push(Server { running: true, ..Server::default() });
+    }
+
+    pub fn kill(&mut self, index: usize) {
+        if let Some(link) = std::mem::take(&mut self.servers[index]).link {
+            self.server_links.remove(&link);
+            self.manager.handle_link_down(link, key(&format!("s{index}")), self.now);
+        }
+    }
+
+    pub fn start(&mut self, index: usize) {
+        self.servers[index].running = true;
+    }
+
+    /// Kills the manager, and starts it from what it had committed after `downtime`.
+    pub fn restart_manager(&mut self, downtime: Duration) {
+        self.now += downtime;
+        self.manager = start_manager(&self.rows, self.now);
+        self.server_links.clear();
+        self.servers.iter_mut().for_each(|server| (server.link, server.waiting) = (None, false));
+    }
+
+    pub fn run(&mut self, duration: Duration) {
+        let until = self.now + duration;
+        while self.now < until {
+            self.now += STEP;
+            (0..self.servers.len()).for_each(|index| self.report(index));
+            self.turn();
+        }
+    }
+
+    fn report(&mut self, index: usize) {
+        let (server, id) = (&mut self.servers[index], ServerId(index as u32 + 1));
+        if !server.running || server.paused || server.waiting {
+            return;
+        }
+        let link = *server.link.get_or_insert_with(|| {
+            self.last_link += 1;
+            self.last_link
+        });
+        server.waiting = true;
+        self.server_links.insert(link, index);
+        let report = server.report(id, self.now);
+        let whole = report.groups.iter().filter(|status| status.standing == Standing::Whole);
+        self.said_whole.extend(whole.map(|status| (status.group, status.epoch, id)));
+        self.manager.handle_request(link, key(&format!("s{index}")), Request::Heartbeat(Box::new(report)), self.now);
+    }
+
+    fn turn(&mut self) {
+        self.manager.advance(self.now);
+        let (changes, responses) = self.manager.take_outputs();
+        for (key, value) in changes {
+            if let (Some(id), Some(_)) = (key.strip_prefix(b"g"), &value) {
+                self.check_group(borsh::from_slice(id).unwrap());
+            }
+            match value {
+                Some(value) => self.rows.insert(key, value),
+                None => self.rows.remove(&key),
+            };
+        }
+        for (link, response) in responses {
+            let Some(&index) = self.server_links.get(&link) else {
+                self.answers.insert(link, response);
+                continue;
+            };
+            self.servers[index].waiting = false;
+            if let Ok(Reply::Orders(orders)) = response {
+                self.servers[index].obey(orders, self.now);
+            }
+        }
+    }
+
+    fn check_group(&mut self, id: GroupId) {
+        let state = &self.manager.state;
+        let new = state.group(id);
+        assert!(new.is_well_formed());
+        let domains: BTreeSet<_> =
+            new.members.iter().map(|seat| &state.servers[&seat.endpoint.server].domain).collect();
+        assert_eq!(domains.len(), new.code.width());
+        let Some(old) = self.groups.insert(id, new.clone()).filter(|old| old != new) else { return };
+        assert!(new.revision > old.revision);
+        let said_whole = |server| self.said_whole.contains(&(id, old.epoch, server));
+        let changed = old.members.iter().zip(&new.members).filter(|(old, new)| old.since != new.since);
+        let changed: Vec<_> = changed.collect();
+        assert_eq!(changed.len() as u32, new.epoch.0 - old.epoch.0);
+        assert!(changed.len() <= 1, "one member at a time");
+        for &(leaver, heir) in &changed {
+            assert_eq!((heir.since, heir.founding_disk), (new.epoch, None));
+            assert_eq!(new.sources.last(), Some(leaver));
+            let newcomer = old.members.iter().find(|seat| seat.since == old.epoch && old.epoch > Epoch(1));
+            assert!(newcomer.is_none_or(|seat| seat == leaver || said_whole(seat.endpoint.server)));
+            let arriving = state.groups.values().filter(|entry| entry.newcomer == Some(heir.endpoint.server));
+            assert!(arriving.count() <= MOVES_PER_SERVER);
+            self.moves += 1;
+        }
+        let is_named = |server| new.seats().any(|seat| seat.endpoint.server == server);
+        if !old.sources.iter().all(|source| is_named(source.endpoint.server)) {
+            assert!(old.members.iter().all(|seat| said_whole(seat.endpoint.server)), "a source was dropped early");
+        }
+    }
+
+    /// Sends a request on a new link.
+    pub fn send(&mut self, caller: &str, request: Request) -> Link {
+        self.last_link += 1;
+        self.manager.handle_request(self.last_link, key(caller), request, self.now);
+        self.turn();
+        self.last_link
+    }
+
+    pub fn answer(&mut self, link: Link) -> Option<Response> {
+        self.answers.remove(&link)
+    }
+
+    pub fn call(&mut self, caller: &str, request: Request) -> Response {
+        let link = self.send(caller, request);
+        loop {
+            match self.answer(link) {
+                Some(response) => return response,
+                None => self.run(STEP),
+            }
+        }
+    }
+
+    pub fn admin(&mut self, request: AdminRequest) -> Response {
+        self.call("admin", Request::Admin(request))
+    }
+
+    pub fn node(&mut self, node: &str, request: NodeRequest) -> Response {
+        self.call(node, Request::Node(request))
+    }
+
+    /// Reports for a server that is not running, as a process with this cursor.
+    pub fn orders_at(&mut self, server: &str, cursor: Cursor) -> Orders {
+        let report = Report { cursor, address: "host:1".into(), ..Report::default() };
+        let Ok(Reply::Orders(orders)) = self.call(server, Request::Heartbeat(Box::new(report))) else { panic!() };
+        orders
+    }
+
+    pub fn create(&mut self, name: &str, code: &str, size_bytes: u64) -> Response {
+        let spec = VolumeSpec { name: name.into(), size_bytes, block_bytes: 4096, code: code.parse().unwrap() };
+        self.admin(AdminRequest::CreateVolume(spec))
+    }
+
+    pub fn attach(&mut self, node: &str, access: Access, force: bool) -> Response {
+        self.admin(AdminRequest::Attach { volume: "v".into(), node: node.into(), access, force })
+    }
+
+    pub fn drain(&mut self, index: usize) -> Response {
+        self.admin(AdminRequest::DrainServer { name: format!("s{index}"), drain: true })
+    }
+
+    pub fn remove(&mut self, index: usize, force: bool) -> Response {
+        self.admin(AdminRequest::RemoveServer { name: format!("s{index}"), force })
+    }
+
+    pub fn status_since(&mut self, check: u64) -> Status {
+        let Ok(Reply::Status(status)) = self.admin(AdminRequest::Status { check }) else { panic!() };
+        *status
+    }
+
+    pub fn status(&mut self) -> Status {
+        self.status_since(0)
+    }
+
+    pub fn views(&mut self) -> Vec<ServerView> {
+        let Ok(Reply::Servers(servers)) = self.admin(AdminRequest::ListServers) else { panic!() };
+        servers
+    }
+
+    /// Each registered server's seats.
+    pub fn seats(&mut self) -> Vec<u32> {
+        self.views().iter().map(|server| server.groups).collect()
+    }
+
+    pub fn volume(&self) -> &Volume {
+        self.manager.state.volume(self.manager.volume_names["v"])
+    }
+}

@@ -1,0 +1,114 @@
+//! The manager on a real socket and a real database.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use stonework_control::message::{self, PROTOCOL, Response};
+use stonework_control::{ManagerAddress, ManagerClient, RefusalKind, Report, Role, VolumeSpec, load_or_create_key};
+use stonework_manager::{Config, Service};
+use stonework_map::{Access, Code, NodeKey};
+use stonework_net::Connection;
+
+const PATIENCE: Duration = Duration::from_secs(120);
+const ADMIN: u8 = 100;
+const GATEWAY: u8 = 101;
+
+fn key(number: u8) -> NodeKey {
+    NodeKey::from_seed([number; 32])
+}
+
+fn config(directory: &Path, key_file: &str) -> Config {
+    let key_file = directory.join(key_file);
+    load_or_create_key(&key_file).unwrap();
+    Config::new(key_file, ([127, 0, 0, 1], 0).into(), directory.join("data"), vec![key(ADMIN).public()])
+}
+
+struct Running {
+    address: ManagerAddress,
+    shutdown: Arc<AtomicBool>,
+    thread: JoinHandle<()>,
+}
+
+impl Running {
+    fn start(directory: &Path) -> Self {
+        let config = config(directory, "manager.key");
+        let key = load_or_create_key(&config.key_file).unwrap().public();
+        let service = Service::start(config).unwrap();
+        let address = ManagerAddress { addresses: vec![service.address().to_string()], key };
+        let shutdown = Arc::new(AtomicBool::new(false));
+        let flag = shutdown.clone();
+        Self { address, shutdown, thread: std::thread::spawn(move || service.run(&flag).unwrap()) }
+    }
+
+    fn client(&self, number: u8) -> ManagerClient {
+        ManagerClient::new(key(number), self.address.clone()).with_timeout(PATIENCE)
+    }
+
+    fn stop(self) {
+        self.shutdown.store(true, Ordering::Relaxed);
+        self.thread.join().unwrap();
+    }
+}
+
+#[test]
+fn generations_rise_across_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let manager = Running::start(directory.path());
+    let mut admin = manager.client(ADMIN);
+    let mut servers: Vec<_> = (0..6).map(|number| manager.client(number)).collect();
+    for number in 0..6 {
+        admin.add_server(&format!("s{number}"), key(number).public(), &format!("rack-{number}")).unwrap();
+    }
+    let spec = VolumeSpec { name: "v".into(), size_bytes: 16 << 40, block_bytes: 4096, code: Code::default() };
+    // On a busy machine a server's one report may be too old by the time that the volume is made.
+    while admin.create_volume(spec.clone()).is_err() {
+        for server in &mut servers {
+            server.heartbeat(Report { address: "host:1".into(), ..Report::default() }).unwrap();
+        }
+    }
+    admin.add_node("g", key(GATEWAY).public(), Role::Gateway).unwrap();
+    admin.attach("v", "g", Access::Exclusive, false).unwrap();
+    let first = manager.client(GATEWAY).open("v").unwrap();
+    manager.stop();
+    assert!(admin.list_volumes().unwrap_err().to_string().contains("cannot reach the manager"));
+
+    let manager = Running::start(directory.path());
+    let second = manager.client(GATEWAY).open("v").unwrap();
+    assert!(second.pass.grant.generation > first.pass.grant.generation);
+    assert_eq!(manager.client(GATEWAY).refresh(&first).unwrap_err().refusal(), Some(RefusalKind::NotAttached));
+    manager.stop();
+}
+
+#[test]
+fn a_second_manager_and_another_key_are_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let refusal = |key_file| Service::start(config(directory.path(), key_file)).err().unwrap().to_string();
+    let manager = Running::start(directory.path());
+    manager.client(ADMIN).status().unwrap();
+    assert!(refusal("manager.key").contains("in use by another manager"));
+    manager.stop();
+    assert!(refusal("other.key").contains("belongs to the manager with the key"));
+}
+
+#[test]
+fn strangers_and_garbage_get_nothing_and_harm_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let manager = Running::start(directory.path());
+    let address = &manager.address.addresses[0];
+    TcpStream::connect(address).unwrap().write_all(&[0xff; 1000]).unwrap();
+    assert!(manager.client(9).list_volumes().is_err());
+
+    for frame in [&[][..], &[9, 0], &[1, 200], &[1, 1, 3, 255, 255, 255, 255]] {
+        let mut link = Connection::connect(address, &key(ADMIN), &manager.address.key, PROTOCOL, PATIENCE).unwrap();
+        link.send(frame).unwrap();
+        let response: Response = message::decode(&link.receive(1 << 20).unwrap()).unwrap();
+        assert_eq!(response.unwrap_err().kind, RefusalKind::Invalid);
+    }
+    assert!(manager.client(ADMIN).list_volumes().unwrap().is_empty());
+    manager.stop();
+}
