@@ -35,7 +35,7 @@ impl PublicKey {
             VerifyingKey::from_bytes(&self.0)
                 .is_ok_and(|key| key.verify_strict(message, &Signature::from_bytes(signature)).is_ok())
         };
-        recall(&[b"check", &self.0, signature, message], || [check().into(); 32]) == [1; 32]
+        recall(&[b"check", &self.0, signature, message], || [check().into()]) == [1]
     }
 }
 
@@ -102,7 +102,7 @@ impl NodeKey {
     }
 
     pub(crate) fn sign(&self, message: &[u8]) -> [u8; 64] {
-        self.0.sign(message).to_bytes()
+        recall(&[b"sign.", &self.seed(), message], || self.0.sign(message).to_bytes())
     }
 }
 

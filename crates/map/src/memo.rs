@@ -1,6 +1,6 @@
 //! An optional memory of curve operations, for a process that plays the same few nodes over and over.
 //!
-//! A signature check or a key agreement costs more than a whole simulated write. Both are pure functions, so
+//! A signature, its check or a key agreement costs more than a whole simulated write. All are pure functions, so
 //! remembering their results changes no answer.
 
 use std::cell::RefCell;
@@ -10,22 +10,23 @@ use std::collections::HashMap;
 const MAX_RESULTS: usize = 1 << 16;
 
 thread_local! {
-    static RESULTS: RefCell<Option<HashMap<blake3::Hash, [u8; 32]>>> = const { RefCell::new(None) };
+    static RESULTS: RefCell<Option<HashMap<blake3::Hash, Vec<u8>>>> = const { RefCell::new(None) };
 }
 
-/// Makes this thread remember its signature checks and key agreements. It is for simulations: a node has no use for
+/// Makes this thread remember its signatures, checks and key agreements. It is for simulations: a node has no use for
 /// it, and should not keep shared secrets longer than it must.
 pub fn remember_curve_operations() {
     RESULTS.with_borrow_mut(|results| _ = results.get_or_insert_default());
 }
 
 /// The result of `operation`, which depends on nothing but `inputs`. Only the last input may vary in length.
-pub(crate) fn recall(inputs: &[&[u8]], operation: impl FnOnce() -> [u8; 32]) -> [u8; 32] {
+pub(crate) fn recall<const N: usize>(inputs: &[&[u8]], operation: impl FnOnce() -> [u8; N]) -> [u8; N] {
     RESULTS.with_borrow_mut(|results| {
         let Some(results) = results else { return operation() };
         if results.len() >= MAX_RESULTS {
             results.clear();
         }
-        *results.entry(blake3::hash(&inputs.concat())).or_insert_with(operation)
+        let result = results.entry(blake3::hash(&inputs.concat())).or_insert_with(|| operation().to_vec());
+        std::array::from_fn(|index| result[index])
     })
 }
