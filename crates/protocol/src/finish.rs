@@ -81,7 +81,9 @@ impl Finish {
     /// Returns the members whose tags more than f others have now called forged.
     pub fn take_refusal(&mut self, from: Position, forged: Positions, voided: Positions) -> Positions {
         self.refusing.insert(from);
-        self.doubted = self.doubted | (forged | voided) & self.tagged;
+        // The other tags are as old as the voided ones. Renewing only those could chase the sweeps for ever.
+        let stale = if voided.is_empty() { voided } else { self.tagged };
+        self.doubted = self.doubted | (forged | stale) & self.tagged;
         let convicted = |&giver: &Position| {
             let accusers = &mut self.exchanges[usize::from(giver)].accusers;
             accusers.insert(from) && accusers.len() == self.code.faults() + 1
@@ -97,6 +99,11 @@ impl Finish {
     /// Those that should be asked for tags.
     pub fn lacking(&self) -> Positions {
         (Positions::all(self.code.width()) - self.tagged) | self.doubted
+    }
+
+    /// Those that have given tags, good or not.
+    pub fn tagged(&self) -> Positions {
+        self.tagged
     }
 
     pub fn acknowledged(&self) -> Positions {

@@ -108,7 +108,7 @@ impl Operation for Write {
         if self.is_complete {
             return;
         }
-        if self.finish.lacking() != context.everyone() || !self.finish.acknowledged().is_empty() {
+        if !self.finish.tagged().is_empty() || !self.finish.acknowledged().is_empty() {
             self.finish.forget_answers();
         }
         self.first_reports.fill(None);

@@ -3,7 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use stonework_map::{BadRecord, ExtentId, GroupId, NodeKey, PublicKey, ServerId, Signed, Verified, Volume, VolumeId};
+use stonework_map::{
+    BadRecord, ExtentId, GroupId, NodeKey, Position, PublicKey, ServerId, Signed, Verified, Volume, VolumeId,
+};
+use stonework_seal::{Layout, Piece};
 
 use super::holdings::Holdings;
 use super::notes::{self, Key};
@@ -12,7 +15,7 @@ use super::{Caller, Output, Settings};
 use crate::storage::{Sequence, Storage};
 use crate::tag::PairKeys;
 use crate::wire::{Answer, Request, RequestId, Response};
-use crate::{Accusation, Clock, Culprit, Offence};
+use crate::{Accusation, Clock, Culprit, Offence, Version};
 
 /// The link on which a member asks itself.
 pub(super) const OWN_LINK: u64 = u64::MAX;
@@ -122,6 +125,32 @@ impl<S: Storage> Common<S> {
         self.volumes.get(&extent.volume).filter(|volume| !volume.deleted && volume.group_of(extent.index) == group)
     }
 
+    /// Gives up at once all that is held in a group: pieces of another position would pass for those of a new seat.
+    pub fn discard_group(&mut self, group: GroupId) {
+        let mut from = ExtentId::default();
+        while let Some(extent) = self.holdings.next_extent(from) {
+            from = ExtentId { index: extent.index + 1, ..extent };
+            if self.volume_of(extent, group).is_some() {
+                self.holdings.discard(extent);
+            }
+        }
+    }
+
+    /// Drops the pending pieces that are not `position`'s. A crash can bring back those of an earlier seat.
+    pub fn drop_misplaced_pieces(&mut self, group: GroupId, position: Position) {
+        let mut piece = Vec::new();
+        for (block, version) in self.holdings.pending.keys().copied().collect::<Vec<_>>() {
+            let volume = self.volume_of(block.extent, group).filter(|_| !version.is_empty());
+            let Some(layout) = volume.and_then(|volume| Layout::new(volume.code, volume.block_len())) else { continue };
+            piece.clear();
+            if self.holdings.storage.read_piece(block, &version, &mut piece)
+                && !fits(layout, position, &version, &piece)
+            {
+                self.holdings.forget(block, version);
+            }
+        }
+    }
+
     pub fn is_throttled(&self) -> bool {
         self.settings.rebuild_bytes_per_second.is_some() && self.throttled_until > self.clock.now
     }
@@ -134,5 +163,15 @@ impl<S: Storage> Common<S> {
             let earliest = self.clock.now.saturating_sub(Duration::from_millis(5));
             self.throttled_until = self.throttled_until.max(earliest) + cost;
         }
+    }
+}
+
+/// Whether a piece that this server once checked or rebuilt is the one for `position`.
+fn fits(layout: Layout, position: Position, version: &Version, piece: &[u8]) -> bool {
+    match layout.split(piece) {
+        Some(Piece { fragment, true_hashes: Some(hashes), .. }) => {
+            hashes.as_chunks().0.get(usize::from(position)) == layout.hashes(&[fragment]).first()
+        }
+        _ => layout.code().check(layout.block_len(), position, &[version.digest], piece).is_ok(),
     }
 }

@@ -78,7 +78,7 @@ impl Place {
             *ticks += 1;
             if *ticks >= MOST_TICKS {
                 // A correct member's committed version is held by m, so only a few can fail to vouch for it.
-                if finish.lacking().len() > self.code().data() + self.code().faults() - 1 {
+                if finish.tagged().len() <= self.code().faults() {
                     self.accuse(common, *proposer, Offence::Invented);
                 }
                 continue;

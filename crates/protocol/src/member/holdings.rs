@@ -320,9 +320,14 @@ impl<S: Storage> Holdings<S> {
     /// Drops a pending version, and remembers that it was here: it may have been handed on.
     pub fn sweep(&mut self, block: BlockId, version: Version) {
         self.mark_unsettled(block, version);
+        self.forget(block, version);
+        self.counters.swept_versions += 1;
+    }
+
+    /// Drops a pending version that no tag and no peer can count on.
+    pub fn forget(&mut self, block: BlockId, version: Version) {
         self.take_pending(block, version);
         self.storage.remove_piece(block, &version);
-        self.counters.swept_versions += 1;
     }
 
     pub fn mark_unsettled(&mut self, block: BlockId, version: Version) {
@@ -336,8 +341,7 @@ impl<S: Storage> Holdings<S> {
     pub fn discard(&mut self, extent: ExtentId) {
         let all = versions_of(extent.block(0), extent.block(u16::MAX));
         for (block, version) in self.pending.range(all).map(|(key, _)| *key).collect::<Vec<_>>() {
-            self.take_pending(block, version);
-            self.storage.remove_piece(block, &version);
+            self.forget(block, version);
         }
         self.expire_recents_of(extent.volume, Time::MAX, 0);
         self.lost.remove(&extent);

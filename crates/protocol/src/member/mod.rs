@@ -133,6 +133,9 @@ impl<S: Storage> Member<S> {
         for GroupNote { record, notices, is_newcomer } in groups {
             let Ok(group) = record.verified_before() else { continue };
             if let Some(seat) = seat_of(&group, &member.common.public_key) {
+                if seat.founding_disk.is_none() {
+                    member.common.drop_misplaced_pieces(group.id, seat.position);
+                }
                 let place = Place::new(&mut member.common, group.clone(), seat.position, notices, is_newcomer);
                 member.places.insert(group.id, place);
             }
@@ -190,6 +193,11 @@ impl<S: Storage> Member<S> {
             place.update(common, group.clone());
             self.places.insert(group.id, place);
         } else if let Some(seat) = seat {
+            let former =
+                self.records.get(&group.id).map(|old| old.seats().find(|it| it.endpoint.key == common.public_key));
+            if former.is_some_and(|former| former.is_none_or(|former| former.position != seat.position)) {
+                common.discard_group(group.id);
+            }
             let is_newcomer = seat.founding_disk != Some(common.holdings.storage.disk());
             let notices = vec![Notice::default(); group.code.width()];
             let mut place = Place::new(common, group.clone(), seat.position, notices, is_newcomer);
