@@ -34,9 +34,12 @@ impl Generator {
                 let client = Client::connect(uri, CONNECT_TIMEOUT)?;
                 let export = client.export();
                 let mebibytes = export.size_bytes / MEBIBYTE;
-                ensure!(mebibytes >= each && export.size_bytes >= arguments.size, "{uri} is too small");
+                ensure!(mebibytes >= each && export.size_bytes >= arguments.size.0, "{uri} is too small");
                 let minimum = export.minimum_bytes;
-                ensure!(arguments.size.is_multiple_of(minimum.into()), "{uri} takes only multiples of {minimum} bytes");
+                ensure!(
+                    arguments.size.0.is_multiple_of(minimum.into()),
+                    "{uri} takes only multiples of {minimum} bytes"
+                );
                 let edge = |index| if index == each { export.size_bytes } else { mebibytes * index / each * MEBIBYTE };
                 let hand = (rank * each as usize + index as usize) % hands.len();
                 hands[hand].push(Connection {

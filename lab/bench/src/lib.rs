@@ -3,15 +3,18 @@
 //! It writes new, incompressible data, checks every answer, and voids the run at the first wrong one. Its main load is
 //! an open loop, so a server that stalls pays for every request that fell due meanwhile.
 
+mod dev;
 mod generator;
 mod ledger;
 mod load;
 mod report;
 mod worker;
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use stonework_control::Size;
 use stonework_lab_nbd::Uri;
 
 use generator::Generator;
@@ -31,8 +34,17 @@ const SEARCH_PRECISION: f64 = 1.06;
 #[derive(Debug, clap::Parser)]
 pub struct Arguments {
     /// The volumes, hottest first: nbd://HOST:PORT/EXPORT or nbd+unix:///EXPORT?socket=PATH
-    #[arg(required = true)]
+    #[arg(required_unless_present = "dir")]
     uris: Vec<Uri>,
+    /// A dev cluster, whose gateways and servers are charged. Without URIs, the volumes bench-0, bench-1, … are made
+    #[arg(long, conflicts_with = "pids")]
+    dir: Option<PathBuf>,
+    /// How many volumes --dir makes
+    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..))]
+    volumes: u16,
+    /// The size of each
+    #[arg(long, default_value = "256M")]
+    volume_size: Size,
     /// The processes whose CPU time is charged
     #[arg(long, value_delimiter = ',')]
     pids: Vec<u32>,
@@ -40,8 +52,8 @@ pub struct Arguments {
     #[arg(long, value_enum, default_value_t = Pattern::Mix)]
     pattern: Pattern,
     /// The size of each request, for the patterns that have one
-    #[arg(long, default_value = "4K", value_parser = size)]
-    size: u64,
+    #[arg(long, default_value = "4K")]
+    size: Size,
     /// Run an open loop at each of these rates, in I/Os a second
     #[arg(long, value_delimiter = ',', conflicts_with = "depth", value_parser = clap::value_parser!(u32).range(1..))]
     rate: Vec<u32>,
@@ -82,10 +94,6 @@ pub struct Arguments {
     json: bool,
 }
 
-fn size(text: &str) -> Result<u64, parse_size::Error> {
-    parse_size::Config::new().with_binary().parse_size(text)
-}
-
 fn seconds(text: &str) -> Result<Duration> {
     Ok(Duration::try_from_secs_f64(text.parse()?)?)
 }
@@ -106,9 +114,16 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 
 /// Runs the benchmark, printing each step as it ends.
 pub fn measure(arguments: &Arguments) -> Result<Report> {
-    ensure!((512..=32 * MEBIBYTE).contains(&arguments.size), "--size must be from 512 to 32M");
+    ensure!((512..=32 * MEBIBYTE).contains(&arguments.size.0), "--size must be from 512 to 32M");
     let say = |line: &dyn std::fmt::Display| if arguments.json { eprintln!("{line}") } else { println!("{line}") };
-    let mut generator = Generator::connect(&arguments.uris, arguments.pids.clone(), arguments)?;
+    let (mut uris, mut pids) = (arguments.uris.clone(), arguments.pids.clone());
+    if let Some(directory) = &arguments.dir {
+        let volumes = if uris.is_empty() { arguments.volumes } else { 0 };
+        let (made, charged) = dev::prepare(directory, volumes, arguments.volume_size.0)?;
+        uris.extend(made);
+        pids = charged;
+    }
+    let mut generator = Generator::connect(&uris, pids, arguments)?;
     let sweep = |generator: &mut Generator, what: &str, pattern, depth, passes| -> Result<()> {
         if passes > 0 {
             let (pace, until) = (Pace::Closed(depth), Until::Passes(passes));
@@ -123,7 +138,7 @@ pub fn measure(arguments: &Arguments) -> Result<Report> {
     say(&Measurement::HEADING);
     let mut steps = Vec::new();
     let mut step = |pace| -> Result<Measurement> {
-        let (pattern, size_bytes) = (arguments.pattern, arguments.size as u32);
+        let (pattern, size_bytes) = (arguments.pattern, arguments.size.0 as u32);
         generator.run(Step { pattern, size_bytes, pace, until: Until::Elapsed(arguments.warm_up) })?;
         let measured = generator.run(Step { pattern, size_bytes, pace, until: Until::Elapsed(arguments.duration) })?;
         say(&measured);

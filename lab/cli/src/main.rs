@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use stonework_lab_torture::{by_hand, hot, torture};
 
 /// Attacks and measures Stonework. Never run it against a cluster that holds data you need.
 #[derive(Parser)]
@@ -17,6 +18,13 @@ enum Command {
     Bench(stonework_lab_bench::Arguments),
     Lie(stonework_lab_lies::LieArguments),
     LieClient(stonework_lab_lies::LieClientArguments),
+    Torture(torture::Arguments),
+    Load(by_hand::LoadArguments),
+    Check(by_hand::CheckArguments),
+    Clock(by_hand::ClockArguments),
+    Hot(hot::Arguments),
+    #[command(hide = true)]
+    HotWorker(hot::WorkerArguments),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -24,6 +32,12 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Bench(arguments) => stonework_lab_bench::run(&arguments),
         Command::Lie(arguments) => stonework_lab_lies::run_lie(arguments),
         Command::LieClient(arguments) => stonework_lab_lies::run_lie_client(arguments),
+        Command::Torture(arguments) => torture::run(&arguments),
+        Command::Load(arguments) => by_hand::load(&arguments),
+        Command::Check(arguments) => by_hand::check(&arguments),
+        Command::Clock(arguments) => by_hand::clock(&arguments),
+        Command::Hot(arguments) => hot::run(&arguments),
+        Command::HotWorker(arguments) => hot::run_worker(&arguments),
     }
 }
 

@@ -8,6 +8,21 @@ use anyhow::{Context, Result, ensure};
 
 use crate::{Action, Record, Value};
 
+/// The start of the history of each block's first sector, of about `calls` calls, leaving out blocks that were lied to.
+/// `records` must be as [`check`](crate::check) leaves them.
+pub fn slices(records: &[Record], calls: usize) -> Vec<Vec<Record>> {
+    let slice = |block: &[Record]| {
+        let mut slice: Vec<Record> = block.iter().filter(|record| record.covers(0)).take(calls + 1).copied().collect();
+        // A read that outlasts the slice may have seen a write beyond it.
+        let end_ns = slice.get(calls).map_or(u64::MAX, |next| next.invoked_ns);
+        slice.retain(|record| record.written().is_some() || record.ended_ns < end_ns);
+        slice.iter_mut().for_each(|record| record.end_sector = 1);
+        slice
+    };
+    let blocks = records.chunk_by(|a, b| (a.volume, a.block) == (b.volume, b.block));
+    blocks.filter(|block| block.iter().all(|record| record.action != Action::Lie)).map(slice).collect()
+}
+
 /// Whether each history, of one register that no client lied to, is linearizable. `None` if the search took too long.
 ///
 /// This needs Go and the source tree.

@@ -47,6 +47,17 @@ pub struct Verdict {
     pub violations: Vec<Violation>,
 }
 
+impl Verdict {
+    /// Adds the verdict on other blocks.
+    pub fn merge(&mut self, other: Self) {
+        self.records += other.records;
+        self.reads += other.reads;
+        self.attempts += other.attempts;
+        self.blocks += other.blocks;
+        self.violations.extend(other.violations);
+    }
+}
+
 impl Violation {
     pub(crate) fn new<'a>(broken: Broken, calls: impl IntoIterator<Item = &'a Record>) -> Self {
         let mut unique: Vec<Record> = Vec::new();

@@ -1,0 +1,174 @@
+//! Partitions that need no privilege: every link to a server or the manager passes through a relay that can hold it.
+//!
+//! A cut direction keeps its bytes until the cut heals, as TCP does, so old messages arrive late. The links are
+//! encrypted, so the relay learns who is calling from `/proc`, and only when a cut makes it matter.
+
+use std::collections::HashMap;
+use std::fs;
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock};
+use std::thread::Builder;
+
+use anyhow::Result;
+
+const STACK_BYTES: usize = 256 << 10;
+
+/// From whom, and to whom, nothing gets through.
+pub(crate) type Cut = (String, String);
+
+/// The cuts in force, and which process plays which node.
+#[derive(Default)]
+pub(crate) struct Network {
+    state: Mutex<State>,
+    healed: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    cuts: Vec<Cut>,
+    /// Whether the links that were held are broken, rather than let through, when the cuts heal.
+    breaks: bool,
+    names: HashMap<u32, String>,
+    held: u64,
+}
+
+struct Link {
+    caller: TcpStream,
+    callee: TcpStream,
+    callee_name: String,
+    caller_name: OnceLock<String>,
+}
+
+impl Network {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder of the lock panics")
+    }
+
+    /// Says that the links which this process dials are those of `name`.
+    pub(crate) fn introduce(&self, pid: u32, name: &str) {
+        self.state().names.insert(pid, name.into());
+    }
+
+    pub(crate) fn cut(&self, cuts: &[Cut]) {
+        self.state().cuts.extend_from_slice(cuts);
+    }
+
+    pub(crate) fn heal(&self, cuts: &[Cut], break_links: bool) {
+        let mut state = self.state();
+        for cut in cuts {
+            if let Some(index) = state.cuts.iter().position(|other| other == cut) {
+                state.cuts.swap_remove(index);
+            }
+        }
+        state.breaks = break_links;
+        self.healed.notify_all();
+    }
+
+    /// How often a cut has held a link up, which shows that the partitions are real.
+    pub(crate) fn held(&self) -> u64 {
+        self.state().held
+    }
+
+    /// Relays to the node at `address` for as long as this process lives. Returns the address to dial instead.
+    pub(crate) fn relay(self: &Arc<Self>, name: &str, address: SocketAddr) -> Result<SocketAddr> {
+        let listener = TcpListener::bind((address.ip(), 0))?;
+        let (front, network, name) = (listener.local_addr()?, self.clone(), name.to_owned());
+        std::thread::spawn(move || {
+            for caller in listener.incoming().flatten() {
+                // A caller that cannot be put through is hung up on, and dials again.
+                let _ = network.put_through(caller, &name, address);
+            }
+        });
+        Ok(front)
+    }
+
+    fn put_through(self: &Arc<Self>, caller: TcpStream, name: &str, address: SocketAddr) -> io::Result<()> {
+        let (network, callee_name) = (self.clone(), name.to_owned());
+        let connect = move || -> io::Result<()> {
+            let callee = TcpStream::connect(address)?;
+            caller.set_nodelay(true).and(callee.set_nodelay(true))?;
+            let link = Link { caller, callee, callee_name, caller_name: OnceLock::new() };
+            std::thread::scope(|scope| {
+                Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, || network.carry(&link, false))?;
+                network.carry(&link, true);
+                Ok(())
+            })
+        };
+        Builder::new().stack_size(STACK_BYTES).spawn(connect).map(drop)
+    }
+
+    fn carry(&self, link: &Link, outward: bool) {
+        let (mut from, mut to) = if outward { (&link.caller, &link.callee) } else { (&link.callee, &link.caller) };
+        let mut buffer = vec![0; 64 << 10];
+        loop {
+            let length = from.read(&mut buffer).unwrap_or(0);
+            if !self.pass(link, outward) || length == 0 || to.write_all(&buffer[..length]).is_err() {
+                let _ = (from.shutdown(Shutdown::Both), to.shutdown(Shutdown::Both));
+                return;
+            }
+        }
+    }
+
+    /// Waits while this direction is cut, and tells whether the link survives.
+    fn pass(&self, link: &Link, outward: bool) -> bool {
+        if self.state().cuts.is_empty() {
+            return true;
+        }
+        let caller = link.caller_name.get_or_init(|| self.identify(&link.caller).unwrap_or_default()).clone();
+        let direction = if outward { (caller, link.callee_name.clone()) } else { (link.callee_name.clone(), caller) };
+        let mut state = self.state();
+        if !state.cuts.contains(&direction) {
+            return true;
+        }
+        state.held += 1;
+        let state = self.healed.wait_while(state, |state| state.cuts.contains(&direction));
+        !state.expect("no holder of the lock panics").breaks
+    }
+
+    fn identify(&self, caller: &TcpStream) -> Option<String> {
+        let as_in_proc = |address| match address {
+            SocketAddr::V4(address) => {
+                Some(format!("{:08X}:{:04X}", u32::from_ne_bytes(address.ip().octets()), address.port()))
+            }
+            SocketAddr::V6(_) => None,
+        };
+        let ends = format!("{} {}", as_in_proc(caller.peer_addr().ok()?)?, as_in_proc(caller.local_addr().ok()?)?);
+        let sockets = fs::read_to_string("/proc/net/tcp").ok()?;
+        let inode = sockets.lines().find(|line| line.contains(&ends))?.split_whitespace().nth(9)?;
+        let socket = std::path::PathBuf::from(format!("socket:[{inode}]"));
+        let owns = |pid: &u32| {
+            let mut files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+            files.any(|file| fs::read_link(file.path()).is_ok_and(|target| target == socket))
+        };
+        let names = self.state().names.clone();
+        names.into_iter().find(|(pid, _)| owns(pid)).map(|(_, name)| name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_one_way_cut_holds_bytes_until_it_heals() {
+        let (network, listener) = (Arc::<Network>::default(), TcpListener::bind("127.0.0.1:0").unwrap());
+        network.introduce(std::process::id(), "client");
+        let cuts = [("client".into(), "server".into())];
+        network.cut(&cuts);
+        let mut client = TcpStream::connect(network.relay("server", listener.local_addr().unwrap()).unwrap()).unwrap();
+        let (mut server, mut byte) = (listener.accept().unwrap().0, [0]);
+        client.write_all(b"?").unwrap();
+        server.write_all(b"!").unwrap();
+        client.read_exact(&mut byte).unwrap();
+
+        server.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
+        assert!(server.read(&mut byte).is_err());
+        network.heal(&cuts, false);
+        server.set_read_timeout(None).unwrap();
+        server.read_exact(&mut byte).unwrap();
+        assert_eq!(&byte, b"?");
+    }
+}
