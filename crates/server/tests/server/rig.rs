@@ -155,11 +155,7 @@ pub struct Caller(pub Connection, pub GrantId);
 impl Caller {
     pub fn tell(&mut self, ask: Ask) -> Result<(), Error> {
         let request =
-<<<<<<< HEAD
             Request { id: RequestId { task: 1, step: 0 }, group: GROUP, epoch: Epoch(1), grant: Some(self.1), ask };
-=======
-            Request { id: RequestId { task: 1, step: 0 }, group: GROUP, epoch: Epoch(1), grant: Some(GRANT), ask };
->>>>>>> b80573b (Add torture, the hot-block run, and load and check by hand)
         let mut frame = Vec::new();
         let pieces = request.encode(&mut frame);
         frame.extend(pieces);
