@@ -47,3 +47,10 @@ instead for each request until the store is durable up to what it had been given
 answer until the kernel takes it. Both end by themselves. A read is charged for the largest answer that it could have,
 since the driver does not know the block size. The charges of a closed link stay in the server's total, or dialling
 again would shed them.
+
+The first version had a limit for each link and one for the whole server, past which every link got very little. On
+rereading it, one key with 128 links could hold the whole server past its limit, and so slow all its neighbours. A key
+now has a limit too, a quarter of the server's. CPU is still shared by link and not by key.
+
+With a server's descriptors cut to 50 and 300 sockets waiting on its port, it used 0.3% of a core and accepted again
+once they left. Idle, a server of eight took 0.05% of a core and 10 MB.

@@ -380,7 +380,8 @@ impl Links {
 
     fn accept(&mut self) {
         for _ in 0..TURN_HANDSHAKES {
-            if self.accepted_handshakes >= self.options.max_handshakes && !self.evict_handshake() {
+            let Options { max_handshakes, max_links, .. } = self.options;
+            if (self.accepted_handshakes >= max_handshakes || self.count() >= max_links) && !self.evict_handshake() {
                 self.accept_at = Some(self.now + ACCEPT_PAUSE);
                 return;
             }

@@ -13,6 +13,8 @@ pub struct Options {
     pub send_queue_bytes: usize,
     /// The most frames that one link delivers in one turn.
     pub turn_frames: usize,
+    /// No link is accepted while there are this many, so that the process keeps descriptors for its other needs.
+    pub max_links: usize,
     /// The most accepted links that may be shaking hands at once.
     pub max_handshakes: usize,
     /// The time allowed for finding the address, connecting and shaking hands.
@@ -33,6 +35,7 @@ impl Options {
             max_frame_bytes,
             send_queue_bytes: 32 << 20,
             turn_frames: 256,
+            max_links: 1 << 20,
             max_handshakes: 512,
             handshake_timeout: Duration::from_secs(5),
             idle_timeout: Duration::from_secs(300),

@@ -4,7 +4,9 @@
 //! and for each answer until the kernel takes it. Nothing counts on an answer, for a member may drop a request. A link
 //! whose charges reach its limit is not read, so that the flood waits in its sender's memory and not in ours.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::rc::Rc;
 use std::time::Instant;
 
 use rustc_hash::FxHashMap;
@@ -17,7 +19,7 @@ use crate::config::{Limits, seconds};
 
 /// The most work that one link may bring into one turn, so that its neighbours wait for about a millisecond.
 const TURN_BYTES: usize = 2 << 20;
-/// A link's limit while all links together are over theirs.
+/// A link's limit while all links together, or all of its key's, are over theirs.
 const CROWDED_BYTES: usize = 64 << 10;
 /// A stalled link with fewer unread bytes is merely gone.
 const FLOOD_BYTES: usize = 1 << 20;
@@ -38,21 +40,32 @@ pub(crate) fn cost_bytes(ask: &Ask, frame_bytes: usize) -> usize {
     frame_bytes + caused.clamp(SMALL, LARGE)
 }
 
-#[derive(Default)]
-struct Charges {
+struct Account {
+    key: PublicKey,
     /// Requests that are parked, in this turn, or waiting for a sync.
     request_bytes: usize,
     /// The answers in the link's queue, as last seen.
     answer_bytes: usize,
+    /// The sum of those two over all the key's links.
+    key_bytes: Rc<Cell<usize>>,
     /// The requests that arrived in this turn.
     arrived_bytes: usize,
     paused: bool,
     watched: bool,
 }
 
-struct Account {
-    key: PublicKey,
-    charges: Charges,
+impl Account {
+    fn set_bytes(&mut self, request_bytes: usize, answer_bytes: usize) {
+        self.key_bytes.update(|bytes| bytes + request_bytes + answer_bytes - self.request_bytes - self.answer_bytes);
+        (self.request_bytes, self.answer_bytes) = (request_bytes, answer_bytes);
+    }
+
+    /// A key that opens many links crowds itself long before it crowds its neighbours.
+    fn is_at_limit(&self, limits: &Limits, total_bytes: usize) -> bool {
+        let is_crowded = total_bytes >= limits.total_bytes || self.key_bytes.get() >= limits.total_bytes / 4;
+        let limit = if is_crowded { CROWDED_BYTES.min(limits.link_bytes) } else { limits.link_bytes };
+        self.request_bytes + self.answer_bytes >= limit
+    }
 }
 
 pub(crate) struct Callers {
@@ -85,8 +98,12 @@ impl Callers {
         knows: impl Fn(&PublicKey) -> bool,
         now: Instant,
     ) {
-        self.accounts.insert(link, Account { key, charges: Charges::default() });
         let own = self.by_key.entry(key).or_default();
+        let sibling = own.front().and_then(|sibling| self.accounts.get(sibling));
+        let key_bytes = sibling.map_or_else(Rc::default, |account| account.key_bytes.clone());
+        let (request_bytes, answer_bytes, arrived_bytes, paused, watched) = Default::default();
+        self.accounts
+            .insert(link, Account { key, request_bytes, answer_bytes, key_bytes, arrived_bytes, paused, watched });
         own.push_back(link);
         if own.len() > self.limits.links_per_key {
             let oldest = own[0];
@@ -118,9 +135,10 @@ impl Callers {
     pub(crate) fn close(&mut self, link: LinkId, links: &mut Links) {
         links.close(link);
         self.strangers.remove(&link);
-        let Some(account) = self.accounts.remove(&link) else { return };
+        let Some(mut account) = self.accounts.remove(&link) else { return };
         // Its requests stay in the total until they end, or a caller could shed its charges by dialling again.
-        self.total_bytes -= account.charges.answer_bytes;
+        self.total_bytes -= account.answer_bytes;
+        account.set_bytes(0, 0);
         let own = self.by_key.entry(account.key).or_default();
         own.retain(|&other| other != link);
         if own.is_empty() {
@@ -131,12 +149,12 @@ impl Callers {
     /// Charges for a request that has arrived. [`start`](Self::start) must follow, now or later.
     pub(crate) fn charge(&mut self, link: LinkId, bytes: usize, links: &mut Links) {
         self.total_bytes += bytes;
-        let limit = self.link_limit();
-        let Some(charges) = self.watch(link) else { return };
-        charges.request_bytes += bytes;
-        charges.arrived_bytes += bytes;
-        if charges.arrived_bytes >= TURN_BYTES || charges.request_bytes + charges.answer_bytes >= limit {
-            charges.paused = true;
+        let (limits, total_bytes) = (self.limits, self.total_bytes);
+        let Some(account) = self.watch(link) else { return };
+        account.set_bytes(account.request_bytes + bytes, account.answer_bytes);
+        account.arrived_bytes += bytes;
+        if account.arrived_bytes >= TURN_BYTES || account.is_at_limit(&limits, total_bytes) {
+            account.paused = true;
             links.set_paused(link, true);
         }
     }
@@ -160,21 +178,21 @@ impl Callers {
         while let Some((_, link, bytes)) = self.unsynced.pop_front_if(|(sequence, ..)| *sequence <= durable) {
             self.total_bytes -= bytes;
             if let Some(account) = self.accounts.get_mut(&link) {
-                account.charges.request_bytes -= bytes;
+                account.set_bytes(account.request_bytes - bytes, account.answer_bytes);
             }
         }
-        let limit = self.link_limit();
         self.watched.retain(|&link| {
-            let Some(Account { charges, .. }) = self.accounts.get_mut(&link) else { return false };
+            let Some(account) = self.accounts.get_mut(&link) else { return false };
             let answer_bytes = links.queued_bytes(link);
-            self.total_bytes = self.total_bytes + answer_bytes - charges.answer_bytes;
-            (charges.answer_bytes, charges.arrived_bytes) = (answer_bytes, 0);
-            let paused = charges.request_bytes + answer_bytes >= limit;
-            if std::mem::replace(&mut charges.paused, paused) != paused {
+            self.total_bytes = self.total_bytes + answer_bytes - account.answer_bytes;
+            account.set_bytes(account.request_bytes, answer_bytes);
+            account.arrived_bytes = 0;
+            let paused = account.is_at_limit(&self.limits, self.total_bytes);
+            if std::mem::replace(&mut account.paused, paused) != paused {
                 links.set_paused(link, paused);
             }
-            charges.watched = paused || answer_bytes > 0;
-            charges.watched
+            account.watched = paused || answer_bytes > 0;
+            account.watched
         });
     }
 
@@ -192,8 +210,7 @@ impl Callers {
         let mut flooders = Vec::new();
         for link in self.watched.clone() {
             if links.stalled_since(link).is_some_and(|since| now.duration_since(since) >= patience) {
-                let flooded =
-                    |account: &&Account| account.charges.paused || account.charges.answer_bytes >= FLOOD_BYTES;
+                let flooded = |account: &&Account| account.paused || account.answer_bytes >= FLOOD_BYTES;
                 flooders.extend(self.accounts.get(&link).filter(flooded).map(|account| account.key));
                 self.close(link, links);
             }
@@ -209,16 +226,49 @@ impl Callers {
         }
     }
 
-    fn link_limit(&self) -> usize {
-        let crowded = self.total_bytes >= self.limits.total_bytes;
-        if crowded { CROWDED_BYTES.min(self.limits.link_bytes) } else { self.limits.link_bytes }
-    }
-
-    fn watch(&mut self, link: LinkId) -> Option<&mut Charges> {
-        let charges = &mut self.accounts.get_mut(&link)?.charges;
-        if !std::mem::replace(&mut charges.watched, true) {
+    fn watch(&mut self, link: LinkId) -> Option<&mut Account> {
+        let account = self.accounts.get_mut(&link)?;
+        if !std::mem::replace(&mut account.watched, true) {
             self.watched.push(link);
         }
-        Some(charges)
+        Some(account)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stonework_map::NodeKey;
+    use stonework_net::Options;
+
+    use super::*;
+
+    const REQUEST_BYTES: usize = 256 << 10;
+
+    /// Sends requests on a link, one in each turn and none of them synced, until it is no longer read.
+    fn flood(callers: &mut Callers, links: &mut Links, link: u64, key: u8) -> usize {
+        let link = LinkId(link);
+        callers.admit((link, PublicKey([key; 32])), links, |_| true, Instant::now());
+        while !callers.accounts[&link].paused {
+            callers.charge(link, REQUEST_BYTES, links);
+            callers.start(link, REQUEST_BYTES);
+            callers.settle(1, 0, links);
+        }
+        callers.accounts[&link].request_bytes
+    }
+
+    #[test]
+    fn a_flood_on_many_links_crowds_only_its_own_key_and_its_charges_end_with_the_sync() {
+        let (poll, limits) = (mio::Poll::new().unwrap(), Limits::default());
+        let links = &mut Links::new(poll.registry(), &NodeKey::from_seed([0; 32]), Options::new("test", 1)).unwrap();
+        let mut callers = Callers::new(limits);
+        let taken: usize = (0..100).map(|link| flood(&mut callers, links, link, 1)).sum();
+        assert!(taken <= limits.total_bytes / 4 + 100 * REQUEST_BYTES);
+        assert_eq!(flood(&mut callers, links, 100, 2), limits.link_bytes);
+
+        (0..50).for_each(|link| callers.close(LinkId(link), links));
+        assert_eq!(callers.total_bytes, taken + limits.link_bytes);
+        callers.settle(1, 1, links);
+        assert_eq!(callers.total_bytes, 0);
+        assert!(callers.accounts.values().all(|account| !account.paused && account.key_bytes.get() == 0));
     }
 }

@@ -177,7 +177,8 @@ impl ProtocolConfig {
 pub struct Limits {
     /// A link is not read while its requests in progress and its unread answers take this much memory.
     pub link_bytes: usize,
-    /// While all links together take this much, each may have only one large request in progress.
+    /// While all links together take this much, or one key's a quarter of it, each of them may have only one large
+    /// request in progress.
     pub total_bytes: usize,
     /// A key's oldest link is closed when it has more than this many.
     pub links_per_key: usize,

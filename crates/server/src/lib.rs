@@ -98,12 +98,13 @@ impl Server {
     pub fn start(config: Config) -> Result<Self, Error> {
         config.check()?;
         let key = load_key(&config.key_file)?;
-        if let Err(error) = stonework_net::raise_descriptor_limit() {
-            tracing::warn!("cannot raise the limit on open files: {error}");
-        }
+        let descriptors = stonework_net::raise_descriptor_limit()? as usize;
+        // A crowd of callers must leave the store and the links to peers their descriptors.
+        let options = Options::new(wire::PROTOCOL_NAME, wire::MAX_MESSAGE_BYTES);
+        let options = Options { max_links: options.max_links.min(descriptors / 4 * 3), ..options };
         let store = Store::open(&config.data_dir, &config.store.options())?;
         let poll = Poll::new()?;
-        let mut links = Links::new(poll.registry(), &key, Options::new(wire::PROTOCOL_NAME, wire::MAX_MESSAGE_BYTES))?;
+        let mut links = Links::new(poll.registry(), &key, options)?;
         let address = links.listen(config.listen).map_err(|cause| Error::Listen { address: config.listen, cause })?;
         let advertised = config.advertise.clone().unwrap_or_else(|| address.to_string());
         let manager = ManagerClient::new(key.clone(), config.manager.clone());
