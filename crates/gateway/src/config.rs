@@ -129,8 +129,8 @@ impl Config {
     }
 
     pub(crate) fn check(&self) -> Result<(), Error> {
-        let complaint = if !(1..=1024).contains(&self.worker_count()) {
-            "`workers` must be from 1 to 1024"
+        let complaint = if !(1..=64).contains(&self.worker_count()) {
+            "`workers` must be from 1 to 64, since a server takes only so many links from one node"
         } else if self.memory_bytes < 16 << 20 {
             "`memory_bytes` must be at least 16 MiB (16777216)"
         } else if self.max_connections == 0 {

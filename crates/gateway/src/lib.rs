@@ -7,11 +7,12 @@
 //! ```
 //!
 //! A worker is one thread with one poll, which holds its NBD connections, its own protocol state and its own links to
-//! servers, so a request stays on the thread that read it. Workers share only each volume's
-//! [`Attachment`](stonework_client::disk::Attachment) and the accounts of memory.
+//! servers, so a small request stays on the thread that read it; large ones are spread. Workers share only
+//! each volume's [`Attachment`](stonework_client::disk::Attachment) and the accounts of memory.
 
 mod budget;
 mod config;
+mod crew;
 mod error;
 mod exports;
 mod listener;
@@ -27,11 +28,12 @@ use stonework_client::witness::Courier;
 use stonework_control::{ManagerClient, load_key};
 
 pub use config::{Config, TlsConfig};
+use crew::Crew;
 pub use error::Error;
 use exports::Exports;
 use listener::Listener;
 use watcher::Watcher;
-use worker::{Common, Crew};
+use worker::Common;
 
 /// Runs a gateway until `shutdown` is set. Requests in progress then go unanswered, so their clients send them again.
 pub fn run(config: Config, shutdown: Arc<AtomicBool>) -> Result<(), Error> {

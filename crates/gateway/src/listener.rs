@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use mio::net::{TcpListener, UnixListener, UnixStream};
 use mio::{Interest, Token};
 
+use crate::crew::Crew;
 use crate::socket::Stream;
-use crate::worker::Crew;
 use crate::{Config, Error};
 
 /// How often to look at the flag that asks for a stop, and to try again for connections that could not be accepted.

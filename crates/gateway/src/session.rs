@@ -1,8 +1,8 @@
 //! One NBD connection: it takes requests while there is room for them, and sends their replies in any order.
 
 use std::io::{self, Write};
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use stonework_client::disk::{Attachment, Error, Reply, Request};
@@ -210,8 +210,7 @@ impl Session {
                 let Some(export) = &self.export else { return self.nbd.reply_failure(ticket, Failure::Invalid) };
                 let Some(request) = translate(command) else {
                     // Every acknowledged write is durable, so a flush has nothing to wait for.
-                    let result = export.attachment.ended().map_or(Ok(Reply::Done), Err);
-                    return self.reply(ticket, result);
+                    return self.reply(ticket, Ok(Reply::Done));
                 };
                 let weight_bytes = REQUEST_BYTES + request.data_bytes();
                 self.requests += 1;
@@ -250,7 +249,8 @@ impl Session {
     }
 
     fn reply(&mut self, ticket: Ticket, result: Result<Reply, Error>) {
-        let failure = match result {
+        let ended = self.export.as_ref().and_then(|export| export.attachment.ended());
+        let failure = match ended.map_or(result, Err) {
             Ok(Reply::Done) => return self.nbd.reply_done(ticket),
             Ok(Reply::Read { data, .. }) => return self.nbd.reply_read(ticket, data.0),
             Ok(Reply::Status(spans)) => {
@@ -306,7 +306,7 @@ impl Session {
         let _ = self.nbd.write_to(&mut socket).and_then(|()| socket.flush());
         self.nbd = Connection::new(stonework_nbd::TlsPolicy::Off);
         match why.kind() {
-            io::ErrorKind::InvalidData | io::ErrorKind::TimedOut => crate::worker::complain(why),
+            io::ErrorKind::InvalidData | io::ErrorKind::TimedOut => complain(why),
             _ => tracing::debug!("an NBD client has gone: {why}"),
         }
     }
@@ -322,6 +322,17 @@ impl Session {
             (true, false) => _ = export.orphans.fetch_sub(1, Ordering::SeqCst),
             _ => {}
         }
+    }
+}
+
+/// Logs why a client was dropped, at most once a second: anyone who can connect can cause it.
+pub(crate) fn complain(why: &io::Error) {
+    static LAST: Mutex<Option<Instant>> = Mutex::new(None);
+    if let Ok(mut last) = LAST.lock()
+        && last.is_none_or(|last| last.elapsed() >= Duration::from_secs(1))
+    {
+        *last = Some(Instant::now());
+        tracing::warn!("dropped an NBD client: {why}");
     }
 }
 

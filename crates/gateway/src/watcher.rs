@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 use stonework_client::disk::{Attachment, Error};
 use stonework_control::{self as control, AttachmentId, Attachments, ManagerClient, Opened, RefusalKind, Serving};
 
+use crate::crew::{Door, Order};
 use crate::exports::{Export, Exports};
 use crate::listener::Address;
-use crate::worker::{Door, Order};
 
 /// How long the manager may hold a watch when there is nothing to tell it.
 const IDLE_WATCH: Duration = Duration::from_secs(10);
@@ -26,7 +26,7 @@ struct Held {
 pub(crate) struct Watcher {
     manager: ManagerClient,
     exports: Arc<Exports>,
-    doors: Vec<Door>,
+    doors: Arc<[Door]>,
     address: Address,
     listed: Attachments,
     /// An attachment stays here while it is listed, even once deposed, so that it is never opened a second time.
@@ -38,7 +38,7 @@ pub(crate) struct Watcher {
 }
 
 impl Watcher {
-    pub fn new(manager: ManagerClient, exports: Arc<Exports>, doors: Vec<Door>, address: Address) -> Self {
+    pub fn new(manager: ManagerClient, exports: Arc<Exports>, doors: Arc<[Door]>, address: Address) -> Self {
         let (listed, held) = Default::default();
         Self { manager, exports, doors, address, listed, held, news_at: Instant::now(), complaint: None }
     }
@@ -112,6 +112,11 @@ impl Watcher {
         let export_of = |id| self.held.get(id).map(|held| held.export.clone());
         self.exports.replace(listed.list.iter().map(|listed| (listed.name.clone(), export_of(&listed.id))).collect());
         self.listed = listed;
+        self.tell_workers();
+    }
+
+    fn tell_workers(&self) {
+        self.doors.iter().for_each(|door| door.send(Order::News));
     }
 
     fn follow(&mut self, listed: &control::Attachment) -> Result<(), control::Error> {
@@ -147,7 +152,7 @@ impl Watcher {
         if let Some(earlier) = self.held.insert(opened.attachment, Held { opened, export }) {
             earlier.export.attachment.end(Error::Closed);
         }
-        self.doors.iter().for_each(Door::knock);
+        self.tell_workers();
         Ok(())
     }
 }

@@ -2,119 +2,31 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::mpsc::{self, Receiver, Sender};
-use std::sync::{Arc, Mutex};
-use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::Receiver;
+use std::time::Instant;
 
 use mio::Token;
 use rustc_hash::FxHashMap;
-use stonework_client::disk::{Attachment, Error, Event, RequestId};
+use stonework_client::disk::{Error, Event, Reply, RequestId};
 use stonework_client::network::{Network, poll_waker};
 use stonework_client::witness::Witness;
-use stonework_map::{NodeKey, VolumeId};
+use stonework_map::NodeKey;
 use stonework_nbd::TlsPolicy;
 
+use crate::crew::{Door, Errand, LARGE_BYTES, Order, least_busy};
 use crate::exports::Exports;
-use crate::session::{Job, Session};
+use crate::session::{Session, complain};
 use crate::socket::{Socket, Stream};
 
-const WAKER: Token = Token(0);
+pub(crate) const WAKER: Token = Token(0);
 
 /// What every worker reads.
 pub(crate) struct Common {
     pub exports: Arc<Exports>,
     pub tls: Option<Arc<rustls::ServerConfig>>,
     pub tls_policy: TlsPolicy,
-}
-
-/// What another thread may ask of a worker. `max_connections` and the number of attachments bound the queue.
-pub(crate) enum Order {
-    Serve(Stream),
-    Open(Attachment),
-    Stop,
-}
-
-/// The way to a worker.
-#[derive(Clone)]
-pub(crate) struct Door {
-    orders: Sender<Order>,
-    waker: Arc<mio::Waker>,
-    connections: Arc<AtomicUsize>,
-}
-
-impl Door {
-    /// A worker that has failed takes no orders, and the listener finds that out for itself.
-    pub fn send(&self, order: Order) {
-        let _ = self.orders.send(order);
-        self.knock();
-    }
-
-    /// Has the worker look at its orders, and at the exports that its clients wait for.
-    pub fn knock(&self) {
-        let _ = self.waker.wake();
-    }
-
-    fn connections(&self) -> usize {
-        self.connections.load(Ordering::Relaxed)
-    }
-}
-
-/// All the workers.
-pub(crate) struct Crew {
-    doors: Vec<Door>,
-    threads: Vec<JoinHandle<()>>,
-}
-
-impl Crew {
-    pub fn start(count: usize, key: &NodeKey, common: &Arc<Common>, witness: impl Fn() -> Witness) -> io::Result<Self> {
-        let mut crew = Self { doors: Vec::new(), threads: Vec::new() };
-        for index in 0..count {
-            let (worker, door) = Worker::new(key, common.clone(), witness())?;
-            crew.threads.push(thread::Builder::new().name(format!("worker-{index}")).spawn(|| worker.run())?);
-            crew.doors.push(door);
-        }
-        Ok(crew)
-    }
-
-    pub fn doors(&self) -> Vec<Door> {
-        self.doors.clone()
-    }
-
-    pub fn connections(&self) -> usize {
-        self.doors.iter().map(Door::connections).sum()
-    }
-
-    /// Ties go to the first, so that workers which are not needed never dial a server.
-    pub fn hand_over(&self, stream: Stream) {
-        if let Some(door) = self.doors.iter().min_by_key(|door| door.connections()) {
-            door.connections.fetch_add(1, Ordering::Relaxed);
-            door.send(Order::Serve(stream));
-        }
-    }
-
-    pub fn has_failed(&self) -> bool {
-        self.threads.iter().any(JoinHandle::is_finished)
-    }
-}
-
-impl Drop for Crew {
-    fn drop(&mut self) {
-        self.doors.iter().for_each(|door| door.send(Order::Stop));
-        self.threads.drain(..).for_each(|thread| drop(thread.join()));
-    }
-}
-
-/// Logs why a client was dropped, at most once a second: anyone who can connect can cause it.
-pub(crate) fn complain(why: &io::Error) {
-    static LAST: Mutex<Option<Instant>> = Mutex::new(None);
-    if let Ok(mut last) = LAST.lock()
-        && last.is_none_or(|last| last.elapsed() >= Duration::from_secs(1))
-    {
-        *last = Some(Instant::now());
-        tracing::warn!("dropped an NBD client: {why}");
-    }
 }
 
 struct Seat {
@@ -127,34 +39,53 @@ struct Seat {
     counted: bool,
 }
 
-struct Worker {
+pub(crate) struct Worker {
+    index: usize,
+    doors: Arc<[Door]>,
     poll: mio::Poll,
     orders: Receiver<Order>,
-    connections: Arc<AtomicUsize>,
     common: Arc<Common>,
     network: Network,
     /// Tokens are never reused.
     seats: FxHashMap<Token, Seat>,
     last_token: Token,
-    jobs: FxHashMap<RequestId, (Token, Job)>,
+    errands: FxHashMap<RequestId, Errand>,
+    /// The large requests of its own sessions that are in progress, here or elsewhere.
+    large: usize,
     /// The sessions that take part in this turn. The others cost nothing.
     active: Vec<Token>,
     timers: BTreeSet<(Instant, Token)>,
 }
 
 impl Worker {
-    fn new(key: &NodeKey, common: Arc<Common>, witness: Witness) -> io::Result<(Self, Door)> {
-        let poll = mio::Poll::new()?;
-        let waker = Arc::new(mio::Waker::new(poll.registry(), WAKER)?);
-        let network = Network::new(poll.registry(), key, witness, poll_waker(waker.clone()))?;
-        let (sender, orders) = mpsc::channel();
-        let door = Door { orders: sender, waker, connections: Arc::default() };
-        let (seats, jobs, active, timers) = Default::default();
-        let connections = door.connections.clone();
-        Ok((Self { poll, orders, connections, common, network, seats, last_token: WAKER, jobs, active, timers }, door))
+    pub fn new(
+        index: usize,
+        doors: Arc<[Door]>,
+        poll: mio::Poll,
+        orders: Receiver<Order>,
+        common: Arc<Common>,
+        key: &NodeKey,
+        witness: Witness,
+    ) -> io::Result<Self> {
+        let network = Network::new(poll.registry(), key, witness, poll_waker(doors[index].waker.clone()))?;
+        let (seats, errands, large, active, timers) = Default::default();
+        Ok(Self {
+            index,
+            doors,
+            poll,
+            orders,
+            common,
+            network,
+            seats,
+            last_token: WAKER,
+            errands,
+            large,
+            active,
+            timers,
+        })
     }
 
-    fn run(mut self) {
+    pub fn run(mut self) {
         let mut events = mio::Events::with_capacity(1024);
         loop {
             let due = self.timers.first().map(|&(due, _)| due).into_iter().chain(self.network.poll_timeout()).min();
@@ -196,13 +127,13 @@ impl Worker {
             match order {
                 Order::Serve(stream) => self.serve(stream, now),
                 Order::Open(attachment) => self.network.open(&attachment),
+                Order::News => self.take_news(),
+                Order::Carry(attachment, request, errand) => {
+                    self.errands.insert(self.network.start(&attachment, request, self.network.clock()), errand);
+                }
+                Order::Finish(errand, result) => self.finish(errand, result),
                 Order::Stop => return false,
             }
-        }
-        // Only a session with a timer can be waiting for the watcher.
-        let waiting = self.timers.iter().map(|&(_, token)| token);
-        for token in waiting.filter(|token| self.seats[token].session.has_question()).collect::<Vec<_>>() {
-            self.activate(token);
         }
         true
     }
@@ -216,7 +147,7 @@ impl Worker {
                 self.activate(self.last_token);
             }
             Err(error) => {
-                self.connections.fetch_sub(1, Ordering::Relaxed);
+                self.doors[self.index].connections.fetch_sub(1, Ordering::Relaxed);
                 complain(&error);
             }
         }
@@ -237,9 +168,19 @@ impl Worker {
         let clock = self.network.clock();
         for &token in &self.active {
             let Some(seat) = self.seats.get_mut(&token) else { continue };
-            // Any worker may serve any attachment, so this is where a large request could go to a less busy one.
             seat.session.receive(&self.common, now, &mut |attachment, request, job| {
-                self.jobs.insert(self.network.start(attachment, request, clock), (token, job));
+                let load_bytes = Some(request.data_bytes()).filter(|&bytes| bytes >= LARGE_BYTES).unwrap_or(0);
+                let errand = Errand { worker: self.index, session: token, job, load_bytes };
+                if load_bytes > 0 {
+                    // A large request that comes alone would gain nothing by a hand-over.
+                    let carrier = if self.large == 0 { self.index } else { least_busy(&self.doors, self.index) };
+                    self.large += 1;
+                    self.doors[carrier].load_bytes.fetch_add(load_bytes, Ordering::Relaxed);
+                    if carrier != self.index {
+                        return self.doors[carrier].send(Order::Carry(attachment.clone(), request, errand));
+                    }
+                }
+                self.errands.insert(self.network.start(attachment, request, clock), errand);
             });
         }
     }
@@ -248,26 +189,44 @@ impl Worker {
         while let Some(event) = self.network.poll_event() {
             match event {
                 Event::Ended(request, result) => {
-                    if let Some((token, job)) = self.jobs.remove(&request)
-                        && let Some(session) = self.activate(token)
-                    {
-                        session.finish(job, result);
+                    let Some(errand) = self.errands.remove(&request) else { continue };
+                    if errand.load_bytes > 0 {
+                        self.doors[self.index].load_bytes.fetch_sub(errand.load_bytes, Ordering::Relaxed);
+                    }
+                    if errand.worker == self.index {
+                        self.finish(errand, result);
+                    } else {
+                        self.doors[errand.worker].send(Order::Finish(errand, result));
                     }
                 }
-                Event::Closed(volume, reason) => self.volume_closed(volume, reason),
+                Event::Closed(volume, reason) => {
+                    // The first worker has every volume open, so it speaks for all.
+                    if self.index == 0 && reason != Error::Closed {
+                        tracing::warn!("volume {volume} is closed: {reason}");
+                    }
+                    self.take_news();
+                }
                 Event::Revoked(volume) => tracing::info!("volume {volume} waits for a new grant from the manager"),
                 Event::Ready(_) | Event::Accused(_) => {}
             }
         }
     }
 
-    fn volume_closed(&mut self, volume: VolumeId, reason: Error) {
-        let lost = self.seats.iter().filter(|(_, seat)| seat.session.has_lost_volume());
-        let tokens: Vec<_> = lost.map(|(&token, _)| token).collect();
-        if !tokens.is_empty() && reason != Error::Closed {
-            tracing::warn!("closing {} NBD connections to volume {volume}: {reason}", tokens.len());
+    fn finish(&mut self, errand: Errand, result: Result<Reply, Error>) {
+        self.large -= usize::from(errand.load_bytes > 0);
+        if let Some(session) = self.activate(errand.session) {
+            session.finish(errand.job, result);
         }
-        tokens.into_iter().for_each(|token| _ = self.activate(token));
+    }
+
+    /// Gives a turn to the sessions that wait for a volume, or have lost theirs.
+    fn take_news(&mut self) {
+        for (&token, seat) in &mut self.seats {
+            if (seat.session.has_question() || seat.session.has_lost_volume()) && !seat.active {
+                seat.active = true;
+                self.active.push(token);
+            }
+        }
     }
 
     fn send(&mut self, now: Instant) {
@@ -281,7 +240,7 @@ impl Worker {
                 self.timers.extend(due.map(|due| (due, token)));
             }
             if !seat.session.is_connected() && std::mem::take(&mut seat.counted) {
-                self.connections.fetch_sub(1, Ordering::Relaxed);
+                self.doors[self.index].connections.fetch_sub(1, Ordering::Relaxed);
             }
             if seat.session.is_finished() {
                 self.seats.remove(&token);

@@ -86,9 +86,9 @@ fn the_writes_of_a_closed_connection_land_before_those_of_the_next() {
     let mut bystander = cluster.disk();
     bystander.write(0, &[1; 4096]).unwrap();
     signal_half(&cluster, Signal::STOP);
-    // Twice the window, so that the last of them is not even stamped until the servers are back.
+    // Twice the windows of both workers, so that the last of them is not even stamped until the servers are back.
     let mut old = raw(&cluster, VOLUME);
-    for offset in (0..16).rev().map(|index| index * MIB) {
+    for offset in (0..32).rev().map(|index| index * MIB) {
         old.write_all(&[request(wire::CMD_WRITE, offset, MIB as u32), vec![2; MIB as usize]].concat()).unwrap();
     }
     drop(old);
