@@ -1,0 +1,130 @@
+//! Lying clients, alone and in league with f servers.
+
+use std::time::Duration;
+
+use stonework_control::load_key;
+use stonework_dev::VOLUME;
+use stonework_lab_lies::client::{Mode, Plan, Witness, attack, prove};
+use stonework_map::Access;
+use stonework_protocol::Offence;
+
+use crate::harness::{BLOCK_LEN, Lab, wait_until};
+
+const MIB: u64 = 1 << 20;
+
+fn offence(mode: Mode) -> Option<Offence> {
+    match mode {
+        Mode::MixedBlocks | Mode::WrongFingerprints => Some(Offence::InconsistentWrite),
+        Mode::JunkHashes => Some(Offence::JunkHash),
+        Mode::ForgedTags | Mode::ReplayedTags => Some(Offence::ForgedTags),
+        Mode::LargestStamp => Some(Offence::FarStamp),
+        Mode::Hoard => Some(Offence::Hoarding),
+        Mode::ReadOnly | Mode::OtherVolume | Mode::NoGrant => Some(Offence::Trespass),
+        Mode::Deposed => Some(Offence::Deposed),
+        // The first looks like a crash, and the others like a busy client until they have gone on for long.
+        Mode::PartialCommit | Mode::Flood | Mode::NeverRead => None,
+    }
+}
+
+fn wait_until_named(lab: &Lab, mode: Mode, offence: Offence) {
+    let (name, offence) = (format!("liar-{mode}"), offence.to_string());
+    let key = load_key(&lab.cluster.add_client(&name).unwrap().key_file).unwrap().public().to_string();
+    wait_until(&format!("{name} is named as one who {offence}"), || {
+        lab.suspects().iter().any(|suspect| suspect.name == name && suspect.offence == offence)
+            && lab.logs().lines().any(|line| line.contains(&key) && line.contains(&offence))
+    });
+}
+
+fn no_lie_spoils_a_block(code: &str) {
+    let lab = Lab::up(code, "");
+    let modes = Mode::ALL.into_iter().filter(|mode| !mode.is_siege());
+    for mode in modes.clone() {
+        for league in [&[][..], &["--league"]] {
+            let printed = lab.run("lie-client", &[&[mode.to_string().as_str()], league].concat());
+            // These go through, so the readers had a liar's write to agree on.
+            if matches!(mode, Mode::MixedBlocks | Mode::JunkHashes | Mode::LargestStamp) {
+                assert!(printed.contains("its write took effect"), "{mode} {league:?}:\n{printed}");
+            }
+        }
+    }
+    for mode in modes {
+        offence(mode).into_iter().for_each(|offence| wait_until_named(&lab, mode, offence));
+    }
+    lab.wait_ok();
+}
+
+#[test]
+fn no_lying_client_spoils_a_block_on_six_servers() {
+    no_lie_spoils_a_block("4+2");
+}
+
+#[test]
+fn no_lying_client_spoils_a_block_on_twelve_servers() {
+    no_lie_spoils_a_block("8+4");
+}
+
+fn a_siege_stops_only_the_besieger(code: &str) {
+    let limits = "protocol.quota_bytes = 4194304\nstore.cache_bytes = 16777216\n\
+                  limits = { link_bytes = 4194304, total_bytes = 16777216, unread_seconds = 1 }";
+    let lab = Lab::up(code, limits);
+    for (mode, in_league) in [(Mode::Hoard, false), (Mode::Hoard, true), (Mode::Flood, false), (Mode::NeverRead, false)]
+    {
+        let proof = prove(&lab.cluster, mode, in_league, Duration::from_secs(4), rand::random()).unwrap();
+        println!("{mode}: {proof}");
+        assert!(!proof.took_effect && proof.neighbour_writes > 0, "{mode}: {proof}");
+        assert!(proof.memory_growth_bytes < 128 * MIB, "{mode}: {proof}");
+    }
+    wait_until_named(&lab, Mode::Hoard, Offence::Hoarding);
+    wait_until_named(&lab, Mode::NeverRead, Offence::Flooding);
+}
+
+#[test]
+fn a_siege_of_six_servers_stops_only_the_besieger() {
+    a_siege_stops_only_the_besieger("4+2");
+}
+
+#[test]
+fn a_siege_of_twelve_servers_stops_only_the_besieger() {
+    a_siege_stops_only_the_besieger("8+4");
+}
+
+/// A cluster whose first volume is shared, a correct client that has written its block 0, and a plan against that.
+fn shared_volume(settings: &str, mode: Mode) -> (Lab, Witness, Plan) {
+    let lab = Lab::up("4+2", settings);
+    lab.cluster.admin().unwrap().attach(VOLUME, "gateway-0", Access::Shared, true).unwrap();
+    let mut witness = Witness::join(&lab.cluster, "witness", VOLUME).unwrap();
+    witness.write(0, &[1; BLOCK_LEN]).unwrap();
+    let values = [(); 2].map(|()| std::iter::repeat_with(rand::random).take(BLOCK_LEN).collect());
+    let (league, duration) = (Vec::new(), Duration::from_secs(60));
+    (lab, witness, Plan { mode, volume: VOLUME.into(), block: 0, values, league, duration, seed: 1 })
+}
+
+#[test]
+fn abandoned_writes_are_swept_and_the_quota_comes_back() {
+    let (lab, mut witness, plan) =
+        shared_volume("protocol = { quota_bytes = 1048576, sweep_after_seconds = 3 }", Mode::Hoard);
+    let pending =
+        || lab.cluster.admin().unwrap().list_servers().unwrap().iter().map(|it| it.pending_versions).sum::<u64>();
+    for seed in 0..2 {
+        let report = attack(&lab.cluster, &Plan { seed, ..plan.clone() }).unwrap();
+        assert!(report.over_quota >= 5 && report.answers["tags"] >= 6, "{report:?}");
+        // It waits for reports that were made after the attack.
+        lab.wait_ok();
+        wait_until("nothing is pending", || pending() == 0);
+        assert!(witness.read(0, &[]).unwrap().0 == [1; BLOCK_LEN][..]);
+    }
+}
+
+#[test]
+fn a_block_with_junk_hashes_is_read_from_the_servers_that_had_to_rebuild_it() {
+    let (lab, mut witness, plan) = shared_volume("", Mode::JunkHashes);
+    let plan = Plan { league: vec!["server-0".into()], ..plan };
+    assert!(attack(&lab.cluster, &plan).unwrap().commits_acknowledged >= 4);
+    lab.wait_ok();
+    for pair in lab.cluster.servers().chunks(2) {
+        pair.iter().for_each(|server| lab.cluster.kill(&server.name).unwrap());
+        assert!(witness.read(0, &[]).unwrap().0 == plan.values[0]);
+        lab.cluster.start(&[]).unwrap();
+        lab.wait_ok();
+    }
+}

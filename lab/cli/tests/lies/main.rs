@@ -1,0 +1,5 @@
+//! Lying servers and lying clients against real processes.
+
+mod clients;
+mod harness;
+mod servers;
