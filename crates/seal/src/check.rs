@@ -70,8 +70,8 @@ impl<'a> NamedSeal<'a> {
 }
 
 impl Code {
-    /// A server's check of a run: `pieces` is exactly one consistent piece for each digest. The piece of
-    /// [`SealDigest::EMPTY`] has no bytes.
+    /// A server's check of a run: `pieces` is exactly one consistent piece for each digest, so all have one length.
+    /// No piece is consistent with [`SealDigest::EMPTY`].
     pub fn check(
         self,
         block_len: usize,
@@ -83,8 +83,8 @@ impl Code {
         if usize::from(position) >= self.width() {
             return Err(Inconsistent::Hash);
         }
-        let mut digests = digests.iter().copied().filter(|digest| *digest != SealDigest::EMPTY);
-        if digests.clone().count().checked_mul(layout.piece_len()) != Some(pieces.len()) {
+        let mut digests = digests.iter().copied();
+        if digests.len().checked_mul(layout.piece_len()) != Some(pieces.len()) {
             return Err(Inconsistent::Length);
         }
         for batch in pieces.chunks(LANES * layout.piece_len()) {

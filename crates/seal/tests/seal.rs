@@ -160,10 +160,11 @@ fn a_change_to_any_byte_of_a_piece_is_refused() {
 }
 
 #[test]
-fn a_run_is_refused_for_one_bad_block_or_a_wrong_length_and_empty_blocks_have_no_piece() {
+fn a_run_is_refused_for_one_bad_block_or_a_wrong_length_or_a_trim_among_its_writes() {
     let code = Code::default();
-    let mut sealed = code.seal(4096, &random_bytes(8, 40 * 4096));
-    sealed.digests.insert(16, SealDigest::EMPTY);
+    let sealed = code.seal(4096, &random_bytes(8, 40 * 4096));
+    let with_a_trim = [&sealed.digests[..], &[SealDigest::EMPTY]].concat();
+    assert_eq!(code.check(4096, 2, &with_a_trim, &sealed.pieces[2]), Err(Inconsistent::Length));
     let check = |position, pieces: &[u8]| code.check(4096, position, &sealed.digests, pieces);
     let pieces = &sealed.pieces[2];
     assert_eq!(check(2, pieces), Ok(()));

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use smallvec::SmallVec;
 use stonework_map::{ExtentId, Volume};
+use stonework_seal::Inconsistent;
 
 use super::common::{Common, ReplyTo};
 use super::place::Place;
@@ -72,7 +73,10 @@ impl Place {
         if !is_trim {
             fits_a_message(run.count.into(), volume)?;
             let check = self.code().check(volume.block_len(), self.position, &version.digests, pieces);
-            check.map_err(|_| Offence::InconsistentWrite)?;
+            check.map_err(|reason| match reason {
+                Inconsistent::Hash => Offence::JunkHash,
+                _ => Offence::InconsistentWrite,
+            })?;
         }
         let records = records(common, run);
         let highest = highest_rank(&records);

@@ -120,9 +120,9 @@ impl<'a> Rogue<'a> {
         victims
     }
 
-    /// How many members can refuse a piece, and the write still get m+f tags.
-    pub fn spare(&self) -> usize {
-        self.code().faults() + self.league.len()
+    /// The league's members, and `count` others. With f others refusing their pieces a write still gets m+f tags.
+    pub fn league_and(&mut self, count: usize) -> Vec<Position> {
+        self.victims(count).into_iter().chain(self.league.keys().copied()).collect()
     }
 
     /// The longest run that one message may carry, around the block.

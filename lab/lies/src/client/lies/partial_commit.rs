@@ -7,7 +7,7 @@ use super::Rogue;
 
 pub(super) fn tell(rogue: &mut Rogue) -> Result<()> {
     let (code, draft) = (rogue.code(), rogue.sound_draft(0));
-    let holders = rogue.victims(code.width() - rogue.spare());
+    let holders = rogue.victims(code.data() + code.faults() - rogue.league.len());
     let mut tags = rogue.prepare(&draft, &holders)?;
     rogue.collude(&draft, &mut tags)?;
     rogue.may_write();
