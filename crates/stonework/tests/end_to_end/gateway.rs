@@ -82,27 +82,28 @@ fn a_write_to_part_of_a_block_never_undoes_a_write_of_the_whole() {
 fn the_writes_of_a_closed_connection_land_before_those_of_the_next() {
     let cluster = TestCluster::up("--servers 6");
     configure(&cluster, "workers = 2");
-    // It holds the first worker, so that the old connection and the new one get different ones.
-    let mut bystander = cluster.disk();
-    bystander.write(0, &[1; 4096]).unwrap();
+    cluster.disk().write(0, &[1; 4096]).unwrap();
     signal_half(&cluster, Signal::STOP);
-    // Twice the windows of both workers, so that the last of them is not even stamped until the servers are back.
+    // Twice the window, so that the last is not even stamped until the servers are back; and each too small to be
+    // handed to the other worker, where the new connection's write would simply queue behind it.
     let mut old = raw(&cluster, VOLUME);
-    for offset in (0..32).rev().map(|index| index * MIB) {
-        old.write_all(&[request(wire::CMD_WRITE, offset, MIB as u32), vec![2; MIB as usize]].concat()).unwrap();
+    for offset in (0..128).rev().map(|index| index << 17) {
+        old.write_all(&[request(wire::CMD_WRITE, offset, 1 << 17), vec![2; 1 << 17]].concat()).unwrap();
     }
     drop(old);
-    drop(bystander);
     std::thread::sleep(Duration::from_millis(500));
 
-    let mut new = cluster.disk();
+    // One for each worker, so that one is not the old connection's.
+    let mut new = [cluster.disk(), cluster.disk()];
     std::thread::scope(|scope| {
-        scope.spawn(|| new.write(0, &[3; 4096]).unwrap());
+        for (disk, offset) in new.iter_mut().zip([0, 4096]) {
+            scope.spawn(move || disk.write(offset, &[3; 4096]).unwrap());
+        }
         std::thread::sleep(Duration::from_millis(200));
         signal_half(&cluster, Signal::CONT);
     });
-    assert!(new.read(4096, MIB as u32).unwrap().iter().all(|&byte| byte == 2));
-    assert_eq!(new.read(0, 4096).unwrap(), [3; 4096]);
+    assert!(new[0].read(8192, MIB as u32).unwrap() == [2; MIB as usize], "the old writes had not ended");
+    assert!(new[0].read(0, 8192).unwrap() == [3; 8192], "an old write landed on a new one");
 }
 
 #[test]

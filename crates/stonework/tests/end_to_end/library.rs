@@ -125,6 +125,23 @@ fn trim_and_status_touch_only_what_was_written() {
 }
 
 #[test]
+fn a_new_holder_answers_nothing_until_the_old_one_is_fenced() {
+    let cluster = TestCluster::up("--servers 6");
+    let (node, first) = holder(&cluster, "host");
+    first.write(0, vec![1; 4096]).unwrap();
+    // Four servers are enough to read, and one too few to fence.
+    node.avoid(first.servers_at(0).into_iter().take(2));
+    assert_eq!(first.read(0, 1).unwrap(), [1][..]);
+
+    let second = node.open(VOLUME).unwrap();
+    let read = second.start(Request::Read { offset: 0, length: 1 });
+    let read = read.wait_for(Duration::from_secs(1)).expect_err("the read must wait for the fence");
+    assert!(first.read(0, 1).is_err());
+    node.avoid([]);
+    assert!(matches!(read.wait(), Ok(Reply::Read { data, .. }) if data.0[0] == [1][..]));
+}
+
+#[test]
 fn a_new_holder_settles_what_the_old_one_left_half_written() {
     let cluster = TestCluster::up("--servers 6");
     let (old_node, old) = holder(&cluster, "old");
