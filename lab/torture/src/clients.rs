@@ -145,13 +145,13 @@ impl Clients {
         Session::finish(sessions, Duration::ZERO).and(waited)
     }
 
-    /// Ends the load. Every call must end, unless the run has failed already.
-    pub(crate) fn stop_load(&mut self, has_failed: bool) -> Result<()> {
+    /// Ends the load. Every call must end, unless they may stall.
+    pub(crate) fn stop_load(&mut self, may_stall: bool) -> Result<()> {
         self.shunning = None;
         self.sessions.iter().for_each(Session::stop);
         let stuck =
-            Session::finish(std::mem::take(&mut self.sessions), if has_failed { Duration::ZERO } else { PATIENCE })?;
-        ensure!(has_failed || stuck.is_empty(), "calls never ended for {}", stuck.join(", "));
+            Session::finish(std::mem::take(&mut self.sessions), if may_stall { Duration::ZERO } else { PATIENCE })?;
+        ensure!(may_stall || stuck.is_empty(), "calls never ended for {}", stuck.join(", "));
         Ok(())
     }
 }

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, bail};
 use stonework_control::{Health, ManagerAddress, ManagerClient};
 use stonework_dev::{Node, Role, Signal};
 use stonework_lab_history::clock::monotonic_ns;
+use stonework_lab_lies::server::{self, Mode};
 
 use crate::relay::Network;
 use crate::testbed::Testbed;
@@ -20,6 +21,9 @@ pub(crate) const LAB: &str = "lab";
 pub(crate) const MANAGER: &str = "manager";
 /// How long anything that must happen may take. It is generous, because the machine may be small and busy.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
+/// Lower than the defaults, so that hoarders meet their quota and sweeps race with the faults within one round.
+const QUOTA_BYTES: u32 = 32 << 20;
+const SWEEP_AFTER_SECONDS: u32 = 2;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,7 +51,7 @@ impl Nodes {
         let log = File::create(testbed.directory().join("faults.log"))?;
         let mut nodes = Self { testbed, network, manager, states: BTreeMap::new(), log };
         let all = nodes.testbed.cluster.nodes();
-        all.iter().filter(|node| node.role != Role::Manager).try_for_each(|node| nodes.put_behind_relays(node))?;
+        all.iter().filter(|node| node.role != Role::Manager).try_for_each(|node| nodes.configure(node))?;
         nodes.testbed.cluster.up()?;
         for node in all {
             nodes.network.introduce(node.pid().context("a node died as it started")?, &node.name);
@@ -56,11 +60,16 @@ impl Nodes {
         Ok(nodes)
     }
 
-    fn put_behind_relays(&self, node: &Node) -> Result<()> {
+    /// Puts the node behind relays.
+    fn configure(&self, node: &Node) -> Result<()> {
         let front = (node.role == Role::Server).then(|| self.network.relay(&node.name, node.address)).transpose()?;
         node.configure(|config| {
             config["manager"]["addresses"] = self.manager.addresses.clone().into();
-            config.extend(front.map(|front| ("advertise".into(), front.to_string().into())));
+            if let Some(front) = front {
+                let protocol = toml::toml! { quota_bytes = QUOTA_BYTES sweep_after_seconds = SWEEP_AFTER_SECONDS };
+                config.insert("protocol".into(), protocol.into());
+                config.insert("advertise".into(), front.to_string().into());
+            }
         })
     }
 
@@ -135,16 +144,26 @@ impl Nodes {
         self.testbed.cluster.signal(name, Signal::CONT)
     }
 
+    /// The first call for a server restarts it behind a proxy, which then stays.
+    pub(crate) fn set_mode(&mut self, name: &str, mode: Mode) -> Result<()> {
+        self.check()?;
+        self.note(&format!("  make {name} {mode}"));
+        server::set_mode(&self.testbed.cluster, name, mode, &std::env::current_exe()?)?;
+        self.network.introduce(self.node(name)?.pid().with_context(|| format!("{name} died as it started"))?, name);
+        Ok(())
+    }
+
     pub(crate) fn add_server(&mut self) -> Result<()> {
         let node = self.testbed.cluster.add_server()?;
         self.stop(&node.name)?;
-        self.put_behind_relays(&node)?;
+        self.configure(&node)?;
         self.start(&node.name)
     }
 
     /// Forgets a server that is down for good, and deletes its disk.
     pub(crate) fn forget(&mut self, name: &str) -> Result<()> {
         self.states.remove(name);
+        self.testbed.cluster.stop(&format!("lie-{name}"))?;
         Ok(self.node(name)?.data_dir.map_or(Ok(()), std::fs::remove_dir_all)?)
     }
 

@@ -11,7 +11,7 @@ use stonework_dev::Shape;
 
 use crate::by_hand::check_files;
 use crate::clients::{Clients, GATEWAYS, VOLUME_BYTES};
-use crate::faults::{Decks, Tormentor};
+use crate::faults::{Decks, Tormentor, last_stand};
 use crate::nodes::Nodes;
 use crate::outages::Judge;
 use crate::testbed::{Testbed, TestbedArguments};
@@ -63,6 +63,11 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let played = rounds.try_for_each(|number| tormentor.play_round(&mut decks, number));
     let played = tormentor.clients.stop_load(played.is_err()).and(played);
     let played = played.and_then(|()| final_reads(&mut tormentor, seed));
+    let played = played.and_then(|()| {
+        tormentor.clients.start_load(&tormentor.nodes, !seed, arguments.rate)?;
+        let stood = last_stand(&mut tormentor);
+        tormentor.clients.stop_load(true).and(stood)
+    });
     if played.is_err() {
         save_status(&tormentor.nodes);
     }
@@ -80,7 +85,9 @@ fn final_reads(tormentor: &mut Tormentor, seed: u64) -> Result<()> {
     clients.read_everything(nodes).and_then(|()| nodes.wait_ok()).context("at the end")?;
     let doomed: Vec<_> = nodes.servers().choose_multiple(&mut SmallRng::seed_from_u64(seed), doomed).cloned().collect();
     nodes.kill(&doomed)?;
-    clients.read_everything(nodes).context("at the end, with 2f servers killed")
+    clients.read_everything(nodes).context("at the end, with 2f servers killed")?;
+    doomed.iter().try_for_each(|server| nodes.start(server))?;
+    nodes.wait_ok().context("at the end")
 }
 
 /// Best effort: the manager may be what has failed.

@@ -151,7 +151,7 @@ fn late_sets(group: &Group, rng: &mut impl Rng) -> Vec<Vec<ServerId>> {
 }
 
 /// A write that was committed at a few servers takes effect when a reader first meets it, so the value may change
-/// once, from the old to the liar's, and never back. Every reader then reads again.
+/// from the old to each of the liar's in turn, and never back. Every reader then reads again.
 fn read_until_steady(
     witness: &mut Witness,
     sets: &[Vec<ServerId>],
@@ -159,10 +159,11 @@ fn read_until_steady(
     report: &Report,
 ) -> Result<(bool, usize)> {
     let (mut current, mut agreeing, mut within_m) = (before, 0, 0);
+    let mut unseen = report.may_have_written.iter();
     for late in sets.iter().cycle() {
         let (value, did_without) = witness.read(BLOCK, late)?;
         if value != current {
-            let Some(lie) = report.may_have_written.iter().find(|lie| value == **lie && current == before) else {
+            let Some(lie) = unseen.find(|lie| value == **lie) else {
                 let what = if value == before {
                     "the old value, after another had read the new"
                 } else {

@@ -145,7 +145,12 @@ impl<'a> Rogue<'a> {
 
     /// A new version of the block with one of the two values, correctly sealed.
     pub fn sound_draft(&mut self, value: usize) -> Draft {
-        let sealed = self.code().seal(self.layout.block_len(), &self.plan.values[value]);
+        self.draft_of(&self.plan.values[value])
+    }
+
+    /// A new version with this data, sealed as it should be.
+    pub fn draft_of(&mut self, data: &[u8]) -> Draft {
+        let sealed = self.code().seal(self.layout.block_len(), data);
         self.draft_run(self.block, sealed.digests, sealed.pieces.into_iter().map(Bytes::from).collect())
     }
 

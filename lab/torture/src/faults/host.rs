@@ -37,7 +37,7 @@ pub(super) fn faults() -> Vec<Fault> {
 /// Attached volumes must keep working meanwhile.
 fn do_without_manager(this: &mut Tormentor, injure: Injury) -> Result<Undo> {
     let heal = injure(this, MANAGER.into())?;
-    if !this.round.may_stall {
+    if !this.round.may_stall && !this.round.needs_manager {
         this.clients.wait_progress(&this.nodes, |_| true).context("without the manager")?;
     }
     Ok(heal)

@@ -6,6 +6,7 @@
 
 mod disk;
 mod host;
+mod lies;
 mod membership;
 mod server;
 mod storm;
@@ -20,6 +21,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use stonework_lab_history::clock::monotonic_ns;
 
+pub(crate) use self::lies::last_stand;
 use crate::clients::{Clients, GATEWAYS};
 use crate::nodes::Nodes;
 use crate::outages::Outages;
@@ -64,6 +66,7 @@ impl Deck {
 pub(crate) struct Decks {
     membership: Deck,
     server: Deck,
+    client: Deck,
     host: Deck,
     storm: Deck,
     /// Apart from the tormentor's, so that a seed deals the same faults however they turn out.
@@ -73,23 +76,23 @@ pub(crate) struct Decks {
 impl Decks {
     /// Those whose names start with one of `only`, if there are any, and with none of `skip`.
     pub(crate) fn new(seed: u64, only: &[String], skip: &[String]) -> Result<Self> {
-        let decks = [membership::faults(), server::faults(), host::faults(), storm::faults()];
+        let decks = [membership::faults(), server::faults(), lies::client_faults(), host::faults(), storm::faults()];
         let names: Vec<_> = decks.iter().flatten().map(|fault| fault.name.as_str()).collect();
         for prefix in only.iter().chain(skip) {
             let known = names.iter().any(|name| name.starts_with(prefix));
             ensure!(known, "no fault's name starts with {prefix}\nhint: the faults are {}", names.join(", "));
         }
         let matches = |fault: &Fault, prefixes: &[String]| prefixes.iter().any(|prefix| fault.name.starts_with(prefix));
-        let [membership, server, host, storm] = decks.map(|mut all| {
+        let [membership, server, client, host, storm] = decks.map(|mut all| {
             all.retain(|fault| (only.is_empty() || matches(fault, only)) && !matches(fault, skip));
             Deck { all, left: Vec::new() }
         });
-        Ok(Self { membership, server, host, storm, random: SmallRng::seed_from_u64(seed) })
+        Ok(Self { membership, server, client, host, storm, random: SmallRng::seed_from_u64(seed) })
     }
 
     /// A count of zero for each fault.
     pub(crate) fn counts(&self) -> BTreeMap<String, u32> {
-        let decks = [&self.membership, &self.server, &self.host, &self.storm];
+        let decks = [&self.membership, &self.server, &self.client, &self.host, &self.storm];
         decks.iter().flat_map(|deck| &deck.all).map(|fault| (fault.name.clone(), 0)).collect()
     }
 }
@@ -112,6 +115,9 @@ struct Round {
     untouched: Vec<String>,
     /// More than f members of a group may be unable to answer until everything has healed.
     may_stall: bool,
+    /// Clients may have to ask the manager for new grants.
+    needs_manager: bool,
+    liars: Vec<String>,
     /// What to do once everything has healed, before the next round.
     aftercare: Vec<Undo>,
 }
@@ -123,17 +129,22 @@ impl Tormentor {
     }
 
     pub(crate) fn play_round(&mut self, decks: &mut Decks, number: u32) -> Result<()> {
-        let Decks { membership, server, host, storm, random } = decks;
+        let Decks { membership, server, client, host, storm, random } = decks;
         let mut lasting: Vec<_> = membership.deal(random, 0.15).into_iter().collect();
         lasting.extend((0..self.tolerated()).filter_map(|_| server.deal(random, 1.0)));
+        lasting.extend(client.deal(random, 0.5));
         let passing: Vec<_> = [host.deal(random, 0.6), storm.deal(random, 0.4)].into_iter().flatten().collect();
         let names: Vec<_> = lasting.iter().chain(&passing).map(|fault| fault.name.as_str()).collect();
         let title = format!("round {number}: {}", names.join(", "));
+        self.begin_round(&title);
+        self.play(&lasting, &passing).context(title)
+    }
+
+    fn begin_round(&mut self, title: &str) {
         println!("{title}");
-        self.nodes.note(&title);
+        self.nodes.note(title);
         self.round = Round { untouched: self.nodes.servers(), ..Round::default() };
         self.round.untouched.shuffle(&mut self.random);
-        self.play(&lasting, &passing).context(title)
     }
 
     fn play(&mut self, lasting: &[Fault], passing: &[Fault]) -> Result<()> {

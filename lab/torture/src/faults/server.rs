@@ -1,12 +1,12 @@
 //! Faults of one server, each of which counts as one of the f.
 
-use super::{Fault, disk, fault, membership};
+use super::{Fault, disk, fault, lies, membership};
 
 pub(super) fn faults() -> Vec<Fault> {
     let cut = |name, outward, inward| {
         fault(name, move |this| this.pick_server().and_then(|server| this.partition(&[server], outward, inward)))
     };
-    vec![
+    let mut faults = vec![
         fault("server-kill", |this| this.pick_server().and_then(|server| this.crash(vec![server]))),
         fault("server-stop", |this| this.pick_server().and_then(|server| this.terminate(server))),
         fault("server-pause", |this| this.pick_server().and_then(|server| this.freeze(vec![server]))),
@@ -20,5 +20,7 @@ pub(super) fn faults() -> Vec<Fault> {
         fault("disk-rot-zero", |this| disk::rot(this, disk::Damage::Zero)),
         fault("disk-rot-truncate", |this| disk::rot(this, disk::Damage::Truncate)),
         fault("disk-rot-delete", |this| disk::rot(this, disk::Damage::Delete)),
-    ]
+    ];
+    faults.extend(lies::server_faults());
+    faults
 }

@@ -186,6 +186,16 @@ impl Caller {
         }
     }
 
+    /// Records that a lying client's data may take effect, at any time from the start of `call` on.
+    pub(crate) fn may_have_written(&mut self, call: Call, data: &[u8]) -> Result<()> {
+        self.split(
+            call,
+            NEVER,
+            pattern::identify(self.volume, call.request.offset / SECTOR, data).map(Action::Attempt),
+        );
+        self.recorder.append(&self.records)
+    }
+
     pub(crate) fn note(&self, kind: IncidentKind) {
         let (client, connected_ns, at_ns) = (self.client, self.connected_ns, self.recorder.clock.latest_ns());
         self.recorder.state().incidents.push(Incident { client, connected_ns, at_ns, kind });

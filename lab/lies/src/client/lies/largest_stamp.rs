@@ -27,10 +27,12 @@ pub(super) fn tell(rogue: &mut Rogue) -> Result<()> {
 
     // The largest that is allowed: at the edge of the limit, and then one more at a time.
     let edge = crate::wall_ns() + (Settings::default().stamp_limit - Duration::from_millis(10)).as_nanos() as u64;
-    for stamp in edge..edge + 3 {
-        let mut draft = rogue.sound_draft(0);
-        draft.version.rank.stamp = stamp;
-        rogue.may_write();
+    for step in 0..3 {
+        // Each version has data of its own, or a checker would see one write take effect thrice.
+        let value: Vec<u8> = rogue.plan.values[0].iter().map(|byte| byte ^ step).collect();
+        let mut draft = rogue.draft_of(&value);
+        draft.version.rank.stamp = edge + u64::from(step);
+        rogue.report.may_have_written.push(value);
         rogue.write(&draft)?;
     }
     Ok(())
