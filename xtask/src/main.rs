@@ -1,5 +1,6 @@
 //! `cargo xtask`: every chore.
 
+mod mutants;
 mod packages;
 
 use std::path::Path;
@@ -19,6 +20,14 @@ enum Task {
     },
     /// Check formatting, clippy's lints and the documentation's links
     Lint,
+    /// Take each rule out of a copy of the protocol, and see that the simulator notices
+    Mutants {
+        /// Only these mutants
+        names: Vec<String>,
+        /// Count how many of this many seeds catch each
+        #[arg(long, value_name = "SEEDS")]
+        sample: Option<u64>,
+    },
 }
 
 /// Shows a command, and runs it at the root of the repository.
@@ -63,6 +72,7 @@ fn main() -> ExitCode {
     let done = match Task::parse() {
         Task::Test { filter } => test(filter),
         Task::Lint => lint(),
+        Task::Mutants { names, sample } => mutants::run(&names, sample),
     };
     done.inspect_err(|error| eprintln!("error: {error:#}")).map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
 }

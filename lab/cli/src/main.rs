@@ -25,6 +25,7 @@ enum Command {
     Hot(hot::Arguments),
     #[command(hide = true)]
     HotWorker(hot::WorkerArguments),
+    Sim(stonework_lab_sim::Arguments),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -38,6 +39,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Clock(arguments) => by_hand::clock(&arguments),
         Command::Hot(arguments) => hot::run(&arguments),
         Command::HotWorker(arguments) => hot::run_worker(&arguments),
+        Command::Sim(arguments) => stonework_lab_sim::run(&arguments),
     }
 }
 

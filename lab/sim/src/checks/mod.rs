@@ -1,0 +1,152 @@
+//! What must hold in every run.
+
+mod disks;
+mod history;
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::ops::Range;
+
+use stonework_client::disk::Error;
+use stonework_lab_history::{Action, Value};
+use stonework_map::{BlockId, Generation, ServerId};
+use stonework_protocol::{Accusation, Culprit, Offence};
+
+use crate::marks::Mark;
+use crate::network::Node;
+use crate::world::World;
+
+/// Why a run failed.
+#[derive(Clone, Debug)]
+pub enum Violation {
+    /// What the clients saw breaks a promise.
+    History(stonework_lab_history::Violation),
+    /// What one exclusive holder saw cannot be explained by its own writes.
+    ChangedUnderHolder(stonework_lab_history::Violation),
+    /// A write that began after its host was fenced was acknowledged.
+    FencedWrite(Node),
+    /// A read returned a write whose secret was never shown.
+    UnopenedRead(u64),
+    /// The newest committed version is one whose secret no writer showed.
+    UnopenedCommit(ServerId, BlockId),
+    /// A correct writer opened two versions of one write.
+    TwoSecretsShown(Node),
+    /// The design's invariant is broken.
+    TooFewHolders(BlockId),
+    /// A correct node was accused of something that only a faulty one can do.
+    FalseAccusation(Node, Accusation),
+    /// A call that was in order failed.
+    Refused(Node, Error),
+    /// The network healed, and a call did not end.
+    CallNeverEnded(Node),
+    /// The network healed, and the group did not.
+    NeverHealed(String),
+    /// Messages or timers went on without end.
+    Runaway,
+    /// The code under test panicked.
+    Panic(String),
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let place = |block: &BlockId| format!("block {}.{}", block.extent.index, block.index);
+        match self {
+            Self::History(violation) => write!(out, "{violation}"),
+            Self::ChangedUnderHolder(violation) => write!(out, "a block changed under its holder: {violation}"),
+            Self::FencedWrite(host) => write!(out, "{host} began a write after it was fenced, and it was acknowledged"),
+            Self::UnopenedRead(number) => write!(out, "a read returned write {number}, whose secret was never shown"),
+            Self::UnopenedCommit(server, block) => {
+                write!(out, "server {server} committed a version of {} that no writer opened", place(block))
+            }
+            Self::TwoSecretsShown(host) => write!(out, "{host} opened two versions of one write"),
+            Self::TooFewHolders(block) => {
+                write!(out, "the newest committed version of {} has fewer than m correct holders", place(block))
+            }
+            Self::FalseAccusation(witness, Accusation { culprit, offence }) => {
+                write!(out, "{witness} says that {culprit:?}, which is correct, {offence}")
+            }
+            Self::Refused(host, error) => write!(out, "a call of {host} failed for no reason: {error}"),
+            Self::CallNeverEnded(host) => write!(out, "a call of {host} never ended"),
+            Self::NeverHealed(reason) => write!(out, "the group never healed: {reason}"),
+            Self::Runaway => write!(out, "messages or timers went on without end"),
+            Self::Panic(message) => write!(out, "panic: {message}"),
+        }
+    }
+}
+
+/// What one call did to one block.
+#[derive(Clone)]
+pub struct Deed {
+    pub block: BlockId,
+    pub halves: Range<u8>,
+    pub host: usize,
+    pub is_exclusive: bool,
+    pub generation: Generation,
+    /// In the ledger's ticks.
+    pub invoked: u64,
+    pub ended: u64,
+    pub action: Action,
+}
+
+/// What the checks remember.
+#[derive(Default)]
+pub struct Ledger {
+    ticks: u64,
+    last_number: u64,
+    pub deeds: Vec<Deed>,
+    /// The calls in which a holder may have written what it had read: the block, the generation and the end.
+    pub writes_back: Vec<(BlockId, Generation, u64)>,
+    /// Generations below this one are fenced.
+    pub fence: Generation,
+    /// The numbers of writes whose hosts crashed, and of those that lied.
+    pub orphans: BTreeSet<u64>,
+    pub lies: BTreeSet<u64>,
+    pub accusations: BTreeSet<Accusation>,
+    pub has_lost_data: bool,
+    pub has_rotted: bool,
+    pub has_filled_disks: bool,
+}
+
+impl Ledger {
+    /// Orders the beginnings and ends of calls, with no ties.
+    pub fn tick(&mut self) -> u64 {
+        self.ticks += 1;
+        self.ticks
+    }
+
+    /// The first of `count` numbers that no write has had.
+    pub fn take_numbers(&mut self, count: usize) -> u64 {
+        self.last_number += count as u64;
+        self.last_number + 1 - count as u64
+    }
+}
+
+/// Whether the offence is documented as one that no correct node commits.
+fn is_certain(offence: Offence) -> bool {
+    use Offence::{FalseFragment, Forgery, InconsistentWrite, JunkHash, Malformed, Trespass};
+    matches!(offence, Malformed | FalseFragment | Forgery | InconsistentWrite | JunkHash | Trespass)
+}
+
+impl World {
+    pub fn check_accusation(&mut self, witness: Node, accusation: Accusation) {
+        self.note(|_| format!("{witness} accuses {:?}: {}", accusation.culprit, accusation.offence));
+        let is_liar = match accusation.culprit {
+            Culprit::Server(server) => self.liars.includes(Node::Server(server)),
+            Culprit::Caller(key) => self.liars.hold(&key),
+        };
+        self.marks.note_if(is_liar, Mark::LiarAccused);
+        self.ledger.accusations.insert(accusation);
+        if !is_liar && is_certain(accusation.offence) {
+            self.fail(Violation::FalseAccusation(witness, accusation));
+        }
+    }
+
+    pub fn check_value(&mut self, value: Value) {
+        let Value::Written(number) = value else { return };
+        self.marks.note_if(self.ledger.orphans.contains(&number), Mark::DeadWriteRead);
+        self.marks.note_if(self.ledger.lies.contains(&number), Mark::LyingWriteRead);
+        if !self.lore.open_numbers.contains(&number) && !self.ledger.lies.contains(&number) {
+            self.fail(Violation::UnopenedRead(number));
+        }
+    }
+}

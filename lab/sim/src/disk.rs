@@ -1,0 +1,284 @@
+//! A disk in memory that does every bad thing that [`Storage`] allows, and nothing else.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
+
+use stonework_map::{BlockId, DiskId, ExtentId};
+use stonework_protocol::storage::{BlockRecord, Damage, LoosePiece, Lost, Sequence, Storage};
+use stonework_protocol::{BlockSet, Opened, Version};
+
+use crate::dice::Dice;
+
+type Slot = Result<(Opened, Option<Version>), Lost>;
+type PieceKey = (BlockId, Version);
+
+/// What a disk holds at one moment.
+#[derive(Clone, Default)]
+pub struct Image {
+    records: BTreeMap<BlockId, Slot>,
+    pieces: BTreeMap<PieceKey, Rc<[u8]>>,
+    notes: BTreeMap<Rc<[u8]>, Rc<[u8]>>,
+}
+
+#[derive(Clone)]
+enum Change {
+    Record(BlockId, Slot),
+    Piece(PieceKey, Option<Rc<[u8]>>),
+    Note(Rc<[u8]>, Option<Rc<[u8]>>),
+    NoExtent(ExtentId),
+}
+
+impl Image {
+    /// The block's committed version, unless its record is lost.
+    pub fn committed(&self, block: BlockId) -> Option<Version> {
+        self.records.get(&block).map_or(Some(Version::UNWRITTEN), |slot| slot.ok().map(|(opened, _)| opened.version))
+    }
+
+    fn holds(&self, block: BlockId, version: &Version) -> bool {
+        self.pieces.contains_key(&(block, *version))
+    }
+
+    /// Whether a Fetch would find the version. A committed trim needs no piece.
+    pub fn serves(&self, block: BlockId, version: &Version) -> bool {
+        self.holds(block, version) || version.is_empty() && self.committed(block) == Some(*version)
+    }
+
+    pub fn piece_count(&self) -> usize {
+        self.pieces.len()
+    }
+
+    /// The pieces of any version but a committed one.
+    pub fn loose(&self) -> impl Iterator<Item = LoosePiece> {
+        let loose = self.pieces.iter().filter(|((block, version), _)| self.committed(*block) != Some(*version));
+        loose.map(|(&(block, version), piece)| LoosePiece { block, version, bytes: piece.len() as u32 })
+    }
+
+    fn apply(&mut self, change: Change) {
+        match change {
+            Change::Record(block, slot) => _ = self.records.insert(block, slot),
+            Change::Piece(key, Some(piece)) => _ = self.pieces.insert(key, piece),
+            Change::Piece(key, None) => _ = self.pieces.remove(&key),
+            Change::Note(key, Some(value)) => _ = self.notes.insert(key, value),
+            Change::Note(key, None) => _ = self.notes.remove(&key),
+            Change::NoExtent(extent) => {
+                for (block, slot) in self.records.extract_if(.., |block, _| block.extent == extent) {
+                    if let Ok((committed, _)) = slot {
+                        self.pieces.remove(&(block, committed.version));
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// A store whose changes become durable only when the world says so.
+#[derive(Clone)]
+pub struct Disk {
+    id: DiskId,
+    shown: Image,
+    synced: Image,
+    /// Each with the value of `written` just after it.
+    unsynced: VecDeque<(Sequence, Change)>,
+    written: Sequence,
+    durable: Sequence,
+    /// Pieces that were removed, and may come back in a crash.
+    removed: Vec<(PieceKey, Rc<[u8]>)>,
+    /// Damage that no read or scrub has met yet.
+    rotten_pieces: BTreeSet<PieceKey>,
+    rotten_records: BTreeSet<BlockId>,
+    found: VecDeque<Damage>,
+    pub(crate) full: bool,
+}
+
+impl Disk {
+    /// An empty disk.
+    pub fn new(id: DiskId) -> Self {
+        Self {
+            id,
+            shown: Image::default(),
+            synced: Image::default(),
+            unsynced: VecDeque::new(),
+            written: 0,
+            durable: 0,
+            removed: Vec::new(),
+            rotten_pieces: BTreeSet::new(),
+            rotten_records: BTreeSet::new(),
+            found: VecDeque::new(),
+            full: false,
+        }
+    }
+
+    /// What a power cut would leave, at the least.
+    pub(crate) fn synced(&self) -> &Image {
+        &self.synced
+    }
+
+    /// What the member sees.
+    pub(crate) fn shown(&self) -> &Image {
+        &self.shown
+    }
+
+    /// A copy of what is durable now, to roll back to later.
+    pub fn snapshot(&self) -> Self {
+        Self { shown: self.synced.clone(), synced: self.synced.clone(), ..Self::new(self.id) }
+    }
+
+    /// Makes the changes up to `through` durable.
+    pub fn sync(&mut self, through: Sequence) {
+        while let Some((_, change)) = self.unsynced.pop_front_if(|(sequence, _)| *sequence <= through) {
+            self.synced.apply(change);
+        }
+        self.durable = self.durable.max(through);
+    }
+
+    /// Keeps some prefix of the unsynced changes and brings some removed pieces back. Says whether any change was lost.
+    pub(crate) fn crash(&mut self, dice: &mut Dice) -> bool {
+        let kept = if dice.chance(0.4) { 0 } else { dice.below(self.unsynced.len() + 1) };
+        let torn = kept < self.unsynced.len();
+        std::mem::take(&mut self.unsynced).into_iter().take(kept).for_each(|(_, change)| self.synced.apply(change));
+        let returning = dice.pick(&[0.0, 0.0, 0.3, 1.0]);
+        self.bring_back(|| dice.chance(returning));
+        (self.written, self.durable) = (0, 0);
+        self.found.clear();
+        let lost = self.shown.records.iter().filter(|(_, slot)| slot.is_err());
+        self.rotten_records.extend(lost.map(|(block, _)| *block));
+        torn
+    }
+
+    /// Part of a crash: the removed pieces that `returns` picks come back, as loose ones.
+    pub(crate) fn bring_back(&mut self, mut returns: impl FnMut() -> bool) {
+        for (key, piece) in &self.removed {
+            if returns() && self.synced.committed(key.0) != Some(key.1) {
+                self.synced.pieces.entry(*key).or_insert_with(|| piece.clone());
+            }
+        }
+        self.shown = self.synced.clone();
+    }
+
+    /// Spoils one piece or record, which nobody knows until it is read or scrubbed.
+    pub(crate) fn rot(&mut self, blocks: &[BlockId], dice: &mut Dice) {
+        let pieces: Vec<PieceKey> = self.shown.pieces.keys().copied().collect();
+        match dice.pick_any(&pieces) {
+            Some(key) if dice.chance(0.6) => _ = self.rotten_pieces.insert(*key),
+            _ => _ = self.rotten_records.insert(dice.pick(blocks)),
+        }
+    }
+
+    pub(crate) fn scrub(&mut self) {
+        self.rotten_pieces.clone().into_iter().for_each(|key| self.meet_piece(key));
+        self.rotten_records.clone().into_iter().for_each(|block| self.meet_record(block));
+    }
+
+    pub(crate) fn has_unreported_damage(&self) -> bool {
+        !(self.rotten_pieces.is_empty() && self.rotten_records.is_empty() && self.found.is_empty())
+    }
+
+    fn meet_piece(&mut self, key: PieceKey) {
+        if self.rotten_pieces.remove(&key) && self.shown.pieces.contains_key(&key) {
+            self.apply(Change::Piece(key, None));
+            self.found.push_back(Damage::Piece(key.0, key.1));
+        }
+    }
+
+    fn meet_record(&mut self, block: BlockId) {
+        if self.rotten_records.remove(&block) {
+            self.apply(Change::Record(block, Err(Lost)));
+            self.found.push_back(Damage::Records(block.extent, BlockSet::from_iter([block.index])));
+        }
+    }
+
+    fn change(&mut self, change: Change) {
+        self.written += 1;
+        self.apply(change);
+    }
+
+    /// Takes its place in the order of changes, without counting as one.
+    fn apply(&mut self, change: Change) {
+        self.shown.apply(change.clone());
+        if self.durable == self.written {
+            self.synced.apply(change);
+        } else {
+            self.unsynced.push_back((self.written, change));
+        }
+    }
+}
+
+impl Storage for Disk {
+    fn disk(&self) -> DiskId {
+        self.id
+    }
+
+    fn record(&mut self, block: BlockId) -> Result<BlockRecord, Lost> {
+        self.meet_record(block);
+        let Some(slot) = self.shown.records.get(&block) else { return Ok(BlockRecord::UNWRITTEN) };
+        slot.map(|(committed, swept)| BlockRecord {
+            committed,
+            swept,
+            held: self.shown.holds(block, &committed.version),
+        })
+    }
+
+    fn set_record(&mut self, block: BlockId, committed: &Opened, swept: Option<&Version>) {
+        self.rotten_records.remove(&block);
+        self.change(Change::Record(block, Ok((*committed, swept.copied()))));
+    }
+
+    fn put_piece(&mut self, block: BlockId, version: &Version, piece: &[u8]) {
+        self.rotten_pieces.remove(&(block, *version));
+        self.change(Change::Piece((block, *version), Some(piece.into())));
+    }
+
+    fn read_piece(&mut self, block: BlockId, version: &Version, out: &mut Vec<u8>) -> bool {
+        self.meet_piece((block, *version));
+        self.shown.pieces.get(&(block, *version)).map(|piece| out.extend_from_slice(piece)).is_some()
+    }
+
+    fn remove_piece(&mut self, block: BlockId, version: &Version) {
+        let key = (block, *version);
+        if self.shown.committed(block) != Some(*version)
+            && let Some(piece) = self.shown.pieces.get(&key)
+        {
+            // Only a piece that was once durable can come back.
+            if self.synced.holds(block, version) {
+                self.removed.push((key, piece.clone()));
+            }
+            self.apply(Change::Piece(key, None));
+        }
+    }
+
+    fn loose_pieces(&mut self) -> Vec<LoosePiece> {
+        self.shown.loose().collect()
+    }
+
+    fn remove_extent(&mut self, extent: ExtentId) {
+        let is_going =
+            |(block, version): &PieceKey| block.extent == extent && self.synced.committed(*block) == Some(*version);
+        let going = self.synced.pieces.iter().filter(|(key, _)| is_going(key));
+        self.removed.extend(going.map(|(key, piece)| (*key, piece.clone())));
+        self.change(Change::NoExtent(extent));
+    }
+
+    fn notes(&mut self) -> Vec<(Vec<u8>, Vec<u8>)> {
+        self.shown.notes.iter().map(|(key, value)| (key.to_vec(), value.to_vec())).collect()
+    }
+
+    fn set_note(&mut self, key: &[u8], value: Option<&[u8]>) {
+        self.change(Change::Note(key.into(), value.map(Rc::from)));
+    }
+
+    fn written(&self) -> Sequence {
+        self.written
+    }
+
+    fn durable(&self) -> Sequence {
+        self.durable
+    }
+
+    fn is_full(&self) -> bool {
+        self.full
+    }
+
+    fn poll_damage(&mut self) -> Option<Damage> {
+        self.found.pop_front()
+    }
+}

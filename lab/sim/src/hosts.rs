@@ -1,0 +1,312 @@
+//! Correct clients: the real disk layer over the real [`Client`](stonework_protocol::client::Client).
+
+use std::collections::BTreeMap;
+use std::task::Waker;
+
+use stonework_client::disk::{Attachment, Disks, Error, Event, Reply, Request, RequestId};
+use stonework_lab_history::{Action, NEVER, Value};
+use stonework_map::{Access, BlockId, Generation, ServerId};
+use stonework_protocol::wire::Response;
+use stonework_protocol::{Clock, Run, Time};
+
+use crate::checks::{Deed, Violation};
+use crate::contents::{self, HALF_BYTES};
+use crate::manager::{host_key, manager_key};
+use crate::marks::Mark;
+use crate::network::{Link, Node};
+use crate::plan::{BLOCK_BYTES, offset_of};
+use crate::world::{World, draw_skew};
+
+/// What a host may be asked to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verb {
+    Read,
+    Write,
+    Trim,
+    Status,
+}
+
+/// A request on some of the blocks in use, or on one half of one.
+#[derive(Clone, Debug)]
+pub struct Call {
+    pub verb: Verb,
+    /// Neighbours, unless the call is a trim or a status.
+    pub blocks: Vec<BlockId>,
+    pub half: Option<u8>,
+}
+
+impl Call {
+    pub fn on(verb: Verb, block: BlockId) -> Self {
+        Self { verb, blocks: vec![block], half: None }
+    }
+
+    fn halves(&self) -> std::ops::Range<u8> {
+        self.half.map_or(0..2, |half| half..half + 1)
+    }
+
+    fn offset(&self) -> u64 {
+        offset_of(self.blocks[0]) + u64::from(self.halves().start) * HALF_BYTES as u64
+    }
+
+    /// A write gives its blocks the numbers from `first_number` up.
+    fn request(&self, first_number: u64) -> Request {
+        let end = offset_of(self.blocks[self.blocks.len() - 1]) + u64::from(self.halves().end) * HALF_BYTES as u64;
+        let (offset, length) = (self.offset(), end - self.offset());
+        let block = |number| self.halves().map(move |half| contents::half(number, half.into()));
+        match self.verb {
+            Verb::Read => Request::Read { offset, length },
+            Verb::Trim => Request::Trim { offset, length },
+            Verb::Status => Request::Status { offset, length },
+            Verb::Write => {
+                let halves: Vec<_> = (first_number..).take(self.blocks.len()).flat_map(block).collect();
+                Request::Write { offset, data: halves.concat().into() }
+            }
+        }
+    }
+}
+
+struct OpenCall {
+    call: Call,
+    invoked: u64,
+    first_number: u64,
+    generation: Generation,
+    /// It began after its host was fenced, so it must never be acknowledged.
+    is_doomed: bool,
+    /// The blocks that the host has prepared since it began.
+    prepared: Vec<BlockId>,
+}
+
+pub struct Host {
+    /// `None` once it has crashed.
+    disks: Option<Disks>,
+    attachment: Attachment,
+    pub access: Access,
+    pub generation: Generation,
+    pub skew_ns: i64,
+    alarm: Option<Time>,
+    calls: BTreeMap<RequestId, OpenCall>,
+    /// The result of the call that ended last.
+    pub last_result: Option<Result<Reply, Error>>,
+}
+
+impl Host {
+    pub fn is_alive(&self) -> bool {
+        self.disks.is_some() && self.attachment.ended().is_none()
+    }
+
+    pub fn open_calls(&self) -> usize {
+        self.calls.len()
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.calls.values().any(|open| open.call.verb == Verb::Write)
+    }
+
+    pub fn volleys(&self) -> u64 {
+        self.disks.as_ref().map_or(0, |disks| disks.counters().volleys)
+    }
+
+    pub fn note_prepare(&mut self, run: Run) {
+        for open in self.calls.values_mut() {
+            let news: Vec<_> = run.blocks().filter(|block| !open.prepared.contains(block)).collect();
+            open.prepared.extend(news);
+        }
+    }
+}
+
+impl World {
+    pub fn add_host(&mut self, access: Access) -> usize {
+        let index = self.hosts.len();
+        let pass = self.manager.pass(host_key(index), access);
+        let (generation, attachment) = (pass.grant.generation, Attachment::new(pass));
+        let disks = Some(Disks::new(manager_key().public(), self.dice.bytes(), Waker::noop().clone()));
+        let (skew_ns, calls) = (draw_skew(&self.plan, &mut self.dice), BTreeMap::new());
+        let opened = attachment.clone();
+        self.hosts.push(Host { disks, attachment, access, generation, skew_ns, alarm: None, calls, last_result: None });
+        self.note(|_| format!("host {index} attaches: {access:?}, generation {generation}"));
+        self.tell_host(index, |disks, clock| disks.open(&opened, clock));
+        index
+    }
+
+    /// Gives a host that is not exclusive the newest records, and a grant of the newest generation.
+    pub fn renew_pass(&mut self, index: usize) {
+        let host = &mut self.hosts[index];
+        let pass = self.manager.pass(host_key(index), host.access);
+        let generation = pass.grant.generation;
+        if host.attachment.update(pass) {
+            host.generation = generation;
+            host.calls.values_mut().for_each(|open| open.is_doomed = false);
+            self.note(|_| format!("host {index} gets the newest records, in generation {generation}"));
+            self.tell_host(index, |_, _| {});
+        }
+    }
+
+    pub fn crash_host(&mut self, index: usize) {
+        if self.hosts[index].disks.take().is_some() {
+            self.note(|_| format!("host {index} crashes"));
+            for open in std::mem::take(&mut self.hosts[index].calls).into_values() {
+                self.ledger.orphans.extend((open.first_number..).take(open.call.blocks.len()));
+                self.record(index, &open, &Err(Error::Closed));
+            }
+        }
+    }
+
+    /// Returns the number of the first block's contents, if it is a write.
+    pub fn start_call(&mut self, index: usize, call: Call) -> u64 {
+        let (invoked, first_number) = (self.ledger.tick(), self.ledger.take_numbers(call.blocks.len()));
+        self.note(|_| format!("host {index} starts {}, numbered from {first_number}", crate::trace::call(&call)));
+        let clock = self.clock(self.hosts[index].skew_ns);
+        let host = &mut self.hosts[index];
+        let Some(disks) = &mut host.disks else { return first_number };
+        let id = disks.start(&host.attachment, call.request(first_number), clock);
+        let (generation, prepared) = (host.generation, Vec::new());
+        let is_doomed = call.verb == Verb::Write && generation < self.ledger.fence;
+        host.calls.insert(id, OpenCall { call, invoked, first_number, generation, is_doomed, prepared });
+        self.advance_host(index);
+        first_number
+    }
+
+    pub fn answer_host(&mut self, index: usize, from: ServerId, response: Response) {
+        self.tell_host(index, |disks, clock| disks.handle_response(from, response, clock));
+    }
+
+    /// Some hosts notice at once that a link has changed, and the others only by their timers.
+    pub fn tell_hosts_of_link(&mut self, server: ServerId, is_up: bool) {
+        for index in 0..self.hosts.len() {
+            match is_up {
+                true => self.tell_host(index, |disks, clock| disks.handle_link_up(server, clock)),
+                false if index % 3 == 0 => {}
+                false => self.tell_host(index, |disks, clock| disks.handle_link_down(server, clock)),
+            }
+        }
+    }
+
+    fn tell_host(&mut self, index: usize, input: impl FnOnce(&mut Disks, Clock)) {
+        let clock = self.clock(self.hosts[index].skew_ns);
+        let Some(disks) = &mut self.hosts[index].disks else { return };
+        input(disks, clock);
+        let is_gathering = self.network.is_calm || self.dice.chance(0.15);
+        match is_gathering {
+            true => self.set_host_alarm(index, Some(self.now)),
+            false => self.advance_host(index),
+        }
+    }
+
+    pub fn wake_host(&mut self, index: usize) {
+        if self.hosts[index].alarm.is_some_and(|alarm| alarm <= self.now) {
+            self.advance_host(index);
+        }
+    }
+
+    fn set_host_alarm(&mut self, index: usize, due: Option<Time>) {
+        let link = Link { node: Node::Host(index), life: 0 };
+        self.hosts[index].alarm = self.set_alarm(link, self.hosts[index].alarm, due);
+    }
+
+    fn advance_host(&mut self, index: usize) {
+        let clock = self.clock(self.hosts[index].skew_ns);
+        let Some(disks) = &mut self.hosts[index].disks else { return };
+        disks.advance(clock);
+        let (due, has_settled) = (disks.poll_timeout(), disks.counters().settlements > 0);
+        self.marks.note_if(has_settled, Mark::Settled);
+        while let Some((server, request)) = self.hosts[index].disks.as_mut().and_then(Disks::poll_request) {
+            self.send_request(Link { node: Node::Host(index), life: 0 }, server, request);
+        }
+        while let Some(event) = self.hosts[index].disks.as_mut().and_then(Disks::poll_event) {
+            self.take_host_event(index, event);
+        }
+        self.set_host_alarm(index, due);
+    }
+
+    fn take_host_event(&mut self, index: usize, event: Event) {
+        let host = &mut self.hosts[index];
+        match event {
+            Event::Ended(id, result) => {
+                let open = host.calls.remove(&id).expect("a request ends once");
+                self.note(|_| format!("host {index} ends {}: {}", crate::trace::call(&open.call), summary(&result)));
+                self.record(index, &open, &result);
+                self.hosts[index].last_result = Some(result);
+            }
+            Event::Ready(_) if host.access == Access::Exclusive => {
+                self.ledger.fence = self.ledger.fence.max(host.generation);
+                self.marks.note_if(host.generation > Generation(1), Mark::Takeover);
+                self.note(|_| format!("host {index} has fenced the older generations"));
+            }
+            Event::Revoked(_) | Event::Closed(..) => {
+                self.marks.note(Mark::Deposed);
+                if host.generation == self.manager.volume().fence(host.access) && host.access == Access::Exclusive {
+                    self.fail(Violation::Refused(Node::Host(index), Error::Deposed));
+                }
+            }
+            Event::Accused(accusation) => self.check_accusation(Node::Host(index), accusation),
+            Event::Ready(_) => {}
+        }
+    }
+
+    /// Enters what the call did to each of its blocks into the history.
+    fn record(&mut self, host: usize, open: &OpenCall, result: &Result<Reply, Error>) {
+        let (call, now) = (&open.call, self.ledger.tick());
+        match result {
+            Ok(_) if open.is_doomed => self.fail(Violation::FencedWrite(Node::Host(host))),
+            Ok(Reply::Read { rounds, .. }) => self.marks.note_if(*rounds > 1, Mark::SlowRead),
+            Err(Error::Full) if self.ledger.has_filled_disks => self.marks.note(Mark::FullRefusal),
+            Ok(_) | Err(Error::Closed | Error::Deposed) => {}
+            Err(error) => self.fail(Violation::Refused(Node::Host(host), *error)),
+        }
+        let ended = if matches!(result, Ok(_) | Err(Error::Full)) { now } else { NEVER };
+        let is_exclusive = self.hosts[host].access == Access::Exclusive;
+        for (&block, number) in call.blocks.iter().zip(open.first_number..) {
+            let (invoked, generation) = (open.invoked, open.generation);
+            let deed = |halves, action| Deed { block, halves, host, is_exclusive, generation, invoked, ended, action };
+            if is_exclusive && open.prepared.contains(&block) && (call.verb == Verb::Read || call.half.is_some()) {
+                self.ledger.writes_back.push((block, generation, ended));
+            }
+            let value = if call.verb == Verb::Write { Value::Written(number) } else { Value::Zeros };
+            match (call.verb, result) {
+                (Verb::Write | Verb::Trim, Ok(_)) => self.ledger.deeds.push(deed(call.halves(), Action::Write(value))),
+                (Verb::Write | Verb::Trim, _) => self.ledger.deeds.push(deed(call.halves(), Action::Attempt(value))),
+                (_, Ok(Reply::Read { data, .. })) => {
+                    let bytes = data.clone().into_bytes();
+                    for half in call.halves() {
+                        let start = (offset_of(block) + u64::from(half) * HALF_BYTES as u64 - call.offset()) as usize;
+                        let value = contents::value_of(&bytes[start..start + HALF_BYTES], half.into());
+                        self.check_value(value);
+                        self.ledger.deeds.push(deed(half..half + 1, Action::Read(value)));
+                    }
+                }
+                (_, Ok(Reply::Status(spans))) if is_hole(spans, offset_of(block) - call.offset()) => {
+                    self.marks.note(Mark::Hole);
+                    self.ledger.deeds.push(deed(0..2, Action::Read(Value::Zeros)));
+                }
+                _ => {}
+            }
+        }
+        match call.verb {
+            _ if result.is_err() => {}
+            Verb::Write if call.half.is_some() => self.marks.note(Mark::Patch),
+            Verb::Write => self.marks.note(Mark::Write),
+            Verb::Read => self.marks.note(Mark::Read),
+            Verb::Trim => self.marks.note(Mark::Trim),
+            Verb::Status => {}
+        }
+    }
+}
+
+/// Whether the block that starts `distance` bytes into a status is all hole.
+fn is_hole(spans: &[stonework_client::disk::Span], distance: u64) -> bool {
+    let mut end = 0;
+    spans.iter().any(|span| {
+        end += span.length;
+        span.hole && end - span.length <= distance && distance + BLOCK_BYTES as u64 <= end
+    })
+}
+
+fn summary(result: &Result<Reply, Error>) -> String {
+    match result {
+        Ok(Reply::Read { data, .. }) => {
+            let halves = data.0.iter().flat_map(|part| part.chunks(HALF_BYTES)).map(contents::claimed_number);
+            format!("halves {:?}", halves.collect::<Vec<_>>())
+        }
+        other => format!("{other:?}"),
+    }
+}

@@ -1,0 +1,119 @@
+//! What the liars ask of their own accord: above all, to commit old versions at a few members, with old tags.
+
+use stonework_map::{Access, BlockId, Epoch, Group, ServerId};
+use stonework_protocol::tag::{Subject, Tag};
+use stonework_protocol::wire::{Ask, Papers, Request, RequestId, SurveyKey};
+use stonework_protocol::{Notice, Rank, Run, RunVersion, Secret, Term};
+
+use super::LAST_TERM;
+use super::peers::forged_volume;
+use crate::manager::{GROUP, lying_writer_key, server_key};
+use crate::network::{Link, Node};
+use crate::world::World;
+
+impl World {
+    /// One step's worth of mischief, by a lying server or by the lying writer.
+    pub fn meddle(&mut self) {
+        let liars = &mut self.liars;
+        if liars.is_silent || !liars.dice.chance(liars.temper.meddling.max(self.plan.lying_writes * 4.0)) {
+            return;
+        }
+        let mut askers: Vec<Node> = liars.servers.iter().copied().map(Node::Server).collect();
+        askers.extend((!self.ledger.lies.is_empty()).then_some(Node::LyingWriter));
+        let Some(&asker) = liars.dice.pick_any(&askers) else { return };
+        let group = liars.dice.pick_late(&self.manager.groups).expect("there is always a group").clone();
+        let open: Vec<_> = self.lore.attempts.iter().filter(|it| self.lore.secret(it.lock).is_some()).collect();
+        let version = match liars.dice.below(10) {
+            0 => liars.dice.pick_late(&self.lore.attempts),
+            1..4 => open.iter().copied().max_by_key(|version| version.rank),
+            _ => liars.dice.pick_late(&open).copied(),
+        };
+        let (version, kind, share) = (version.cloned(), liars.dice.below(10), liars.dice.pick(&[0.2, 0.2, 0.5, 1.0]));
+        for seat in &group.members {
+            let member = seat.endpoint.server;
+            if self.liars.includes(Node::Server(member)) || !self.liars.dice.chance(share) {
+                continue;
+            }
+            let ask = match (kind, version.clone()) {
+                (0..6, Some(version)) => {
+                    let is_picky = self.liars.dice.chance(0.8);
+                    self.commit_with_tags(version, &group, member, is_picky)
+                }
+                (6..8, Some(version)) => Ask::Vouch { secret: self.best_secret(&version), version },
+                _ => self.trespass(asker, &group, seat.position),
+            };
+            self.ask_as_liar(asker, member, group.epoch, ask);
+        }
+    }
+
+    pub fn ask_as_liar(&mut self, asker: Node, member: ServerId, epoch: Epoch, ask: Ask) {
+        self.liars.last_task += 1;
+        let grant = (asker == Node::LyingWriter).then(|| self.lying_pass().grant.id);
+        let request =
+            Request { id: RequestId { task: self.liars.last_task, step: 0 }, group: GROUP, epoch, grant, ask };
+        self.send_request(Link { node: asker, life: 0 }, member, request);
+    }
+
+    fn best_secret(&self, version: &RunVersion) -> Secret {
+        self.lore.secret(version.lock).unwrap_or(Secret([0; 16]))
+    }
+
+    /// The liars' own tags, and the latest that each member gave for the version, be it void. Unless it is picky,
+    /// also tags that are repeated, forged, or of another epoch.
+    pub fn commit_with_tags(&mut self, version: RunVersion, group: &Group, member: ServerId, is_picky: bool) -> Ask {
+        let place = group.position_of(member).map_or(0, usize::from);
+        let given = self.lore.tags.get(&version.lock).into_iter().flatten().rev();
+        let given = given.filter(|tags| !is_picky || tags.version == version && tags.epoch == group.epoch);
+        let mut tags: Vec<Tag> = Vec::new();
+        for given in given {
+            if !is_picky || tags.iter().all(|tag| tag.from != given.from) {
+                tags.push(Tag { from: given.from, term: given.term, mac: given.macs[place] });
+            }
+        }
+        let subject = Subject::new(GROUP, group.epoch, &version);
+        for liar in self.liars.servers.clone() {
+            if let Some(from) = group.position_of(liar) {
+                tags.push(Tag { from, term: LAST_TERM, mac: self.liars.mac(liar, member, &subject, LAST_TERM) });
+            }
+        }
+        if !is_picky {
+            let forged = |from| Tag { from, term: LAST_TERM, mac: [7; 16] };
+            let filler = self.liars.dice.pick(&[forged(0), forged(200), tags.last().copied().unwrap_or(forged(1))]);
+            tags.resize(group.members.len(), filler);
+        }
+        Ask::Commit { secret: self.best_secret(&version), version, tags }
+    }
+
+    /// Something that the asker has no right to, or that makes no sense.
+    fn trespass(&mut self, asker: Node, group: &Group, position: u8) -> Ask {
+        let dice = &mut self.liars.dice;
+        let real = dice.pick(&self.plan.blocks);
+        let block = dice.pick(&[real, real, BlockId { index: 1024, ..real }, BlockId { index: u16::MAX, ..real }]);
+        let term = dice.pick(&[Term::default(), Term { start: 2, sweep: 0 }, LAST_TERM]);
+        let notice = Notice { term, proof: [0; 16] };
+        let (secret, invented) = (Secret([0; 16]), &self.liars.invented);
+        let rank = Rank { generation: self.manager.volume().generation, stamp: 1 << 60 };
+        let version = RunVersion { first: block, rank, lock: secret.lock(), digests: invented.digests.clone() };
+        match dice.below(9) {
+            0 | 1 if asker != Node::LyingWriter => {
+                Ask::Prepare { version, pieces: invented.pieces[usize::from(position)].clone().into() }
+            }
+            0..3 => Ask::Vouch { version, secret },
+            3 => Ask::Void { notice, blocks: vec![block; dice.pick(&[0, 1, 2, 300])] },
+            4 => Ask::Survey { notice, from: SurveyKey::default() },
+            5 => Ask::List { notice, extent: block.extent },
+            6 => Ask::Read { run: Run { first: block, count: dice.pick(&[0, 1, u16::MAX]) }, with_pieces: true },
+            7 => {
+                Ask::Fetch { extent: block.extent, wanted: version.versions().map(|it| (block.index, it.1)).collect() }
+            }
+            _ => {
+                let forger = if let Node::Server(liar) = asker { server_key(liar) } else { lying_writer_key() };
+                let old = dice.pick(&self.manager.volumes).signed().clone();
+                let volume = dice.pick(&[old, forged_volume(self.manager.volume(), forger)]);
+                let stolen = self.manager.pass(crate::manager::host_key(0), Access::ReadOnly).grant.signed().clone();
+                let group = self.manager.group_in(group.epoch).expect("it was drawn from these").signed().clone();
+                Ask::Show(Box::new(Papers { group, volume: Some(volume), grant: dice.chance(0.5).then_some(stolen) }))
+            }
+        }
+    }
+}

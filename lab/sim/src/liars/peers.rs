@@ -1,0 +1,67 @@
+//! What a lying server answers to a correct member that sweeps, starts or catches up.
+
+use stonework_map::{BlockId, ExtentId, Generation, NodeKey, Signed, Volume};
+use stonework_protocol::wire::{Answer, Listing, SurveyEntry, SurveyKey};
+use stonework_protocol::{BlockSet, Notice, Opened, Term, Version};
+
+use super::{LAST_TERM, Lie};
+use crate::network::Node;
+use crate::plan::VOLUME;
+
+pub(super) fn forged_volume(real: &Volume, forger: &NodeKey) -> Signed<Volume> {
+    Signed::new(Volume { revision: 99, generation: Generation(99), deleted: true, ..real.clone() }, forger)
+}
+
+impl Lie<'_> {
+    /// It claims to have recorded the notice; or it hands back an old one, none, or one that it made up.
+    pub(super) fn voided(&mut self, notice: Notice, blocks: &[BlockId]) -> Answer {
+        let earlier = match self.asker {
+            Node::Server(asker) => self.world.lore.notices.get(&asker).and_then(|known| self.dice.pick_any(known)),
+            Node::Host(_) | Node::LyingWriter => None,
+        };
+        let odd = [earlier.copied().unwrap_or_default(), Notice::default(), Notice { term: LAST_TERM, ..notice }];
+        let (yours, term) = match self.chance(|temper| temper.odd_terms) {
+            true => (self.dice.pick(&odd), self.dice.pick(&[Term::default(), LAST_TERM])),
+            false => (notice, Term { start: 1, sweep: 0 }),
+        };
+        let committed = blocks.iter().map(|&block| Some(self.tale(block))).collect();
+        Answer::Voided { yours, mine: Some(Notice { term, proof: [0; 16] }), committed }
+    }
+
+    /// Nothing; or what some member once said, the asker for choice; or extents that do not exist.
+    pub(super) fn surveyed(&mut self, from: SurveyKey) -> Answer {
+        let (surveys, is_own) = (&self.world.lore.surveys, self.dice.chance(0.7));
+        let sayings: Vec<_> = surveys.iter().filter(|(by, _)| !is_own || Node::Server(*by) == self.asker).collect();
+        let said = if self.dice.chance(0.5) { self.dice.pick_late(&sayings) } else { self.dice.pick_any(&sayings) };
+        let mut entries = said.filter(|_| self.dice.chance(0.7)).map(|(_, said)| said.clone()).unwrap_or_default();
+        if self.dice.chance(0.7) {
+            for entry in &mut entries {
+                if let SurveyEntry::Extent { unsettled, .. } = entry {
+                    *unsettled = false;
+                }
+            }
+        }
+        if self.chance(|temper| temper.blunders) {
+            let extent = ExtentId { volume: VOLUME, index: self.dice.pick(&[1, 3, u32::MAX]) };
+            entries.push(SurveyEntry::Extent { extent, digest: Some(self.dice.bytes()), unsettled: true });
+            entries.sort_by_key(SurveyEntry::key);
+        }
+        entries.retain(|entry| entry.key() >= from);
+        Answer::Surveyed { entries }
+    }
+
+    pub(super) fn listed(&mut self, extent: ExtentId) -> Answer {
+        let blocks: Vec<BlockId> = self.world.plan.blocks.iter().copied().filter(|it| it.extent == extent).collect();
+        let mut committed: Vec<_> = blocks.iter().map(|&block| (block.index, self.tale(block))).collect();
+        committed.retain(|(_, opened)| *opened != Opened::UNWRITTEN);
+        let mut unsettled = Vec::new();
+        for &block in blocks.iter().filter(|_| self.world.liars.dice.chance(0.1)) {
+            let real = self.world.lore.versions(block).max().filter(|_| self.dice.chance(0.5));
+            unsettled.push((block.index, real.unwrap_or(Version::HIGHEST)));
+        }
+        let volumes = &self.world.manager.volumes;
+        let volume = self.dice.pick_any(volumes).filter(|_| self.dice.chance(0.7)).map(|it| it.signed().clone());
+        let lost = if self.chance(|temper| temper.blunders) { BlockSet::ALL } else { BlockSet::default() };
+        Answer::Listed(Box::new(Listing { volume, lost, committed, unsettled }))
+    }
+}

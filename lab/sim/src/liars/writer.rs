@@ -1,0 +1,90 @@
+//! The lying client. It shares the first generation, tells the liars its secrets, and leaves the commits to them.
+
+use stonework_lab_history::{Action, NEVER, Value};
+use stonework_map::{Access, BlockId, Generation, Grant, GrantId, Pass, Position};
+use stonework_protocol::wire::{Ask, Papers};
+use stonework_protocol::{Positions, Rank, RunVersion, Secret};
+use stonework_seal::Layout;
+
+use crate::checks::Deed;
+use crate::contents;
+use crate::manager::{lying_writer_key, sign};
+use crate::network::Node;
+use crate::plan::{BLOCK_BYTES, VOLUME};
+use crate::world::World;
+
+/// What is wrong with a write.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Flaws {
+    /// These get the fragment of another block, under its true hash.
+    pub mixed: Positions,
+    /// These have a hash that is of no fragment at all.
+    pub junk: Positions,
+    /// These get nothing.
+    pub skipped: Positions,
+}
+
+impl World {
+    /// With no share in the first generation, all that it has is the right to read.
+    pub fn lying_pass(&self) -> Pass {
+        let access = if self.plan.first_access == Access::Shared { Access::Shared } else { Access::ReadOnly };
+        let client = lying_writer_key().public();
+        let grant = sign(Grant { id: GrantId(1), client, volume: VOLUME, access, generation: Generation(1) });
+        Pass { volume: self.manager.volumes[0].clone(), grant, groups: vec![self.manager.group().clone()] }
+    }
+
+    pub fn draw_lying_write(&mut self) {
+        let (code, now_ns) = (self.plan.code, self.clock(0).wall_ns);
+        let dice = &mut self.liars.dice;
+        let block = dice.pick(&self.plan.blocks);
+        let mut some = |most: usize| {
+            let count = if dice.chance(0.5) { dice.below(most + 1) } else { 0 };
+            dice.shuffled(0..code.width() as Position).into_iter().take(count).collect()
+        };
+        let most = 2 * code.faults() + 1;
+        let flaws = Flaws { mixed: some(most), junk: some(most), skipped: some(code.faults()) };
+        let newest = self.lore.versions(block).map(|version| version.rank.stamp).max().unwrap_or(0);
+        let (next, limit) = (newest.saturating_add(1), now_ns + self.plan.settings.stamp_limit.as_nanos() as u64);
+        let stamp = dice.pick(&[now_ns, next, next, next, newest, 0, limit, limit, u64::MAX]);
+        let generation = Generation(if dice.chance(0.9) { 1 } else { dice.pick(&[0, 2, u32::MAX]) });
+        self.lying_write(block, Rank { generation, stamp }, flaws);
+    }
+
+    /// Sends round one. Returns the version, and the number of the block whose fingerprints it sealed.
+    pub fn lying_write(&mut self, block: BlockId, rank: Rank, flaws: Flaws) -> (RunVersion, u64) {
+        let layout = Layout::new(self.plan.code, BLOCK_BYTES).expect("the block size is one of those offered");
+        let number = self.ledger.take_numbers(2);
+        let (sealed, other) = (contents::block(number), layout.encode(&contents::block(number + 1)));
+        let mut fragments = layout.encode(&sealed);
+        flaws.mixed.iter().for_each(|at| fragments[usize::from(at)].clone_from(&other[usize::from(at)]));
+        let mut hashes = layout.hashes(&fragments);
+        flaws.junk.iter().for_each(|at| hashes[usize::from(at)] = self.liars.dice.bytes());
+        let seal = layout.seal(&hashes, &sealed);
+        let secret = Secret(self.liars.dice.bytes());
+        let version = RunVersion { first: block, rank, lock: secret.lock(), digests: vec![layout.digest(&seal)] };
+
+        let Pass { volume, grant, groups } = self.lying_pass();
+        let (group, volume) = (&groups[0], Some(volume.signed().clone()));
+        let papers = Papers { group: group.signed().clone(), volume, grant: Some(grant.signed().clone()) };
+        self.note(|_| format!("the lying writer writes number {number}: {flaws:?}"));
+        for (seat, fragment) in group.members.iter().zip(fragments) {
+            let (member, pieces) = (seat.endpoint.server, [&seal[..], &fragment].concat().into());
+            self.lore.note_prepare(self.plan.code, &version, seat.position, &pieces);
+            self.ask_as_liar(Node::LyingWriter, member, group.epoch, Ask::Show(Box::new(papers.clone())));
+            if !flaws.skipped.contains(seat.position) {
+                let prepare = Ask::Prepare { version: version.clone(), pieces };
+                self.ask_as_liar(Node::LyingWriter, member, group.epoch, prepare);
+            }
+        }
+        self.lore.note_secret(self.plan.code, &version, secret);
+        self.ledger.lies.insert(number);
+        // Without the right to write, it explains nothing that anybody reads.
+        if grant.access.may_write() && rank.generation <= grant.generation {
+            let (invoked, action) = (self.ledger.tick(), Action::Attempt(Value::Written(number)));
+            let (halves, host, generation) = (0..2, usize::MAX, grant.generation);
+            let deed = Deed { block, halves, host, is_exclusive: false, generation, invoked, ended: NEVER, action };
+            self.ledger.deeds.push(deed);
+        }
+        (version, number)
+    }
+}

@@ -1,0 +1,77 @@
+//! A deterministic simulator of the code that ships.
+//!
+//! A run puts the real members, clients and disk layer of one group on a virtual clock, a hostile network and disks
+//! that tear unsynced writes, among lying servers and a lying writer who know everything. All of it follows from one
+//! seed, so a failure replays exactly. [`story`] drives the same world by hand, for tests.
+
+mod checks;
+mod contents;
+mod dice;
+mod disk;
+mod faults;
+mod hosts;
+mod liars;
+mod lore;
+mod manager;
+mod marks;
+mod network;
+mod plan;
+mod scenario;
+mod search;
+mod servers;
+pub mod story;
+mod trace;
+mod world;
+
+use std::time::Instant;
+
+pub use checks::Violation;
+pub use disk::Disk;
+pub use marks::{Mark, Marks};
+pub use search::{Outcome, Summary, search, simulate};
+use stonework_map::Code;
+
+/// Simulate one group among liars, crashes and a hostile network, and check every promise
+#[derive(Clone, Debug, clap::Args)]
+pub struct Arguments {
+    /// How many seeds to run
+    #[arg(long, default_value_t = 10_000)]
+    pub seeds: u64,
+    /// The first of them
+    #[arg(long, default_value_t = 0)]
+    pub first: u64,
+    /// Replay this one seed, and print every message
+    #[arg(long, conflicts_with_all = ["seeds", "first"])]
+    pub seed: Option<u64>,
+    /// The group's code
+    #[arg(long, default_value = "4+2")]
+    pub code: Code,
+    /// How many seeds to run at once [default: one for each core]
+    #[arg(long)]
+    pub threads: Option<std::num::NonZeroUsize>,
+    /// Go on after a failure, and list them all
+    #[arg(long)]
+    pub keep_going: bool,
+}
+
+/// Runs the seeds and prints what they reached. It is an error if any fails.
+pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
+    let Arguments { seeds, first, seed, code, threads, keep_going } = *arguments;
+    if let Some(seed) = seed {
+        if let Some(violation) = simulate(code, seed, true).violation {
+            anyhow::bail!("seed {seed}: {violation}");
+        }
+        println!("seed {seed}: no violation");
+        return Ok(());
+    }
+    let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, usize::from);
+    let started = Instant::now();
+    let Summary { runs, marks, failures } = search(code, first..first.saturating_add(seeds), threads, keep_going);
+    print!("      runs  in which\n{marks}");
+    failures.iter().for_each(|(seed, violation)| println!("seed {seed}: {violation}"));
+    println!("{runs} seeds at {code} in {:.1} s: {} failed", started.elapsed().as_secs_f64(), failures.len());
+    match failures.first() {
+        Some((seed, _)) => anyhow::bail!("seed {seed} failed\nhint: replay it with `sim --code {code} --seed {seed}`"),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,97 @@
+//! Everything that was ever sent, lost or not. The liars know all of it, and so do the checks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use stonework_map::{BlockId, Code, Epoch, Position, ServerId};
+use stonework_protocol::tag::Mac;
+use stonework_protocol::wire::SurveyEntry;
+use stonework_protocol::{Lock, Notice, Opened, RunVersion, Secret, Term, Version};
+use stonework_seal::SealDigest;
+
+use crate::contents;
+
+/// One member's answer to a Prepare or a Vouch.
+pub struct Tags {
+    pub version: RunVersion,
+    pub epoch: Epoch,
+    pub from: Position,
+    pub term: Term,
+    pub macs: Vec<Mac>,
+}
+
+#[derive(Default)]
+pub struct Lore {
+    /// Every attempt that was prepared, oldest first.
+    pub attempts: Vec<RunVersion>,
+    secrets: BTreeMap<Lock, Secret>,
+    /// By position. A piece that was never sent is empty.
+    pieces: BTreeMap<SealDigest, Vec<Bytes>>,
+    /// The numbers of the writes that some open version carries.
+    pub open_numbers: BTreeSet<u64>,
+    pub tags: BTreeMap<Lock, Vec<Tags>>,
+    pub notices: BTreeMap<ServerId, Vec<Notice>>,
+    pub surveys: Vec<(ServerId, Vec<SurveyEntry>)>,
+}
+
+impl Lore {
+    pub fn note_prepare(&mut self, code: Code, version: &RunVersion, position: Position, pieces: &Bytes) {
+        if !self.attempts.iter().rev().any(|known| known == version) {
+            self.attempts.push(version.clone());
+        }
+        let piece_len = pieces.len() / version.digests.len().max(1);
+        for (index, digest) in version.digests.iter().enumerate() {
+            let known = self.pieces.entry(*digest).or_insert_with(|| vec![Bytes::new(); code.width()]);
+            known[usize::from(position)] = pieces.slice(index * piece_len..(index + 1) * piece_len);
+        }
+    }
+
+    /// Says whether the secret is news.
+    pub fn note_secret(&mut self, code: Code, version: &RunVersion, secret: Secret) -> bool {
+        if self.secrets.insert(version.lock, secret).is_some() {
+            return false;
+        }
+        for pieces in version.digests.iter().filter_map(|digest| self.pieces.get(digest)) {
+            let halves = [0, code.data() / 2].map(|position| pieces[position].get(code.seal_len()..));
+            self.open_numbers.extend(halves.into_iter().flatten().map(contents::claimed_number));
+        }
+        true
+    }
+
+    pub fn note_notice(&mut self, server: ServerId, notice: Notice) {
+        let known = self.notices.entry(server).or_default();
+        if known.last() != Some(&notice) {
+            known.push(notice);
+        }
+    }
+
+    pub fn note_survey(&mut self, server: ServerId, entries: &[SurveyEntry]) {
+        if !self.surveys.iter().rev().any(|(sender, known)| *sender == server && known == entries) {
+            self.surveys.push((server, entries.to_vec()));
+        }
+    }
+
+    pub fn secret(&self, lock: Lock) -> Option<Secret> {
+        self.secrets.get(&lock).copied()
+    }
+
+    pub fn is_open(&self, version: &Version) -> bool {
+        *version == Version::UNWRITTEN || self.secrets.contains_key(&version.lock)
+    }
+
+    /// Every version of the block that was prepared, oldest first.
+    pub fn versions(&self, block: BlockId) -> impl Iterator<Item = Version> {
+        let versions = self.attempts.iter().flat_map(RunVersion::versions);
+        versions.filter(move |(other, _)| *other == block).map(|(_, version)| version)
+    }
+
+    pub fn open_versions(&self, block: BlockId) -> Vec<Opened> {
+        self.versions(block)
+            .filter_map(|version| Some(Opened { version, secret: self.secret(version.lock)? }))
+            .collect()
+    }
+
+    pub fn piece(&self, digest: SealDigest, position: Position) -> Bytes {
+        self.pieces.get(&digest).map(|pieces| pieces[usize::from(position)].clone()).unwrap_or_default()
+    }
+}

@@ -1,0 +1,133 @@
+//! A model of the manager: it signs the records, and keeps to the rule that changes of membership rest on.
+
+use std::sync::LazyLock;
+
+use stonework_map::{
+    Access, DiskId, Endpoint, Epoch, Generation, Grant, GrantId, Group, GroupId, NodeKey, Pass, Position, Record, Seat,
+    ServerId, Signed, Verified, Volume,
+};
+
+use crate::plan::{BLOCK_BYTES, Plan, SPARES, VOLUME};
+
+pub const GROUP: GroupId = GroupId(1);
+
+/// Hosts share this many keys between them, which keeps the signed grants few.
+pub const HOST_KEYS: usize = 4;
+
+/// Every run has the same keys, so that a thread does its curve operations once.
+static KEYS: LazyLock<Vec<NodeKey>> = LazyLock::new(|| (0..64).map(|byte| NodeKey::from_seed([byte; 32])).collect());
+
+pub fn manager_key() -> &'static NodeKey {
+    &KEYS[0]
+}
+
+pub fn lying_writer_key() -> &'static NodeKey {
+    &KEYS[1]
+}
+
+pub fn host_key(host: usize) -> &'static NodeKey {
+    &KEYS[2 + host % HOST_KEYS]
+}
+
+pub fn server_key(server: ServerId) -> &'static NodeKey {
+    &KEYS[2 + HOST_KEYS + server.0 as usize]
+}
+
+pub fn founding_disk(server: ServerId) -> DiskId {
+    DiskId(server.0.into())
+}
+
+pub fn sign<T: Record>(record: T) -> Verified<T> {
+    Signed::new(record, manager_key()).verified_before().expect("the model makes only well-formed records")
+}
+
+fn seat(server: ServerId, position: Position, since: Epoch) -> Seat {
+    let endpoint = Endpoint { server, key: server_key(server).public(), address: String::new() };
+    Seat { endpoint, position, since, founding_disk: (since == Epoch(1)).then(|| founding_disk(server)) }
+}
+
+pub struct Manager {
+    /// Every revision, oldest first.
+    pub groups: Vec<Verified<Group>>,
+    pub volumes: Vec<Verified<Volume>>,
+    /// The only seat that may change, until its holder reports that it is whole.
+    pub newcomer: Option<Position>,
+    pub spares: Vec<ServerId>,
+    /// How the volume's writers are attached in this generation.
+    pub access: Access,
+}
+
+impl Manager {
+    pub fn new(plan: &Plan) -> Self {
+        let (code, width) = (plan.code, plan.code.width() as u32);
+        let members = (0..width).map(|index| seat(ServerId(index), index as Position, Epoch(1))).collect();
+        let group = Group { id: GROUP, revision: 1, epoch: Epoch(1), code, members, sources: Vec::new() };
+        let volume = Volume {
+            id: VOLUME,
+            revision: 1,
+            size_bytes: plan.volume_bytes,
+            block_bytes: BLOCK_BYTES as u32,
+            code,
+            groups: vec![GROUP],
+            generation: Generation(1),
+            read_generation: Generation(1),
+            deleted: false,
+        };
+        let spares = (width..width + SPARES as u32).map(ServerId).collect();
+        Self {
+            groups: vec![sign(group)],
+            volumes: vec![sign(volume)],
+            newcomer: None,
+            spares,
+            access: plan.first_access,
+        }
+    }
+
+    pub fn group(&self) -> &Verified<Group> {
+        &self.groups[self.groups.len() - 1]
+    }
+
+    pub fn group_in(&self, epoch: Epoch) -> Option<&Verified<Group>> {
+        self.groups.iter().rfind(|group| group.epoch == epoch)
+    }
+
+    pub fn volume(&self) -> &Verified<Volume> {
+        &self.volumes[self.volumes.len() - 1]
+    }
+
+    pub fn members(&self) -> Vec<ServerId> {
+        self.group().members.iter().map(|seat| seat.endpoint.server).collect()
+    }
+
+    pub fn pass(&self, client: &NodeKey, access: Access) -> Pass {
+        let (client, generation) = (client.public(), self.volume().fence(access));
+        let id = u64::from_le_bytes([client.0[0], client.0[1], client.0[2], access as u8, generation.0 as u8, 0, 0, 0]);
+        let grant = sign(Grant { id: GrantId(id), client, volume: VOLUME, access, generation });
+        Pass { volume: self.volume().clone(), grant, groups: vec![self.group().clone()] }
+    }
+
+    pub fn next_generation(&mut self, access: Access) {
+        let old = self.volume();
+        let generation = Generation(old.generation.0 + 1);
+        self.volumes.push(sign(Volume { revision: old.revision + 1, generation, ..Volume::clone(old) }));
+        self.access = access;
+    }
+
+    pub fn replace(&mut self, position: Position, newcomer: ServerId) {
+        assert!(self.newcomer.is_none_or(|seat| seat == position), "only the newcomer may be replaced");
+        let mut group = Group::clone(self.group());
+        (group.revision, group.epoch) = (group.revision + 1, Epoch(group.epoch.0 + 1));
+        let seat = seat(newcomer, position, group.epoch);
+        group.sources.push(std::mem::replace(&mut group.members[usize::from(position)], seat));
+        self.spares.retain(|&spare| spare != newcomer);
+        self.newcomer = Some(position);
+        self.groups.push(sign(group));
+    }
+
+    pub fn drop_sources(&mut self) {
+        let mut group = Group::clone(self.group());
+        group.revision += 1;
+        self.spares.extend(group.sources.drain(..).map(|seat| seat.endpoint.server));
+        self.groups.push(sign(group));
+    }
+}

@@ -1,0 +1,97 @@
+//! Counts of rare events, which show that the scenarios bite.
+
+use std::fmt;
+
+macro_rules! marks {
+    ($($name:ident: $text:literal,)*) => {
+        /// Something that happened in a run.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Mark {
+            $(#[doc = $text] $name,)*
+        }
+
+        impl Mark {
+            /// Every mark, with what it means.
+            pub const ALL: &[(Self, &str)] = &[$((Self::$name, $text),)*];
+        }
+    };
+}
+
+marks! {
+    Read: "a read ended",
+    Write: "a write ended",
+    Patch: "a write of part of a block ended",
+    Trim: "a trim ended",
+    Hole: "a block was reported as a hole",
+    Scan: "a member answered a scan",
+    SlowRead: "a read took more than one round",
+    ReaderFinished: "a client asked members to vouch",
+    Restamped: "a writer gave an attempt up for another",
+    FarStamp: "a member refused a far stamp",
+    FullRefusal: "a write failed on full disks",
+    VoidedTags: "a member refused tags of a voided term",
+    ForgedTags: "a member refused forged tags",
+    DeadWriteRead: "a read returned the write of a host that had crashed",
+    LyingWriteRead: "a read returned a lying client's write",
+    JunkHashRebuilt: "a member served a piece with the true hash list",
+    Swept: "a member swept a version",
+    Rebuilt: "a member rebuilt a piece",
+    Takeover: "a new holder fenced the old ones",
+    Deposed: "a host learned that it was deposed",
+    Settled: "a holder wrote a block back",
+    OverwrittenAfterRead: "a holder wrote back over a deposed write that another client had read",
+    Restart: "a server restarted",
+    TornWrites: "a crash lost unsynced changes",
+    PowerCut: "every server crashed at once",
+    OldDisk: "a server came back with an old disk",
+    EmptyDisk: "a server came back with an empty disk",
+    Rot: "a piece or a record rotted",
+    Death: "a server died for good",
+    AnswerOutlivedDisk: "an answer arrived after its sender had lost its disk",
+    Replacement: "a member was replaced",
+    SecondReplacement: "a member was replaced after an earlier newcomer was whole",
+    LiarJoined: "the newcomer was a liar",
+    Rejoined: "the newcomer was a former member",
+    SourcesDropped: "the sources were dropped",
+    OldMap: "a client with an old map was sent on",
+    LiarAccused: "a liar was accused",
+    BeyondBound: "the run had more than f faults",
+    Stalled: "a call stalled, with more than f faults",
+    Healed: "every correct member became whole",
+}
+
+/// How often each mark was reached.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Marks([u64; Mark::ALL.len()]);
+
+impl Default for Marks {
+    fn default() -> Self {
+        Self([0; Mark::ALL.len()])
+    }
+}
+
+impl Marks {
+    pub(crate) fn note(&mut self, mark: Mark) {
+        self.0[mark as usize] += 1;
+    }
+
+    pub(crate) fn note_if(&mut self, happened: bool, mark: Mark) {
+        self.0[mark as usize] += u64::from(happened);
+    }
+
+    /// The count for one mark.
+    pub fn count(&self, mark: Mark) -> u64 {
+        self.0[mark as usize]
+    }
+
+    /// Counts one more for each mark that `run` reached at all.
+    pub(crate) fn add_run(&mut self, run: &Self) {
+        self.0.iter_mut().zip(run.0).for_each(|(runs, count)| *runs += count.min(1));
+    }
+}
+
+impl fmt::Display for Marks {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        Mark::ALL.iter().try_for_each(|(mark, text)| writeln!(out, "{:>10}  {text}", self.count(*mark)))
+    }
+}

@@ -1,0 +1,193 @@
+//! A network that authenticates, and promises nothing else.
+
+use std::fmt;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
+
+use bytes::Bytes;
+use stonework_map::ServerId;
+use stonework_protocol::wire::{Answer, Ask, Message};
+
+use crate::dice::Dice;
+use crate::plan::Plan;
+
+/// Anything that sends or receives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Node {
+    /// Correct or lying.
+    Server(ServerId),
+    /// One life of a correct client.
+    Host(usize),
+    /// The lying client.
+    LyingWriter,
+}
+
+impl fmt::Display for Node {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Server(server) => write!(out, "server {server}"),
+            Self::Host(host) => write!(out, "host {host}"),
+            Self::LyingWriter => write!(out, "lying writer"),
+        }
+    }
+}
+
+/// What a request asks, or what was asked of a response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[allow(missing_docs, reason = "they are the kinds of `Ask`")]
+pub enum Kind {
+    Show,
+    Prepare,
+    Commit,
+    Vouch,
+    Read,
+    Fetch,
+    Scan,
+    Void,
+    Survey,
+    List,
+    /// Of a refusal, whatever was asked.
+    Refusal,
+}
+
+impl Kind {
+    pub(crate) fn of_ask(ask: &Ask) -> Self {
+        match ask {
+            Ask::Show(_) => Self::Show,
+            Ask::Prepare { .. } => Self::Prepare,
+            Ask::Commit { .. } => Self::Commit,
+            Ask::Vouch { .. } => Self::Vouch,
+            Ask::Read { .. } => Self::Read,
+            Ask::Fetch { .. } => Self::Fetch,
+            Ask::Scan { .. } => Self::Scan,
+            Ask::Void { .. } => Self::Void,
+            Ask::Survey { .. } => Self::Survey,
+            Ask::List { .. } => Self::List,
+        }
+    }
+
+    pub(crate) fn of_answer(answer: &Answer) -> Self {
+        match answer {
+            Answer::Shown => Self::Show,
+            Answer::Tags { .. } => Self::Prepare,
+            Answer::Committed { .. } => Self::Commit,
+            Answer::Reports { .. } => Self::Read,
+            Answer::Fetched { .. } => Self::Fetch,
+            Answer::Scanned { .. } => Self::Scan,
+            Answer::Voided { .. } => Self::Void,
+            Answer::Surveyed { .. } => Self::Survey,
+            Answer::Listed(_) => Self::List,
+            Answer::Refused(_) => Self::Refusal,
+        }
+    }
+}
+
+/// One life of a node, which is what an answer is addressed to: links to a restarted process are new.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Link {
+    pub node: Node,
+    pub life: u32,
+}
+
+impl Link {
+    pub fn number(self) -> u64 {
+        let (kind, index) = match self.node {
+            Node::Server(server) => (0, server.0.into()),
+            Node::Host(host) => (1, host as u64),
+            Node::LyingWriter => (2, 0),
+        };
+        u64::from(self.life) << 32 | index << 2 | kind
+    }
+
+    pub fn from_number(number: u64) -> Self {
+        let index = number as u32 >> 2;
+        let node = [Node::Server(ServerId(index)), Node::Host(index as usize), Node::LyingWriter][number as usize & 3];
+        Self { node, life: (number >> 32) as u32 }
+    }
+}
+
+/// What can be told of a message without opening it.
+#[derive(Clone, Copy, Debug)]
+pub struct Envelope {
+    /// Who sent the request.
+    pub asker: Link,
+    /// Who was asked.
+    pub server: ServerId,
+    /// Or else it is the response.
+    pub is_request: bool,
+    /// What it is about.
+    pub kind: Kind,
+    pub(crate) task: u64,
+    /// How often the answering server had lost its disk.
+    pub(crate) disk_losses: u32,
+}
+
+impl Envelope {
+    fn ends(&self) -> (Node, Node) {
+        let (asker, server) = (self.asker.node, Node::Server(self.server));
+        if self.is_request { (asker, server) } else { (server, asker) }
+    }
+}
+
+#[derive(Clone)]
+pub struct Packet {
+    pub envelope: Envelope,
+    pub frame: Bytes,
+}
+
+pub fn frame(message: impl Message) -> Bytes {
+    let mut frame = Vec::with_capacity(256);
+    let pieces = message.encode(&mut frame);
+    frame.extend_from_slice(&pieces);
+    frame.into()
+}
+
+/// Loses what one side sends to the other, and unless it is one-way what comes back.
+pub struct Partition {
+    pub side: Vec<Node>,
+    pub loses_outgoing: bool,
+    pub loses_incoming: bool,
+}
+
+pub struct Network {
+    dice: Dice,
+    /// Decides which links are slow.
+    pub weather: u64,
+    pub is_calm: bool,
+    pub partition: Option<Partition>,
+}
+
+impl Network {
+    pub fn new(mut dice: Dice) -> Self {
+        Self { weather: u64::from_le_bytes(dice.bytes()), dice, is_calm: true, partition: None }
+    }
+
+    /// How long each copy of a message takes. The liars' own links are as good as they could wish.
+    pub fn delays(&mut self, plan: &Plan, envelope: &Envelope, has_liar: bool) -> [Option<Duration>; 2] {
+        if self.is_calm {
+            return [Some(plan.unit / 2), None];
+        }
+        if has_liar {
+            return [Some(self.dice.wait(plan.unit / 2)), None];
+        }
+        let (from, to) = envelope.ends();
+        let is_cut =
+            self.partition.as_ref().is_some_and(|cut| match (cut.side.contains(&from), cut.side.contains(&to)) {
+                (true, false) => cut.loses_outgoing,
+                (false, true) => cut.loses_incoming,
+                _ => false,
+            });
+        if is_cut || self.dice.chance(plan.loss) {
+            return [None, None];
+        }
+        // Each of a host's calls meets its own weather, so that a retry is no quicker than what it repeats.
+        let call = matches!(envelope.asker.node, Node::Host(_)).then_some(envelope.task);
+        let mut hasher = DefaultHasher::new();
+        (self.weather, from, to, envelope.kind, envelope.is_request, call).hash(&mut hasher);
+        let slowness = plan.slowness[hasher.finish() as usize % plan.slowness.len()];
+        // Records mostly arrive before the requests that rest on them, as they do on a real link.
+        let is_prompt = envelope.kind == Kind::Show && self.dice.chance(0.7);
+        let delay = if is_prompt { Duration::ZERO } else { self.dice.wait(plan.unit * slowness) };
+        [Some(delay), self.dice.chance(plan.duplication).then(|| self.dice.wait(plan.unit * 50))]
+    }
+}

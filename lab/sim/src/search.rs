@@ -1,0 +1,75 @@
+//! Running one seed, and many at once.
+
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use stonework_map::Code;
+
+use crate::checks::Violation;
+use crate::dice::Dice;
+use crate::marks::Marks;
+use crate::plan::Plan;
+use crate::world::World;
+
+/// The failures that a search lists before it gives up.
+const MAX_FAILURES: usize = 1000;
+
+/// What came of one seed.
+#[derive(Clone, Debug)]
+pub struct Outcome {
+    /// The first thing that went wrong.
+    pub violation: Option<Violation>,
+    /// What the run reached.
+    pub marks: Marks,
+    /// Sums up every message and its time.
+    pub digest: u64,
+}
+
+/// What came of many seeds.
+#[derive(Clone, Debug, Default)]
+pub struct Summary {
+    /// How many were run.
+    pub runs: u64,
+    /// In how many each mark was reached.
+    pub marks: Marks,
+    /// In order of seed.
+    pub failures: Vec<(u64, Violation)>,
+}
+
+/// Runs one seed. A trace goes to standard output, and changes nothing.
+pub fn simulate(code: Code, seed: u64, is_traced: bool) -> Outcome {
+    let played = catch_unwind(AssertUnwindSafe(|| {
+        let mut dice = Dice::new(seed);
+        let mut world = World::new(Plan::draw(code, &mut dice), dice, is_traced);
+        world.play();
+        Outcome { violation: world.violation, marks: world.marks, digest: world.digest }
+    }));
+    played.unwrap_or_else(|panic| {
+        let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        let violation = Some(Violation::Panic(message.unwrap_or_default().to_owned()));
+        Outcome { violation, marks: Marks::default(), digest: 0 }
+    })
+}
+
+/// Runs `seeds` in order on `threads` threads. Unless it is to keep going, it starts none after one has failed.
+pub fn search(code: Code, seeds: Range<u64>, threads: usize, keep_going: bool) -> Summary {
+    let (next, summary) = (AtomicU64::new(seeds.start), Mutex::new(Summary::default()));
+    let work = || {
+        while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed)) {
+            let Outcome { violation, marks, .. } = simulate(code, seed, false);
+            let mut summary = summary.lock().expect("nothing panics under this lock");
+            summary.runs += 1;
+            summary.marks.add_run(&marks);
+            summary.failures.extend(violation.map(|violation| (seed, violation)));
+            if summary.failures.len() >= if keep_going { MAX_FAILURES } else { 1 } {
+                return;
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
+    let mut summary = summary.into_inner().expect("nothing panics under this lock");
+    summary.failures.sort_by_key(|(seed, _)| *seed);
+    summary
+}

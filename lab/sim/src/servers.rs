@@ -1,0 +1,248 @@
+//! Correct servers: the real [`Member`], driven as the real server drives it.
+
+use std::time::Duration;
+
+use stonework_map::{DiskId, ServerId};
+use stonework_protocol::member::{Caller, GroupStatus, Member, Output, Standing};
+use stonework_protocol::storage::{Sequence, Storage};
+use stonework_protocol::wire::Request;
+use stonework_protocol::{Clock, Time};
+
+use crate::disk::Disk;
+use crate::manager::{founding_disk, host_key, lying_writer_key, manager_key, server_key};
+use crate::marks::Mark;
+use crate::network::{Link, Node};
+use crate::world::{Event, World};
+
+/// The old copies of its disk that a server may be rolled back to.
+const MAX_SNAPSHOTS: usize = 24;
+
+enum Process {
+    Up(Box<Member<Disk>>),
+    Down(Box<Disk>),
+    /// For good.
+    Dead,
+}
+
+pub struct Server {
+    id: ServerId,
+    process: Process,
+    /// Counts its crashes.
+    pub life: u32,
+    pub disk_losses: u32,
+    pub skew_ns: i64,
+    alarm: Option<Time>,
+    is_syncing: bool,
+    pub snapshots: Vec<Disk>,
+}
+
+impl Server {
+    pub fn new(id: ServerId, skew_ns: i64) -> Self {
+        let disk = Disk::new(founding_disk(id));
+        let (snapshots, process) = (vec![disk.clone()], Process::Down(Box::new(disk)));
+        Self { id, process, life: 0, disk_losses: 0, skew_ns, alarm: None, is_syncing: false, snapshots }
+    }
+
+    pub fn link(&self) -> Link {
+        Link { node: Node::Server(self.id), life: self.life }
+    }
+
+    pub fn member(&mut self) -> Option<&mut Member<Disk>> {
+        match &mut self.process {
+            Process::Up(member) => Some(member),
+            Process::Down(_) | Process::Dead => None,
+        }
+    }
+
+    /// `None` once it is dead.
+    pub fn disk(&mut self) -> Option<&mut Disk> {
+        match &mut self.process {
+            Process::Up(member) => Some(member.storage()),
+            Process::Down(disk) => Some(disk),
+            Process::Dead => None,
+        }
+    }
+
+    pub fn is_dead(&self) -> bool {
+        matches!(self.process, Process::Dead)
+    }
+
+    pub fn status(&mut self) -> Option<GroupStatus> {
+        self.member()?.groups().pop()
+    }
+}
+
+impl World {
+    pub fn server(&mut self, id: ServerId) -> &mut Server {
+        &mut self.servers[id.0 as usize]
+    }
+
+    /// Those that neither lie nor have died, seated or not.
+    pub fn correct_servers(&self) -> Vec<ServerId> {
+        let is_correct = |server: &&Server| !server.is_dead() && !self.liars.includes(Node::Server(server.id));
+        self.servers.iter().filter(is_correct).map(|server| server.id).collect()
+    }
+
+    pub fn correct_members(&self) -> Vec<ServerId> {
+        let mut servers = self.correct_servers();
+        servers.retain(|&server| self.manager.group().position_of(server).is_some());
+        servers
+    }
+
+    /// Whether the server says that it has come this far, in the current epoch.
+    pub fn has_reached(&mut self, server: ServerId, standing: Standing) -> bool {
+        let epoch = self.manager.group().epoch;
+        self.server(server).status().is_some_and(|status| status.epoch == epoch && status.standing >= standing)
+    }
+
+    pub fn found_group(&mut self) {
+        self.correct_servers().into_iter().for_each(|server| self.start_server(server));
+        for server in self.correct_members() {
+            self.schedule(Duration::ZERO, Event::Group(server, self.manager.group().clone()));
+        }
+    }
+
+    pub fn start_server(&mut self, id: ServerId) {
+        let (seed, settings) = (self.dice.bytes(), self.plan.settings.clone());
+        let clock = self.clock(self.servers[id.0 as usize].skew_ns);
+        let server = self.server(id);
+        let disk = match std::mem::replace(&mut server.process, Process::Dead) {
+            Process::Down(disk) => *disk,
+            other => return server.process = other,
+        };
+        let member = Member::new(disk, server_key(id).clone(), manager_key().public(), settings, seed, clock);
+        server.process = Process::Up(Box::new(member));
+        if server.life > 0 {
+            self.note(|_| format!("server {id} starts"));
+            self.marks.note(Mark::Restart);
+            self.tell_hosts_of_link(id, true);
+        }
+        self.advance_server(id);
+    }
+
+    pub fn start_if_down(&mut self, link: Link) {
+        if let Node::Server(id) = link.node
+            && self.server(id).life == link.life
+        {
+            self.start_server(id);
+        }
+    }
+
+    pub fn crash_server(&mut self, id: ServerId) {
+        self.count_work(id);
+        let server = &mut self.servers[id.0 as usize];
+        let mut disk = match std::mem::replace(&mut server.process, Process::Dead) {
+            Process::Up(member) => member.into_storage(),
+            other => return server.process = other,
+        };
+        self.marks.note_if(disk.crash(&mut self.dice), Mark::TornWrites);
+        (server.life, server.alarm, server.is_syncing) = (server.life + 1, None, false);
+        server.process = Process::Down(Box::new(disk));
+        self.note(|_| format!("server {id} crashes"));
+        self.tell_hosts_of_link(id, false);
+    }
+
+    pub fn kill_server(&mut self, id: ServerId) {
+        self.crash_server(id);
+        self.server(id).process = Process::Dead;
+        self.note(|_| format!("server {id} is dead for good"));
+        self.marks.note(Mark::Death);
+    }
+
+    /// Crashes the server and gives it another disk: a copy of an old one, or else an empty one.
+    pub fn swap_disk(&mut self, id: ServerId, snapshot: Option<Disk>) {
+        self.crash_server(id);
+        self.note(|_| format!("server {id} gets an {} disk", if snapshot.is_some() { "old" } else { "empty" }));
+        self.marks.note(if snapshot.is_some() { Mark::OldDisk } else { Mark::EmptyDisk });
+        let disk = snapshot.unwrap_or_else(|| Disk::new(DiskId(u64::from_le_bytes(self.dice.bytes()))));
+        self.ledger.has_lost_data = true;
+        let server = self.server(id);
+        server.disk_losses += 1;
+        server.process = Process::Down(Box::new(disk));
+    }
+
+    pub fn count_work(&mut self, id: ServerId) {
+        let Some(counters) = self.server(id).member().map(|member| member.counters()) else { return };
+        self.marks.note_if(counters.swept_versions > 0, Mark::Swept);
+        self.marks.note_if(counters.rebuilt_pieces > 0, Mark::Rebuilt);
+    }
+
+    pub fn serve(&mut self, id: ServerId, asker: Link, request: Request) {
+        let key = match asker.node {
+            Node::Server(peer) => server_key(peer),
+            Node::Host(host) => host_key(host),
+            Node::LyingWriter => lying_writer_key(),
+        };
+        let caller = Caller { key: key.public(), link: asker.number() };
+        self.tell_server(id, |member, clock| member.handle_request(caller, request, clock));
+    }
+
+    /// Gives the member an input, if it is up. Now and then it gathers a few before it advances.
+    pub fn tell_server(&mut self, id: ServerId, input: impl FnOnce(&mut Member<Disk>, Clock)) {
+        let clock = self.clock(self.servers[id.0 as usize].skew_ns);
+        let Some(member) = self.server(id).member() else { return };
+        input(member, clock);
+        if self.network.is_calm || self.dice.chance(0.85) {
+            return self.advance_server(id);
+        }
+        let (link, alarm) = (self.server(id).link(), self.server(id).alarm);
+        self.server(id).alarm = self.set_alarm(link, alarm, Some(self.now + self.plan.unit / 3));
+    }
+
+    pub fn wake_server(&mut self, link: Link) {
+        let now = self.now;
+        if let Node::Server(id) = link.node
+            && self.server(id).life == link.life
+            && self.server(id).alarm.is_some_and(|alarm| alarm <= now)
+        {
+            self.advance_server(id);
+        }
+    }
+
+    pub fn scrub(&mut self, id: ServerId) {
+        self.tell_server(id, |member, _| member.storage().scrub());
+    }
+
+    fn advance_server(&mut self, id: ServerId) {
+        let clock = self.clock(self.servers[id.0 as usize].skew_ns);
+        if let Some(member) = self.server(id).member() {
+            member.advance(clock);
+            self.drain_server(id);
+        }
+    }
+
+    pub fn sync_server(&mut self, link: Link, through: Sequence) {
+        let Node::Server(id) = link.node else { return };
+        let server = &mut self.servers[id.0 as usize];
+        let (Process::Up(member), true) = (&mut server.process, server.life == link.life) else { return };
+        member.storage().sync(through);
+        server.is_syncing = false;
+        if self.plan.amnesia > 0.0 && server.snapshots.len() < MAX_SNAPSHOTS && self.dice.chance(0.3) {
+            server.snapshots.push(member.storage().snapshot());
+        }
+        self.check_disks();
+        self.drain_server(id);
+    }
+
+    fn drain_server(&mut self, id: ServerId) {
+        let link = self.server(id).link();
+        while let Some(output) = self.server(id).member().and_then(Member::poll_output) {
+            match output {
+                Output::Respond(asker, response) => self.send_response(id, Link::from_number(asker), response),
+                Output::Ask(peer, request) => self.send_request(link, peer, request),
+                Output::Accused(accusation) => self.check_accusation(link.node, accusation),
+            }
+        }
+        let server = self.server(id);
+        let (alarm, is_syncing) = (server.alarm, server.is_syncing);
+        let Some(member) = server.member() else { return };
+        let (written, durable, due) = (member.storage().written(), member.storage().durable(), member.poll_timeout());
+        if written > durable && !is_syncing {
+            let units = if self.network.is_calm { 0 } else { self.dice.pick(self.plan.sync_units) };
+            let delay = self.dice.wait(self.plan.unit * units);
+            self.server(id).is_syncing = true;
+            self.schedule(delay, Event::Sync(link, written));
+        }
+        self.server(id).alarm = self.set_alarm(link, alarm, due);
+    }
+}

@@ -1,0 +1,342 @@
+//! The simulated world, driven by hand, so that a test reads as a story.
+//!
+//! Nothing goes wrong unless the story says so. Every check of a random run applies, and fails the test.
+//!
+//! ```
+//! use stonework_lab_sim::story::Group;
+//!
+//! let mut group = Group::new("4+2");
+//! group.write();
+//! let new = group.start_write().commit_only_at([0, 1]).crash();
+//! group.silence(5);
+//! assert_eq!(group.read(), new);
+//! ```
+
+use std::time::Duration;
+
+use bytes::Bytes;
+pub use stonework_client::disk::Error;
+use stonework_client::disk::Reply;
+pub use stonework_lab_history::Value;
+pub use stonework_map::Access;
+use stonework_map::{BlockId, Generation, Grant, GrantId, Pass, Position, ServerId, Volume, VolumeId};
+use stonework_protocol::member::{Counters, Settings};
+use stonework_protocol::wire::{Answer, Ask, Papers, Request, RequestId};
+use stonework_protocol::{Offence, Rank, RunVersion, Secret, Version};
+
+use crate::contents::{self, HALF_BYTES};
+use crate::dice::Dice;
+use crate::disk::Disk;
+use crate::faults::Faults;
+use crate::hosts::{Call, Verb};
+pub use crate::liars::writer::Flaws;
+use crate::manager::{GROUP, lying_writer_key, sign};
+use crate::marks::Mark;
+use crate::network::Link;
+pub use crate::network::{Envelope, Kind, Node};
+use crate::plan::{BLOCK_BYTES, Plan};
+use crate::world::{Event, World};
+
+/// How long a story waits for a call.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// Long enough for a few round trips, and too short for any timer.
+const MOMENT: Duration = Duration::from_millis(5);
+
+/// One group, with one block in use. Servers go by their ids, which at first are their positions.
+pub struct Group {
+    world: World,
+    faults: Faults,
+}
+
+/// A correct client.
+#[derive(Clone, Copy, Debug)]
+pub struct Host(usize);
+
+/// Somebody who sends requests by hand, under the lying client's key or a server's.
+#[derive(Clone, Debug)]
+pub struct Visitor {
+    node: Node,
+    pass: Option<Pass>,
+}
+
+/// A write whose messages are all still on their way.
+pub struct Writing<'a> {
+    group: &'a mut Group,
+    host: Host,
+    value: Value,
+}
+
+impl Group {
+    /// A group that has been founded, and is whole.
+    pub fn new(code: &str) -> Self {
+        Self::with_settings(code, Settings::default())
+    }
+
+    /// The same, with members that have these settings.
+    pub fn with_settings(code: &str, settings: Settings) -> Self {
+        let plan = Plan { settings, ..Plan::quiet(code.parse().expect("the story names a code that is offered")) };
+        let is_traced = std::env::var_os("STONEWORK_TRACE").is_some();
+        let mut group = Self { world: World::new(plan, Dice::new(0), is_traced), faults: Faults::default() };
+        group.wait_until_whole();
+        group
+    }
+
+    /// The block that the story is about.
+    pub fn block(&self) -> BlockId {
+        self.world.plan.blocks[0]
+    }
+
+    /// A new client, once it is ready. An exclusive one takes the volume over.
+    pub fn attach(&mut self, access: Access) -> Host {
+        let host = if access == Access::Exclusive { self.world.take_over() } else { self.world.add_host(access) };
+        self.wait(MOMENT);
+        Host(host)
+    }
+
+    /// Sets a client's wall clock this many seconds off.
+    pub fn skew(&mut self, host: Host, seconds: i64) {
+        self.world.hosts[host.0].skew_ns = seconds * 1_000_000_000;
+    }
+
+    /// Writes a new value through a new client.
+    pub fn write(&mut self) -> Value {
+        let host = self.attach(Access::Shared);
+        self.write_as(host).expect("the write is acknowledged")
+    }
+
+    /// Reads through a new client.
+    pub fn read(&mut self) -> Value {
+        let host = self.attach(Access::ReadOnly);
+        self.read_as(host)
+    }
+
+    /// Writes a new value.
+    pub fn write_as(&mut self, host: Host) -> Result<Value, Error> {
+        let value = self.begin_write(host);
+        self.end(host).map(|_| value)
+    }
+
+    /// Reads the block.
+    pub fn read_as(&mut self, host: Host) -> Value {
+        self.world.start_call(host.0, Call::on(Verb::Read, self.block()));
+        match self.end(host) {
+            Ok(Reply::Read { data, .. }) => contents::value_of(&data.into_bytes()[..HALF_BYTES], 0),
+            other => panic!("the read ended with {other:?}"),
+        }
+    }
+
+    /// Starts a write, and does not wait for it.
+    pub fn begin_write(&mut self, host: Host) -> Value {
+        Value::Written(self.world.start_call(host.0, Call::on(Verb::Write, self.block())))
+    }
+
+    /// Waits for the client's call.
+    pub fn end(&mut self, host: Host) -> Result<Reply, Error> {
+        let has_ended = self.world.run_until(PATIENCE, |world| world.hosts[host.0].open_calls() == 0);
+        self.check();
+        assert!(has_ended, "the call never ended");
+        self.world.hosts[host.0].last_result.take().expect("the client has made a call")
+    }
+
+    /// Starts a write through a new client, for the story to interfere with.
+    pub fn start_write(&mut self) -> Writing<'_> {
+        let host = self.attach(Access::Shared);
+        let value = self.begin_write(host);
+        Writing { group: self, host, value }
+    }
+
+    /// The rounds that the client's calls have taken so far, as the network sees them.
+    pub fn rounds(&self, host: Host) -> u64 {
+        self.world.hosts[host.0].volleys()
+    }
+
+    /// Loses every message that `is_lost` picks, until [`Group::heal`].
+    pub fn lose(&mut self, is_lost: impl Fn(&Envelope) -> bool + 'static) {
+        self.world.filters.push(Box::new(is_lost));
+    }
+
+    /// Cuts a server off from everybody.
+    pub fn silence(&mut self, server: u32) {
+        self.lose(move |message| message.server.0 == server || message.asker.node == Node::Server(ServerId(server)));
+    }
+
+    /// Stops losing messages.
+    pub fn heal(&mut self) {
+        self.world.filters.clear();
+    }
+
+    /// Lets time pass.
+    pub fn wait(&mut self, span: Duration) {
+        self.world.run_for(span);
+        self.check();
+    }
+
+    /// Has every correct member compare itself with its peers, and waits until all lack nothing.
+    pub fn wait_until_whole(&mut self) {
+        self.world.run_for(MOMENT);
+        self.world.order_check(&mut self.faults);
+        let check = self.faults.check;
+        self.world.run_until(PATIENCE, |world| world.why_not_whole(check).is_none());
+        self.check();
+        assert_eq!(self.world.why_not_whole(check), None);
+    }
+
+    /// Crashes a server, and starts it again on its own disk. The crash brings back every piece that it can.
+    pub fn restart(&mut self, server: u32) {
+        self.world.crash_server(ServerId(server));
+        self.disk(server).bring_back(|| true);
+        self.world.start_server(ServerId(server));
+    }
+
+    /// A copy of a server's disk.
+    pub fn snapshot(&mut self, server: u32) -> Disk {
+        self.disk(server).snapshot()
+    }
+
+    /// Restarts a server on a copy of an old disk, or on an empty one.
+    pub fn swap_disk(&mut self, server: u32, snapshot: Option<Disk>) {
+        self.world.swap_disk(ServerId(server), snapshot);
+        self.world.start_server(ServerId(server));
+        self.world.schedule(Duration::ZERO, Event::Group(ServerId(server), self.world.manager.group().clone()));
+    }
+
+    /// Gives a seat to `newcomer`, waits until the group is whole, and drops the source.
+    pub fn replace(&mut self, position: Position, newcomer: u32) {
+        self.world.replace(position, ServerId(newcomer));
+        self.wait(MOMENT);
+        self.wait_until_whole();
+        self.world.manage();
+    }
+
+    /// The server's counts.
+    pub fn counters(&mut self, server: u32) -> Counters {
+        self.world.server(ServerId(server)).member().expect("the server is up").counters()
+    }
+
+    /// The version that the server has committed.
+    pub fn committed(&mut self, server: u32) -> Option<Version> {
+        self.world.holding(ServerId(server), self.block()).0
+    }
+
+    /// How many pieces the server's disk has, of any version.
+    pub fn pieces(&mut self, server: u32) -> usize {
+        self.disk(server).shown().piece_count()
+    }
+
+    /// How often something has happened.
+    pub fn count(&self, mark: Mark) -> u64 {
+        self.world.marks.count(mark)
+    }
+
+    /// Whether anybody has been accused of this.
+    pub fn has_seen(&self, offence: Offence) -> bool {
+        self.world.ledger.accusations.iter().any(|accusation| accusation.offence == offence)
+    }
+
+    /// The rank of a write by a client whose clock is this many seconds off.
+    pub fn rank_in(&self, seconds: i64) -> Rank {
+        Rank { generation: Generation(1), stamp: self.world.clock(seconds * 1_000_000_000).wall_ns }
+    }
+
+    /// Round one of a lying client's write. Returns its version, and the value whose fingerprints it sealed.
+    pub fn lying_write(&mut self, rank: Rank, flaws: Flaws) -> (RunVersion, Value) {
+        let (version, number) = self.world.lying_write(self.block(), rank, flaws);
+        self.wait(MOMENT);
+        (version, Value::Written(number))
+    }
+
+    /// The lying client sends a Commit, with every tag that was ever given for the version and those of the liars.
+    pub fn lying_commit(&mut self, version: &RunVersion, server: u32) -> Answer {
+        let group = self.world.manager.group().clone();
+        let commit = self.world.commit_with_tags(version.clone(), &group, ServerId(server), true);
+        self.ask(&Visitor { node: Node::LyingWriter, pass: Some(self.world.lying_pass()) }, server, commit)
+    }
+
+    /// Hands a server to the liars, who use its key by hand and answer nothing.
+    pub fn compromise(&mut self, server: u32) -> Visitor {
+        self.world.crash_server(ServerId(server));
+        self.world.liars.servers.push(ServerId(server));
+        self.world.liars.is_silent = true;
+        Visitor { node: Node::Server(ServerId(server)), pass: None }
+    }
+
+    /// A client with a true grant, of the current generation.
+    pub fn visitor(&self, access: Access) -> Visitor {
+        Visitor { node: Node::LyingWriter, pass: Some(self.world.manager.pass(lying_writer_key(), access)) }
+    }
+
+    /// A client with a true grant to write another volume of the same group.
+    pub fn other_tenant(&self) -> Visitor {
+        let Pass { volume, grant, groups } = self.world.manager.pass(lying_writer_key(), Access::Shared);
+        let volume = sign(Volume { id: VolumeId(2), ..Volume::clone(&volume) });
+        let grant = sign(Grant { id: GrantId(2), volume: volume.id, ..Grant::clone(&grant) });
+        Visitor { node: Node::LyingWriter, pass: Some(Pass { volume, grant, groups }) }
+    }
+
+    /// `visitor`, under the grant of a correct client, which is not for its key.
+    pub fn with_stolen_grant(&self, visitor: &Visitor, victim: Host) -> Visitor {
+        let pass = self.world.manager.pass(crate::manager::host_key(victim.0), self.world.hosts[victim.0].access);
+        Visitor { node: visitor.node, pass: Some(pass) }
+    }
+
+    /// A faultless Prepare of a new value, for the server at `position`.
+    pub fn prepare(&mut self, position: Position) -> Ask {
+        let number = self.world.ledger.take_numbers(1);
+        let mut sealed = self.world.plan.code.seal(BLOCK_BYTES, &contents::block(number));
+        let (lock, pieces) = (Secret([number as u8; 16]).lock(), sealed.pieces.swap_remove(position.into()));
+        let version = RunVersion { first: self.block(), rank: self.rank_in(0), lock, digests: sealed.digests };
+        Ask::Prepare { version, pieces: Bytes::from(pieces) }
+    }
+
+    /// Shows a server the visitor's records, asks it something, and returns the answer.
+    pub fn ask(&mut self, visitor: &Visitor, server: u32, ask: Ask) -> Answer {
+        let (group, pass) = (self.world.manager.group().clone(), visitor.pass.as_ref());
+        let volume = Some(pass.map_or(self.world.manager.volume(), |pass| &pass.volume).signed().clone());
+        let papers = Papers { group: group.signed().clone(), volume, grant: pass.map(|it| it.grant.signed().clone()) };
+        for (step, ask) in (0..).zip([Ask::Show(Box::new(papers)), ask]) {
+            let (id, grant) = (RequestId { task: u64::MAX, step }, pass.map(|pass| pass.grant.id));
+            let request = Request { id, group: GROUP, epoch: group.epoch, grant, ask };
+            self.world.last_answer_to_liar = None;
+            self.world.send_request(Link { node: visitor.node, life: 0 }, ServerId(server), request);
+            self.wait(MOMENT);
+        }
+        self.world.last_answer_to_liar.take().expect("the server answers")
+    }
+
+    fn disk(&mut self, server: u32) -> &mut Disk {
+        self.world.server(ServerId(server)).disk().expect("no server dies in a story")
+    }
+
+    fn check(&self) {
+        if let Some(violation) = &self.world.violation {
+            panic!("{violation}");
+        }
+    }
+}
+
+impl Drop for Group {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            (0..self.world.hosts.len()).for_each(|host| self.world.crash_host(host));
+            self.world.check_history();
+            self.check();
+        }
+    }
+}
+
+impl Writing<'_> {
+    /// Round one goes through, and the Commit reaches only these servers.
+    pub fn commit_only_at(self, servers: impl IntoIterator<Item = u32>) -> Self {
+        let (writer, servers) = (Node::Host(self.host.0), Vec::from_iter(servers));
+        self.group
+            .lose(move |it| it.asker.node == writer && it.kind == Kind::Commit && !servers.contains(&it.server.0));
+        self.group.wait(MOMENT);
+        self
+    }
+
+    /// The writer dies. Returns what it was writing.
+    pub fn crash(self) -> Value {
+        self.group.world.crash_host(self.host.0);
+        self.value
+    }
+}

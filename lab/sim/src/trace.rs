@@ -1,0 +1,113 @@
+//! Messages in a few words each, for the trace of a replayed seed.
+
+use stonework_map::BlockId;
+use stonework_protocol::wire::{Answer, Ask, Refusal, Request, RequestId, Response, SurveyEntry};
+use stonework_protocol::{Lock, Rank, RunVersion, Starts, Term, Version};
+
+use crate::hosts::Call;
+
+fn list<T>(items: impl IntoIterator<Item = T>, describe: impl Fn(T) -> String) -> String {
+    format!("[{}]", items.into_iter().map(describe).collect::<Vec<_>>().join(", "))
+}
+
+fn id(id: RequestId) -> String {
+    format!("#{:04x}.{:x}", id.task & 0xffff, id.step)
+}
+
+fn block(block: &BlockId) -> String {
+    format!("{}.{}", block.extent.index, block.index)
+}
+
+fn rank(rank: Rank) -> String {
+    format!("g{}s{}", rank.generation, rank.stamp.wrapping_sub(1_700_000_000_000_000_000) as i64)
+}
+
+fn attempt(of: Rank, lock: Lock) -> String {
+    format!("{}/{:02x}{:02x}", rank(of), lock.0[0], lock.0[1])
+}
+
+pub fn version(version: &Version) -> String {
+    match *version {
+        Version::UNWRITTEN => "unwritten".to_owned(),
+        _ => attempt(version.rank, version.lock) + if version.is_empty() { " trim" } else { "" },
+    }
+}
+
+fn run_version(version: &RunVersion) -> String {
+    format!("{}+{} {}", block(&version.first), version.digests.len(), attempt(version.rank, version.lock))
+}
+
+fn term(term: Term) -> String {
+    format!("t{}.{}", term.start, term.sweep)
+}
+
+fn starts(starts: &Starts) -> String {
+    list(&starts.0, |&start| if start == Starts::UNKNOWN { "?".to_owned() } else { start.to_string() })
+}
+
+pub fn call(call: &Call) -> String {
+    let half = call.half.map(|half| format!(" half {half}")).unwrap_or_default();
+    format!("{:?} {}{half}", call.verb, list(&call.blocks, block))
+}
+
+pub fn request(request: &Request) -> String {
+    let ask = match &request.ask {
+        Ask::Show(papers) => format!("Show revision {}", papers.group.claim().revision),
+        Ask::Prepare { version, .. } => format!("Prepare {}", run_version(version)),
+        Ask::Commit { version, tags, .. } => {
+            format!("Commit {} {}", run_version(version), list(tags, |tag| format!("{}:{}", tag.from, term(tag.term))))
+        }
+        Ask::Vouch { version, .. } => format!("Vouch {}", run_version(version)),
+        Ask::Read { run, .. } => format!("Read {}+{}", block(&run.first), run.count),
+        Ask::Fetch { wanted, .. } => format!("Fetch {}", list(wanted, |(at, it)| format!("{at}: {}", version(it)))),
+        Ask::Scan { from, until, .. } => format!("Scan {from}..{until}"),
+        Ask::Void { notice, blocks } => format!("Void {} {}", term(notice.term), list(blocks, block)),
+        Ask::Survey { notice, .. } => format!("Survey {}", term(notice.term)),
+        Ask::List { notice, extent } => format!("List {} extent {}", term(notice.term), extent.index),
+    };
+    format!("{} e{} {ask}", id(request.id), request.epoch)
+}
+
+fn survey_entry(entry: &SurveyEntry) -> String {
+    match entry {
+        SurveyEntry::Volume(volume) => format!("generation {}", volume.claim().generation),
+        SurveyEntry::Extent { extent, digest, unsettled } => {
+            format!("{}: {:02x?}{}", extent.index, digest.map(|it| it[0]), if *unsettled { " unsettled" } else { "" })
+        }
+    }
+}
+
+pub fn response(response: &Response) -> String {
+    let flag = |is_set: bool, word: &'static str| if is_set { word } else { "" };
+    let answer = match &response.answer {
+        Answer::Tags { term: given, committed, .. } => format!("Tags {} {}", term(*given), list(*committed, rank)),
+        Answer::Committed { starts: believed } => format!("Committed {}", starts(believed)),
+        Answer::Reports { starts: believed, reports, .. } => {
+            let reports = list(reports.iter().take(4), |it| {
+                version(&it.committed.version) + flag(it.piece_bytes > 0, " piece") + flag(it.unsettled, " unsettled")
+            });
+            format!("Reports {reports} {}", starts(believed))
+        }
+        Answer::Fetched { found, .. } => {
+            format!("Fetched {}", list(found, |it| format!("{:?}{}", it.piece_bytes, flag(it.reached, " reached"))))
+        }
+        Answer::Voided { yours, mine, committed } => {
+            let committed = list(committed, |it| it.map_or("lost".to_owned(), |it| version(&it.version)));
+            format!("Voided yours {} mine {} {committed}", term(yours.term), list(*mine, |it| term(it.term)))
+        }
+        Answer::Surveyed { entries } => format!("Surveyed {}", list(entries, survey_entry)),
+        Answer::Listed(listing) => format!(
+            "Listed {} unsettled {} lost {}",
+            list(&listing.committed, |(at, it)| format!("{at}: {}", version(&it.version))),
+            list(&listing.unsettled, |(at, it)| format!("{at}: {}", version(it))),
+            listing.lost.len()
+        ),
+        Answer::Refused(Refusal::NewerEpoch(group)) => format!("NewerEpoch {}", group.claim().epoch),
+        Answer::Refused(Refusal::Fenced(volume)) => format!("Fenced {}", volume.claim().generation),
+        Answer::Refused(Refusal::FarStamp { committed }) => format!("FarStamp {}", list(*committed, rank)),
+        Answer::Refused(refusal) => format!("{refusal:?}"),
+        Answer::Scanned { extents, .. } => format!("Scanned {extents:?}"),
+        Answer::Shown => "Shown".to_owned(),
+    };
+    format!("{} e{} {answer}", id(response.id), response.epoch)
+}

@@ -1,0 +1,311 @@
+//! All the nodes of one run, and the queue of what happens next.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stonework_map::{Epoch, Group, ServerId, Verified, Volume};
+use stonework_protocol::storage::Sequence;
+use stonework_protocol::wire::{Answer, Ask, Message, Refusal, Request, RequestId, Response};
+use stonework_protocol::{Clock, Lock, RunVersion, Time};
+
+use crate::checks::{Ledger, Violation};
+use crate::dice::Dice;
+use crate::hosts::Host;
+use crate::liars::Liars;
+use crate::lore::{Lore, Tags};
+use crate::manager::Manager;
+use crate::marks::{Mark, Marks};
+use crate::network::{Envelope, Kind, Link, Network, Node, Packet, frame};
+use crate::plan::{BLOCK_BYTES, DAY, Plan, SPARES, Skew};
+use crate::servers::Server;
+use crate::trace;
+
+/// Far more than any run needs.
+const MAX_EVENTS: u64 = 3_000_000;
+
+/// The true time at which every run begins, counted from 1970.
+const ORIGIN: Duration = Duration::from_secs(1_700_000_000);
+
+pub enum Event {
+    Deliver(Packet),
+    Wake(Link),
+    Sync(Link, Sequence),
+    Start(Link),
+    Scrub(ServerId),
+    Group(ServerId, Verified<Group>),
+    Volume(ServerId, Verified<Volume>),
+}
+
+/// Says which messages a story loses.
+pub type Filter = Box<dyn Fn(&Envelope) -> bool>;
+
+pub struct World {
+    pub plan: Plan,
+    pub dice: Dice,
+    pub now: Time,
+    queue: BTreeMap<(Time, u64), Event>,
+    scheduled: u64,
+    pub network: Network,
+    pub manager: Manager,
+    /// By id. Those of liars stay down.
+    pub servers: Vec<Server>,
+    pub hosts: Vec<Host>,
+    pub liars: Liars,
+    pub lore: Lore,
+    /// The version that each request for tags was about, which its response does not say.
+    topics: BTreeMap<(u64, ServerId, RequestId, Epoch), RunVersion>,
+    /// For each write of a correct host: the lock of its latest attempt, and of the one whose secret it showed.
+    attempts: BTreeMap<(Node, u64), (Lock, Option<Lock>)>,
+    pub ledger: Ledger,
+    pub marks: Marks,
+    pub violation: Option<Violation>,
+    /// Sums up every message and its time, so that two runs can be compared.
+    pub digest: u64,
+    pub is_traced: bool,
+    pub filters: Vec<Filter>,
+    pub last_answer_to_liar: Option<Answer>,
+}
+
+impl World {
+    pub fn new(plan: Plan, mut dice: Dice, is_traced: bool) -> Self {
+        stonework_map::remember_curve_operations();
+        let pool = (0..(plan.code.width() + SPARES) as u32).map(ServerId);
+        let mut world = Self {
+            now: Time::ZERO,
+            queue: BTreeMap::new(),
+            scheduled: 0,
+            network: Network::new(dice.fork()),
+            manager: Manager::new(&plan),
+            servers: pool.map(|id| Server::new(id, draw_skew(&plan, &mut dice))).collect(),
+            hosts: Vec::new(),
+            liars: Liars::new(&plan, dice.fork()),
+            lore: Lore::default(),
+            topics: BTreeMap::new(),
+            attempts: BTreeMap::new(),
+            ledger: Ledger::default(),
+            marks: Marks::default(),
+            violation: None,
+            digest: 0,
+            is_traced,
+            filters: Vec::new(),
+            last_answer_to_liar: None,
+            plan,
+            dice,
+        };
+        world.note(|world| format!("{:?}\n{:?}", world.plan, world.liars));
+        world.found_group();
+        world
+    }
+
+    /// Prints a line of the trace, if there is one.
+    pub fn note(&self, line: impl FnOnce(&Self) -> String) {
+        if self.is_traced {
+            println!("{:>10.3} ms  {}", self.now.as_secs_f64() * 1e3, line(self));
+        }
+    }
+
+    pub fn fail(&mut self, violation: Violation) {
+        if self.violation.is_none() {
+            self.note(|_| format!("VIOLATION: {violation}"));
+            self.violation = Some(violation);
+        }
+    }
+
+    pub fn clock(&self, skew_ns: i64) -> Clock {
+        Clock { now: self.now, wall_ns: ((ORIGIN + self.now).as_nanos() as u64).saturating_add_signed(skew_ns) }
+    }
+
+    pub fn schedule(&mut self, delay: Duration, event: Event) {
+        self.scheduled += 1;
+        self.queue.insert((self.now + delay, self.scheduled), event);
+        if self.scheduled == MAX_EVENTS {
+            self.fail(Violation::Runaway);
+        }
+    }
+
+    /// Sees to it that the node is woken by `due`. `alarm` is when it will be as things stand, and the new time returns.
+    pub fn set_alarm(&mut self, link: Link, alarm: Option<Time>, due: Option<Time>) -> Option<Time> {
+        let alarm = alarm.filter(|&alarm| alarm > self.now);
+        let Some(due) = due.map(|due| due.max(self.now + Duration::from_micros(20))) else { return alarm };
+        if alarm.is_some_and(|alarm| alarm <= due) {
+            return alarm;
+        }
+        self.schedule(due - self.now, Event::Wake(link));
+        Some(due)
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        let end = self.now + span;
+        while self.violation.is_none()
+            && let Some(next) = self.queue.first_entry().filter(|next| next.key().0 <= end)
+        {
+            self.now = next.key().0;
+            let event = next.remove();
+            self.handle(event);
+        }
+        self.now = end;
+    }
+
+    /// Says whether the condition came true in time.
+    pub fn run_until(&mut self, limit: Duration, mut condition: impl FnMut(&mut Self) -> bool) -> bool {
+        let (start, mut pause) = (self.now, self.plan.unit);
+        while !condition(self) {
+            if self.now - start > limit || self.violation.is_some() {
+                return false;
+            }
+            self.run_for(pause);
+            pause += pause / 8;
+        }
+        true
+    }
+
+    /// Brings every message in flight forward to within `span`, in the same order.
+    pub fn hasten(&mut self, span: Duration) {
+        let end = self.now + span;
+        let late = self.queue.extract_if((end, 0).., |_, event| !matches!(event, Event::Wake(_)));
+        late.collect::<Vec<_>>().into_iter().for_each(|(_, event)| self.schedule(span, event));
+    }
+
+    fn handle(&mut self, event: Event) {
+        match event {
+            Event::Deliver(packet) if packet.envelope.is_request => self.deliver_request(packet),
+            Event::Deliver(packet) => self.deliver_response(packet),
+            Event::Wake(Link { node: Node::Host(host), .. }) => self.wake_host(host),
+            Event::Wake(link) => self.wake_server(link),
+            Event::Sync(link, through) => self.sync_server(link, through),
+            Event::Start(link) => self.start_if_down(link),
+            Event::Scrub(server) => self.scrub(server),
+            Event::Group(server, group) => self.tell_server(server, |member, clock| member.handle_group(group, clock)),
+            Event::Volume(server, it) => self.tell_server(server, |member, clock| member.handle_volume(it, clock)),
+        }
+    }
+
+    fn deliver_request(&mut self, Packet { envelope, frame }: Packet) {
+        let Ok(request) = Request::decode(frame) else { return };
+        self.note(|_| format!("{} -> server {}: {}", envelope.asker.node, envelope.server, trace::request(&request)));
+        if self.liars.includes(Node::Server(envelope.server)) {
+            self.answer_as_liar(envelope.server, envelope.asker, request);
+        } else {
+            self.serve(envelope.server, envelope.asker, request);
+        }
+    }
+
+    fn deliver_response(&mut self, Packet { envelope, frame }: Packet) {
+        let Ok(response) = Response::decode(frame) else { return };
+        let Envelope { asker, server: from, disk_losses, .. } = envelope;
+        self.note(|_| format!("{} <- server {from}: {}", asker.node, trace::response(&response)));
+        self.marks.note_if(disk_losses < self.servers[from.0 as usize].disk_losses, Mark::AnswerOutlivedDisk);
+        match asker.node {
+            Node::Host(host) => self.answer_host(host, from, response),
+            liar if self.liars.includes(liar) => self.last_answer_to_liar = Some(response.answer),
+            Node::Server(server) if self.servers[server.0 as usize].life == asker.life => {
+                self.tell_server(server, |member, clock| member.handle_response(from, response, clock));
+            }
+            Node::Server(_) | Node::LyingWriter => {}
+        }
+    }
+
+    pub fn send_request(&mut self, asker: Link, server: ServerId, request: Request) {
+        self.overhear_request(asker, server, &request);
+        let (kind, task) = (Kind::of_ask(&request.ask), request.id.task);
+        let envelope = Envelope { asker, server, is_request: true, kind, task, disk_losses: 0 };
+        self.post(Packet { envelope, frame: frame(request) });
+    }
+
+    pub fn send_response(&mut self, server: ServerId, asker: Link, response: Response) {
+        if !self.liars.includes(Node::Server(server)) {
+            self.overhear_response(server, asker, &response);
+        }
+        let (kind, task) = (Kind::of_answer(&response.answer), response.id.task);
+        let disk_losses = self.servers[server.0 as usize].disk_losses;
+        let envelope = Envelope { asker, server, is_request: false, kind, task, disk_losses };
+        self.post(Packet { envelope, frame: frame(response) });
+    }
+
+    fn post(&mut self, packet: Packet) {
+        let Packet { envelope, frame } = &packet;
+        let tail = frame.last_chunk().map_or(0, |tail| u64::from_le_bytes(*tail));
+        for word in [self.now.as_nanos() as u64, envelope.asker.number(), envelope.server.0.into(), tail] {
+            self.digest = (self.digest.rotate_left(7) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        }
+        if self.filters.iter().any(|is_lost| is_lost(envelope)) {
+            return;
+        }
+        let has_liar = self.liars.is_quick() && self.liars.includes(Node::Server(envelope.server));
+        for delay in self.network.delays(&self.plan, envelope, has_liar).into_iter().flatten() {
+            self.schedule(delay, Event::Deliver(packet.clone()));
+        }
+    }
+
+    fn overhear_request(&mut self, asker: Link, server: ServerId, request: &Request) {
+        let (key, is_host) = ((asker.number(), server, request.id, request.epoch), matches!(asker.node, Node::Host(_)));
+        if let Ask::Prepare { version, .. } | Ask::Vouch { version, .. } = &request.ask {
+            self.topics.entry(key).or_insert_with(|| version.clone());
+        }
+        match (&request.ask, asker.node) {
+            (Ask::Prepare { version, pieces }, Node::Host(host)) => {
+                let group = self.manager.group_in(request.epoch);
+                let position = group.and_then(|group| group.position_of(server)).expect("hosts ask only members");
+                self.lore.note_prepare(self.plan.code, version, position, pieces);
+                let (latest, _) = self.attempts.entry((asker.node, request.id.task)).or_insert((version.lock, None));
+                self.marks.note_if(std::mem::replace(latest, version.lock) != version.lock, Mark::Restamped);
+                self.hosts[host].note_prepare(version.run());
+            }
+            (Ask::Commit { version, secret, .. } | Ask::Vouch { version, secret }, _) if is_host => {
+                self.marks.note_if(matches!(request.ask, Ask::Vouch { .. }), Mark::ReaderFinished);
+                if secret.lock() == version.lock
+                    && self.lore.note_secret(self.plan.code, version, *secret)
+                    && let Some((_, shown)) = self.attempts.get_mut(&(asker.node, request.id.task))
+                    && self.lore.attempts.contains(version)
+                    && shown.replace(version.lock).is_some()
+                {
+                    self.fail(Violation::TwoSecretsShown(asker.node));
+                }
+            }
+            (Ask::Void { notice, .. }, Node::Server(sender)) => self.lore.note_notice(sender, *notice),
+            _ => {}
+        }
+    }
+
+    fn overhear_response(&mut self, server: ServerId, asker: Link, response: &Response) {
+        let topic = || self.topics.get(&(asker.number(), server, response.id, response.epoch));
+        let is_host = matches!(asker.node, Node::Host(_));
+        match &response.answer {
+            Answer::Tags { term, macs, .. } => {
+                let from = self.manager.group_in(response.epoch).and_then(|group| group.position_of(server));
+                if let (Some(version), Some(from)) = (topic(), from) {
+                    let (version, epoch, macs) = (version.clone(), response.epoch, macs.clone());
+                    let known = self.lore.tags.entry(version.lock).or_default();
+                    if !known.iter().any(|known| known.macs == macs) {
+                        known.push(Tags { version, epoch, from, term: *term, macs });
+                    }
+                }
+            }
+            Answer::Surveyed { entries } => {
+                self.lore.note_survey(server, entries);
+            }
+            Answer::Reports { reports, .. } => {
+                let usual_bytes = self.plan.code.piece_len(BLOCK_BYTES) as u32;
+                self.marks.note_if(reports.iter().any(|it| it.piece_bytes > usual_bytes), Mark::JunkHashRebuilt);
+            }
+            Answer::Scanned { .. } => self.marks.note(Mark::Scan),
+            Answer::Refused(Refusal::FarStamp { .. }) => self.marks.note(Mark::FarStamp),
+            Answer::Refused(Refusal::NewerEpoch(_)) => self.marks.note_if(is_host, Mark::OldMap),
+            Answer::Refused(Refusal::TooFewTags { forged, voided }) => {
+                self.marks.note_if(!forged.is_empty(), Mark::ForgedTags);
+                self.marks.note_if(!voided.is_empty(), Mark::VoidedTags);
+            }
+            _ => {}
+        }
+    }
+}
+
+/// How far one node's wall clock is off, in nanoseconds.
+pub fn draw_skew(plan: &Plan, dice: &mut Dice) -> i64 {
+    let span = match plan.skew {
+        Skew::None => return 0,
+        Skew::Wild if dice.chance(0.4) => DAY * 3,
+        Skew::Slight | Skew::Wild => plan.unit * plan.step_units * 30,
+    };
+    span.as_nanos() as i64 / 100 * (dice.below(201) as i64 - 100)
+}

@@ -1,0 +1,88 @@
+//! Who may do what.
+
+use stonework_lab_sim::Mark;
+use stonework_lab_sim::story::{Access, Error, Group};
+use stonework_protocol::wire::{Answer, Ask, Refusal};
+use stonework_protocol::{Offence, Run};
+
+const INVALID: Answer = Answer::Refused(Refusal::Invalid);
+
+fn read(group: &Group) -> Ask {
+    Ask::Read { run: Run { first: group.block(), count: 1 }, with_pieces: true }
+}
+
+#[test]
+fn a_writer_with_a_grant_may_prepare() {
+    let mut group = Group::new("4+2");
+    let prepare = group.prepare(0);
+    assert!(matches!(group.ask(&group.visitor(Access::Shared), 0, prepare), Answer::Tags { .. }));
+}
+
+#[test]
+fn no_servers_key_can_write() {
+    let mut group = Group::new("4+2");
+    let (host, server) = (group.attach(Access::Shared), group.compromise(5));
+    for visitor in [group.with_stolen_grant(&server, host), server] {
+        let prepare = group.prepare(0);
+        assert_eq!(group.ask(&visitor, 0, prepare), INVALID);
+    }
+    assert!(group.has_seen(Offence::Trespass));
+    assert_eq!(group.pieces(0), 0);
+}
+
+#[test]
+fn no_tenant_can_touch_anothers_volume() {
+    let mut group = Group::new("4+2");
+    let host = group.attach(Access::Shared);
+    group.write_as(host).unwrap();
+    let (tenant, block) = (group.other_tenant(), group.block());
+    for visitor in [group.with_stolen_grant(&tenant, host), tenant] {
+        let fetch = Ask::Fetch { extent: block.extent, wanted: vec![(block.index, group.committed(0).unwrap())] };
+        let scan = Ask::Scan { volume: block.extent.volume, from: 0, until: 1 };
+        let list = Ask::List { notice: Default::default(), extent: block.extent };
+        for ask in [group.prepare(0), read(&group), fetch, scan, list] {
+            assert_eq!(group.ask(&visitor, 0, ask), INVALID);
+        }
+    }
+}
+
+#[test]
+fn a_reader_cannot_write() {
+    let mut group = Group::new("4+2");
+    let (reader, prepare) = (group.visitor(Access::ReadOnly), group.prepare(0));
+    assert_eq!(group.ask(&reader, 0, prepare), INVALID);
+    assert!(matches!(group.ask(&reader, 0, read(&group)), Answer::Reports { .. }));
+}
+
+#[test]
+fn a_deposed_grant_is_refused_even_after_a_restart_and_a_readers_is_not() {
+    let mut group = Group::new("4+2");
+    let (writer, reader) = (group.visitor(Access::Shared), group.visitor(Access::ReadOnly));
+    group.attach(Access::Exclusive);
+    group.restart(0);
+    group.wait_until_whole();
+    let prepare = group.prepare(0);
+    assert!(matches!(group.ask(&writer, 0, prepare), Answer::Refused(Refusal::Fenced(_))));
+    assert!(matches!(group.ask(&reader, 0, read(&group)), Answer::Reports { .. }));
+}
+
+#[test]
+fn a_deposed_holder_is_told_so() {
+    let mut group = Group::new("4+2");
+    let old = group.attach(Access::Exclusive);
+    let value = group.write_as(old).unwrap();
+    let new = group.attach(Access::Exclusive);
+    assert_eq!(group.write_as(old), Err(Error::Deposed));
+    assert_eq!(group.read_as(new), value);
+}
+
+#[test]
+fn a_holder_writes_back_a_block_that_a_dead_writer_left_unsettled() {
+    let mut group = Group::new("4+2");
+    let old = group.write();
+    group.start_write().commit_only_at([]).crash();
+    let holder = group.attach(Access::Exclusive);
+    assert_eq!(group.read_as(holder), old);
+    assert!(group.count(Mark::Settled) > 0);
+    assert_eq!(group.committed(0).unwrap().rank.generation.0, 2);
+}

@@ -1,0 +1,59 @@
+//! Lying clients, alone or with a server on their side.
+
+use stonework_lab_sim::Mark;
+use stonework_lab_sim::story::{Flaws, Group};
+use stonework_protocol::wire::{Answer, Refusal};
+use stonework_protocol::{Offence, Positions, Rank};
+
+use crate::{DAY_SECONDS, SECOND};
+
+#[test]
+fn a_write_of_mixed_blocks_is_refused() {
+    let mut group = Group::new("4+2");
+    let old = group.write();
+    let (version, _) = group.lying_write(group.rank_in(1), Flaws { mixed: Positions(0b11), ..Flaws::default() });
+    assert!(group.has_seen(Offence::InconsistentWrite));
+    assert!(matches!(group.lying_commit(&version, 2), Answer::Refused(Refusal::TooFewTags { .. })));
+    assert_eq!(group.read(), old);
+}
+
+#[test]
+fn a_write_with_junk_hashes_reads_alike_from_any_servers() {
+    let mut group = Group::new("4+2");
+    group.compromise(0);
+    let (version, value) = group.lying_write(group.rank_in(1), Flaws { junk: Positions(0b11), ..Flaws::default() });
+    for server in 1..6 {
+        assert!(matches!(group.lying_commit(&version, server), Answer::Committed { .. }));
+    }
+    assert_eq!(group.read(), value);
+    group.wait_until_whole();
+    for silent in 1..6 {
+        group.silence(silent);
+        assert_eq!(group.read(), value);
+        group.heal();
+    }
+    assert!(group.count(Mark::JunkHashRebuilt) > 0);
+}
+
+#[test]
+fn the_largest_stamp_is_refused() {
+    let mut group = Group::new("4+2");
+    let (version, _) = group.lying_write(Rank { stamp: u64::MAX, ..group.rank_in(0) }, Flaws::default());
+    assert!(matches!(group.lying_commit(&version, 0), Answer::Refused(Refusal::TooFewTags { .. })));
+    assert!(group.has_seen(Offence::FarStamp));
+    let new = group.write();
+    assert_eq!(group.read(), new);
+}
+
+#[test]
+fn a_stamp_at_the_limit_does_not_lock_correct_writers_out() {
+    let mut group = Group::new("4+2");
+    let (version, _) = group.lying_write(group.rank_in(DAY_SECONDS), Flaws::default());
+    (0..3).for_each(|server| _ = group.lying_commit(&version, server));
+    group.silence(5);
+    for _ in 0..3 {
+        let new = group.write();
+        assert_eq!(group.read(), new);
+        group.wait(SECOND);
+    }
+}

@@ -1,0 +1,12 @@
+//! The rules of a block, one story for each. Set `STONEWORK_TRACE` to see every message.
+
+mod abandoned;
+mod grants;
+mod liars;
+mod recovery;
+mod writes;
+
+use std::time::Duration;
+
+const SECOND: Duration = Duration::from_secs(1);
+const DAY_SECONDS: i64 = 24 * 60 * 60;

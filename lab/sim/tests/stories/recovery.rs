@@ -1,0 +1,62 @@
+//! Old disks, empty disks and changes of membership.
+
+use stonework_lab_sim::Mark;
+use stonework_lab_sim::story::{Access, Group};
+
+use crate::SECOND;
+
+#[test]
+fn every_disk_in_turn_is_emptied_and_then_rolled_back() {
+    let mut group = Group::new("4+2");
+    group.write();
+    let snapshots: Vec<_> = (0..6).map(|server| Some(group.snapshot(server))).collect();
+    let new = group.write();
+    for (server, disk) in (0..6).cycle().zip(vec![None; 6].into_iter().chain(snapshots)) {
+        group.swap_disk(server, disk);
+        group.wait_until_whole();
+    }
+    let reader = group.attach(Access::ReadOnly);
+    group.silence(0);
+    group.silence(1);
+    assert_eq!(group.read_as(reader), new);
+}
+
+#[test]
+fn a_client_with_an_old_map_finds_its_way() {
+    let mut group = Group::new("4+2");
+    let host = group.attach(Access::Shared);
+    let value = group.write_as(host).unwrap();
+    for (position, newcomer) in [(0, 6), (1, 7), (2, 8)] {
+        group.replace(position, newcomer);
+    }
+    group.wait(SECOND);
+    assert_eq!(group.pieces(0), 0);
+    assert_eq!(group.read_as(host), value);
+    assert!(group.count(Mark::OldMap) > 0);
+}
+
+#[test]
+fn a_server_that_takes_another_seat_keeps_no_piece_of_its_old_one() {
+    let mut group = Group::new("4+2");
+    let value = group.write();
+    let stale = group.snapshot(0);
+    group.replace(0, 6);
+    group.replace(1, 0);
+    group.swap_disk(0, Some(stale));
+    group.wait_until_whole();
+    group.silence(2);
+    group.silence(3);
+    assert_eq!(group.read(), value);
+}
+
+#[test]
+fn a_crash_brings_back_no_piece_of_an_old_seat() {
+    let mut group = Group::new("4+2");
+    group.write();
+    group.start_write().commit_only_at([]).crash();
+    group.replace(0, 6);
+    group.wait(SECOND);
+    group.replace(1, 0);
+    group.restart(0);
+    assert_eq!(group.counters(0).pending_versions, 0);
+}

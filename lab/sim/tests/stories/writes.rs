@@ -1,0 +1,82 @@
+//! Correct clients.
+
+use stonework_lab_sim::Mark;
+use stonework_lab_sim::story::{Access, Group, Value};
+
+use crate::{DAY_SECONDS, SECOND};
+
+#[test]
+fn an_unwritten_block_reads_as_zeros() {
+    assert_eq!(Group::new("4+2").read(), Value::Zeros);
+}
+
+#[test]
+fn a_write_takes_two_rounds_and_a_read_one() {
+    for code in ["4+2", "8+2", "8+4", "16+4"] {
+        let mut group = Group::new(code);
+        let host = group.attach(Access::Shared);
+        let before = group.rounds(host);
+        let value = group.write_as(host).unwrap();
+        assert_eq!(group.rounds(host) - before, 2);
+        assert_eq!(group.read_as(host), value);
+        assert_eq!(group.rounds(host) - before, 3);
+    }
+}
+
+#[test]
+fn a_silent_server_costs_no_round() {
+    let mut group = Group::new("4+2");
+    let host = group.attach(Access::Shared);
+    group.silence(0);
+    let before = group.rounds(host);
+    let value = group.write_as(host).unwrap();
+    assert_eq!(group.read_as(host), value);
+    assert_eq!(group.rounds(host) - before, 3);
+}
+
+#[test]
+fn a_writer_with_a_slow_clock_restamps_once() {
+    let mut group = Group::new("4+2");
+    group.write();
+    let late = group.attach(Access::Shared);
+    group.skew(late, -3600);
+    let before = group.rounds(late);
+    let new = group.write_as(late).unwrap();
+    assert_eq!((group.rounds(late) - before, group.count(Mark::Restamped)), (3, 1));
+    assert_eq!(group.read(), new);
+}
+
+#[test]
+fn a_writer_whose_clock_is_past_the_limit_takes_its_stamp_from_the_floor() {
+    let mut group = Group::new("4+2");
+    group.write();
+    let old = group.committed(0).unwrap();
+    let early = group.attach(Access::Shared);
+    group.skew(early, 3 * DAY_SECONDS);
+    let new = group.write_as(early).unwrap();
+    assert!(group.count(Mark::FarStamp) > 0);
+    assert_eq!(group.read(), new);
+    assert_eq!(group.committed(0).unwrap().rank.stamp, old.rank.stamp + 1);
+}
+
+#[test]
+fn a_reader_finishes_the_write_of_a_dead_writer() {
+    let mut group = Group::new("4+2");
+    group.write();
+    let new = group.start_write().commit_only_at([0, 1]).crash();
+    group.silence(5);
+    assert_eq!(group.read(), new);
+    assert!((0..5).filter(|&server| group.committed(server) == group.committed(0)).count() >= 4);
+}
+
+#[test]
+fn a_commit_collects_the_older_versions() {
+    let mut group = Group::new("4+2");
+    group.write();
+    group.start_write().commit_only_at([]).crash();
+    group.write();
+    group.wait(SECOND / 10);
+    assert_eq!((group.counters(0).pending_versions, group.counters(0).recent_versions), (0, 2));
+    group.wait(2 * SECOND);
+    assert!((0..6).all(|server| group.pieces(server) == 1));
+}

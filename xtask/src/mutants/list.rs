@@ -1,0 +1,238 @@
+//! The rules that are taken out, one at a time.
+
+use super::{Edit, Mutant};
+
+const FINISH: &str = "crates/protocol/src/finish.rs";
+const TAG: &str = "crates/protocol/src/tag.rs";
+const TERM: &str = "crates/protocol/src/term.rs";
+const VERSION: &str = "crates/protocol/src/version.rs";
+const PURSUIT: &str = "crates/protocol/src/client/pursuit.rs";
+const READ: &str = "crates/protocol/src/client/read.rs";
+const THIN: &str = "crates/protocol/src/client/thin.rs";
+const WRITE: &str = "crates/protocol/src/client/write.rs";
+const COMMON: &str = "crates/protocol/src/member/common.rs";
+const DOOR: &str = "crates/protocol/src/member/door.rs";
+const GREETING: &str = "crates/protocol/src/member/greeting.rs";
+const HOLDINGS: &str = "crates/protocol/src/member/holdings.rs";
+const MEMBER: &str = "crates/protocol/src/member/mod.rs";
+const MEND: &str = "crates/protocol/src/member/mend.rs";
+const PLACE: &str = "crates/protocol/src/member/place.rs";
+const PULL: &str = "crates/protocol/src/member/pull.rs";
+const SERVE: &str = "crates/protocol/src/member/serve.rs";
+const SURVEY: &str = "crates/protocol/src/member/survey.rs";
+const SWEEP: &str = "crates/protocol/src/member/sweep.rs";
+const CHECK: &str = "crates/seal/src/check.rs";
+const RECOVER: &str = "crates/seal/src/recover.rs";
+const TASK: &str = "crates/client/src/disk/task.rs";
+
+const fn mutant(name: &'static str, seed: u64, edits: &'static [Edit]) -> Mutant {
+    Mutant { name, seed, edits }
+}
+
+/// The rules of one block, which the protocol's first model also had.
+const OF_A_BLOCK: &[Mutant] = &[
+    mutant(
+        "no_secret",
+        0,
+        &[
+            (VERSION, "«self.secret.lock() == self.version.lock»", "true"),
+            (SERVE, "if «secret.lock() == version.lock»", "true"),
+        ],
+    ),
+    mutant(
+        "small_hold",
+        0,
+        &[
+            (FINISH, "self.tagged.len() >= self.code.data() + «self.code.faults()»", "self.code.faults() - 1"),
+            (SERVE, "valid.len() >= code.data() + «code.faults()»", "code.faults() - 1"),
+        ],
+    ),
+    mutant(
+        "small_commit",
+        0,
+        &[
+            (
+                FINISH,
+                "«self.acknowledged.len() >= self.code.data() && self.believed().len() >= self.code.data()»",
+                "self.believed().len() + 1 >= self.code.data()",
+            ),
+            (PURSUIT, "it.is_complete(«code.data()»)", "code.data() - 1"),
+        ],
+    ),
+    mutant("small_floor", 0, &[(FINISH, "reports.get(code.data() - «1»)", "2")]),
+    mutant("no_restamp", 0, &[(WRITE, "self.finish.is_durable() && «rank > floor»", "true")]),
+    mutant("no_finish", 0, &[(PURSUIT, "«it.block.is_some() && it.is_complete(code.data())»", "it.block.is_some()")]),
+    mutant(
+        "reader_skips_fingerprint",
+        0,
+        &[(
+            RECOVER,
+            "if let Ok(consistent) = «seal.check(self.layout, &fragment)»",
+            "seal.check(self.layout, &seal.with_sealed_fingerprint(self.layout, &fragment))",
+        )],
+    ),
+    mutant(
+        "server_skips_fingerprint",
+        0,
+        &[(
+            CHECK,
+            "«Kernel::best().fingerprints(seal.point, &[bytes])[0]»",
+            "layout.sealed_fingerprint(seal.bytes, position)",
+        )],
+    ),
+    mutant(
+        "no_superseded_vouch",
+        0,
+        &[
+            (HOLDINGS, "Ordering::Less => «true»", "false"),
+            (
+                SERVE,
+                "«self.give_tags(common, to, version, report)»;",
+                "if version.versions().zip(&records).all(|((_, it), record)| it >= record.committed.version) { self.give_tags(common, to, version, report) }",
+            ),
+        ],
+    ),
+    mutant("no_pull", 0, &[(SERVE, "if «!self.pulls.has_room_for(&to.caller.key)»", "true")]),
+    mutant(
+        "sweep_without_all",
+        0,
+        &[
+            (SWEEP, "|batch| «batch.answered() == others»", "batch.answered().len() + 1 >= others.len()"),
+            (
+                SWEEP,
+                "let all_have_answered = «batch.answered() == self.others()»",
+                "batch.answered().len() + 1 >= self.others().len()",
+            ),
+        ],
+    ),
+    mutant(
+        "sweep_keeps_tags",
+        0,
+        &[(
+            GREETING,
+            "&& term >= «self.notices[usize::from(giver)].term»",
+            "Term { sweep: 0, ..self.notices[usize::from(giver)].term }",
+        )],
+    ),
+    mutant("no_catch_up", 0, &[(SERVE, "let is_caught_up = «self.progress.covers(run)»", "true")]),
+    mutant(
+        "no_tags_while_catching_up",
+        0,
+        &[(
+            SERVE,
+            "«common.reply_after(common.holdings.last_change(version.run()), to, Answer::Tags { term, macs, committed })»",
+            "if self.progress.covers(version.run()) { common.reply(to, Answer::Tags { term, macs, committed }) }",
+        )],
+    ),
+    mutant("answers_outlive_disks", 0, &[(TERM, "«believes.of(other) > starts(other).of(other)»", "false")]),
+    mutant("no_fence", 0, &[(DOOR, "volume.deleted || «volume.fence(grant.access) > grant.generation»", "false")]),
+    mutant("no_settle", 0, &[(READ, "if «is_inherited» &&", "false")]),
+];
+
+/// The rules of durability, sweeps, stamps and the disk layer.
+const OF_WRITES: &[Mutant] = &[
+    mutant("answers_before_sync", 0, &[(COMMON, "«rests_on.max(self.last_note)»", "self.last_note")]),
+    mutant(
+        "restamp_keeps_secret",
+        0,
+        &[(
+            WRITE,
+            "rank: Rank) {\n        let secret = «context.fresh_secret()»",
+            "match self.finish.vouch() { Ask::Vouch { secret, .. } => secret, _ => unreachable!() }",
+        )],
+    ),
+    mutant("no_stamp_limit", 0, &[(SERVE, "if lacking && «!is_near»", "false")]),
+    mutant("renews_only_voided_tags", 0, &[(FINISH, "if «voided.is_empty()»", "true")]),
+    mutant("sweep_leaves_no_mark", 0, &[(HOLDINGS, "«self.mark_unsettled(block, version)»;", "()")]),
+    mutant("tags_do_not_cancel_sweep", 0, &[(HOLDINGS, "pending.sweep) = (now, «None»)", "pending.sweep")]),
+    mutant("sweep_ignores_commits", 0, &[(SWEEP, "all_have_answered && «committers.peek().is_none()»", "true")]),
+    mutant("probe_ignores_flags", 0, &[(THIN, "«vote.settled.len() >= code.data()»", "true")]),
+    mutant("patch_takes_no_lock", 0, &[(TASK, "Some((single(block), «Mode::Exclusive»))", "Mode::Shared")]),
+];
+
+/// The rules of old disks, empty disks, rot and membership.
+const OF_RECOVERY: &[Mutant] = &[
+    mutant("follows_f_reports", 0, &[(MEND, ".count() > «faults»", "faults - 1")]),
+    mutant(
+        "catches_up_from_too_few",
+        0,
+        &[
+            (MEND, "filter(is_below).count() < «quorum»", "quorum - 1"),
+            (SURVEY, "agreeing >= «code.data()»", "code.data() - 1"),
+        ],
+    ),
+    mutant("no_relearned_flags", 0, &[(MEND, "if «!is_behind» ||", "true")]),
+    mutant(
+        "no_relearned_fences",
+        0,
+        &[
+            (
+                MEND,
+                "«common.learn_signed_volume(volume).is_err()»",
+                "!common.volumes.contains_key(&extent.volume) && common.learn_signed_volume(volume).is_err()",
+            ),
+            (
+                SURVEY,
+                "«common.learn_signed_volume(volume).is_err()»",
+                "!common.volumes.contains_key(&volume.claim().id) && common.learn_signed_volume(volume).is_err()",
+            ),
+        ],
+    ),
+    mutant(
+        "start_number_from_own_disk",
+        0,
+        &[
+            (GREETING, "*highest_start = «start.max(*highest_start)»", "*highest_start"),
+            (GREETING, "} else if «start > greeting.term.start»", "false"),
+            (GREETING, "} else if «start == greeting.term.start»", "start >= greeting.term.start"),
+        ],
+    ),
+    mutant("start_number_without_proof", 0, &[(GREETING, "if «start > 0» &&", "false")]),
+    mutant("old_disk_keeps_tags", 0, &[(GREETING, "«self.greeted.contains(giver)» && term", "return true")]),
+    mutant(
+        "empty_disk_reports",
+        0,
+        &[(MEMBER, "«seat.founding_disk != Some(common.holdings.storage.disk())»", "false")],
+    ),
+    mutant(
+        "lost_means_unwritten",
+        0,
+        &[(
+            PLACE,
+            "«self.renew_term(common)»;",
+            "return common.holdings.lost.get(&extent).copied().unwrap_or_default().iter().for_each(|index| common.holdings.note_found(extent.block(index)))",
+        )],
+    ),
+    mutant(
+        "old_epochs_are_served",
+        0,
+        &[(DOOR, "if «group.epoch > request.epoch»", "request.grant.is_none() && group.epoch > request.epoch")],
+    ),
+    mutant("tags_outlive_epochs", 0, &[(TAG, "(group, «epoch», version).serialize", "Epoch(0)")]),
+    mutant(
+        "sources_keep_nothing",
+        0,
+        &[(
+            MEMBER,
+            "«group.seats().all(|seat| seat.endpoint.key != common.public_key)»",
+            "seat_of(group, &common.public_key).is_none()",
+        )],
+    ),
+    mutant("sources_are_not_asked", 0, &[(PULL, "filter(|_| «pull.has_asked_sources»)", "false")]),
+    mutant("whole_with_holes", 0, &[(PLACE, "|| «self.pulls.has_holes()»", "false")]),
+    mutant("old_seat_keeps_pieces", 0, &[(MEMBER, "«common.discard_group(group.id)»", "()")]),
+];
+
+pub(super) fn all() -> impl Iterator<Item = &'static Mutant> {
+    [OF_A_BLOCK, OF_WRITES, OF_RECOVERY].into_iter().flatten()
+}
+
+/// Code that only the mutants need, and the file that each piece is added to.
+pub(super) const ADDITIONS: &[(&str, &str)] = &[(
+    CHECK,
+    "impl NamedSeal<'_> {
+        pub fn with_sealed_fingerprint<'b>(&self, layout: Layout, fragment: &Measured<'b>) -> Measured<'b> {
+            Measured { fingerprint: layout.sealed_fingerprint(self.bytes, fragment.position), ..*fragment }
+        }
+    }",
+)];
