@@ -181,10 +181,14 @@ impl Manager {
 
     /// Whether the group can spare the member's vote now.
     fn check_group(&self, group: &Group, leaver: ServerId, cause: Cause) -> Result<(), Hindrance> {
-        let name = |server| &self.state.servers[&server].name;
-        let waiting_for = |server| match self.servers[&server].is_up() {
-            true => Hindrance::Busy,
-            false => Hindrance::Blocked(format!("{} in group {} is down", name(server), group.id)),
+        let waiting_for = |server| {
+            let trouble = match &self.servers[&server] {
+                presence if !presence.is_up() => "is down",
+                presence if presence.usage.full => "has a full disk",
+                _ if group.sources.is_empty() => "is not yet whole",
+                _ => return Hindrance::Busy,
+            };
+            Hindrance::Blocked(format!("{} in group {} {trouble}", self.state.servers[&server].name, group.id))
         };
         if let Some(newcomer) = self.state.groups[&group.id].newcomer.filter(|&newcomer| newcomer != leaver) {
             return Err(waiting_for(newcomer));
@@ -220,14 +224,17 @@ impl Manager {
     ) -> Result<ServerId, Hindrance> {
         let seats = &census.seats[&group.code];
         let taken = self.taken_domains(group, leaver);
+        // A source that takes a seat gives up its fragments, so it is the last resort, and only if they can be spared.
+        let is_source = |server: ServerId| group.sources.iter().any(|seat| seat.endpoint.server == server);
+        let whole = members(group).filter(|&server| server != leaver && self.servers[&server].is_whole(group, 0));
+        let can_spare_source = whole.count() >= group.code.data() + group.code.faults();
         let eligible = census.open.iter().copied().filter(|&server| {
             server != leaver
+                && (can_spare_source || !is_source(server))
                 && (cause != Cause::Rebalance || seats[&server] + 2 <= seats[&leaver])
                 && !taken.contains(&&self.state.servers[&server].domain)
         });
         let is_busy = |server: ServerId| census.arriving[&server] >= self.settings.moves_per_server;
-        // A source that takes another position stops being a source, so it is the last resort.
-        let is_source = |server: ServerId| group.sources.iter().any(|seat| seat.endpoint.server == server);
         // A group that is short of a member takes whoever is free; any other waits for the server that evens things out.
         let rank = |&server: &ServerId| {
             let busy = is_busy(server);

@@ -6,6 +6,7 @@ mod gateway;
 mod harness;
 mod healing;
 mod library;
+mod membership;
 mod mistakes;
 mod outages;
 mod tools;

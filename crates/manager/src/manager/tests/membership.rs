@@ -123,13 +123,17 @@ fn a_newcomer_that_dies_is_itself_replaced_and_its_sources_are_kept() {
 }
 
 #[test]
-fn a_source_becomes_a_member_again_when_nobody_else_can() {
+fn a_source_becomes_a_member_again_when_nobody_else_can_and_the_rest_are_whole() {
     let mut world = World::with_volume(6);
     world.add_server("rack-6");
     world.run(SECOND / 2);
     assert_eq!(world.moves, 2);
     world.kill(6);
+    (0..6).for_each(|index| world.servers[index].stuck = true);
     world.run(2 * GRACE);
+    assert_eq!(world.moves, 2, "its fragments may yet be needed");
+    (0..6).for_each(|index| world.servers[index].stuck = false);
+    world.run(GRACE);
     assert_eq!((world.seats(), world.status().health), (vec![8, 8, 8, 8, 8, 8, 0], Health::Ok));
 }
 
