@@ -7,8 +7,10 @@ use std::collections::HashMap;
 use std::fs;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::path::Path;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock};
 use std::thread::Builder;
+use std::time::Instant;
 
 use anyhow::Result;
 
@@ -22,6 +24,7 @@ pub(crate) type Cut = (String, String);
 pub(crate) struct Network {
     state: Mutex<State>,
     healed: Condvar,
+    census: Mutex<Census>,
 }
 
 #[derive(Default)]
@@ -29,7 +32,7 @@ struct State {
     cuts: Vec<Cut>,
     /// Whether the links that were held are broken, rather than let through, when the cuts heal.
     breaks: bool,
-    names: HashMap<u32, String>,
+    pids: HashMap<String, u32>,
     held: u64,
 }
 
@@ -38,6 +41,7 @@ struct Link {
     callee: TcpStream,
     callee_name: String,
     caller_name: OnceLock<String>,
+    accepted: Instant,
 }
 
 impl Network {
@@ -47,7 +51,7 @@ impl Network {
 
     /// Says that the links which this process dials are those of `name`.
     pub(crate) fn introduce(&self, pid: u32, name: &str) {
-        self.state().names.insert(pid, name.into());
+        self.state().pids.insert(name.into(), pid);
     }
 
     pub(crate) fn cut(&self, cuts: &[Cut]) {
@@ -88,7 +92,7 @@ impl Network {
         let connect = move || -> io::Result<()> {
             let callee = TcpStream::connect(address)?;
             caller.set_nodelay(true).and(callee.set_nodelay(true))?;
-            let link = Link { caller, callee, callee_name, caller_name: OnceLock::new() };
+            let link = Link { caller, callee, callee_name, caller_name: OnceLock::new(), accepted: Instant::now() };
             std::thread::scope(|scope| {
                 Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, || network.carry(&link, false))?;
                 network.carry(&link, true);
@@ -115,7 +119,7 @@ impl Network {
         if self.state().cuts.is_empty() {
             return true;
         }
-        let caller = link.caller_name.get_or_init(|| self.identify(&link.caller).unwrap_or_default()).clone();
+        let caller = link.caller_name.get_or_init(|| self.identify(link).unwrap_or_default()).clone();
         let direction = if outward { (caller, link.callee_name.clone()) } else { (link.callee_name.clone(), caller) };
         let mut state = self.state();
         if !state.cuts.contains(&direction) {
@@ -126,24 +130,48 @@ impl Network {
         !state.expect("no holder of the lock panics").breaks
     }
 
-    fn identify(&self, caller: &TcpStream) -> Option<String> {
-        let as_in_proc = |address| match address {
-            SocketAddr::V4(address) => {
-                Some(format!("{:08X}:{:04X}", u32::from_ne_bytes(address.ip().octets()), address.port()))
-            }
-            SocketAddr::V6(_) => None,
-        };
-        let ends = format!("{} {}", as_in_proc(caller.peer_addr().ok()?)?, as_in_proc(caller.local_addr().ok()?)?);
-        let sockets = fs::read_to_string("/proc/net/tcp").ok()?;
-        let inode = sockets.lines().find(|line| line.contains(&ends))?.split_whitespace().nth(9)?;
-        let socket = std::path::PathBuf::from(format!("socket:[{inode}]"));
-        let owns = |pid: &u32| {
-            let mut files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-            files.any(|file| fs::read_link(file.path()).is_ok_and(|target| target == socket))
-        };
-        let names = self.state().names.clone();
-        names.into_iter().find(|(pid, _)| owns(pid)).map(|(_, name)| name)
+    /// Reading `/proc` is slow, and a cut makes hundreds of links ask at once, so one reading serves all who wait.
+    fn identify(&self, link: &Link) -> Option<String> {
+        let ends = (as_in_proc(link.caller.peer_addr().ok()?)?, as_in_proc(link.caller.local_addr().ok()?)?);
+        let mut census = self.census.lock().expect("no holder of the lock panics");
+        if census.begun.is_none_or(|begun| begun <= link.accepted) {
+            let pids = self.state().pids.clone();
+            *census = Census::take(&pids);
+        }
+        census.owners.get(&ends).cloned()
     }
+}
+
+/// Who owned each TCP socket, by its two ends.
+#[derive(Default)]
+struct Census {
+    begun: Option<Instant>,
+    owners: HashMap<(String, String), String>,
+}
+
+impl Census {
+    fn take(pids: &HashMap<String, u32>) -> Self {
+        let begun = Some(Instant::now());
+        let mut by_file = HashMap::new();
+        for (name, pid) in pids {
+            let files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+            by_file.extend(files.filter_map(|file| Some((fs::read_link(file.path()).ok()?, name))));
+        }
+        let owner = |line: &str| {
+            let fields: Vec<_> = line.split_whitespace().collect();
+            let name = by_file.get(Path::new(&format!("socket:[{}]", fields.get(9)?)))?;
+            Some(((fields[1].to_owned(), fields[2].to_owned()), (*name).clone()))
+        };
+        Self {
+            begun,
+            owners: fs::read_to_string("/proc/net/tcp").unwrap_or_default().lines().filter_map(owner).collect(),
+        }
+    }
+}
+
+fn as_in_proc(address: SocketAddr) -> Option<String> {
+    let SocketAddr::V4(address) = address else { return None };
+    Some(format!("{:08X}:{:04X}", u32::from_ne_bytes(address.ip().octets()), address.port()))
 }
 
 #[cfg(test)]
