@@ -27,8 +27,8 @@ impl Busy {
         Self { load: Load::start(&cluster, DATA_BYTES..2 * DATA_BYTES), resting, cluster }
     }
 
-    /// Checks every byte, with the slack used up: only if every member holds its fragments can any two be spared.
-    fn finish(mut self, spared: [&str; 2]) {
+    /// Checks every byte, with the slack used up: only if every member holds its fragments can any 2f be spared.
+    fn finish(mut self, spared: &[&str]) {
         let mut regions = self.load.finish();
         self.cluster.wait_ok();
         let mut disk = self.cluster.disk();
@@ -108,7 +108,7 @@ fn every_original_server_is_drained_and_removed_and_a_client_with_the_old_map_fi
     }
     assert_eq!(seats(&busy.cluster), [8; 6]);
     sleeper.finds_its_way(&busy.cluster);
-    busy.finish(["server-6", "server-9"]);
+    busy.finish(&["server-6", "server-9"]);
 }
 
 #[test]
@@ -146,7 +146,7 @@ fn a_dead_server_is_replaced_and_takes_its_share_again_when_it_returns() {
 
     cluster.start(&["server-3"]).unwrap();
     eventually("it has its share", || seats(cluster) == [6; 8]);
-    busy.finish(["server-0", "server-1"]);
+    busy.finish(&["server-0", "server-1"]);
 }
 
 #[test]
@@ -174,7 +174,7 @@ fn none_is_replaced_while_too_many_are_down() {
     cluster.signal("server-2", Signal::CONT).unwrap();
     cluster.wait_ok();
     assert_eq!(seats(cluster)[..2], [0, 0]);
-    busy.finish(["server-3", "server-4"]);
+    busy.finish(&["server-3", "server-4"]);
 }
 
 #[test]
@@ -199,7 +199,7 @@ fn a_drain_outlives_the_death_of_the_manager_the_newcomer_and_the_leaver() {
     cluster.wait_ok();
     assert_eq!(seats(cluster), [0, 8, 8, 8, 8, 8, 8]);
     cluster.kill("server-0").unwrap();
-    busy.finish(["server-1", "server-2"]);
+    busy.finish(&["server-1", "server-2"]);
 }
 
 #[test]
@@ -213,7 +213,7 @@ fn a_newcomer_that_dies_in_mid_move_is_itself_replaced() {
     cluster.signal("server-6", Signal::STOP).unwrap();
     cluster.command("throttle off").succeeds();
     eventually("the servers that it replaced are back in their seats", || seats(cluster) == [8, 8, 8, 8, 8, 8, 0]);
-    busy.finish(["server-4", "server-5"]);
+    busy.finish(&["server-4", "server-5"]);
 }
 
 #[test]
@@ -224,6 +224,19 @@ fn a_new_server_takes_its_share() {
         busy.cluster.wait_ok();
         assert!(seats(&busy.cluster).iter().all(|seats| seats_after.contains(seats)), "{:?}", seats(&busy.cluster));
         assert!(server(&busy.cluster, &added).rebuilt_bytes >= DATA_BYTES / 8);
-        busy.finish(["server-0", "server-1"]);
+        busy.finish(&["server-0", "server-1"]);
     }
+}
+
+#[test]
+fn at_8_plus_4_two_servers_that_are_gone_for_good_are_replaced_one_seat_at_a_time() {
+    let busy = Busy::new("--servers 14 --code 8+4");
+    for name in ["server-0", "server-1"] {
+        busy.cluster.kill(name).unwrap();
+    }
+    for name in ["server-0", "server-1"] {
+        busy.cluster.command(&format!("server remove {name} --force")).succeeds();
+    }
+    eventually("they are forgotten", || servers(&busy.cluster).len() == 12);
+    busy.finish(&["server-2", "server-3", "server-4", "server-5"]);
 }
