@@ -35,21 +35,25 @@ fn wait_until_named(lab: &Lab, mode: Mode, offence: Offence) {
     });
 }
 
-fn no_lie_spoils_a_block(code: &str) {
-    let lab = Lab::up(code, "");
-    let modes = Mode::ALL.into_iter().filter(|mode| !mode.is_siege());
-    for mode in modes.clone() {
-        for league in [&[][..], &["--league"]] {
-            let printed = lab.run("lie-client", &[&[mode.to_string().as_str()], league].concat());
-            // These go through, so the readers had a liar's write to agree on.
-            if matches!(mode, Mode::MixedBlocks | Mode::JunkHashes | Mode::LargestStamp) {
-                assert!(printed.contains("its write took effect"), "{mode} {league:?}:\n{printed}");
-            }
+fn play_alone_and_in_league(lab: &Lab, mode: Mode) {
+    for league in [&[][..], &["--league"]] {
+        let printed = lab.run("lie-client", &[&[mode.to_string().as_str()], league].concat());
+        // These go through, so the readers had a liar's write to agree on.
+        if matches!(mode, Mode::MixedBlocks | Mode::JunkHashes | Mode::LargestStamp) {
+            assert!(printed.contains("its write took effect"), "{mode} {league:?}:\n{printed}");
         }
     }
-    for mode in modes {
-        offence(mode).into_iter().for_each(|offence| wait_until_named(&lab, mode, offence));
-    }
+    offence(mode).into_iter().for_each(|offence| wait_until_named(lab, mode, offence));
+}
+
+fn no_lie_spoils_a_block(code: &str) {
+    let lab = Lab::up(code, "");
+    let modes: Vec<_> = Mode::ALL.into_iter().filter(|mode| !mode.is_siege()).collect();
+    std::thread::scope(|scope| {
+        for some in modes.chunks(3) {
+            scope.spawn(|| some.iter().for_each(|&mode| play_alone_and_in_league(&lab, mode)));
+        }
+    });
     lab.wait_ok();
 }
 

@@ -80,7 +80,7 @@ fn prove_on(
     seed: u64,
 ) -> Result<Proof> {
     let mut rng = ChaCha8Rng::seed_from_u64(!seed);
-    let mut witness = Witness::join(cluster, "witness", volume)?;
+    let mut witness = Witness::join(cluster, &format!("witness-{mode}"), volume)?;
     let (group, block_len) = (witness.group(BLOCK).clone(), witness.pass.volume.block_len());
     let [before, first, second, after] = [(); 4].map(|()| random_bytes(&mut rng, block_len));
     witness.write(0, &before.repeat(Run::MAX_BYTES / block_len))?;
@@ -105,7 +105,7 @@ fn prove_on(
         report.over_quota
     );
 
-    let mut witness = Witness::join(cluster, "witness", volume)?;
+    let mut witness = Witness::join(cluster, &format!("witness-{mode}"), volume)?;
     let sets = late_sets(&group, &mut rng);
     let (took_effect, readers_within_m) = read_until_steady(&mut witness, &sets, &before, &report)?;
     witness.write(BLOCK, &after)?;

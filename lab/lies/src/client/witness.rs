@@ -17,7 +17,7 @@ use super::network::Network;
 /// A call that takes this long has stalled.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// How long a read is left with its chosen servers. It may need others, to finish a write or to find m fragments.
-const HEAD_START: Duration = Duration::from_millis(150);
+const HEAD_START: Duration = Duration::from_millis(100);
 
 /// A correct client with a shared attachment. Its calls block.
 pub struct Witness {
@@ -92,7 +92,7 @@ impl Witness {
                 }
             }
             let due = self.client.poll_timeout().map_or(started + PATIENCE, |due| self.origin + due);
-            held.extend(self.network.turn(due.min(Instant::now() + HEAD_START))?);
+            held.extend(self.network.turn(if is_holding { due.min(started + HEAD_START) } else { due })?);
             is_holding &= started.elapsed() < HEAD_START;
             let is_late = |event: &mut net::Event| matches!(event, net::Event::Frame { server: Some(server), .. } if is_holding && late.contains(server));
             for event in held.extract_if(.., |event| !is_late(event)) {
