@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result};
 use rand::Rng;
+use rand::seq::SliceRandom;
 use stonework_lab_history::clock::monotonic_ns;
 use stonework_map::Access;
 
@@ -23,6 +24,7 @@ const INJURIES: [(&str, Injury); 4] = [
 
 pub(super) fn faults() -> Vec<Fault> {
     let mut faults = vec![fault("takeover-live", |this| take_over(this, |_, _| undo(|_| Ok(()))))];
+    faults.push(fault("takeover-ragged", |this| take_over(this, cut_from_most_servers)));
     for (name, injure) in INJURIES {
         faults.push(fault(format!("gateway-{name}"), move |this| {
             let gateway = GATEWAYS[this.random.random_range(0..GATEWAYS.len())];
@@ -32,6 +34,21 @@ pub(super) fn faults() -> Vec<Fault> {
         faults.push(fault(format!("takeover-{name}"), move |this| take_over(this, injure)));
     }
     faults
+}
+
+/// Leaves writes that are prepared everywhere and committed at too few servers for the next reader to be sure to see.
+fn cut_from_most_servers(this: &mut Tormentor, gateway: String) -> Result<Undo> {
+    let mut servers = this.nodes.servers();
+    servers.shuffle(&mut this.random);
+    let reached = servers.split_off(servers.len() - this.tolerated());
+    this.nodes.note(&format!("  let {gateway} reach only {reached:?}"));
+    // Holding the answers back for a moment first gathers many writes at the end of their first round.
+    let hear = this.cut(this.nodes.servers().into_iter().map(|server| (server, gateway.clone())).collect())?;
+    this.linger(50..100);
+    let heal = this.cut(servers.into_iter().map(|server| (gateway.clone(), server)).collect())?;
+    hear(this)?;
+    this.linger(50..100);
+    Ok(heal)
 }
 
 /// Attached volumes must keep working meanwhile.

@@ -244,6 +244,10 @@ impl Tormentor {
                 cuts.extend(inward.then(|| (other.clone(), name.clone())));
             }
         }
+        self.cut(cuts)
+    }
+
+    fn cut(&mut self, cuts: Vec<Cut>) -> Result<Undo> {
         self.nodes.network.cut(&cuts);
         undo(move |this| {
             this.nodes.note("  heal a cut");
