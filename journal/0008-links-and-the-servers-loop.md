@@ -50,7 +50,21 @@ again would shed them.
 
 The first version had a limit for each link and one for the whole server, past which every link got very little. On
 rereading it, one key with 128 links could hold the whole server past its limit, and so slow all its neighbours. A key
-now has a limit too, a quarter of the server's. CPU is still shared by link and not by key.
+now has a limit too, a quarter of the server's.
+
+A link's share of a turn was first counted in bytes, 2 MiB of them. The lab's flooding client showed that bytes are a
+poor measure of work: six reads of 256 small blocks fit in that. The share is now 500 µs of measured time for each key,
+at one reading of the clock for each request. A neighbour's median latency at depth 1, in ms (fjall on tmpfs, two runs
+of each by turns, on a very busy machine):
+
+| | read | write |
+|---|---|---|
+| no flood | 0.2 | 0.8 |
+| flood, share in bytes | 11.2, 11.2 | 36, 34 |
+| flood, share in time | 4.6, 4.0 | 15, 14 |
+
+A request is never interrupted, so the flooder still gets a whole one in each turn. Carrying its excess over as a debt
+would help further, and was not built.
 
 With a server's descriptors cut to 50 and 300 sockets waiting on its port, it used 0.3% of a core and accepted again
 once they left. Idle, a server of eight took 0.05% of a core and 10 MB.

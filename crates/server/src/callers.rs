@@ -3,11 +3,13 @@
 //! A link is *charged* for each request, from its arrival until all that the store had been given by then is durable,
 //! and for each answer until the kernel takes it. Nothing counts on an answer, for a member may drop a request. A link
 //! whose charges reach its limit is not read, so that the flood waits in its sender's memory and not in ours.
+//!
+//! Each key also has a *share* of every turn, however many links it has. Its links rest once that is used.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::rc::Rc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use stonework_map::PublicKey;
@@ -17,7 +19,8 @@ use stonework_protocol::wire::Ask;
 
 use crate::config::{Limits, seconds};
 
-/// The most work that one link may bring into one turn, so that its neighbours wait for about a millisecond.
+/// A key's share of a turn: the time that the member spends on it, and the bytes, which take as long again to seal.
+const TURN_TIME: Duration = Duration::from_micros(500);
 const TURN_BYTES: usize = 2 << 20;
 /// A link's limit while all links together, or all of its key's, are over theirs.
 const CROWDED_BYTES: usize = 64 << 10;
@@ -40,29 +43,49 @@ pub(crate) fn cost_bytes(ask: &Ask, frame_bytes: usize) -> usize {
     frame_bytes + caused.clamp(SMALL, LARGE)
 }
 
+/// What all the links of one key have in common.
+#[derive(Default)]
+struct Tenant {
+    /// The sum of their request and answer bytes.
+    bytes: Cell<usize>,
+    share: Cell<Share>,
+}
+
+/// What a key has used in one turn.
+#[derive(Clone, Copy, Default)]
+struct Share {
+    turn: u64,
+    time: Duration,
+    bytes: usize,
+}
+
+impl Share {
+    fn is_used_up(&self) -> bool {
+        self.time >= TURN_TIME || self.bytes >= TURN_BYTES
+    }
+}
+
 struct Account {
     key: PublicKey,
     /// Requests that are parked, in this turn, or waiting for a sync.
     request_bytes: usize,
     /// The answers in the link's queue, as last seen.
     answer_bytes: usize,
-    /// The sum of those two over all the key's links.
-    key_bytes: Rc<Cell<usize>>,
-    /// The requests that arrived in this turn.
-    arrived_bytes: usize,
+    tenant: Rc<Tenant>,
+    /// It is at its limit.
     paused: bool,
     watched: bool,
 }
 
 impl Account {
     fn set_bytes(&mut self, request_bytes: usize, answer_bytes: usize) {
-        self.key_bytes.update(|bytes| bytes + request_bytes + answer_bytes - self.request_bytes - self.answer_bytes);
+        self.tenant.bytes.update(|bytes| bytes + request_bytes + answer_bytes - self.request_bytes - self.answer_bytes);
         (self.request_bytes, self.answer_bytes) = (request_bytes, answer_bytes);
     }
 
     /// A key that opens many links crowds itself long before it crowds its neighbours.
     fn is_at_limit(&self, limits: &Limits, total_bytes: usize) -> bool {
-        let is_crowded = total_bytes >= limits.total_bytes || self.key_bytes.get() >= limits.total_bytes / 4;
+        let is_crowded = total_bytes >= limits.total_bytes || self.tenant.bytes.get() >= limits.total_bytes / 4;
         let limit = if is_crowded { CROWDED_BYTES.min(limits.link_bytes) } else { limits.link_bytes };
         self.request_bytes + self.answer_bytes >= limit
     }
@@ -82,12 +105,15 @@ pub(crate) struct Callers {
     /// Charges that end when the store is durable up to a sequence, in order.
     unsynced: VecDeque<(Sequence, LinkId, usize)>,
     total_bytes: usize,
+    /// The links whose key has used its share of this turn, in the order in which they go on.
+    resting: Vec<LinkId>,
+    turn: u64,
 }
 
 impl Callers {
     pub(crate) fn new(limits: Limits) -> Self {
-        let (accounts, by_key, strangers, watched, started, unsynced) = Default::default();
-        Self { limits, accounts, by_key, strangers, watched, started, unsynced, total_bytes: 0 }
+        let (accounts, by_key, strangers, watched, started, unsynced, resting) = Default::default();
+        Self { limits, accounts, by_key, strangers, watched, started, unsynced, total_bytes: 0, resting, turn: 0 }
     }
 
     /// Opens an account for a link, and closes whichever link must make way for it.
@@ -100,10 +126,9 @@ impl Callers {
     ) {
         let own = self.by_key.entry(key).or_default();
         let sibling = own.front().and_then(|sibling| self.accounts.get(sibling));
-        let key_bytes = sibling.map_or_else(Rc::default, |account| account.key_bytes.clone());
-        let (request_bytes, answer_bytes, arrived_bytes, paused, watched) = Default::default();
-        self.accounts
-            .insert(link, Account { key, request_bytes, answer_bytes, key_bytes, arrived_bytes, paused, watched });
+        let tenant = sibling.map_or_else(Rc::default, |account| account.tenant.clone());
+        let account = Account { key, request_bytes: 0, answer_bytes: 0, tenant, paused: false, watched: false };
+        self.accounts.insert(link, account);
         own.push_back(link);
         if own.len() > self.limits.links_per_key {
             let oldest = own[0];
@@ -152,8 +177,7 @@ impl Callers {
         let (limits, total_bytes) = (self.limits, self.total_bytes);
         let Some(account) = self.watch(link) else { return };
         account.set_bytes(account.request_bytes + bytes, account.answer_bytes);
-        account.arrived_bytes += bytes;
-        if account.arrived_bytes >= TURN_BYTES || account.is_at_limit(&limits, total_bytes) {
+        if account.is_at_limit(&limits, total_bytes) {
             account.paused = true;
             links.set_paused(link, true);
         }
@@ -167,6 +191,23 @@ impl Callers {
         }
     }
 
+    /// Counts work against the share of a link's key.
+    pub(crate) fn spend(&mut self, link: LinkId, time: Duration, bytes: usize, links: &mut Links) {
+        let Some(Account { key, tenant, .. }) = self.accounts.get(&link) else { return };
+        let before = Some(tenant.share.get()).filter(|share| share.turn == self.turn).unwrap_or_default();
+        let share = Share { turn: self.turn, time: before.time + time, bytes: before.bytes + bytes };
+        tenant.share.set(share);
+        if share.is_used_up() && !before.is_used_up() {
+            // The key's next link goes first in the next turn, so that none of them starves.
+            let own = &self.by_key[key];
+            let after = own.iter().position(|&other| other == link).map_or(0, |index| index + 1);
+            for &link in own.iter().cycle().skip(after).take(own.len()) {
+                links.set_paused(link, true);
+                self.resting.push(link);
+            }
+        }
+    }
+
     /// Notes that a link has been given an answer.
     pub(crate) fn answered(&mut self, link: LinkId) {
         self.watch(link);
@@ -174,6 +215,10 @@ impl Callers {
 
     /// Ends a turn, after the links are flushed: lifts the charges that are over, and reads again where it may.
     pub(crate) fn settle(&mut self, written: Sequence, durable: Sequence, links: &mut Links) {
+        self.turn += 1;
+        for link in self.resting.drain(..) {
+            links.set_paused(link, self.accounts.get(&link).is_some_and(|account| account.paused));
+        }
         self.unsynced.extend(self.started.drain(..).map(|(link, bytes)| (written, link, bytes)));
         while let Some((_, link, bytes)) = self.unsynced.pop_front_if(|(sequence, ..)| *sequence <= durable) {
             self.total_bytes -= bytes;
@@ -186,7 +231,6 @@ impl Callers {
             let answer_bytes = links.queued_bytes(link);
             self.total_bytes = self.total_bytes + answer_bytes - account.answer_bytes;
             account.set_bytes(account.request_bytes, answer_bytes);
-            account.arrived_bytes = 0;
             let paused = account.is_at_limit(&self.limits, self.total_bytes);
             if std::mem::replace(&mut account.paused, paused) != paused {
                 links.set_paused(link, paused);
@@ -257,6 +301,21 @@ mod tests {
     }
 
     #[test]
+    fn all_the_links_of_a_key_share_a_turn_and_go_first_by_turns() {
+        let poll = mio::Poll::new().unwrap();
+        let links = &mut Links::new(poll.registry(), &NodeKey::from_seed([0; 32]), Options::new("test", 1)).unwrap();
+        let mut callers = Callers::new(Limits::default());
+        for (link, key) in [(0, 1), (1, 1), (2, 1), (3, 2)] {
+            callers.admit((LinkId(link), PublicKey([key; 32])), links, |_| true, Instant::now());
+        }
+        [0, 3, 1].into_iter().for_each(|link| callers.spend(LinkId(link), TURN_TIME / 2, 0, links));
+        assert_eq!(callers.resting, [2, 0, 1].map(LinkId));
+        callers.settle(0, 0, links);
+        callers.spend(LinkId(3), TURN_TIME / 2, 0, links);
+        assert_eq!(callers.resting, []);
+    }
+
+    #[test]
     fn a_flood_on_many_links_crowds_only_its_own_key_and_its_charges_end_with_the_sync() {
         let (poll, limits) = (mio::Poll::new().unwrap(), Limits::default());
         let links = &mut Links::new(poll.registry(), &NodeKey::from_seed([0; 32]), Options::new("test", 1)).unwrap();
@@ -269,6 +328,6 @@ mod tests {
         assert_eq!(callers.total_bytes, taken + limits.link_bytes);
         callers.settle(1, 1, links);
         assert_eq!(callers.total_bytes, 0);
-        assert!(callers.accounts.values().all(|account| !account.paused && account.key_bytes.get() == 0));
+        assert!(callers.accounts.values().all(|account| !account.paused && account.tenant.bytes.get() == 0));
     }
 }

@@ -1,5 +1,6 @@
 //! Requests that wait for the disk, so that the thread need not.
 
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 
 use rustc_hash::FxHashMap;
@@ -43,16 +44,17 @@ impl Parking {
         None
     }
 
-    /// Hands over the jobs that the end of a prefetch sets free, in order.
-    pub(crate) fn release(&mut self, token: u64, mut run: impl FnMut(Job)) {
-        let Some(lane) = self.fetching.remove(&token) else { return };
-        let Some(jobs) = self.lanes.get_mut(&lane) else { return };
-        while let Some((_, job)) = jobs.pop_front_if(|(token, _)| !self.fetching.contains_key(token)) {
-            run(job);
+    /// The jobs that the end of a prefetch sets free, in order.
+    pub(crate) fn release(&mut self, token: u64) -> Vec<Job> {
+        let Some(Entry::Occupied(mut lane)) = self.fetching.remove(&token).map(|lane| self.lanes.entry(lane)) else {
+            return Vec::new();
+        };
+        let free = lane.get().iter().take_while(|(token, _)| !self.fetching.contains_key(token)).count();
+        let jobs = lane.get_mut().drain(..free).map(|(_, job)| job).collect();
+        if lane.get().is_empty() {
+            lane.remove();
         }
-        if jobs.is_empty() {
-            self.lanes.remove(&lane);
-        }
+        jobs
     }
 }
 
@@ -103,11 +105,8 @@ mod tests {
         assert!(parking.admit(read(4, 8, 0), |_, _, _| true).is_some());
         assert!(parking.admit(read(5, 7, 1), |_, _, _| true).is_some());
 
-        let mut order = Vec::new();
-        parking.release(tokens[1], |job| order.push(job.request.id.task));
-        assert_eq!(order, []);
-        parking.release(tokens[0], |job| order.push(job.request.id.task));
-        assert_eq!(order, [1, 2, 3]);
+        assert!(parking.release(tokens[1]).is_empty());
+        assert!(parking.release(tokens[0]).iter().map(|job| job.request.id.task).eq([1, 2, 3]));
         assert!(parking.lanes.is_empty() && parking.fetching.is_empty());
     }
 }

@@ -44,6 +44,8 @@ pub(crate) struct Service<'a> {
     /// The start of this turn, on both clocks.
     now: Instant,
     clock: Clock,
+    /// When the last request of this turn was done with.
+    worked_at: Instant,
     chores_at: Instant,
     /// The heartbeat may be waiting.
     woken: bool,
@@ -64,6 +66,7 @@ impl<'a> Service<'a> {
             started_at: now,
             now,
             clock,
+            worked_at: now,
             chores_at: now,
             woken: true,
             head: Vec::new(),
@@ -106,8 +109,13 @@ impl<'a> Service<'a> {
 
     fn turn(&mut self) -> Result<(), Ending> {
         self.member.storage().poll().map_err(Ending::Fault)?;
+        self.worked_at = Instant::now();
         while let Some(token) = self.member.storage().poll_prefetched() {
-            self.parking.release(token, |job| start(job, &mut self.member, &mut self.callers, self.clock));
+            for job in self.parking.release(token) {
+                let link = LinkId(job.caller.link);
+                self.start(job);
+                self.spend(link, 0);
+            }
         }
         while let Some(event) = self.node.links.poll_event(self.now) {
             self.handle_link_event(event);
@@ -179,8 +187,20 @@ impl<'a> Service<'a> {
         let store = self.member.storage();
         let prefetch = |run, with_pieces, token| is_stranger || store.prefetch(run, with_pieces, token);
         if let Some(job) = self.parking.admit(job, prefetch) {
-            start(job, &mut self.member, &mut self.callers, self.clock);
+            self.start(job);
         }
+        self.spend(link, cost_bytes);
+    }
+
+    fn start(&mut self, job: Job) {
+        self.callers.start(LinkId(job.caller.link), job.cost_bytes);
+        self.member.handle_request(job.caller, job.request, self.clock);
+    }
+
+    /// Puts the time since the last piece of work down to a link.
+    fn spend(&mut self, link: LinkId, bytes: usize) {
+        let since = std::mem::replace(&mut self.worked_at, Instant::now());
+        self.callers.spend(link, self.worked_at - since, bytes, &mut self.node.links);
     }
 
     fn reject_garbage(&mut self, link: LinkId) {
@@ -225,11 +245,6 @@ impl<'a> Service<'a> {
         self.node.evidence.review(self.now);
         if self.member.storage().has_vanished() { Err(Ending::Vanished) } else { Ok(()) }
     }
-}
-
-fn start(job: Job, member: &mut Member<Store>, callers: &mut Callers, clock: Clock) {
-    callers.start(LinkId(job.caller.link), job.cost_bytes);
-    member.handle_request(job.caller, job.request, clock);
 }
 
 fn read_clock(now: Duration) -> Clock {
