@@ -28,6 +28,14 @@ pub struct Usage {
     pub full: bool,
 }
 
+impl Usage {
+    /// Whether less than a fifth is free. A disk at its limit goes in and out of `full` between two reports, as its
+    /// store tidies up, so this is the sign that lasts.
+    pub fn is_nearly_full(&self) -> bool {
+        self.free_bytes < self.used_bytes / 4
+    }
+}
+
 /// How far the latest scrub that was ordered has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ScrubProgress {

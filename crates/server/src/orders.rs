@@ -20,6 +20,7 @@ pub(crate) struct Obedience {
     check: u64,
     scrub: Option<Scrub>,
     standings: BTreeMap<GroupId, Standing>,
+    was_short_of_space: bool,
 }
 
 struct Scrub {
@@ -60,6 +61,7 @@ impl Obedience {
         let (space, progress) = (store.usage(), store.scrub_progress());
         let free_bytes = space.capacity_bytes.saturating_sub(space.used_bytes);
         let usage = Usage { used_bytes: space.used_bytes, free_bytes, full: store.is_full() };
+        self.log_space(usage);
         let scrub = self.scrub.as_ref().map_or_else(ScrubProgress::default, |scrub| {
             let finished = progress.passes >= scrub.ends_at_pass;
             let progress_permille = if finished { 1000 } else { progress.permille };
@@ -68,6 +70,14 @@ impl Obedience {
         });
         let (cursor, disk) = (self.cursor, store.disk());
         Report { cursor, address: address.into(), disk, usage, groups, counters, scrub, accusations }
+    }
+
+    fn log_space(&mut self, usage: Usage) {
+        let is_short = usage.full || usage.is_nearly_full();
+        if is_short && !self.was_short_of_space {
+            tracing::warn!(usage.used_bytes, usage.free_bytes, "the disk is filling up; a full one refuses new data");
+        }
+        self.was_short_of_space = is_short;
     }
 
     fn log_changes(&mut self, groups: &[GroupStatus]) {

@@ -96,6 +96,9 @@ impl Manager {
             if let Some(trouble) = self.trouble(id, check, is_member && too_many_down.is_none()) {
                 if is_member { &mut reasons } else { &mut notes }.push(format!("{name} {trouble}"));
             }
+            if presence.is_up() && presence.usage.is_nearly_full() && !presence.usage.full {
+                notes.push(format!("{name} has a nearly full disk; trim or delete volumes, or add servers"));
+            }
             if let Some(reason) = &presence.blocked {
                 notes.push(format!("{name} cannot be replaced yet: {reason}"));
             }

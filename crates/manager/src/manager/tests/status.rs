@@ -1,6 +1,7 @@
 //! When the cluster is `ok`.
 
 use stonework_control::Health::{Degraded, Ok as Fine, Unavailable};
+use stonework_control::Usage;
 use stonework_control::message::{AdminRequest, Reply};
 
 use super::world::{SECOND, World};
@@ -26,10 +27,21 @@ fn health_follows_the_members_and_names_the_cause() {
     world.start(0);
     world.run(SECOND);
     assert_eq!(world.status().reasons, ["s0 is rebuilding in 8 groups"]);
-    world.servers[2].full = true;
+    world.servers[2].usage.full = true;
     world.run(3 * SECOND);
     let status = world.status();
     assert!(status.health == Degraded && status.reasons[0].starts_with("s2 has a full disk"));
+}
+
+#[test]
+fn a_disk_that_hovers_at_its_limit_is_named_between_its_refusals_too() {
+    let mut world = World::with_volume(6);
+    world.servers[1].usage = Usage { used_bytes: 70 << 30, free_bytes: 30 << 30, full: false };
+    world.servers[2].usage = Usage { used_bytes: 89 << 30, free_bytes: 11 << 30, full: false };
+    world.run(3 * SECOND);
+    let status = world.status();
+    assert_eq!((status.health, status.notes.len()), (Fine, 1));
+    assert!(status.notes[0].starts_with("s2 has a nearly full disk"));
 }
 
 #[test]

@@ -37,7 +37,7 @@ pub struct Server {
     pub paused: bool,
     /// It never gets as far as being whole.
     pub stuck: bool,
-    pub full: bool,
+    pub usage: Usage,
     pub port: u16,
     pub accusations: Vec<Accusation>,
     /// Each record, and when its epoch was first seen.
@@ -63,7 +63,7 @@ impl Server {
             cursor: self.orders.cursor,
             address: format!("host-{id}:{}", self.port),
             disk: DiskId(id.0.into()),
-            usage: Usage { full: self.full, ..Usage::default() },
+            usage: self.usage,
             groups: groups.collect(),
             scrub: ScrubProgress { number, finished: true, progress_permille: 1000, damaged: 1 },
             accusations: std::mem::take(&mut self.accusations),
