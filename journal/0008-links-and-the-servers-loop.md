@@ -68,3 +68,12 @@ would help further, and was not built.
 
 With a server's descriptors cut to 50 and 300 sockets waiting on its port, it used 0.3% of a core and accepted again
 once they left. Idle, a server of eight took 0.05% of a core and 10 MB.
+
+## Fuzzing
+
+`member` and `client` run a whole group in one thread and alter the liars' real messages, because random bytes never
+get past a grant or a request number. Their first version found nothing in 76,000 inputs, and neither did its fixed run
+find any of three bugs planted to test it (a missing length check, a missing bounds check, unchecked fragments). It
+altered whichever of a liar's messages was next in the queue, and advanced the client after each answer, so that a read
+had settled before a lie or a spare fragment came. The second delivers in rounds, liars first, often in one batch, and
+checks what was stored against the volume's bounds. Its fixed run finds all three, and a fourth in the sweep.

@@ -1,0 +1,54 @@
+//! Messages to and from the manager.
+
+use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request, Response, decode, encode};
+use stonework_control::{AttachmentId, Orders, Refusal, RefusalKind, Report, Serving};
+use stonework_map::{Access, Epoch, GrantId, ServerId};
+use stonework_protocol::member::{GroupStatus, Standing};
+use stonework_protocol::{Accusation, Culprit, Offence};
+
+use crate::fixtures::{FIXTURES, GROUP};
+
+pub(crate) fn run(input: &[u8]) {
+    if let Ok(request) = decode::<Request>(input) {
+        assert_eq!(encode(&request), input);
+    }
+    if let Ok(response) = decode::<Response>(input) {
+        assert_eq!(encode(&response), input);
+        if let Ok(Reply::Opened(opened)) = response {
+            let _ = opened.verify(&FIXTURES.manager.public());
+        }
+    }
+}
+
+pub(crate) fn seeds() -> Vec<Vec<u8>> {
+    let (pass, key) = (&FIXTURES.passes[0], FIXTURES.keys[0].public());
+    let accusations = vec![Accusation { culprit: Culprit::Server(ServerId(1)), offence: Offence::Forgot }];
+    let status =
+        GroupStatus { group: GROUP, epoch: Epoch(1), standing: Standing::Whole, checked: 1, progress_permille: 0 };
+    let report =
+        Report { address: "s:1".into(), groups: vec![status], accusations: accusations.clone(), ..Report::default() };
+    let requests = [
+        Request::Heartbeat(Box::new(report)),
+        Request::Node(NodeRequest::Watch {
+            seen: 1,
+            serving: vec![Serving { attachment: AttachmentId(1), uri: Some("nbd://g/v".into()) }],
+            wait_ms: 5,
+        }),
+        Request::Node(NodeRequest::Open { volume: "v".into() }),
+        Request::Node(NodeRequest::Refresh { attachment: AttachmentId(1), grant: GrantId(1) }),
+        Request::Node(NodeRequest::Accuse(accusations)),
+        Request::Admin(AdminRequest::AddServer { name: "s".into(), key, domain: "rack".into() }),
+        Request::Admin(AdminRequest::Attach {
+            volume: "v".into(),
+            node: "g".into(),
+            access: Access::Shared,
+            force: true,
+        }),
+    ];
+    let (groups, volumes) = (vec![pass.groups[0].signed().clone()], vec![pass.volume.signed().clone()]);
+    let responses: [Response; 2] = [
+        Ok(Reply::Orders(Orders { groups, volumes, scrub: Some(1), ..Orders::default() })),
+        Err(Refusal::new(RefusalKind::NotFound, "no such volume").hint("list them")),
+    ];
+    requests.iter().map(encode).chain(responses.iter().map(encode)).collect()
+}

@@ -1,0 +1,55 @@
+//! One group of six, one volume, and two clients.
+
+use std::sync::LazyLock;
+
+use stonework_map::*;
+
+pub(crate) const WIDTH: usize = 6;
+pub(crate) const CLIENTS: usize = 2;
+pub(crate) const BLOCK_BYTES: usize = 4096;
+pub(crate) const GROUP: GroupId = GroupId(1);
+pub(crate) const VOLUME: VolumeId = VolumeId(1);
+pub(crate) const EXTENT: ExtentId = ExtentId { volume: VOLUME, index: 0 };
+
+pub(crate) struct Fixtures {
+    pub(crate) manager: NodeKey,
+    /// The servers by position, and then the clients.
+    pub(crate) keys: Vec<NodeKey>,
+    pub(crate) passes: Vec<Pass>,
+}
+
+pub(crate) static FIXTURES: LazyLock<Fixtures> = LazyLock::new(|| {
+    let manager = NodeKey::from_seed([200; 32]);
+    let keys: Vec<_> = (0..WIDTH + CLIENTS).map(|index| NodeKey::from_seed([index as u8; 32])).collect();
+    let seat = |index: usize| Seat {
+        endpoint: Endpoint { server: ServerId(index as u32), key: keys[index].public(), address: "s:1".into() },
+        position: index as Position,
+        since: Epoch(1),
+        founding_disk: Some(DiskId(index as u64)),
+    };
+    let (code, generation) = ("4+2".parse().expect("4+2 is a code"), Generation(1));
+    let members = (0..WIDTH).map(seat).collect();
+    let group = sign(Group { id: GROUP, revision: 1, epoch: Epoch(1), code, members, sources: vec![] }, &manager);
+    let volume = Volume {
+        id: VOLUME,
+        revision: 1,
+        size_bytes: EXTENT_BYTES + 16 * BLOCK_BYTES as u64,
+        block_bytes: BLOCK_BYTES as u32,
+        code,
+        groups: vec![GROUP],
+        generation,
+        read_generation: generation,
+        deleted: false,
+    };
+    let pass = |index: usize| {
+        let (id, client) = (GrantId(index as u64), keys[index].public());
+        let grant = sign(Grant { id, client, volume: VOLUME, access: Access::Shared, generation }, &manager);
+        Pass { volume: sign(volume.clone(), &manager), grant, groups: vec![group.clone()] }
+    };
+    let passes = (WIDTH..WIDTH + CLIENTS).map(pass).collect();
+    Fixtures { manager, keys, passes }
+});
+
+fn sign<T: Record>(record: T, manager: &NodeKey) -> Verified<T> {
+    Signed::new(record, manager).verified_before().expect("the fixture is well formed")
+}

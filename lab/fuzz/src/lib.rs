@@ -1,0 +1,82 @@
+//! The bodies of the fuzz targets: one for each parser of foreign bytes.
+//!
+//! `fuzz/` runs them under libFuzzer, which needs a nightly compiler. This crate's tests run each on a fixed number
+//! of mutated seeds, and on every input that once found a bug. A target fails by panicking.
+
+mod control;
+mod fixtures;
+mod frames;
+mod live;
+mod manager;
+mod nbd;
+mod records;
+mod script;
+mod tamper;
+mod wire;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+/// One thing to fuzz.
+pub struct Target {
+    /// Its name in `fuzz/`.
+    pub name: &'static str,
+    /// Takes any bytes, and panics if the product goes wrong on them.
+    pub run: fn(&[u8]),
+    /// Inputs that get past the first checks.
+    pub seeds: fn() -> Vec<Vec<u8>>,
+}
+
+/// Requests and responses: whatever decodes also encodes to the same bytes.
+pub const WIRE: Target = Target { name: "wire", run: wire::run, seeds: wire::seeds };
+/// Live members, fed altered requests under a valid grant and under a peer's key.
+pub const MEMBER: Target = Target { name: "member", run: live::run_member, seeds: live::seeds };
+/// A live client, one of whose servers alters its answers.
+pub const CLIENT: Target = Target { name: "client", run: live::run_client, seeds: live::seeds };
+/// A stream of frames, cut anywhere.
+pub const FRAMES: Target = Target { name: "frames", run: frames::run, seeds: frames::seeds };
+/// What an NBD client sends.
+pub const NBD: Target = Target { name: "nbd", run: nbd::run, seeds: nbd::seeds };
+/// Groups, volumes and grants.
+pub const RECORDS: Target = Target { name: "records", run: records::run, seeds: records::seeds };
+/// Messages to and from the manager.
+pub const CONTROL: Target = Target { name: "control", run: control::run, seeds: control::seeds };
+/// A live manager, fed those messages under the keys of a server and of a gateway.
+pub const MANAGER: Target = Target { name: "manager", run: manager::run, seeds: control::seeds };
+
+/// Every target.
+pub const TARGETS: [Target; 8] = [WIRE, MEMBER, CLIENT, FRAMES, NBD, RECORDS, CONTROL, MANAGER];
+
+impl Target {
+    /// The seeds, and then `count` mutations of them, the same every time.
+    pub fn inputs(&self, count: usize) -> impl Iterator<Item = Vec<u8>> + use<> {
+        let (seeds, mut dice) = ((self.seeds)(), ChaCha8Rng::seed_from_u64(1));
+        seeds.clone().into_iter().chain((0..count).map(move |index| {
+            let mut input = seeds[index % seeds.len()].clone();
+            for _ in 0..dice.random_range(1..=4) {
+                mutate(&mut input, &mut dice);
+            }
+            input
+        }))
+    }
+}
+
+fn mutate(input: &mut Vec<u8>, dice: &mut ChaCha8Rng) {
+    let at = dice.random_range(0..=input.len());
+    let end = input.len().min(at + dice.random_range(1..=8));
+    match dice.random_range(0..8) {
+        0 => input.insert(at, dice.random()),
+        1 => drop(input.drain(at..end)),
+        2 => input.extend_from_within(at..),
+        3 => input[at..end].fill(0),
+        4 => input[at..end].fill(0xff),
+        5 => dice.fill(&mut input[at..end]),
+        _ => input[at..].iter_mut().take(1).for_each(|byte| *byte ^= 1 << dice.random_range(0..8)),
+    }
+}
+
+/// Scripts have no form to get past, so any bytes are a seed.
+fn random_scripts(count: usize, bytes: usize) -> Vec<Vec<u8>> {
+    let mut dice = ChaCha8Rng::seed_from_u64(2);
+    (0..count).map(|_| (0..bytes).map(|_| dice.random()).collect()).collect()
+}

@@ -1,0 +1,92 @@
+//! Turning a true message into a lie that still decodes, and still bears the right names.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use stonework_protocol::wire::{Answer, Ask, Message, Request, Response};
+
+use crate::script::Script;
+
+const LENGTHS: [usize; 10] = [0, 1, 2, 5, 7, 33, 256, 257, 1024, 1025];
+
+/// `seen` is earlier traffic to borrow from.
+pub(crate) fn request(request: &mut Request, seen: &[Ask], script: &mut Script) {
+    match script.below(6) {
+        0 if !seen.is_empty() => request.ask = seen[script.below(seen.len())].clone(),
+        1 => replace(&mut request.ask, script),
+        2 => match &mut request.ask {
+            Ask::Commit { tags, .. } if script.byte() < 128 => resize(tags, script),
+            Ask::Prepare { version, .. } | Ask::Commit { version, .. } | Ask::Vouch { version, .. } => {
+                resize(&mut version.digests, script);
+            }
+            Ask::Fetch { wanted, .. } => resize(wanted, script),
+            Ask::Void { blocks, .. } => resize(blocks, script),
+            _ => {}
+        },
+        3 => alter_pieces(request, script),
+        _ => alter_fields(request, script),
+    }
+}
+
+pub(crate) fn response(response: &mut Response, seen: &[Answer], script: &mut Script) {
+    match script.below(6) {
+        0 if !seen.is_empty() => response.answer = seen[script.below(seen.len())].clone(),
+        1 => replace(&mut response.answer, script),
+        2 => match (&mut response.answer, script.byte() < 128) {
+            (Answer::Tags { macs, .. }, _) => resize(macs, script),
+            (Answer::Reports { reports, .. }, true) => resize(reports, script),
+            (Answer::Fetched { found, .. }, true) => resize(found, script),
+            (Answer::Scanned { extents, .. }, true) => resize(extents, script),
+            (
+                Answer::Committed { starts }
+                | Answer::Reports { starts, .. }
+                | Answer::Fetched { starts, .. }
+                | Answer::Scanned { starts, .. },
+                _,
+            ) => resize(&mut starts.0, script),
+            (Answer::Voided { committed, .. }, _) => resize(committed, script),
+            (Answer::Surveyed { entries }, _) => resize(entries, script),
+            (Answer::Listed(listing), true) => resize(&mut listing.committed, script),
+            (Answer::Listed(listing), false) => resize(&mut listing.unsettled, script),
+            (Answer::Shown | Answer::Refused(_), _) => {}
+        },
+        3 => alter_pieces(response, script),
+        _ => alter_fields(response, script),
+    }
+}
+
+fn replace<T: BorshDeserialize + BorshSerialize>(value: &mut T, script: &mut Script) {
+    let mut bytes = script.bytes(64).to_vec();
+    bytes.resize(512, 0);
+    if let Ok(other) = T::deserialize(&mut &bytes[..]) {
+        *value = other;
+    }
+}
+
+fn resize<T: Clone>(items: &mut Vec<T>, script: &mut Script) {
+    let length = match script.below(LENGTHS.len() + 2) {
+        0 => items.len() + 1,
+        1 => items.len().saturating_sub(1),
+        choice => LENGTHS[choice - 2],
+    };
+    *items = items.iter().cycle().take(length).cloned().collect();
+}
+
+fn alter_pieces(message: &mut impl Message, script: &mut Script) {
+    let Some(pieces) = message.pieces_mut() else { return };
+    let mut bytes = pieces.to_vec();
+    match script.below(3) {
+        0 => bytes.resize(script.below(2 * bytes.len() + 2), 0),
+        _ => script.patch(&mut bytes),
+    }
+    *pieces = bytes.into();
+}
+
+fn alter_fields<T: Message + Clone>(message: &mut T, script: &mut Script) {
+    let mut frame = Vec::new();
+    let pieces = message.clone().encode(&mut frame);
+    script.patch(&mut frame);
+    frame.extend_from_slice(&pieces);
+    if let Ok(altered) = T::decode(Bytes::from(frame)) {
+        *message = altered;
+    }
+}

@@ -1,0 +1,31 @@
+//! Requests and responses.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use stonework_protocol::wire::{Message, Request, Response};
+
+use crate::live;
+
+pub(crate) fn encode(message: impl Message) -> Vec<u8> {
+    let mut frame = Vec::new();
+    let pieces = message.encode(&mut frame);
+    frame.extend_from_slice(&pieces);
+    frame
+}
+
+pub(crate) fn run(input: &[u8]) {
+    let frame = Bytes::copy_from_slice(input);
+    if let Ok(request) = Request::decode(frame.clone()) {
+        assert_eq!(encode(request), input);
+    }
+    if let Ok(response) = Response::decode(frame) {
+        assert_eq!(encode(response), input);
+    }
+}
+
+/// One frame of each length that a live group sends.
+pub(crate) fn seeds() -> Vec<Vec<u8>> {
+    let frames = live::seeds().into_iter().take(4).flat_map(|script| live::traffic(&script));
+    frames.map(|frame| (frame.len(), frame)).collect::<BTreeMap<_, _>>().into_values().collect()
+}
