@@ -50,7 +50,8 @@ pub struct LoosePiece {
 /// A server's disk: a record for each block, pieces by block and version, and small notes.
 ///
 /// A change shows at once, and becomes durable later. After a crash the store holds a **prefix** of its changes that
-/// includes all up to [`durable`](Storage::durable), except that removed pieces may come back as loose ones. Whatever
+/// includes all up to [`durable`](Storage::durable), except that removed pieces may come back as loose ones, and
+/// the piece of a committed version that gave way to a higher one may be gone. Whatever
 /// else happens to the disk, a store never returns bytes that it was not given, and never passes off a loss as
 /// "unwritten": it falls back to an earlier prefix, or says [`Lost`], or comes up empty with a new [`DiskId`].
 ///

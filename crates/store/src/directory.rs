@@ -9,7 +9,8 @@ use crate::{EngineKind, OpenError};
 
 /// The format is in a file's name, where a flipped bit in some file's contents cannot change it.
 const FORMAT_PREFIX: &str = "format-";
-const OWN_PREFIXES: [&str; 3] = [FORMAT_PREFIX, "fjall", "lost+found"];
+const OWN_PREFIXES: [&str; 8] =
+    [FORMAT_PREFIX, "fjall", "catalog-", "journal-", "index-", "packed-", "ballast", "lost+found"];
 
 /// Holds the lock. It is on the directory itself, so that deleting a file cannot let a second process in.
 pub(crate) struct Directory {
@@ -31,6 +32,7 @@ impl Directory {
 
         let expected = match engine {
             EngineKind::Fjall => "fjall-1",
+            EngineKind::Log => "log-1",
         };
         let names = list(path).map_err(failed)?;
         let formats: Vec<_> = names.iter().filter_map(|name| name.strip_prefix(FORMAT_PREFIX)).collect();

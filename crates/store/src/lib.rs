@@ -10,14 +10,18 @@
 
 mod directory;
 mod error;
+mod log;
 mod lsm;
 mod options;
+#[cfg(test)]
+mod tests;
 
 use std::os::fd::{AsRawFd, RawFd};
 use std::path::Path;
 use std::time::Duration;
 
 pub use error::{Fault, OpenError};
+pub use log::parse_disk_records;
 pub use options::{EngineKind, Options, ScrubProgress, Usage};
 use stonework_map::{BlockId, DiskId, ExtentId};
 use stonework_protocol::storage::{BlockRecord, Damage, LoosePiece, Lost, Sequence, Storage};
@@ -48,7 +52,10 @@ impl Store {
     /// Opens the store in `path`, or makes one if the directory is missing or empty.
     pub fn open(path: &Path, options: &Options) -> Result<Self, OpenError> {
         let directory = Directory::claim(path, options.engine)?;
-        let engine = Box::new(lsm::Lsm::open(path, options)?);
+        let engine: Box<dyn Engine> = match options.engine {
+            EngineKind::Fjall => Box::new(lsm::Lsm::open(path, options)?),
+            EngineKind::Log => Box::new(log::Log::open_directory(path, options)?),
+        };
         Ok(Self { engine, directory })
     }
 

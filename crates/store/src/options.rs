@@ -9,6 +9,8 @@ pub enum EngineKind {
     /// The `fjall` crate's log-structured merge tree.
     #[default]
     Fjall,
+    /// A log of checksummed segments, made for this job.
+    Log,
 }
 
 /// A store's limits and paces.
@@ -22,6 +24,8 @@ pub struct Options {
     pub cache_bytes: u64,
     /// The time over which a scrub in the background spreads its reading of everything.
     pub scrub_every: Duration,
+    /// Whether to use io_uring where the kernel allows it. Otherwise threads do the reading and writing.
+    pub io_uring: bool,
 }
 
 impl Default for Options {
@@ -31,6 +35,7 @@ impl Default for Options {
             capacity_bytes: None,
             cache_bytes: 2 << 30,
             scrub_every: Duration::from_secs(7 * 24 * 60 * 60),
+            io_uring: true,
         }
     }
 }

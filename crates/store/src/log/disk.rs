@@ -1,0 +1,175 @@
+//! The segment files: appending to them, and taking what the queue has finished.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use foldhash::HashMap;
+
+use super::checkpoint::Commit;
+use super::format::{Kind, Place, SegmentId};
+use super::io::{Buffer, Done, File, Files, Queue, Task, Transfer, is_out_of_space};
+use super::ledger::Ledger;
+use super::reads::Reads;
+use super::space::Space;
+use super::stream::{Stage, Stream, WRITE_BYTES};
+use crate::{Fault, Usage};
+
+const OPEN_FILES: usize = 256;
+const JOURNAL_WRITES_IN_FLIGHT: usize = 4;
+/// Background writes are few and small, since a frame may have to queue behind them in the device.
+const BACKGROUND_WRITES_IN_FLIGHT: usize = 2;
+const BACKGROUND_WRITE_BYTES: usize = WRITE_BYTES / 2;
+const BACKGROUND_BACKLOG_BYTES: usize = 4 << 20;
+
+pub(super) struct Disk {
+    pub files: Arc<dyn Files>,
+    pub queue: Box<dyn Queue>,
+    pub ledger: Ledger,
+    pub space: Space,
+    pub reads: Reads,
+    pub traffic: Usage,
+    /// Once set, nothing more is written.
+    pub fault: Option<Fault>,
+    pub committed: Option<(Box<Commit>, io::Result<()>)>,
+    pub scratch: Buffer,
+    streams: [Stream; 3],
+    open: HashMap<SegmentId, Arc<dyn File>>,
+}
+
+impl Disk {
+    pub fn new(files: Arc<dyn Files>, queue: Box<dyn Queue>, space: Space) -> Self {
+        Self {
+            files,
+            queue,
+            ledger: Ledger::default(),
+            space,
+            reads: Reads::default(),
+            traffic: Usage::default(),
+            fault: None,
+            committed: None,
+            scratch: Buffer::default(),
+            streams: Default::default(),
+            open: HashMap::default(),
+        }
+    }
+
+    pub fn stream(&self, kind: Kind) -> &Stream {
+        &self.streams[kind as usize]
+    }
+
+    pub fn stream_mut(&mut self, kind: Kind) -> &mut Stream {
+        &mut self.streams[kind as usize]
+    }
+
+    pub fn is_backed_up(&self, kind: Kind) -> bool {
+        self.stream(kind).backlog_bytes > BACKGROUND_BACKLOG_BYTES
+    }
+
+    /// A want of space passes, and whatever met it is done again in full. Any other error is the end.
+    pub fn handle_error(&mut self, error: &io::Error) {
+        if is_out_of_space(error) {
+            self.handle_no_space();
+        } else {
+            self.fault.get_or_insert_with(|| Fault(error.to_string()));
+        }
+    }
+
+    /// A missing file is damage, but a want of descriptors or of permission is not, and so is a fault.
+    pub fn file(&mut self, segment: SegmentId, create: bool) -> Option<Arc<dyn File>> {
+        if let Some(file) = self.open.get(&segment) {
+            return Some(file.clone());
+        }
+        if self.open.len() >= OPEN_FILES {
+            let unlucky = self.open.keys().nth(rand::random_range(0..OPEN_FILES)).copied();
+            unlucky.into_iter().for_each(|segment| self.close_file(segment));
+        }
+        let mut opened = self.files.open(&segment.file_name(), create);
+        if opened.as_ref().is_err_and(|error| error.kind() != ErrorKind::NotFound) {
+            self.close_files();
+            opened = self.files.open(&segment.file_name(), create);
+        }
+        match opened {
+            Ok(file) => return Some(self.open.entry(segment).or_insert(file).clone()),
+            Err(error) if error.kind() == ErrorKind::NotFound && !create => {}
+            Err(error) => self.handle_error(&error),
+        }
+        None
+    }
+
+    pub fn close_file(&mut self, segment: SegmentId) {
+        self.open.remove(&segment);
+    }
+
+    pub fn close_files(&mut self) {
+        self.open.clear();
+    }
+
+    /// Adds a page or a moved piece to its stream.
+    pub fn append(&mut self, kind: Kind, bytes: &[u8], checksum: u32) -> Place {
+        if self.stream(kind).room_bytes() == 0 {
+            self.begin_segment(kind);
+        }
+        let place = self.stream_mut(kind).gather(bytes, checksum);
+        if self.stream(kind).gathering.len() >= BACKGROUND_WRITE_BYTES {
+            self.cut(kind);
+        }
+        place
+    }
+
+    /// Queues what is gathered. Says what the stream's `durable_below` is once all of it so far is durable.
+    pub fn cut(&mut self, kind: Kind) -> u64 {
+        if let Some(end) = self.stream_mut(kind).cut() {
+            self.ledger.note_written(end.segment, end.offset);
+        }
+        self.stream(kind).next_number()
+    }
+
+    /// Hands the queue every write that may go.
+    pub fn start(&mut self) {
+        for kind in Kind::ALL {
+            let window = if kind == Kind::Journal { JOURNAL_WRITES_IN_FLIGHT } else { BACKGROUND_WRITES_IN_FLIGHT };
+            for index in 0..self.stream(kind).writes.len().min(window) {
+                self.start_write(kind, index);
+            }
+        }
+        self.queue.start();
+    }
+
+    fn start_write(&mut self, stream: Kind, index: usize) {
+        let write = &self.stream(stream).writes[index];
+        if write.stage != Stage::Waiting || self.fault.is_some() || !self.space.is_made(write.position.segment) {
+            return;
+        }
+        let (position, buffer) = (write.position, write.buffer.clone());
+        let Some(file) = self.file(position.segment, true) else { return };
+        let number = self.stream(stream).durable_below + index as u64;
+        self.stream_mut(stream).set_stage(number, Stage::Flying);
+        self.traffic.written_bytes += buffer.len() as u64;
+        self.traffic.syncs += u64::from(stream == Kind::Journal);
+        self.queue.push(Task::Transfer(file, position.offset.into(), Transfer::Write { stream, number, buffer }));
+    }
+
+    /// Takes what the queue has finished.
+    pub fn reap(&mut self) {
+        while let Some(done) = self.queue.pop() {
+            match done {
+                Done::Read { fetch, span, buffer } => self.reads.fill(fetch, span, buffer),
+                Done::Written { stream, number, result } => {
+                    let stage = if result.is_ok() { Stage::Durable } else { Stage::Refused };
+                    self.stream_mut(stream).set_stage(number, stage);
+                    result.unwrap_or_else(|error| self.handle_error(&error));
+                }
+                Done::Made(segment, result) => self.handle_made(segment, result),
+                Done::Tidied => self.handle_tidied(),
+                Done::Committed(commit, result) => self.committed = Some((commit, result)),
+            }
+        }
+    }
+
+    /// Blocks until something has ended, or for a moment.
+    pub fn wait(&mut self) {
+        self.start();
+        self.queue.wait();
+        self.reap();
+    }
+}

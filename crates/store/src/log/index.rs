@@ -1,0 +1,243 @@
+//! Records and pieces by name. A change takes effect here in the same way whether it is new or replayed.
+
+use foldhash::HashMap;
+use stonework_map::{BlockId, ExtentId};
+use stonework_protocol::storage::{BlockRecord, Damage, Lost};
+use stonework_protocol::{Lock, Opened, Secret, Version};
+
+use super::disk::Disk;
+use super::format::page::{LockState, PageKey, Piece, Slot};
+use super::format::{Kind, Place};
+use super::pages::Pages;
+use super::reads::Fetched;
+
+pub(super) type LoosePieces = HashMap<(BlockId, Version), Piece>;
+
+/// Names a piece: a loose one by its version, or else the block's committed one.
+#[derive(Clone, Copy)]
+pub(super) struct Name {
+    pub block: BlockId,
+    pub loose: Option<Version>,
+}
+
+/// Remembers the last hash, since the blocks of a run share one secret.
+pub(super) struct Locks(Secret, Lock);
+
+impl Locks {
+    pub fn of(&mut self, secret: Secret) -> Lock {
+        if secret != self.0 {
+            *self = Self(secret, secret.lock());
+        }
+        self.1
+    }
+
+    fn complete(&mut self, slot: &mut Slot) {
+        if slot.lock == LockState::ToDerive {
+            (slot.committed.version.lock, slot.lock) = (self.of(slot.committed.secret), LockState::Derived);
+        }
+    }
+}
+
+pub(super) struct Index {
+    pub pages: Pages,
+    /// Loose pieces that must survive a restart.
+    pub pending: LoosePieces,
+    /// Loose pieces that gave way to a higher version. No checkpoint lists them.
+    pub retired: LoosePieces,
+    pub locks: Locks,
+}
+
+impl Index {
+    pub fn new(pages: Pages) -> Self {
+        let locks = Locks(Secret([0; 16]), Secret([0; 16]).lock());
+        Self { pages, pending: HashMap::default(), retired: HashMap::default(), locks }
+    }
+
+    fn slot(&mut self, disk: &mut Disk, block: BlockId) -> Option<&Slot> {
+        let (key, at) = PageKey::of(block);
+        let slot = &mut self.pages.get(disk, key)?.page.slots[at];
+        self.locks.complete(slot);
+        Some(slot)
+    }
+
+    pub fn record(&mut self, disk: &mut Disk, block: BlockId) -> Result<BlockRecord, Lost> {
+        match self.slot(disk, block) {
+            None => Ok(BlockRecord::UNWRITTEN),
+            Some(slot) if slot.lost => Err(Lost),
+            Some(Slot { committed, swept, held, .. }) => {
+                Ok(BlockRecord { committed: *committed, swept: swept.as_deref().copied(), held: *held })
+            }
+        }
+    }
+
+    pub fn name(&mut self, disk: &mut Disk, block: BlockId, version: &Version) -> Name {
+        let committed = match self.slot(disk, block) {
+            Some(slot) => !slot.lost && slot.committed.version == *version,
+            None => *version == Version::UNWRITTEN,
+        };
+        Name { block, loose: (!committed).then_some(*version) }
+    }
+
+    pub fn piece(&mut self, disk: &mut Disk, name: Name) -> Option<&mut Piece> {
+        if let Some(version) = name.loose {
+            return self
+                .pending
+                .get_mut(&(name.block, version))
+                .or_else(|| self.retired.get_mut(&(name.block, version)));
+        }
+        let (key, at) = PageKey::of(name.block);
+        let slot = &mut self.pages.get(disk, key)?.page.slots[at];
+        slot.held.then_some(&mut slot.piece)
+    }
+
+    /// `bytes` are for the cache.
+    pub fn put_piece(&mut self, disk: &mut Disk, name: Name, place: Place, bytes: &[u8]) {
+        let caching = !bytes.is_empty() && (name.loose.is_none() || self.pages.cache.has_room_for_loose());
+        let piece = Piece { place, cached: caching.then(|| bytes.into()) };
+        disk.ledger.hold(place);
+        if let Some(version) = name.loose {
+            self.remove_loose(disk, name.block, &version);
+            self.pages.cache.loose_bytes += piece.memory_bytes();
+            self.pending.insert((name.block, version), piece);
+        } else {
+            self.replace_committed_piece(disk, name.block, Some(piece));
+        }
+    }
+
+    /// The new piece is already in the ledger, and the old one is taken out of it.
+    fn replace_committed_piece(&mut self, disk: &mut Disk, block: BlockId, piece: Option<Piece>) -> Option<Piece> {
+        let (key, at) = PageKey::of(block);
+        self.pages.cache.piece_bytes += piece.as_ref().map_or(0, Piece::memory_bytes);
+        let resident = self.pages.edit(disk, key);
+        resident.use_piece(at);
+        let slot = &mut resident.page.slots[at];
+        let was_held = std::mem::replace(&mut slot.held, piece.is_some());
+        let old = std::mem::replace(&mut slot.piece, piece.unwrap_or_default());
+        self.pages.cache.piece_bytes -= old.memory_bytes();
+        disk.ledger.release(old.place);
+        was_held.then_some(old)
+    }
+
+    pub fn remove_loose(&mut self, disk: &mut Disk, block: BlockId, version: &Version) {
+        let key = (block, *version);
+        let retired = self.retired.remove(&key).inspect(|piece| disk.ledger.release_retired(piece.place));
+        let piece = retired.or_else(|| self.pending.remove(&key).inspect(|piece| disk.ledger.release(piece.place)));
+        self.pages.cache.loose_bytes -= piece.map_or(0, |piece| piece.memory_bytes());
+    }
+
+    pub fn set_record(
+        &mut self,
+        disk: &mut Disk,
+        block: BlockId,
+        new: &Opened,
+        derived: bool,
+        swept: Option<&Version>,
+    ) {
+        let (key, at) = PageKey::of(block);
+        let slot = &mut self.pages.edit(disk, key).page.slots[at];
+        self.locks.complete(slot);
+        let (old, was_lost) = (slot.committed.version, slot.lost);
+        (slot.committed, slot.swept, slot.lost) = (*new, swept.copied().map(Box::new), false);
+        slot.lock = if derived { LockState::Derived } else { LockState::Stored };
+        if old == new.version && !was_lost {
+            return;
+        }
+
+        let adopted = self.pending.remove(&(block, new.version));
+        self.pages.cache.loose_bytes -= adopted.as_ref().map_or(0, Piece::memory_bytes);
+        let condemned = adopted.as_ref().is_some_and(|piece| disk.ledger.is_condemned(piece.place));
+        if let Some(displaced) = self.replace_committed_piece(disk, block, adopted) {
+            self.loosen(disk, (block, old), displaced, old < new.version);
+        }
+        // The collector's walk may have passed this page already.
+        if condemned {
+            self.relocate(disk, Name { block, loose: None }, &Fetched::default());
+        }
+    }
+
+    fn loosen(&mut self, disk: &mut Disk, key: (BlockId, Version), mut piece: Piece, is_retired: bool) {
+        if !self.pages.cache.has_room_for_loose() {
+            piece.cached = None;
+        }
+        self.pages.cache.loose_bytes += piece.memory_bytes();
+        if is_retired {
+            disk.ledger.hold_retired(piece.place);
+            self.retired.insert(key, piece);
+        } else {
+            disk.ledger.hold(piece.place);
+            self.pending.insert(key, piece);
+        }
+    }
+
+    pub fn forget_retired(&mut self, disk: &mut Disk) {
+        for (_, piece) in self.retired.drain() {
+            disk.ledger.release_retired(piece.place);
+            self.pages.cache.loose_bytes -= piece.memory_bytes();
+        }
+    }
+
+    pub fn remove_extent(&mut self, disk: &mut Disk, extent: ExtentId) {
+        for page in self.pages.remove_extent(disk, extent) {
+            page.slots.iter().for_each(|slot| disk.ledger.release(slot.piece.place));
+        }
+    }
+
+    /// Appends a piece to `out`, and keeps a committed one in the cache.
+    pub fn read(&mut self, disk: &mut Disk, name: Name, out: &mut Vec<u8>) -> bool {
+        let start = out.len();
+        let found = self.copy(disk, name, &Fetched::default(), out);
+        if found && name.loose.is_none() {
+            self.pages.cache.keep_piece(name.block, &out[start..]);
+        }
+        found
+    }
+
+    /// Appends a piece to `out`. A damaged one is given up.
+    fn copy(&mut self, disk: &mut Disk, name: Name, fetched: &Fetched, out: &mut Vec<u8>) -> bool {
+        let Some(piece) = self.piece(disk, name) else { return false };
+        let Some(bytes) = piece.cached.as_deref().or_else(|| disk.read(piece.place, fetched)) else {
+            self.lose(disk, name);
+            return false;
+        };
+        out.extend_from_slice(bytes);
+        true
+    }
+
+    /// Checks the piece on the disk, whatever the cache has.
+    pub fn verify(&mut self, disk: &mut Disk, name: Name, fetched: &Fetched) {
+        if self.piece(disk, name).is_some_and(|piece| disk.read(piece.place, fetched).is_none()) {
+            self.lose(disk, name);
+        }
+    }
+
+    fn lose(&mut self, disk: &mut Disk, name: Name) {
+        let committed = self.slot(disk, name.block).map_or(Version::UNWRITTEN, |slot| slot.committed.version);
+        match name.loose {
+            Some(version) => self.remove_loose(disk, name.block, &version),
+            None => _ = self.replace_committed_piece(disk, name.block, None),
+        }
+        self.pages.damage.push_back(Damage::Piece(name.block, name.loose.unwrap_or(committed)));
+    }
+
+    /// Moves a piece to the packed stream, if it is in a condemned segment.
+    pub fn relocate(&mut self, disk: &mut Disk, name: Name, fetched: &Fetched) {
+        let place = self.piece(disk, name).map(|piece| piece.place);
+        let Some(old) = place.filter(|&place| disk.ledger.is_condemned(place)) else { return };
+        let mut bytes = Vec::new();
+        if !self.copy(disk, name, fetched, &mut bytes) {
+            return;
+        }
+        let new = disk.append(Kind::Packed, &bytes, old.checksum);
+        if name.loose.is_some_and(|version| self.retired.contains_key(&(name.block, version))) {
+            disk.ledger.release_retired(old);
+            disk.ledger.hold_retired(new);
+        } else {
+            disk.ledger.release(old);
+            disk.ledger.hold(new);
+        }
+        if name.loose.is_none() {
+            self.pages.edit(disk, PageKey::of(name.block).0);
+        }
+        self.piece(disk, name).into_iter().for_each(|piece| piece.place = new);
+    }
+}

@@ -1,0 +1,243 @@
+//! Opening a store: the last checkpoint, and then the journal's tail. It needs no free space.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::Instant;
+
+use stonework_map::DiskId;
+
+use super::cache::Cache;
+use super::catalog::Catalog;
+use super::checkpoint::Checkpoints;
+use super::collect::Collector;
+use super::disk::Disk;
+use super::format::catalog::{Contents, Delta, Root};
+use super::format::frame::{self, Entry, Header};
+use super::format::page::{PageKey, Piece};
+use super::format::{Kind, Position, SegmentId};
+use super::index::Index;
+use super::io::{Files, Queue, SECTOR_BYTES, read_salvaging};
+use super::journal::Journal;
+use super::notes::Notes;
+use super::pace::Pace;
+use super::pages::Pages;
+use super::reads::{Fetched, Reader};
+use super::scrub::Scrubber;
+use super::space::{BALLAST, Space};
+use super::{Log, Tuning};
+use crate::Options;
+
+/// The pages that this many entries touch are read side by side.
+const ENTRIES_IN_A_BATCH: usize = 2048;
+
+/// A frame's entries, to be replayed.
+struct Replay {
+    header: Header,
+    entries: Vec<u8>,
+    /// Kept only if the frame before was not found.
+    echo: Vec<u8>,
+    pieces_intact: bool,
+    end: Position,
+}
+
+impl Log {
+    pub(crate) fn open(
+        files: Arc<dyn Files>,
+        queue: Box<dyn Queue>,
+        options: &Options,
+        tuning: Tuning,
+    ) -> io::Result<Self> {
+        // What a killed process left must not be undone by a later power cut, once answers rest on it.
+        files.sync()?;
+        let (mut catalog, contents) = Catalog::open(files.clone())?;
+        let contents = match contents {
+            Some(contents) => contents,
+            None => create(&*files, &mut catalog)?,
+        };
+        let Contents { root, pending, pages, live, notes } = contents;
+
+        let mut disk = Disk::new(files, queue, Space::new(tuning, options.capacity_bytes));
+        open_accounts(&mut disk, &root)?;
+        live.into_iter().for_each(|(segment, bytes)| disk.ledger.update(segment, |account| account.live_bytes = bytes));
+        pages.iter().for_each(|&(_, place)| disk.ledger.hold(place));
+        disk.space.catalog_bytes = catalog.used_bytes();
+
+        let scrubbed_pages = pages.iter().filter(|(key, _)| Some(*key) <= root.scrubbed_to).count();
+        let cache = Cache::new(usize::try_from(options.cache_bytes).unwrap_or(usize::MAX));
+        let mut index = Index::new(Pages::new(pages.into_iter().collect(), cache));
+        index.pages.miscounted = root.miscounted;
+        for entry in frame::entries(&pending) {
+            if let Entry::Piece(block, version, place) = entry {
+                index.pending.insert((block, version), Piece { place, cached: None });
+            }
+        }
+
+        let now = Instant::now();
+        let mut log = Self {
+            id: root.disk,
+            tuning,
+            disk,
+            index,
+            journal: Journal::new(root.salt),
+            notes: Notes::new(notes),
+            checkpoints: Checkpoints::new(catalog),
+            collector: Collector::default(),
+            scrubber: Scrubber::new(options.scrub_every, root.scrubbed_to, scrubbed_pages, now),
+            pace: Pace::new(now),
+            prefetched: VecDeque::new(),
+            wake_at: Some(now),
+        };
+        log.replay_tail(&root)?;
+        log.collector.credit_bytes = log.disk.ledger.pieces.live_bytes;
+        log.disk.measure();
+        log.disk.supply_journal(0);
+        log.disk.fault.take().map_or(Ok(log), |fault| Err(io::Error::other(fault)))
+    }
+
+    /// Replays the longest prefix of the tail that can be trusted, and erases the rest.
+    fn replay_tail(&mut self, root: &Root) -> io::Result<()> {
+        let in_tail = |segment: &SegmentId| segment.kind() == Kind::Journal && *segment >= root.tail.segment;
+        let mut segments: Vec<_> = self.disk.ledger.accounts().map(|(segment, _)| segment).filter(in_tail).collect();
+        segments.sort_unstable();
+        let mut frames = Vec::new();
+        for &segment in &segments {
+            let offset = if segment == root.tail.segment { root.tail.offset } else { 0 };
+            self.read_frames(Position { segment, offset }, &mut frames)?;
+        }
+
+        let durable_below = frames.iter().map(|frame| frame.header.durable_below).max().unwrap_or(0);
+        let (mut next, mut end, mut entries) = (root.next_frame, root.tail, Vec::new());
+        for frame in &frames {
+            let number = frame.header.number;
+            let torn = !frame.pieces_intact && number >= durable_below;
+            let bridges = number == next + 1 && next < durable_below && !frame.echo.is_empty();
+            if torn || (number != next && !bridges) {
+                break;
+            }
+            entries.extend(frame::entries(&frame.echo).filter(|_| bridges).map(|entry| (entry, true)));
+            entries.extend(frame::entries(&frame.entries).map(|entry| (entry, !frame.pieces_intact)));
+            if entries.len() >= ENTRIES_IN_A_BATCH {
+                self.replay(std::mem::take(&mut entries));
+            }
+            self.journal.tail_bytes += u64::from(frame.end.offset - frame.header.position.offset);
+            (next, end) = (number + 1, frame.end);
+        }
+        self.replay(entries);
+        if next < durable_below {
+            tracing::warn!("the store's journal is damaged, so the store goes back to an earlier state");
+        }
+        self.disk.stream_mut(Kind::Journal).durable_below = next;
+        self.erase_from(end, &segments)
+    }
+
+    fn read_frames(&mut self, start: Position, frames: &mut Vec<Replay>) -> io::Result<()> {
+        let file = self.disk.files.open(&start.segment.file_name(), false)?;
+        file.sync()?;
+        let bytes = read_salvaging(&*file, start.offset.into())?;
+        for frame in frame::scan(&bytes, self.journal.salt, start) {
+            let header = frame.header;
+            let pieces_intact = frame::entries(frame.entries).all(|entry| match entry {
+                Entry::Piece(_, _, place) => place.length == 0 || place.within(&bytes, start.offset).is_some(),
+                _ => true,
+            });
+            let follows = frames.last().is_some_and(|last| last.header.number + 1 == header.number);
+            let echo = if follows { Vec::new() } else { frame.echo.to_vec() };
+            let end = Position {
+                offset: header.position.offset + frame.length.next_multiple_of(SECTOR_BYTES) as u32,
+                ..start
+            };
+            frames.push(Replay { header, entries: frame.entries.to_vec(), echo, pieces_intact, end });
+        }
+        Ok(())
+    }
+
+    /// Each entry comes with whether its piece is in doubt.
+    fn replay(&mut self, entries: Vec<(Entry, bool)>) {
+        let keys = entries.iter().filter_map(|(entry, _)| match entry {
+            Entry::Piece(block, ..) | Entry::Record { block, .. } => Some(PageKey::of(*block).0),
+            _ => None,
+        });
+        self.disk.fetch(Reader::Replay, keys.clone().filter_map(|key| self.index.pages.absent(key)).collect());
+        let fetched = loop {
+            match self.disk.reads.finished.pop_front() {
+                Some((_, fetched)) => break fetched,
+                None => self.disk.wait(),
+            }
+        };
+        let Self { index, disk, .. } = self;
+        keys.for_each(|key| index.pages.load(disk, key, &fetched));
+
+        self.journal.tail_entries += entries.len() as u64;
+        for (entry, in_doubt) in entries {
+            match entry {
+                Entry::Piece(block, version, place) => {
+                    let name = index.name(disk, block, &version);
+                    index.put_piece(disk, name, place, &[]);
+                    if in_doubt {
+                        index.verify(disk, name, &Fetched::default());
+                    }
+                }
+                Entry::Record { block, mut committed, derived, swept } => {
+                    if derived {
+                        committed.version.lock = index.locks.of(committed.secret);
+                    }
+                    index.set_record(disk, block, &committed, derived, swept.as_ref());
+                }
+                Entry::RemoveExtent(extent) => index.remove_extent(disk, extent),
+                Entry::Note(key, value) => self.notes.set(key, value),
+            }
+        }
+        index.forget_retired(disk);
+        index.pages.cache.trim();
+    }
+
+    /// New frames will take the numbers of those that were not replayed, which must never be found again.
+    fn erase_from(&mut self, end: Position, segments: &[SegmentId]) -> io::Result<()> {
+        self.disk.close_files();
+        for &segment in segments.iter().filter(|&&segment| segment >= end.segment) {
+            if segment == end.segment && end.offset > 0 {
+                let file = self.disk.files.open(&segment.file_name(), false)?;
+                file.truncate(end.offset.into())?;
+                file.sync()?;
+                self.disk
+                    .ledger
+                    .update(segment, |account| (account.written_bytes, account.file_bytes) = (end.offset, end.offset));
+            } else {
+                self.disk.files.remove(&segment.file_name())?;
+                self.disk.ledger.close(segment);
+            }
+        }
+        self.disk.files.sync()
+    }
+}
+
+/// Makes an empty store, in place of whatever is left of one that has no catalog.
+fn create(files: &dyn Files, catalog: &mut Catalog) -> io::Result<Contents> {
+    let orphans: Vec<_> = files.list()?.into_iter().filter(|(name, _)| SegmentId::of_file(name).is_some()).collect();
+    if !orphans.is_empty() {
+        tracing::warn!("both copies of the store's catalog are lost, so it starts again as an empty disk");
+    }
+    orphans.iter().try_for_each(|(name, _)| files.remove(name))?;
+    files.sync()?;
+    let root = Root { disk: DiskId(rand::random()), salt: rand::random(), next_serial: 1, ..Root::default() };
+    let mut snapshot = Delta::default();
+    snapshot.set_root(root);
+    catalog.commit(&snapshot, true, rand::random_range(1..=u64::MAX))?;
+    Ok(Contents { root, ..Contents::default() })
+}
+
+/// A file that nothing points to gets an account like any other, and is collected as garbage.
+fn open_accounts(disk: &mut Disk, root: &Root) -> io::Result<()> {
+    disk.space.next_serial = root.next_serial;
+    for (name, bytes) in disk.files.list()? {
+        if let Some(segment) = SegmentId::of_file(&name) {
+            disk.ledger.open(segment, 0);
+            disk.ledger.note_written(segment, bytes.clamp(1, u32::MAX.into()) as u32);
+            disk.space.next_serial = disk.space.next_serial.max(segment.serial() + 1);
+        } else if name == BALLAST {
+            disk.space.ballast_bytes = bytes;
+        }
+    }
+    Ok(())
+}

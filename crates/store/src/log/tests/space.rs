@@ -1,0 +1,123 @@
+//! Full disks, and giving space back.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use stonework_protocol::storage::Storage;
+
+use super::fake::FakeFiles;
+use super::{Rig, TINY, Tuning, block};
+use crate::log::cache::PAGE_MEMORY_BYTES;
+use crate::tests::model::{extent, opened};
+use crate::{Engine, Options};
+
+/// Writes until the store says that it is full, and says how many blocks it took.
+fn fill(rig: &mut Rig, stamp: u64) -> usize {
+    let mut count = 0;
+    while !rig.log.is_full() {
+        (count..count + 16).for_each(|number| rig.write(block(number), &opened(stamp, 1280)));
+        count += 16;
+        rig.sync();
+    }
+    count
+}
+
+fn trims_and_recovers(mut rig: Rig, count: usize) {
+    assert!(rig.log.is_full());
+    assert!((0..count).all(|number| rig.holds(block(number), &opened(1, 1280))));
+    for number in (0..count).step_by(2) {
+        rig.write(block(number), &opened(2, 0));
+        rig.sync();
+    }
+    rig.rest();
+    assert!(!rig.log.is_full());
+    assert!((1..count).step_by(2).all(|number| rig.holds(block(number), &opened(1, 1280))));
+    assert!(fill(&mut rig, 3) > count / 4);
+}
+
+#[test]
+fn at_its_limit_a_store_serves_reads_and_trims_and_recovers() {
+    let files = FakeFiles::new(0);
+    let options = Options { capacity_bytes: Some(8 << 20), ..Options::default() };
+    let mut rig = Rig::try_open(&files, &options, TINY, 0).unwrap();
+    let count = fill(&mut rig, 1);
+    assert!(count * 1280 > 5 << 20 && files.state().used_bytes() < 8 << 20);
+    trims_and_recovers(rig, count);
+}
+
+#[test]
+fn on_a_full_file_system_a_store_serves_reads_and_trims_and_recovers() {
+    let files = FakeFiles::new(0);
+    files.state().capacity_bytes = 8 << 20;
+    let mut rig = Rig::open(&files);
+    let count = fill(&mut rig, 1);
+    trims_and_recovers(rig, count);
+}
+
+/// A store of four extents, on a file system that another program has filled to the last byte.
+fn squeezed() -> (FakeFiles, Rig) {
+    let files = FakeFiles::new(0);
+    let mut rig = Rig::open(&files);
+    (0..4096).for_each(|number| rig.write(block(number), &opened(1, 1280)));
+    rig.rest();
+    let used_bytes = files.state().used_bytes();
+    files.state().capacity_bytes = used_bytes;
+    (files, rig)
+}
+
+#[test]
+fn when_another_program_takes_the_last_byte_a_delete_still_frees_space() {
+    let (files, rig) = squeezed();
+    drop(rig);
+    let mut rig = Rig::open(&files);
+    assert!(rig.log.is_full() && rig.holds(block(7), &opened(1, 1280)));
+    (0..3).for_each(|index| rig.log.remove_extent(extent(index)));
+    rig.sync();
+    rig.rest();
+    assert!(!rig.log.is_full() && files.state().used_bytes() < 2 << 20);
+}
+
+#[test]
+fn writes_that_meet_a_full_file_system_wait_until_there_is_room() {
+    let (files, mut rig) = squeezed();
+    (0..1000).for_each(|number| rig.write(block(number), &opened(2, 1280)));
+    rig.rest();
+    assert!(rig.log.is_full() && rig.log.durable() < rig.log.written());
+
+    files.state().capacity_bytes = 1 << 30;
+    rig.sync();
+    assert!(!rig.log.is_full());
+    drop(rig);
+    let mut rig = Rig::open(&files);
+    assert!((0..1000).all(|number| rig.holds(block(number), &opened(2, 1280))));
+}
+
+#[test]
+fn overwriting_keeps_to_the_budgets_and_rest_leaves_little_garbage() {
+    const BLOCKS: usize = 32 << 10;
+    let (files, mut random) = (FakeFiles::new(0), ChaCha8Rng::seed_from_u64(0));
+    let options = Options { cache_bytes: 16 << 20, ..Options::default() };
+    let tuning = Tuning { segment_bytes: 1 << 20, tail_bytes: 16 << 20, ..TINY };
+    let mut rig = Rig::try_open(&files, &options, tuning, 0).unwrap();
+    let mut stamps = vec![0; BLOCKS];
+    for stamp in 1..=4 * BLOCKS {
+        let number = if stamp <= BLOCKS { stamp - 1 } else { random.random_range(0..BLOCKS) };
+        stamps[number] = 1000 * stamp as u64;
+        rig.write(block(number), &opened(stamps[number], 1280));
+        if stamp % 32 == 0 {
+            rig.sync();
+            let cache = &rig.log.index.pages.cache;
+            assert!(cache.pages.len() * PAGE_MEMORY_BYTES + cache.piece_bytes + cache.loose_bytes < 17 << 20);
+            assert!(rig.log.usage().used_bytes < 4 * 1280 * BLOCKS as u64);
+        }
+    }
+    rig.rest();
+    // At 4+2, 1,365 bytes for each piece of a 4 KiB block is twice the user's data.
+    assert!(files.state().used_bytes() < 1365 * BLOCKS as u64, "{}", files.state().used_bytes() / BLOCKS as u64);
+    assert_eq!(files.state().used_bytes(), rig.log.usage().used_bytes);
+    assert!(rig.log.pace.is_asleep());
+    assert!((0..BLOCKS).all(|number| rig.holds(block(number), &opened(stamps[number], 1280))));
+
+    (0..32).for_each(|index| rig.log.remove_extent(extent(index)));
+    rig.rest();
+    assert!(files.state().used_bytes() < 1 << 20);
+}

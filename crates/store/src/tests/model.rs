@@ -1,0 +1,179 @@
+//! The contract, as maps; and random changes to try on it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::Rng;
+use stonework_map::{BlockId, ExtentId, Generation, VolumeId};
+use stonework_protocol::storage::{BlockRecord, Storage};
+use stonework_protocol::{Lock, Opened, Rank, Secret, Version};
+use stonework_seal::SealDigest;
+
+pub fn extent(index: u32) -> ExtentId {
+    ExtentId { volume: VolumeId(7), index }
+}
+
+/// Every block that a random change may touch.
+pub fn blocks() -> impl Iterator<Item = BlockId> {
+    (0..4).flat_map(|index| [0, 1, 2, 3, 63, 64, 65, 500, 1022, 1023].map(|block| extent(index).block(block)))
+}
+
+/// A version whose piece has about `piece_bytes`, in multiples of 128.
+pub fn opened(stamp: u64, piece_bytes: usize) -> Opened {
+    let secret = Secret((u128::from(stamp) * 0x9e37_79b9_7f4a_7c15).to_le_bytes());
+    let rank = Rank { generation: Generation(1 + (stamp >> 10) as u32), stamp };
+    Opened {
+        version: Version { rank, digest: SealDigest([(piece_bytes / 128) as u8; 32]), lock: secret.lock() },
+        secret,
+    }
+}
+
+/// Differs for every block and version, so that no piece can pass for another.
+pub fn piece(block: BlockId, version: &Version) -> Vec<u8> {
+    let seed = version.rank.stamp << 24 | u64::from(block.extent.index) << 10 | u64::from(block.index);
+    let words = 0..u64::from(version.digest.0[0]) * 16;
+    words.flat_map(|word| (seed << 12 | word).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes()).collect()
+}
+
+/// Whether the store has the piece. If so, it must be right.
+pub fn has_piece(store: &mut dyn Storage, block: BlockId, version: &Version) -> bool {
+    let mut out = vec![7];
+    let found = store.read_piece(block, version, &mut out);
+    assert!(out[0] == 7 && out[1..] == if found { piece(block, version) } else { Vec::new() }, "wrong bytes");
+    found
+}
+
+#[derive(Clone, Debug)]
+pub enum Change {
+    Put(BlockId, Version),
+    Set(BlockId, Opened, Option<Version>),
+    Remove(BlockId, Version),
+    RemoveExtent(ExtentId),
+    Note(Vec<u8>, Option<Vec<u8>>),
+}
+
+impl Change {
+    pub fn apply_to(&self, store: &mut dyn Storage) {
+        match self {
+            Self::Put(block, version) => store.put_piece(*block, version, &piece(*block, version)),
+            Self::Set(block, committed, swept) => store.set_record(*block, committed, swept.as_ref()),
+            Self::Remove(block, version) => store.remove_piece(*block, version),
+            Self::RemoveExtent(extent) => store.remove_extent(*extent),
+            Self::Note(key, value) => store.set_note(key, value.as_deref()),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Model {
+    records: BTreeMap<BlockId, (Opened, Option<Version>)>,
+    pieces: BTreeSet<(BlockId, Version)>,
+    /// The pieces that a restart may take.
+    retired: BTreeSet<(BlockId, Version)>,
+    notes: BTreeMap<Vec<u8>, Vec<u8>>,
+}
+
+impl Model {
+    /// All that a store holds, which must have lost nothing.
+    pub fn of(store: &mut dyn Storage) -> Self {
+        let mut model = Self { notes: store.notes().into_iter().collect(), ..Self::default() };
+        for loose in store.loose_pieces() {
+            assert!(has_piece(store, loose.block, &loose.version));
+            assert_eq!(loose.bytes as usize, piece(loose.block, &loose.version).len());
+            assert_ne!(store.record(loose.block).unwrap().committed.version, loose.version);
+            model.pieces.insert((loose.block, loose.version));
+        }
+        for block in blocks() {
+            let BlockRecord { committed, swept, held } = store.record(block).unwrap();
+            assert_eq!(has_piece(store, block, &committed.version), held);
+            model.records.insert(block, (committed, swept));
+            model.pieces.extend(held.then_some((block, committed.version)));
+        }
+        assert_eq!(store.poll_damage(), None);
+        model
+    }
+
+    /// Whether a store in this state may be `found` after a restart.
+    pub fn may_restart_as(&self, found: &Self) -> bool {
+        let same_record = |block| {
+            self.record(block).committed == found.record(block).committed
+                && self.record(block).swept == found.record(block).swept
+        };
+        let mut kept = self.pieces.difference(&self.retired);
+        self.notes == found.notes && blocks().all(same_record) && kept.all(|piece| found.pieces.contains(piece))
+    }
+
+    fn record(&self, block: BlockId) -> BlockRecord {
+        let (committed, swept) = self.records.get(&block).copied().unwrap_or((Opened::UNWRITTEN, None));
+        BlockRecord { committed, swept, held: self.pieces.contains(&(block, committed.version)) }
+    }
+
+    pub fn apply(&mut self, change: &Change) {
+        match change.clone() {
+            Change::Put(block, version) => {
+                self.pieces.insert((block, version));
+                self.retired.remove(&(block, version));
+            }
+            Change::Set(block, committed, swept) => {
+                let old = self.record(block).committed.version;
+                self.retired.extend((old < committed.version).then_some((block, old)));
+                self.retired.remove(&(block, committed.version));
+                self.records.insert(block, (committed, swept));
+            }
+            Change::Remove(block, version) => _ = self.pieces.remove(&(block, version)),
+            Change::RemoveExtent(extent) => {
+                for (block, (committed, _)) in self.records.extract_if(.., |block, _| block.extent == extent) {
+                    self.pieces.remove(&(block, committed.version));
+                }
+            }
+            Change::Note(key, Some(value)) => _ = self.notes.insert(key, value),
+            Change::Note(key, None) => _ = self.notes.remove(&key),
+        }
+    }
+
+    /// Mostly what a member would do, but also whatever else the contract allows.
+    pub fn random_change(&self, random: &mut impl Rng) -> Change {
+        let block = blocks().nth(random.random_range(0..blocks().count())).unwrap();
+        let committed = self.record(block).committed;
+        let stamp = committed.version.rank.stamp.saturating_add_signed(random.random_range(-5..300)).max(1);
+        let fresh = opened(stamp, [0, 1280, 1280, 1280, 17_000][random.random_range(0..5)]);
+        let versions = self.pieces.range((block, Version::UNWRITTEN)..(block, Version::HIGHEST));
+        let loose: Vec<_> = versions.map(|piece| piece.1).filter(|&version| version != committed.version).collect();
+        let some_loose = loose.get(random.random_range(0..loose.len().max(1))).copied();
+        match (random.random_range(0..200), some_loose) {
+            (0..45, Some(version)) => {
+                let secret = opened(version.rank.stamp, 0).secret;
+                Change::Set(block, Opened { version, secret }, None)
+            }
+            (45..115, Some(version)) => Change::Remove(block, version),
+            (115..120, _) => Change::Set(block, fresh, None),
+            (120..123, _) => Change::Set(block, committed, Some(fresh.version)),
+            (123, _) => {
+                Change::Set(block, Opened { version: Version { lock: Lock([9; 16]), ..fresh.version }, ..fresh }, None)
+            }
+            (124, _) => Change::Set(block, Opened::UNWRITTEN, None),
+            (125..130, _) if committed != Opened::UNWRITTEN => Change::Put(block, committed.version),
+            (130, _) => Change::RemoveExtent(block.extent),
+            (131..145, _) => {
+                let value = random.random_bool(0.8).then(|| vec![random.random(); random.random_range(0..60)]);
+                Change::Note(vec![random.random_range(0..9)], value)
+            }
+            _ => Change::Put(block, fresh.version),
+        }
+    }
+
+    /// Makes a random change to both, and compares what it touched.
+    pub fn step(&mut self, store: &mut dyn Storage, random: &mut impl Rng) -> Change {
+        let change = self.random_change(random);
+        change.apply_to(store);
+        self.apply(&change);
+        if let Change::Put(block, version)
+        | Change::Remove(block, version)
+        | Change::Set(block, Opened { version, .. }, _) = change
+        {
+            assert_eq!(store.record(block), Ok(self.record(block)));
+            assert_eq!(has_piece(store, block, &version), self.pieces.contains(&(block, version)));
+        }
+        assert_eq!(store.poll_damage(), None);
+        change
+    }
+}
