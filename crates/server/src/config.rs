@@ -129,7 +129,7 @@ impl Default for StoreConfig {
 impl StoreConfig {
     pub(crate) fn options(&self) -> Options {
         let Self { engine, capacity_bytes, cache_bytes, scrub_every_seconds } = *self;
-        Options { engine, capacity_bytes, cache_bytes, scrub_every: seconds(scrub_every_seconds) }
+        Options { engine, capacity_bytes, cache_bytes, scrub_every: seconds(scrub_every_seconds), ..Options::default() }
     }
 }
 

@@ -7,9 +7,9 @@ use std::time::Duration;
 #[serde(rename_all = "kebab-case")]
 pub enum EngineKind {
     /// The `fjall` crate's log-structured merge tree.
-    #[default]
     Fjall,
     /// A log of checksummed segments, made for this job.
+    #[default]
     Log,
 }
 

@@ -3,6 +3,7 @@
 use super::Log;
 use super::cache::PAGE_MEMORY_BYTES;
 use super::catalog::Catalog;
+use super::collect::Collector;
 use super::format::Kind;
 use super::format::catalog::{Delta, Root};
 use super::format::frame::{Entry, EntryWriter};
@@ -109,7 +110,7 @@ impl Log {
             tail: self.disk.journal_end(),
             next_frame: self.disk.stream(Kind::Journal).next_number(),
             next_serial: self.disk.space.next_serial,
-            miscounted: pages.miscounted || self.collector.is_recounting(),
+            miscounted: pages.miscounted || self.collectors.iter().any(Collector::is_recounting),
             scrubbed_to: self.scrubber.reached(),
         });
         pages.delta.set_pending(&pending.bytes);

@@ -7,7 +7,7 @@ use foldhash::HashMap;
 
 use super::checkpoint::Commit;
 use super::format::{Kind, Place, SegmentId};
-use super::io::{Buffer, Done, File, Files, Queue, Task, Transfer, is_out_of_space};
+use super::io::{Buffer, Done, File, Files, Queue, SECTOR_BYTES, Task, Transfer, is_out_of_space};
 use super::ledger::Ledger;
 use super::reads::Reads;
 use super::space::Space;
@@ -110,7 +110,10 @@ impl Disk {
             self.begin_segment(kind);
         }
         let place = self.stream_mut(kind).gather(bytes, checksum);
-        if self.stream(kind).gathering.len() >= BACKGROUND_WRITE_BYTES {
+        // Padding is garbage from the start, so a write waits for a piece that ends near the end of a sector.
+        let gathered = self.stream(kind).gathering.len();
+        let padding = gathered.next_multiple_of(SECTOR_BYTES) - gathered;
+        if gathered >= WRITE_BYTES || (gathered >= BACKGROUND_WRITE_BYTES && padding < SECTOR_BYTES / 16) {
             self.cut(kind);
         }
         place

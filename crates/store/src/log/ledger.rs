@@ -21,7 +21,22 @@ pub(super) struct Account {
     changed: bool,
 }
 
-/// Sums over the segments that hold pieces, or over those that hold pages.
+/// Segments that are collected together. Pages die much faster than pieces, and cannot wait for a pass over those.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Pool {
+    Pieces,
+    Pages,
+}
+
+impl Pool {
+    pub const ALL: [Self; 2] = [Self::Pieces, Self::Pages];
+
+    pub fn of(segment: SegmentId) -> Self {
+        if segment.kind() == Kind::Index { Self::Pages } else { Self::Pieces }
+    }
+}
+
+/// Sums over a pool.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Totals {
     pub written_bytes: u64,
@@ -38,14 +53,17 @@ impl Totals {
 pub(super) struct Ledger {
     accounts: HashMap<SegmentId, Account>,
     changed: Vec<SegmentId>,
-    pub pieces: Totals,
-    pub pages: Totals,
+    totals: [Totals; 2],
     pub file_bytes: u64,
 }
 
 impl Ledger {
     pub fn accounts(&self) -> impl Iterator<Item = (SegmentId, &Account)> {
         self.accounts.iter().map(|(&segment, account)| (segment, account))
+    }
+
+    pub fn totals(&self, pool: Pool) -> Totals {
+        self.totals[pool as usize]
     }
 
     pub fn account(&self, segment: SegmentId) -> Account {
@@ -74,13 +92,12 @@ impl Ledger {
         let Some(account) = self.accounts.get_mut(&segment) else { return };
         let old = *account;
         change(account);
-        let holds_pages = segment.kind() == Kind::Index;
-        let totals = if holds_pages { &mut self.pages } else { &mut self.pieces };
+        let totals = &mut self.totals[Pool::of(segment) as usize];
         totals.written_bytes = totals.written_bytes + u64::from(account.written_bytes) - u64::from(old.written_bytes);
         totals.live_bytes = totals.live_bytes + u64::from(account.live_bytes) - u64::from(old.live_bytes);
         self.file_bytes = self.file_bytes + u64::from(account.file_bytes) - u64::from(old.file_bytes);
         // The counts of pages are not saved, since the catalog lists the pages themselves.
-        if account.live_bytes != old.live_bytes && !holds_pages && !old.changed {
+        if account.live_bytes != old.live_bytes && Pool::of(segment) == Pool::Pieces && !old.changed {
             account.changed = true;
             self.changed.push(segment);
         }
@@ -110,7 +127,7 @@ impl Ledger {
 
     pub fn save(&mut self, delta: &mut Delta, everything: bool) {
         if everything {
-            self.changed = self.accounts.keys().copied().filter(|segment| segment.kind() != Kind::Index).collect();
+            self.changed = self.accounts.keys().copied().filter(|&segment| Pool::of(segment) == Pool::Pieces).collect();
         }
         for segment in std::mem::take(&mut self.changed) {
             self.update(segment, |account| account.changed = false);

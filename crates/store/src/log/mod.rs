@@ -43,6 +43,7 @@ use self::format::frame::Entry;
 use self::index::Index;
 use self::io::{LocalFiles, SystemQueue};
 use self::journal::Journal;
+use self::ledger::Pool;
 use self::notes::Notes;
 use self::pace::Pace;
 use self::scrub::Scrubber;
@@ -104,7 +105,7 @@ pub(crate) struct Log {
     journal: Journal,
     notes: Notes,
     checkpoints: Checkpoints,
-    collector: Collector,
+    collectors: [Collector; 2],
     scrubber: Scrubber,
     pace: Pace,
     prefetched: VecDeque<u64>,
@@ -129,7 +130,8 @@ impl Log {
 
         let steps = [
             self.advance_clock(now),
-            self.advance_collector(now),
+            self.advance_collector(Pool::Pieces, now),
+            self.advance_collector(Pool::Pages, now),
             self.advance_scrubber(now),
             if self.advance_checkpoint() { Progress::Made } else { Progress::Blocked },
         ];

@@ -50,7 +50,7 @@ impl Log {
         let quiet = std::mem::take(&mut pace.operations) <= QUIET_OPERATIONS;
         pace.quiet_ticks = if quiet { pace.quiet_ticks.saturating_add(1) } else { 0 };
         self.disk.tick();
-        self.collector.should_plan = true;
+        self.collectors.iter_mut().for_each(|collector| collector.should_plan = true);
         if pace.quiet_ticks % TICKS_BETWEEN_RESTS == QUIET_TICKS_BEFORE_REST {
             pace.untidy = false;
             self.journal.close_frame(&mut self.disk);

@@ -2,8 +2,8 @@
 
 use super::Tuning;
 use super::disk::Disk;
-use super::format::{Kind, SegmentId};
-use super::ledger::Totals;
+use super::format::SegmentId;
+use super::ledger::Pool;
 
 /// Less garbage than this is never worth a walk.
 const NEGLIGIBLE_BYTES: u64 = 128 << 10;
@@ -20,11 +20,13 @@ pub(super) enum Urge {
 
 impl Urge {
     /// The garbage that calls for a collection.
-    fn threshold_bytes(self, totals: Totals, share: u64, disk: &Disk, tuning: &Tuning) -> u64 {
+    fn threshold_bytes(self, pool: Pool, disk: &Disk, tuning: &Tuning) -> u64 {
+        let live_bytes = disk.ledger.totals(pool).live_bytes;
         match self {
-            Self::Lazy => totals.live_bytes.max(4 * u64::from(tuning.segment_bytes)),
+            Self::Lazy => live_bytes.max(4 * u64::from(tuning.segment_bytes)),
             Self::Tight => (disk.capacity_bytes() / 64).min(disk.room_bytes() / 2).max(NEGLIGIBLE_BYTES),
-            Self::Thorough(_) => totals.live_bytes / share + NEGLIGIBLE_BYTES,
+            Self::Thorough(_) if pool == Pool::Pages => live_bytes / 16 + NEGLIGIBLE_BYTES,
+            Self::Thorough(_) => live_bytes / 128 + NEGLIGIBLE_BYTES,
         }
     }
 
@@ -39,39 +41,31 @@ impl Urge {
     }
 }
 
-/// The segments to collect, if enough would be gained. Pieces and pages are judged apart, since moving pieces takes a
-/// walk through every page, and leaves many pages dead in its turn.
-pub(super) fn choose(disk: &Disk, tuning: &Tuning, urge: Urge) -> Vec<SegmentId> {
-    let (mut chosen, mut copied_bytes) = (Vec::new(), 0);
-    for (holds_pages, totals, share) in [(true, disk.ledger.pages, 16), (false, disk.ledger.pieces, 128)] {
-        let threshold_bytes = urge.threshold_bytes(totals, share, disk, tuning);
-        if totals.garbage_bytes() < threshold_bytes {
-            continue;
-        }
-        let is_active =
-            |segment: SegmentId| disk.stream(segment.kind()).active.is_some_and(|at| at.position.segment == segment);
-        let mut candidates: Vec<_> = (disk.ledger.accounts())
-            .filter(|&(segment, account)| (segment.kind() == Kind::Index) == holds_pages && account.written_bytes > 0)
-            .filter(|&(segment, _)| urge != Urge::Lazy || !is_active(segment))
-            .map(|(segment, account)| (u64::from(account.live_bytes), u64::from(account.written_bytes), segment))
-            .collect();
-        candidates.sort_unstable_by_key(|&(live, written, segment)| ((live << 16) / written, segment));
-
-        let (chosen_before, copied_before, mut gained_bytes) = (chosen.len(), copied_bytes, 0);
-        let mut cramped = false;
-        for (live, written, segment) in candidates {
-            cramped = live > 0 && copied_bytes + live > disk.workspace_bytes();
-            if cramped || !urge.accepts(live, written, copied_bytes) {
-                break;
-            }
-            chosen.push(segment);
-            copied_bytes += live;
-            gained_bytes += written - live;
-        }
-        if gained_bytes < threshold_bytes / 4 && !cramped {
-            chosen.truncate(chosen_before);
-            copied_bytes = copied_before;
-        }
+/// The segments to collect, if enough would be gained.
+pub(super) fn choose(disk: &Disk, tuning: &Tuning, pool: Pool, urge: Urge) -> Vec<SegmentId> {
+    let threshold_bytes = urge.threshold_bytes(pool, disk, tuning);
+    if disk.ledger.totals(pool).garbage_bytes() < threshold_bytes {
+        return Vec::new();
     }
-    chosen
+    let mut candidates: Vec<_> = (disk.ledger.accounts())
+        .filter(|&(segment, account)| Pool::of(segment) == pool && account.written_bytes > 0)
+        .filter(|&(segment, _)| urge != Urge::Lazy || disk.stream(segment.kind()).segment() != Some(segment))
+        .map(|(segment, account)| (u64::from(account.live_bytes), u64::from(account.written_bytes), segment))
+        .collect();
+    candidates.sort_unstable_by_key(|&(live, written, segment)| ((live << 16) / written, segment));
+
+    let (mut chosen, mut copied_bytes, mut gained_bytes) = (Vec::new(), 0, 0);
+    for (live, written, segment) in candidates {
+        if !urge.accepts(live, written, copied_bytes) {
+            break;
+        }
+        if live > 0 && copied_bytes + live > disk.workspace_bytes() {
+            // However little this gains, it makes room for the next.
+            return chosen;
+        }
+        chosen.push(segment);
+        copied_bytes += live;
+        gained_bytes += written - live;
+    }
+    if gained_bytes >= threshold_bytes / 4 { chosen } else { Vec::new() }
 }

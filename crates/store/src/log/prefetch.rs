@@ -75,7 +75,7 @@ impl Log {
                 }
                 self.prefetched.push_back(token);
             }
-            Reader::Collector => self.collector.handle_fetched(fetched),
+            Reader::Collector(pool) => self.collectors[pool as usize].handle_fetched(fetched),
             Reader::Scrubber => self.scrubber.handle_fetched(fetched),
             Reader::Replay => {}
         }

@@ -8,6 +8,7 @@ use stonework_protocol::Run;
 use super::disk::Disk;
 use super::format::{Place, Position};
 use super::io::{Buffer, SECTOR_BYTES, Task, Transfer};
+use super::ledger::Pool;
 
 /// Reading through a gap this small is cheaper than a second read.
 const GAP_BYTES: u64 = 16 << 10;
@@ -20,7 +21,7 @@ const FETCHING_BYTES: usize = 64 << 20;
 pub(super) enum Reader {
     PagesOf { run: Run, with_pieces: bool, token: u64 },
     PiecesOf { run: Run, token: u64 },
-    Collector,
+    Collector(Pool),
     Scrubber,
     Replay,
 }

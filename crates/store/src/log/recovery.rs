@@ -19,6 +19,7 @@ use super::format::{Kind, Position, SegmentId};
 use super::index::Index;
 use super::io::{Files, Queue, SECTOR_BYTES, read_salvaging};
 use super::journal::Journal;
+use super::ledger::Pool;
 use super::notes::Notes;
 use super::pace::Pace;
 use super::pages::Pages;
@@ -73,7 +74,7 @@ impl Log {
             }
         }
 
-        let now = Instant::now();
+        let (now, file_bytes) = (Instant::now(), disk.ledger.file_bytes);
         let mut log = Self {
             id: root.disk,
             tuning,
@@ -82,14 +83,14 @@ impl Log {
             journal: Journal::new(root.salt),
             notes: Notes::new(notes),
             checkpoints: Checkpoints::new(catalog),
-            collector: Collector::default(),
+            collectors: Pool::ALL.map(|_| Collector::new(file_bytes)),
             scrubber: Scrubber::new(options.scrub_every, root.scrubbed_to, scrubbed_pages, now),
             pace: Pace::new(now),
             prefetched: VecDeque::new(),
             wake_at: Some(now),
         };
         log.replay_tail(&root)?;
-        log.collector.credit_bytes = log.disk.ledger.pieces.live_bytes;
+
         log.disk.measure();
         log.disk.supply_journal(0);
         log.disk.fault.take().map_or(Ok(log), |fault| Err(io::Error::other(fault)))

@@ -9,6 +9,7 @@ use super::Tuning;
 use super::disk::Disk;
 use super::format::{Kind, Position, SegmentId};
 use super::io::{Buffer, Done, Files, SECTOR_BYTES, Task};
+use super::ledger::Pool;
 use super::stream::Active;
 
 /// Holds some space, to be given up when another program fills the file system, so that trims and deletes go on.
@@ -138,7 +139,7 @@ impl Disk {
     pub fn tick(&mut self) {
         self.retry();
         let small = u64::from(self.space.tuning.small_segment_bytes);
-        let wanted = (self.ledger.pieces.live_bytes / 256).clamp(2 * small, 1024 * small);
+        let wanted = (self.ledger.totals(Pool::Pieces).live_bytes / 256).clamp(2 * small, 1024 * small);
         let close_enough = (wanted / 2 + 1..2 * wanted).contains(&self.space.ballast_bytes);
         if !close_enough && !self.is_tight() && self.space.available_bytes > 4 * wanted {
             self.set_ballast(wanted);
@@ -283,7 +284,8 @@ impl Disk {
         let bytes = self.ledger.close(segment);
         let worthwhile = written_bytes >= self.space.tuning.segment_bytes / 2 && !self.is_tight();
         // The journal takes about as much as is live before the next collection, and would never get to any more.
-        let most_bytes = self.ledger.pieces.live_bytes.max(4 * u64::from(self.space.tuning.segment_bytes));
+        let most_bytes =
+            self.ledger.totals(Pool::Pieces).live_bytes.max(4 * u64::from(self.space.tuning.segment_bytes));
         if may_recycle && worthwhile && self.space.recycled_bytes < most_bytes.min(RECYCLED_BYTES) {
             self.space.recycled.push((segment, bytes));
             self.space.recycled_bytes += u64::from(bytes);

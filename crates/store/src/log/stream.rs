@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::format::{Place, Position};
+use super::format::{Place, Position, SegmentId};
 use super::io::Buffer;
 
 /// About the most that one write carries.
@@ -50,6 +50,10 @@ pub(super) struct Stream {
 impl Stream {
     pub fn next_number(&self) -> u64 {
         self.durable_below + self.writes.len() as u64
+    }
+
+    pub fn segment(&self) -> Option<SegmentId> {
+        self.active.map(|active| active.position.segment)
     }
 
     /// What is left of the active segment, counting what is gathered.

@@ -110,10 +110,12 @@ fn overwriting_keeps_to_the_budgets_and_rest_leaves_little_garbage() {
             assert!(rig.log.usage().used_bytes < 4 * 1280 * BLOCKS as u64);
         }
     }
-    rig.rest();
+    // The fake disk does only a few hundred reads a second.
+    (0..3).for_each(|_| rig.rest());
     // At 4+2, 1,365 bytes for each piece of a 4 KiB block is twice the user's data.
-    assert!(files.state().used_bytes() < 1365 * BLOCKS as u64, "{}", files.state().used_bytes() / BLOCKS as u64);
-    assert_eq!(files.state().used_bytes(), rig.log.usage().used_bytes);
+    let used_bytes = files.state().used_bytes();
+    assert!(used_bytes < 1365 * BLOCKS as u64, "{} bytes a block", used_bytes / BLOCKS as u64);
+    assert_eq!(used_bytes, rig.log.usage().used_bytes);
     assert!(rig.log.pace.is_asleep());
     assert!((0..BLOCKS).all(|number| rig.holds(block(number), &opened(stamps[number], 1280))));
 
