@@ -39,6 +39,7 @@ pub(crate) struct Clients {
     sessions: Vec<Session>,
     private: Volume,
     shared: [Volume; 2],
+    onlookers: Vec<(&'static str, Volume)>,
     /// Dropping it ends [`shun_servers`].
     shunning: Option<mpsc::Sender<()>>,
 }
@@ -72,6 +73,7 @@ impl Clients {
             sessions: Vec::new(),
             private,
             shared: [plain, picky],
+            onlookers: Vec::new(),
             shunning: Some(shunning),
         };
         clients.sweep(nodes, Command::Write, FILLED_BYTES)?;
@@ -138,9 +140,36 @@ impl Clients {
             self.over_nbd(nodes, GATEWAYS[1], WIDE, plan)?,
             self.over_library(PRIVATE, &self.private.clone(), plan),
         ];
+        Self::await_sweeps(nodes, sessions)
+    }
+
+    /// Attaches a reader to each volume whose holders have died, and has it read everything.
+    pub(crate) fn attach_onlookers(&mut self, nodes: &Nodes) -> Result<()> {
+        let key = load_key(&nodes.testbed.cluster.add_client("onlooker")?.key_file)?;
+        let node = Node::new(&Runtime::new()?, key, nodes.manager.clone())?;
+        for name in [ROAMING, WIDE] {
+            nodes.admin()?.attach(name, "onlooker", Access::ReadOnly, false)?;
+            self.onlookers.push((name, node.open(name)?));
+        }
+        self.read_everything_without_writing(nodes)
+    }
+
+    /// Needs only m servers of each group. The heir of a dead holder may need m+f, to write an unsettled block back,
+    /// so its volume is read by an onlooker.
+    pub(crate) fn read_everything_without_writing(&mut self, nodes: &Nodes) -> Result<()> {
+        nodes.note("read everything, without writing");
+        let plan = Plan::Sweep { command: Command::Read, span_bytes: VOLUME_BYTES };
+        let mut sessions = vec![self.over_nbd(nodes, GATEWAYS[0], SHARED, plan)?];
+        for (name, volume) in self.onlookers.clone().into_iter().chain([(PRIVATE, self.private.clone())]) {
+            sessions.push(self.over_library(name, &volume, plan));
+        }
+        Self::await_sweeps(nodes, sessions)
+    }
+
+    fn await_sweeps(nodes: &Nodes, sessions: Vec<Session>) -> Result<()> {
         let waited = nodes.wait(|| {
             let stuck = sessions.iter().find(|session| !session.has_ended());
-            Ok(stuck.map(|session| format!("a {command:?} of everything has not ended for {session}")))
+            Ok(stuck.map(|session| format!("a pass over the whole volume has not ended for {session}")))
         });
         Session::finish(sessions, Duration::ZERO).and(waited)
     }

@@ -82,10 +82,11 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 fn final_reads(tormentor: &mut Tormentor, seed: u64) -> Result<()> {
     let doomed = 2 * tormentor.tolerated();
     let Tormentor { nodes, clients, .. } = tormentor;
-    clients.read_everything(nodes).and_then(|()| nodes.wait_ok()).context("at the end")?;
+    clients.read_everything(nodes).and_then(|()| clients.attach_onlookers(nodes)).context("at the end")?;
+    nodes.wait_ok().context("at the end")?;
     let doomed: Vec<_> = nodes.servers().choose_multiple(&mut SmallRng::seed_from_u64(seed), doomed).cloned().collect();
     nodes.kill(&doomed)?;
-    clients.read_everything(nodes).context("at the end, with 2f servers killed")?;
+    clients.read_everything_without_writing(nodes).context("at the end, with 2f servers killed")?;
     doomed.iter().try_for_each(|server| nodes.start(server))?;
     nodes.wait_ok().context("at the end")
 }

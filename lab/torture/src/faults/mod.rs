@@ -135,6 +135,9 @@ impl Tormentor {
         lasting.extend(client.deal(random, 0.5));
         let passing: Vec<_> = [host.deal(random, 0.6), storm.deal(random, 0.4)].into_iter().flatten().collect();
         let names: Vec<_> = lasting.iter().chain(&passing).map(|fault| fault.name.as_str()).collect();
+        if names.is_empty() && !self.counts.is_empty() {
+            return self.play_round(decks, number);
+        }
         let title = format!("round {number}: {}", names.join(", "));
         self.begin_round(&title);
         self.play(&lasting, &passing).context(title)
