@@ -22,10 +22,14 @@ The survey advances to the m-th furthest reach, and a difference that only f mem
 for two ticks at most.
 
 **Decided on paper, where the design was silent.**
-- A start number is proved by a MAC under the server's own key, not by a signature: only its owner ever needs to check it.
 - A generation is relearned only from the manager's signed volume record. The model lets peers report a bare number,
   with which a real liar would fence every client out.
 - A block takes over the peers' unsettled flag unless m of them are unflagged. "If f+1 are flagged" is too weak: of the
   m answers, only one is sure to come from a correct holder.
 - A lost record takes a new term, like a restart, since an acknowledgement may have outlived it. Only the lost blocks
   fall behind; starting the whole group over would make k damaged extents cost k surveys.
+
+**Wrong guess.** We proved start numbers with a MAC where the design has a signature, since "only its owner ever needs to
+check it". The peer that records it needs to as well. Torture flipped one byte of a notice; a peer recorded a start
+number that its owner could neither believe nor pass, and the two cancelled each other's answers for good, while health
+said ok. Notices are signed now, and a member asks its peers at every survey what they have on record of it.

@@ -30,7 +30,8 @@ pub struct PublicKey(pub [u8; 32]);
 pub struct BadKey;
 
 impl PublicKey {
-    pub(crate) fn signed(&self, message: &[u8], signature: &[u8; 64]) -> bool {
+    /// Whether this key signed `message`.
+    pub fn signed(&self, message: &[u8], signature: &[u8; 64]) -> bool {
         let check = || {
             VerifyingKey::from_bytes(&self.0)
                 .is_ok_and(|key| key.verify_strict(message, &Signature::from_bytes(signature)).is_ok())
@@ -101,7 +102,8 @@ impl NodeKey {
         })
     }
 
-    pub(crate) fn sign(&self, message: &[u8]) -> [u8; 64] {
+    /// Signs `message`, which must begin with a domain of its own, as a Borsh string.
+    pub fn sign(&self, message: &[u8]) -> [u8; 64] {
         recall(&[b"sign.", &self.seed(), message], || self.0.sign(message).to_bytes())
     }
 }

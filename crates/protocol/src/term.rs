@@ -1,7 +1,7 @@
 //! Terms, by which a server takes back what it said.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stonework_map::Position;
+use stonework_map::{GroupId, NodeKey, Position, PublicKey};
 
 use crate::Positions;
 
@@ -15,13 +15,34 @@ pub struct Term {
 }
 
 /// "Forget what I said before this term."
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Notice {
     /// The sender's oldest valid term.
     pub term: Term,
-    /// A MAC over the start number that only the sender can make, so that it can believe the number when a peer
-    /// hands it back.
-    pub proof: [u8; 16],
+    /// The sender's signature. A peer records no notice without it, so the sender can believe whatever is on record.
+    pub proof: [u8; 64],
+}
+
+impl Default for Notice {
+    /// Voids nothing, and needs no signature.
+    fn default() -> Self {
+        Self { term: Term::default(), proof: [0; 64] }
+    }
+}
+
+impl Notice {
+    /// Signs `term`.
+    pub fn new(key: &NodeKey, group: GroupId, term: Term) -> Self {
+        Self { term, proof: key.sign(&Self::message(group, term)) }
+    }
+
+    pub(crate) fn is_signed_by(&self, key: &PublicKey, group: GroupId) -> bool {
+        key.signed(&Self::message(group, self.term), &self.proof)
+    }
+
+    fn message(group: GroupId, term: Term) -> Vec<u8> {
+        borsh::to_vec(&("stonework 1 notice", group, term)).expect("writing to memory cannot fail")
+    }
 }
 
 /// With an answer: the start number that its sender believes of each member, its own among them.

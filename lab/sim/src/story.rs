@@ -260,6 +260,18 @@ impl Group {
         Visitor { node: Node::Server(ServerId(server)), pass: None }
     }
 
+    /// Takes a server back from the liars, and starts it.
+    pub fn reform(&mut self, server: u32) {
+        self.world.liars.servers.retain(|&liar| liar != ServerId(server));
+        self.restart(server);
+    }
+
+    /// A notice of `start`, signed with a server's key.
+    pub fn notice(&self, server: u32, start: u32) -> stonework_protocol::Notice {
+        let term = stonework_protocol::Term { start, sweep: 7 };
+        stonework_protocol::Notice::new(crate::manager::server_key(ServerId(server)), GROUP, term)
+    }
+
     /// A client with a true grant, of the current generation.
     pub fn visitor(&self, access: Access) -> Visitor {
         Visitor { node: Node::LyingWriter, pass: Some(self.world.manager.pass(lying_writer_key(), access)) }

@@ -183,11 +183,11 @@ const OF_RECOVERY: &[Mutant] = &[
         0,
         &[
             (GREETING, "*highest_start = «start.max(*highest_start)»", "*highest_start"),
-            (GREETING, "} else if «start > greeting.term.start»", "false"),
+            (GREETING, "} else if «yours.term > own.term» {", "false"),
             (GREETING, "} else if «start == greeting.term.start»", "start >= greeting.term.start"),
         ],
     ),
-    mutant("start_number_without_proof", 0, &[(GREETING, "if «start > 0» &&", "false")]),
+    mutant("start_number_without_proof", 0, &[(GREETING, "if «yours.term > own.term» &&", "false")]),
     mutant("old_disk_keeps_tags", 0, &[(GREETING, "«self.greeted.contains(giver)» && term", "return true")]),
     mutant(
         "empty_disk_reports",

@@ -70,7 +70,9 @@ impl<S: Storage> Member<S> {
             }
             (Ask::Void { notice, .. } | Ask::Survey { notice, .. } | Ask::List { notice, .. }, Right::Member(from)) => {
                 let place = place.filter(|place| place.position != from).ok_or(Refusal::Invalid)?;
-                place.record_notice(common, from, *notice);
+                if !place.take_notice(common, from, *notice) {
+                    return Err(Offence::Forgery.into());
+                }
                 match request.ask {
                     Ask::Void { blocks, .. } => place.void(common, to, from, &blocks),
                     Ask::Survey { from: key, .. } => place.survey(to, from, key),

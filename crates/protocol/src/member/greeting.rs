@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use stonework_map::{GroupId, NodeKey, Position};
+use stonework_map::Position;
 
 use super::Caller;
 use super::common::Common;
@@ -41,12 +41,6 @@ pub(super) struct Greeting {
     ticks: u32,
     prompted: BTreeMap<Position, (Term, u32)>,
     pub waiting: Vec<(Caller, Request)>,
-}
-
-fn proof(key: &NodeKey, group: GroupId, start: u32) -> [u8; 16] {
-    let message = [&key.seed()[..], &group.0.to_le_bytes(), &start.to_le_bytes()].concat();
-    let hash = blake3::keyed_hash(b"stonework 1 proof of a start....", &message);
-    std::array::from_fn(|index| hash.as_bytes()[index])
 }
 
 impl Greeting {
@@ -141,6 +135,24 @@ impl Place {
         }
     }
 
+    /// Records a peer's notice if it is news. False if it is not the peer's own: one that its sender could never take
+    /// back would set the two against each other for good.
+    pub fn take_notice<S: Storage>(&mut self, common: &mut Common<S>, from: Position, notice: Notice) -> bool {
+        let (key, known) =
+            (&self.group.members[usize::from(from)].endpoint.key, self.greeting.notices[usize::from(from)]);
+        let is_genuine = notice.term <= known.term || notice.is_signed_by(key, self.group.id);
+        if is_genuine {
+            self.record_notice(common, from, notice);
+        }
+        is_genuine
+    }
+
+    /// Asks the others what they have on record of this member. Someone who had its key may have sent them a notice.
+    pub fn greet_again<S: Storage>(&mut self, common: &mut Common<S>) {
+        (self.greeting.answered, self.greeting.ticks) = (Positions::default(), LONGEST_PAUSE_TICKS);
+        self.greet(common, self.others());
+    }
+
     /// Records, durably, that a member's older terms are void.
     pub fn record_notice<S: Storage>(&mut self, common: &mut Common<S>, member: Position, notice: Notice) {
         let known = &mut self.greeting.notices[usize::from(member)];
@@ -158,11 +170,13 @@ impl Place {
         theirs: Option<Notice>,
     ) {
         if let Some(theirs) = theirs {
-            self.record_notice(common, from, theirs);
+            if !self.take_notice(common, from, theirs) {
+                return self.accuse(common, from, Offence::Forgery);
+            }
             self.greeting.greeted.insert(from);
         }
-        let start = yours.term.start;
-        if start > 0 && yours.proof != proof(&common.key, self.group.id, start) {
+        let (start, own) = (yours.term.start, self.greeting.notices[usize::from(self.position)]);
+        if yours.term > own.term && !yours.is_signed_by(&common.public_key, self.group.id) {
             return self.accuse(common, from, Offence::Forgery);
         }
         let quorum = self.code().data();
@@ -172,11 +186,11 @@ impl Place {
             greeting.answered.insert(from);
             let highest_start = *highest_start;
             if greeting.answered.len() >= quorum {
-                self.announce(common, highest_start + 1);
+                self.announce_after(common, highest_start);
             }
-        } else if start > greeting.term.start {
+        } else if yours.term > own.term {
             // An earlier start got its number to this member alone before it ended.
-            self.announce(common, start + 1);
+            self.announce_after(common, start);
         } else if start == greeting.term.start {
             greeting.answered.insert(from);
             if greeting.answered.len() >= quorum {
@@ -188,15 +202,20 @@ impl Place {
     /// Voids all that this member has said, if it has said anything in its term.
     pub fn renew_term<S: Storage>(&mut self, common: &mut Common<S>) {
         if self.greeting.is_speaking() {
-            self.announce(common, self.greeting.term.start + 1);
+            self.announce_after(common, self.greeting.term.start);
         }
     }
 
-    fn announce<S: Storage>(&mut self, common: &mut Common<S>, start: u32) {
+    fn announce_after<S: Storage>(&mut self, common: &mut Common<S>, last_start: u32) {
         let greeting = &mut self.greeting;
+        // Only a thief of its key can have used the numbers up. The member then stays silent until it is replaced.
+        let Some(start) = last_start.checked_add(1).filter(|&start| start < Starts::UNKNOWN) else {
+            (greeting.stage, greeting.answered) = (Stage::Asking { highest_start: last_start }, Positions::default());
+            return;
+        };
         (greeting.stage, greeting.term) = (Stage::Announcing, Term { start, sweep: 0 });
         (greeting.answered, greeting.ticks) = (Positions::default(), 0);
-        let notice = Notice { term: greeting.term, proof: proof(&common.key, self.group.id, start) };
+        let notice = Notice::new(&common.key, self.group.id, greeting.term);
         self.record_notice(common, self.position, notice);
         self.greet(common, self.others());
     }

@@ -171,6 +171,9 @@ impl Place {
             if comparison.due <= now {
                 (comparison.running_check, comparison.due) = (comparison.wanted_check, Time::MAX);
                 comparison.extents_found = self.pulls.extents_left();
+                if comparison.has_passed {
+                    self.greet_again(common);
+                }
                 self.begin_round(common, SurveyKey::default());
             }
             return;

@@ -39,7 +39,6 @@ pub(super) struct Sweep {
 
 impl Place {
     pub fn begin_sweep<S: Storage>(&mut self, common: &mut Common<S>, versions: &[(BlockId, Version)]) {
-        let Some(notice) = self.greeting.notice() else { return };
         let task = common.new_task(self.group.id);
         for key in versions {
             common.holdings.pending.entry(*key).and_modify(|pending| pending.sweep = Some(task));
@@ -47,7 +46,7 @@ impl Place {
         self.greeting.term.sweep += 1;
         let batches =
             versions.chunks(PAGE_ENTRIES).map(|chunk| Some(Batch { versions: chunk.to_vec(), answers: Vec::new() }));
-        let notice = Notice { term: self.greeting.term, ..notice };
+        let notice = Notice::new(&common.key, self.group.id, self.greeting.term);
         self.sweep = Some(Sweep { task, notice, batches: batches.collect(), ticks: 0 });
     }
 

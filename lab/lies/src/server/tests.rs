@@ -58,7 +58,7 @@ fn exchanges(stamp: u8) -> Vec<(&'static str, Ask, Answer)> {
     let opened = Opened { version: Version { rank, digest: sealed.digests[0], lock: secret.lock() }, secret };
     let (version, piece) = (|| RunVersion::single(BLOCK, &opened.version), || Bytes::from(sealed.pieces[0].clone()));
     let (starts, piece_bytes, extent) = (|| Starts(vec![3; 6]), piece().len() as u32, BLOCK.extent);
-    let notice = Notice { term: TERM, proof: [1; 16] };
+    let notice = Notice { term: TERM, proof: [1; 64] };
     let tags = Answer::Tags { term: TERM, macs: vec![[0; 16]; 6], committed: Some(rank) };
     let reports = vec![Report { committed: opened, unsettled: false, piece_bytes }];
     let found = vec![Found { piece_bytes: Some(piece_bytes), reached: true }];

@@ -90,7 +90,10 @@ impl World {
         let real = dice.pick(&self.plan.blocks);
         let block = dice.pick(&[real, real, BlockId { index: 1024, ..real }, BlockId { index: u16::MAX, ..real }]);
         let term = dice.pick(&[Term::default(), Term { start: 2, sweep: 0 }, LAST_TERM]);
-        let notice = Notice { term, proof: [0; 16] };
+        let notice = match asker {
+            Node::Server(liar) if dice.chance(0.8) => Notice::new(server_key(liar), GROUP, term),
+            _ => Notice { term, ..Notice::default() },
+        };
         let (secret, invented) = (Secret([0; 16]), &self.liars.invented);
         let rank = Rank { generation: self.manager.volume().generation, stamp: 1 << 60 };
         let version = RunVersion { first: block, rank, lock: secret.lock(), digests: invented.digests.clone() };

@@ -5,6 +5,7 @@ use stonework_protocol::wire::{Answer, Listing, SurveyEntry, SurveyKey};
 use stonework_protocol::{BlockSet, Notice, Opened, Term, Version};
 
 use super::{LAST_TERM, Lie};
+use crate::manager::{GROUP, server_key};
 use crate::network::Node;
 use crate::plan::VOLUME;
 
@@ -25,7 +26,7 @@ impl Lie<'_> {
             false => (notice, Term { start: 1, sweep: 0 }),
         };
         let committed = blocks.iter().map(|&block| Some(self.tale(block))).collect();
-        Answer::Voided { yours, mine: Some(Notice { term, proof: [0; 16] }), committed }
+        Answer::Voided { yours, mine: Some(Notice::new(server_key(self.liar), GROUP, term)), committed }
     }
 
     /// Nothing; or what some member once said, the asker for choice; or extents that do not exist.

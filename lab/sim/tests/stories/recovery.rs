@@ -2,6 +2,7 @@
 
 use stonework_lab_sim::Mark;
 use stonework_lab_sim::story::{Access, Group};
+use stonework_protocol::wire::{Answer, Ask, Refusal};
 
 use crate::SECOND;
 
@@ -59,4 +60,26 @@ fn a_crash_brings_back_no_piece_of_an_old_seat() {
     group.replace(1, 0);
     group.restart(0);
     assert_eq!(group.counters(0).pending_versions, 0);
+}
+
+#[test]
+fn a_notice_without_its_senders_signature_is_not_recorded() {
+    let mut group = Group::new("4+2");
+    let (liar, mut notice) = (group.compromise(5), group.notice(5, 3));
+    notice.term.start |= 0xFF00_0000;
+    let answer = group.ask(&liar, 0, Ask::Void { notice, blocks: Vec::new() });
+    assert_eq!(answer, Answer::Refused(Refusal::Invalid));
+}
+
+#[test]
+fn a_member_passes_a_notice_that_a_thief_of_its_key_sent() {
+    let mut group = Group::new("4+2");
+    let (value, reader) = (group.write(), group.attach(Access::ReadOnly));
+    let (thief, notice) = (group.compromise(5), group.notice(5, 1000));
+    group.ask(&thief, 0, Ask::Void { notice, blocks: Vec::new() });
+    group.reform(5);
+    group.wait_until_whole();
+    group.silence(1);
+    group.silence(2);
+    assert_eq!(group.read_as(reader), value);
 }
