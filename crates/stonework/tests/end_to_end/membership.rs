@@ -7,7 +7,7 @@ use stonework_control::{Health, ServerState, ServerView, Status, load_key};
 use stonework_dev::{Signal, VOLUME};
 use stonework_map::ServerId;
 
-use crate::harness::{Load, MIB, PATIENCE, Region, Run, TestCluster, eventually};
+use crate::harness::{Load, MIB, PATIENCE, Region, Run, TestCluster, connect, eventually};
 
 /// One extent in each of the volume's eight groups.
 const DATA_BYTES: u64 = 32 * MIB;
@@ -239,4 +239,38 @@ fn at_8_plus_4_two_servers_that_are_gone_for_good_are_replaced_one_seat_at_a_tim
     }
     eventually("they are forgotten", || servers(&busy.cluster).len() == 12);
     busy.finish(&["server-2", "server-3", "server-4", "server-5"]);
+}
+
+#[test]
+fn a_server_that_was_away_frees_the_space_of_a_volume_deleted_meanwhile() {
+    let cluster = TestCluster::up("--servers 6 --size 64M");
+    let mut kept = Region::filled(&mut cluster.disk(), 0..MIB);
+    cluster.command("volume create doomed --size 128M").succeeds();
+    cluster.command("volume attach doomed").succeeds();
+    Region::filled(&mut connect(cluster.nbd(), "doomed").unwrap(), 0..128 * MIB);
+    cluster.wait_ok();
+    let full = server(&cluster, "server-0").used_bytes;
+    assert!(full >= 32 * MIB);
+
+    cluster.kill("server-0").unwrap();
+    cluster.command("volume delete doomed --force").succeeds();
+    cluster.kill("manager").unwrap();
+    cluster.start(&[]).unwrap();
+    cluster.wait_ok();
+    eventually("every server has its space back", || servers(&cluster).iter().all(|it| it.used_bytes < full / 2));
+    assert!(cluster.command("scrub").succeeds().contains("scrubbed 6 servers, and found no damage"));
+    kept.check(&mut cluster.disk());
+}
+
+#[test]
+fn a_drained_server_frees_its_space() {
+    let mut cluster = TestCluster::up("--servers 6 --size 128M");
+    let mut region = Region::filled(&mut cluster.disk(), 0..128 * MIB);
+    cluster.wait_ok();
+    let full = server(&cluster, "server-0").used_bytes;
+    assert!(full >= 32 * MIB);
+    cluster.add_server().unwrap();
+    cluster.command("server drain server-0").succeeds();
+    eventually("it has its space back", || server(&cluster, "server-0").used_bytes < full / 2);
+    region.check(&mut cluster.disk());
 }
