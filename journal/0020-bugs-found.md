@@ -9,3 +9,28 @@ One entry for each: what went wrong, what found it, the fix, and the test that k
 - **One garbled notice set two members against each other for good.** Found by torture (seed 4), and told in
   [0019](0019-catching-up.md). Tests: `a_notice_without_its_senders_signature_is_not_recorded` and
   `a_member_passes_a_notice_that_a_thief_of_its_key_sent`.
+
+## From a hostile reading
+
+The test suite's random seeds passed with all of these in place. Each but the last has a story in
+`lab/sim/tests/stories/ambushes.rs`, which failed before its fix.
+
+- **A move could lose a block.** A dead writer's version, committed at one member, owed a piece to the leaver. All became
+  whole by comparing with only m others, the source was dropped, and a liar had only to second the version for the others
+  to follow it and retire the old one. Having the newcomer hear from every member would let a liar's invention block it,
+  so those who have committed a version now hand it over (`handover.rs`).
+- **So could a rejoin.** A source that took its old position again kept a version that it alone had committed, and that
+  the others had swept meanwhile. It now starts empty. The simulator's invariant had counted such a disk as a member's
+  before the server knew of its seat; it now counts it from the server's first answer there.
+- **A sweep dropped a version that a newcomer had committed**, since a newcomer said nothing of any block, and that counted
+  as "not committed". The reading passed over this one; 2 of 100,000 further seeds found it.
+- **A liar could keep a restarted server from ever catching up**, with full pages of empty extents, sent before the
+  slowest correct page. A round now waits up to 2 s to outvote a page that only f members make short.
+- **A liar could answer one Read for ever**, each time with a new candidate: 296 rounds of fetches in one read.
+- **Vouches for invented versions held a caller's 16 pulls for 1.2 s** if one member was silent.
+- **A liar could flag a block as unsettled for good** at a restarting server, by listing the highest possible version.
+- **A liar's notices made every read wait for a sync.**
+- **A tenant that opened in a loop filled the table of grants**, and all older grants then shared one place in it.
+- **A writer that left one member out of its Prepares kept it from being whole**, and so held up every move.
+- **A liar's list of start numbers could be a megabyte long**, and a read copies it for each candidate of each block. It is
+  now bounded when decoded (`term.rs`).

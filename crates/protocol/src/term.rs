@@ -1,7 +1,10 @@
 //! Terms, by which a server takes back what it said.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use stonework_map::{GroupId, NodeKey, Position, PublicKey};
+use stonework_seal::MAX_WIDTH;
 
 use crate::Positions;
 
@@ -46,8 +49,16 @@ impl Notice {
 }
 
 /// With an answer: the start number that its sender believes of each member, its own among them.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
 pub struct Starts(pub Vec<u32>);
+
+impl BorshDeserialize for Starts {
+    /// A read keeps a copy with every candidate of every block, so the length is not a liar's to choose.
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let starts = Vec::deserialize_reader(reader)?;
+        if starts.len() <= MAX_WIDTH { Ok(Self(starts)) } else { Err(io::ErrorKind::InvalidData.into()) }
+    }
+}
 
 impl Starts {
     /// Stands for a member that the sender has not heard from since its own start, and so believes nothing of.
@@ -72,5 +83,16 @@ impl Starts {
             }
         }
         left
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn more_starts_than_a_group_has_members_are_malformed() {
+        let decodes = |count| borsh::from_slice::<Starts>(&borsh::to_vec(&Starts(vec![1; count])).unwrap()).is_ok();
+        assert!(decodes(MAX_WIDTH) && !decodes(MAX_WIDTH + 1));
     }
 }

@@ -118,6 +118,7 @@ impl Manager {
         let mut group = Group::clone(self.group());
         (group.revision, group.epoch) = (group.revision + 1, Epoch(group.epoch.0 + 1));
         let seat = seat(newcomer, position, group.epoch);
+        group.sources.retain(|source| source.endpoint.server != newcomer);
         group.sources.push(std::mem::replace(&mut group.members[usize::from(position)], seat));
         self.spares.retain(|&spare| spare != newcomer);
         self.newcomer = Some(position);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stonework_map::{DiskId, ServerId};
+use stonework_map::{DiskId, Epoch, ServerId};
 use stonework_protocol::member::{Caller, GroupStatus, Member, Output, Standing};
 use stonework_protocol::storage::{Sequence, Storage};
 use stonework_protocol::wire::Request;
@@ -30,6 +30,8 @@ pub struct Server {
     /// Counts its crashes.
     pub life: u32,
     pub disk_losses: u32,
+    /// The latest epoch in which it has answered anything, other than by refusing.
+    pub answered_in: Epoch,
     pub skew_ns: i64,
     alarm: Option<Time>,
     is_syncing: bool,
@@ -40,7 +42,17 @@ impl Server {
     pub fn new(id: ServerId, skew_ns: i64) -> Self {
         let disk = Disk::new(founding_disk(id));
         let (snapshots, process) = (vec![disk.clone()], Process::Down(Box::new(disk)));
-        Self { id, process, life: 0, disk_losses: 0, skew_ns, alarm: None, is_syncing: false, snapshots }
+        Self {
+            id,
+            process,
+            life: 0,
+            disk_losses: 0,
+            answered_in: Epoch(1),
+            skew_ns,
+            alarm: None,
+            is_syncing: false,
+            snapshots,
+        }
     }
 
     pub fn link(&self) -> Link {
@@ -237,7 +249,7 @@ impl World {
         let (alarm, is_syncing) = (server.alarm, server.is_syncing);
         let Some(member) = server.member() else { return };
         let (written, durable, due) = (member.storage().written(), member.storage().durable(), member.poll_timeout());
-        if written > durable && !is_syncing {
+        if written > durable && !is_syncing && !self.stalled_disks.contains(&id) {
             let units = if self.network.is_calm { 0 } else { self.dice.pick(self.plan.sync_units) };
             let delay = self.dice.wait(self.plan.unit * units);
             self.server(id).is_syncing = true;

@@ -20,7 +20,7 @@ use stonework_client::disk::Reply;
 pub use stonework_lab_history::Value;
 pub use stonework_map::Access;
 use stonework_map::{BlockId, Generation, Grant, GrantId, Pass, Position, ServerId, Volume, VolumeId};
-use stonework_protocol::member::{Counters, Settings};
+use stonework_protocol::member::{Counters, Settings, Standing};
 use stonework_protocol::wire::{Answer, Ask, Papers, Request, RequestId};
 use stonework_protocol::{Offence, Rank, RunVersion, Secret, Version};
 
@@ -160,6 +160,16 @@ impl Group {
         self.lose(move |message| message.server.0 == server || message.asker.node == Node::Server(ServerId(server)));
     }
 
+    /// Makes every message that `is_late` picks take this much longer.
+    pub fn delay(&mut self, span: Duration, is_late: impl Fn(&Envelope) -> bool + 'static) {
+        self.world.detours.push((Box::new(is_late), span));
+    }
+
+    /// The server's disk begins no more syncs.
+    pub fn stall_disk(&mut self, server: u32) {
+        self.world.stalled_disks.push(ServerId(server));
+    }
+
     /// Stops losing messages.
     pub fn heal(&mut self) {
         self.world.filters.clear();
@@ -179,6 +189,11 @@ impl Group {
         self.world.run_until(PATIENCE, |world| world.why_not_whole(check).is_none());
         self.check();
         assert_eq!(self.world.why_not_whole(check), None);
+    }
+
+    /// Whether the server would now report that it is whole.
+    pub fn is_whole(&mut self, server: u32) -> bool {
+        self.world.has_reached(ServerId(server), Standing::Whole)
     }
 
     /// Crashes a server, and starts it again on its own disk. The crash brings back every piece that it can.
@@ -202,10 +217,20 @@ impl Group {
 
     /// Gives a seat to `newcomer`, waits until the group is whole, and drops the source.
     pub fn replace(&mut self, position: Position, newcomer: u32) {
+        self.seat(position, newcomer);
+        self.world.manage();
+    }
+
+    /// The same, but the leaver stays a source, as it does while a liar claims not to be whole.
+    pub fn seat(&mut self, position: Position, newcomer: u32) {
+        self.begin_move(position, newcomer);
+        self.wait_until_whole();
+    }
+
+    /// Gives a seat to `newcomer`, and waits for nothing.
+    pub fn begin_move(&mut self, position: Position, newcomer: u32) {
         self.world.replace(position, ServerId(newcomer));
         self.wait(MOMENT);
-        self.wait_until_whole();
-        self.world.manage();
     }
 
     /// The server's counts.
@@ -272,6 +297,19 @@ impl Group {
         stonework_protocol::Notice::new(crate::manager::server_key(ServerId(server)), GROUP, term)
     }
 
+    /// Hands a server to the liars, who meet each request with whatever `script` returns.
+    pub fn play(&mut self, server: u32, script: impl FnMut(&Request) -> Vec<(RequestId, Answer)> + 'static) {
+        self.compromise(server);
+        self.world.script = Some(Box::new(script));
+    }
+
+    /// A reader whose true grant has this id.
+    pub fn visitor_with_grant(&self, id: u64) -> Visitor {
+        let pass = self.world.manager.pass(lying_writer_key(), Access::ReadOnly);
+        let grant = sign(Grant { id: GrantId(id), ..Grant::clone(&pass.grant) });
+        Visitor { node: Node::LyingWriter, pass: Some(Pass { grant, ..pass }) }
+    }
+
     /// A client with a true grant, of the current generation.
     pub fn visitor(&self, access: Access) -> Visitor {
         Visitor { node: Node::LyingWriter, pass: Some(self.world.manager.pass(lying_writer_key(), access)) }
@@ -302,6 +340,11 @@ impl Group {
 
     /// Shows a server the visitor's records, asks it something, and returns the answer.
     pub fn ask(&mut self, visitor: &Visitor, server: u32, ask: Ask) -> Answer {
+        self.try_to_ask(visitor, server, ask).expect("the server answers")
+    }
+
+    /// The same, where the answer may not come at once.
+    pub fn try_to_ask(&mut self, visitor: &Visitor, server: u32, ask: Ask) -> Option<Answer> {
         let (group, pass) = (self.world.manager.group().clone(), visitor.pass.as_ref());
         let volume = Some(pass.map_or(self.world.manager.volume(), |pass| &pass.volume).signed().clone());
         let papers = Papers { group: group.signed().clone(), volume, grant: pass.map(|it| it.grant.signed().clone()) };
@@ -312,7 +355,7 @@ impl Group {
             self.world.send_request(Link { node: visitor.node, life: 0 }, ServerId(server), request);
             self.wait(MOMENT);
         }
-        self.world.last_answer_to_liar.take().expect("the server answers")
+        self.world.last_answer_to_liar.take()
     }
 
     fn disk(&mut self, server: u32) -> &mut Disk {

@@ -39,6 +39,9 @@ pub enum Event {
 /// Says which messages a story loses.
 pub type Filter = Box<dyn Fn(&Envelope) -> bool>;
 
+/// What a story has a lying server send back for each request.
+pub type Script = Box<dyn FnMut(&Request) -> Vec<(RequestId, Answer)>>;
+
 pub struct World {
     pub plan: Plan,
     pub dice: Dice,
@@ -63,6 +66,9 @@ pub struct World {
     pub digest: u64,
     pub is_traced: bool,
     pub filters: Vec<Filter>,
+    pub detours: Vec<(Filter, Duration)>,
+    pub script: Option<Script>,
+    pub stalled_disks: Vec<ServerId>,
     pub last_answer_to_liar: Option<Answer>,
 }
 
@@ -88,6 +94,9 @@ impl World {
             digest: 0,
             is_traced,
             filters: Vec::new(),
+            detours: Vec::new(),
+            script: None,
+            stalled_disks: Vec::new(),
             last_answer_to_liar: None,
             plan,
             dice,
@@ -183,10 +192,14 @@ impl World {
     fn deliver_request(&mut self, Packet { envelope, frame }: Packet) {
         let Ok(request) = Request::decode(frame) else { return };
         self.note(|_| format!("{} -> server {}: {}", envelope.asker.node, envelope.server, trace::request(&request)));
-        if self.liars.includes(Node::Server(envelope.server)) {
-            self.answer_as_liar(envelope.server, envelope.asker, request);
-        } else {
+        if !self.liars.includes(Node::Server(envelope.server)) {
             self.serve(envelope.server, envelope.asker, request);
+        } else if let Some(script) = &mut self.script {
+            for (id, answer) in script(&request) {
+                self.send_response(envelope.server, envelope.asker, Response { id, epoch: request.epoch, answer });
+            }
+        } else {
+            self.answer_as_liar(envelope.server, envelope.asker, request);
         }
     }
 
@@ -217,7 +230,10 @@ impl World {
             self.overhear_response(server, asker, &response);
         }
         let (kind, task) = (Kind::of_answer(&response.answer), response.id.task);
-        let disk_losses = self.servers[server.0 as usize].disk_losses;
+        let Server { disk_losses, ref mut answered_in, .. } = self.servers[server.0 as usize];
+        if kind != Kind::Refusal {
+            *answered_in = response.epoch.max(*answered_in);
+        }
         let envelope = Envelope { asker, server, is_request: false, kind, task, disk_losses };
         self.post(Packet { envelope, frame: frame(response) });
     }
@@ -231,9 +247,10 @@ impl World {
         if self.filters.iter().any(|is_lost| is_lost(envelope)) {
             return;
         }
+        let detour: Duration = self.detours.iter().filter(|(takes, _)| takes(envelope)).map(|(_, span)| *span).sum();
         let has_liar = self.liars.is_quick() && self.liars.includes(Node::Server(envelope.server));
         for delay in self.network.delays(&self.plan, envelope, has_liar).into_iter().flatten() {
-            self.schedule(delay, Event::Deliver(packet.clone()));
+            self.schedule(delay + detour, Event::Deliver(packet.clone()));
         }
     }
 

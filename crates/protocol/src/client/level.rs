@@ -15,6 +15,8 @@ pub(super) struct Level {
     run: Run,
     /// For each member, its highest version and the step that finishes it.
     finishes: Vec<Option<(u32, Finish)>>,
+    /// Those that owe reports. A liar gets only one answer for each question.
+    awaited: Positions,
     last_step: u32,
 }
 
@@ -24,12 +26,13 @@ impl Level {
 
     pub fn begin(context: &mut Context, run: Run) -> Self {
         let finishes = vec![None; context.code().width()];
-        let mut level = Self { run, finishes, last_step: Self::FIRST_STEP };
+        let mut level = Self { run, finishes, awaited: Positions::default(), last_step: Self::FIRST_STEP };
         level.repeat(context, context.everyone());
         level
     }
 
     pub fn repeat(&mut self, context: &mut Context, members: Positions) {
+        self.awaited = self.awaited | members;
         context.send_to(members, Self::FIRST_STEP, &Ask::Read { run: self.run, with_pieces: false });
         for (step, finish) in self.finishes.iter_mut().flatten() {
             context.send_to(members & finish.lacking(), *step, &finish.vouch());
@@ -44,6 +47,10 @@ impl Level {
             return context.send_commits(finish, step);
         }
         let Answer::Reports { reports, .. } = answer else { return };
+        if !self.awaited.contains(from) {
+            return;
+        }
+        self.awaited.remove(from);
         let blocks = self.run.blocks().zip(reports.iter().map(|report| report.committed));
         let Some((block, highest)) = blocks.max_by_key(|(_, opened)| opened.version) else { return };
         let version = RunVersion::single(block, &highest.version);

@@ -57,6 +57,8 @@ pub(super) struct Read {
     harvest: Harvest,
     ballot: Ballot,
     asked: Positions,
+    /// Those that owe reports. Each answer may bring new candidates, so a liar gets only one for each question.
+    awaited: Positions,
     /// The round of the latest Read sent. A Read's step is its round.
     round: u32,
     has_news: bool,
@@ -72,6 +74,7 @@ impl Read {
             harvest: Harvest { run, block_len, data, open, open_count: count, doubtful, rounds: 1 },
             ballot: Ballot::new(context.code().width()),
             asked: Positions::default(),
+            awaited: Positions::default(),
             round: 0,
             has_news: false,
             is_impatient: false,
@@ -82,7 +85,7 @@ impl Read {
     fn ask(&mut self, context: &mut Context, members: Positions) {
         if !members.is_empty() {
             self.round = (self.round + 1).min(Pursuits::FIRST_STEP - 1);
-            self.asked = self.asked | members;
+            (self.asked, self.awaited) = (self.asked | members, self.awaited | members);
             context.send_to(members, self.round, &Ask::Read { run: self.harvest.run, with_pieces: true });
         }
     }
@@ -210,6 +213,7 @@ impl Operation for Read {
             return;
         }
         let reports = match answer {
+            Answer::Reports { .. } if !self.awaited.contains(from) => return,
             Answer::Reports { starts, reports, pieces } => {
                 Reports::new(self.harvest.run.count, step, starts, reports, pieces)
             }
@@ -224,6 +228,7 @@ impl Operation for Read {
             context.accuse(from, Offence::Malformed);
             return self.ask_the_rest(context);
         };
+        self.awaited.remove(from);
         if let Some(pursuits) = &mut self.pursuits {
             pursuits.take_reports(context, from, &reports);
         }

@@ -45,7 +45,7 @@ pub(super) struct Common<S> {
     pub volumes_by_group: BTreeSet<(GroupId, VolumeId)>,
     /// Where to go on looking for data to give up, if there may be any.
     pub discard_from: Option<ExtentId>,
-    /// The latest change to a group's or a volume's note. Every answer rests on it.
+    /// The latest change to a group's or a volume's note, but for peers' notices. Every answer rests on it.
     pub last_note: Sequence,
     /// Background repair waits until then.
     pub throttled_until: Duration,

@@ -10,9 +10,6 @@ use crate::storage::Storage;
 use crate::wire::{Answer, Ask, Papers, Refusal, Request};
 use crate::{Culprit, Offence};
 
-/// The most grants that are remembered. A client whose grant was forgotten shows it again.
-const MOST_GRANTS: usize = 1 << 17;
-
 /// In what right a caller asks.
 #[derive(Clone, Copy)]
 enum Right {
@@ -182,8 +179,9 @@ impl<S: Storage> Member<S> {
         }
         if !self.grants.contains_key(&grant.claim().id) {
             let grant = grant.clone().verify(&self.common.manager).map_err(|_| Offence::Forgery)?;
-            if self.grants.len() >= MOST_GRANTS {
-                self.grants.pop_first();
+            // Dropping only the oldest would leave all the long-lived grants one place to share, beside dead ones.
+            if self.grants.len() >= self.common.settings.remembered_grants {
+                self.grants.clear();
             }
             self.acquaintances.insert(caller.key);
             self.grants.insert(grant.id, grant);

@@ -11,6 +11,8 @@ use crate::{Offence, Opened, Positions, RunVersion};
 
 /// The most versions being finished on the word of one peer, so that a liar cannot crowd out the others.
 const MOST_FOR_EACH_PEER: usize = 32;
+/// The most of its own that a member hands over at a time.
+const MOST_OF_ITS_OWN: usize = 256;
 const MOST_TICKS: u32 = 24;
 
 pub(super) struct Finishing {
@@ -20,21 +22,34 @@ pub(super) struct Finishing {
 }
 
 impl Place {
-    /// Begins to finish a version that `proposer` says it has committed.
-    pub fn finish<S: Storage>(&mut self, common: &mut Common<S>, block: BlockId, opened: &Opened, proposer: Position) {
+    /// Begins to finish a version that `proposer` says it has committed, and says whether that is new work.
+    pub fn finish<S: Storage>(
+        &mut self,
+        common: &mut Common<S>,
+        block: BlockId,
+        opened: &Opened,
+        proposer: Position,
+    ) -> bool {
         let version = RunVersion::single(block, &opened.version);
+        let most = if proposer == self.position { MOST_OF_ITS_OWN } else { MOST_FOR_EACH_PEER };
         let running = || self.finishings.values();
-        if running().filter(|other| other.proposer == proposer).count() >= MOST_FOR_EACH_PEER
+        if running().filter(|other| other.proposer == proposer).count() >= most
             || running().any(|other| other.finish.version == version)
         {
-            return;
+            return false;
         }
         if !opened.is_genuine() {
-            return self.accuse(common, proposer, Offence::Forgery);
+            self.accuse(common, proposer, Offence::Forgery);
+            return false;
         }
         let (task, finish) = (common.new_task(self.group.id), Finish::new(self.code(), version, opened.secret));
         self.ask_to_vouch(common, task, &finish, self.everyone());
         self.finishings.insert(task, Finishing { finish, proposer, ticks: 0 });
+        true
+    }
+
+    pub fn is_finishing_for(&self, proposer: Position) -> bool {
+        self.finishings.values().any(|finishing| finishing.proposer == proposer)
     }
 
     fn ask_to_vouch<S: Storage>(&self, common: &mut Common<S>, task: u64, finish: &Finish, members: Positions) {
@@ -78,9 +93,11 @@ impl Place {
             *ticks += 1;
             if *ticks >= MOST_TICKS {
                 // A correct member's committed version is held by m, so only a few can fail to vouch for it.
-                if finish.tagged().len() <= self.code().faults() {
+                let is_own = *proposer == self.position;
+                if !is_own && finish.tagged().len() <= self.code().faults() {
                     self.accuse(common, *proposer, Offence::Invented);
                 }
+                self.handover.has_gaps |= is_own;
                 continue;
             }
             if ticks.is_multiple_of(3) {

@@ -158,7 +158,12 @@ impl Place {
         let known = &mut self.greeting.notices[usize::from(member)];
         if notice.term > known.term {
             *known = notice;
+            let last_note = common.last_note;
             self.save(common);
+            // Only the answer to its sender rests on a peer's notice, or a liar could make every read wait for a sync.
+            if member != self.position {
+                common.last_note = last_note;
+            }
         }
     }
 

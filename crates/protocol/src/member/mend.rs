@@ -12,7 +12,7 @@ use super::common::Common;
 use super::place::Place;
 use crate::storage::Storage;
 use crate::wire::{Ask, Listing, RequestId};
-use crate::{BlockSet, Offence, Opened, Positions, Version};
+use crate::{BlockSet, Offence, Opened, Positions, Rank, Version};
 
 /// The most mends at a time in one group: for the survey, and in all, counting those that clients wait for.
 const MOST_IN_BACKGROUND: usize = 2;
@@ -60,6 +60,8 @@ struct Mend {
     open: BlockSet,
     /// Each peer's first listing, and its latest. The first sets the bar, so that busy writers cannot keep raising it.
     views: BTreeMap<Position, (View, Option<View>)>,
+    /// While a handover is owed: this member's versions when it asked. Later ones are not its to hand over.
+    to_hand_over: Vec<Version>,
     has_news: bool,
     ticks: u32,
 }
@@ -130,9 +132,9 @@ impl Place {
     fn begin_mend<S: Storage>(&mut self, common: &mut Common<S>, extent: ExtentId) {
         let task = common.new_task(self.group.id);
         self.mends.queued.remove(&extent);
-        self.mends
-            .running
-            .insert(extent, Mend { task, open: BlockSet::ALL, views: BTreeMap::new(), has_news: false, ticks: 0 });
+        let (views, to_hand_over) = (BTreeMap::new(), self.versions_to_hand_over(common, extent));
+        let mend = Mend { task, open: BlockSet::ALL, views, to_hand_over, has_news: false, ticks: 0 };
+        self.mends.running.insert(extent, mend);
         self.ask_for_listings(common, extent, task, self.others());
     }
 
@@ -240,8 +242,22 @@ impl Place {
         if mend.first(index).filter(is_below).count() < quorum {
             // Writers usually finish their own writes within a tick.
             let higher = latest.iter().filter(|(_, opened)| mend.ticks > 0 && opened.version > own);
-            higher.for_each(|(member, opened)| self.finish(common, block, opened, *member));
+            higher.for_each(|(member, opened)| _ = self.finish(common, block, opened, *member));
             return false;
+        }
+        let has_heard_enough = mend.ticks > 0 || mend.views.len() == self.others().len();
+        let is_owed = own != Version::UNWRITTEN && mend.to_hand_over.get(usize::from(index)) == Some(&own);
+        if is_owed && !self.is_shared(latest.iter().filter(|(_, opened)| opened.version >= own).count()) {
+            let is_seen_to = match self.is_shared(latest.len()) {
+                true => has_heard_enough && self.hand_over(common, block),
+                false => {
+                    self.handover.has_gaps = !self.handover.may_wait(mend.ticks);
+                    self.handover.has_gaps
+                }
+            };
+            if !is_seen_to {
+                return false;
+            }
         }
         // An old disk may have forgotten that it held a higher version, and handed it on. Unless m peers rule that out,
         // the block takes over their flag.
@@ -249,9 +265,10 @@ impl Place {
         if !is_behind || highest().filter(|&version| version <= own).count() >= quorum {
             return true;
         }
-        let has_heard_enough = mend.ticks > 0 || mend.views.len() == self.others().len();
         if has_heard_enough && let Some(version) = highest().max() {
-            common.holdings.mark_unsettled(block, version);
+            // The version may be a liar's, and must not be one that no write ever passes.
+            let rank = Rank { generation: volume.generation, stamp: u64::MAX };
+            common.holdings.mark_unsettled(block, version.min(Version { rank, ..Version::HIGHEST }));
         }
         has_heard_enough
     }

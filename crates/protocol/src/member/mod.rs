@@ -2,12 +2,13 @@
 //!
 //! A request comes in at the `door`, and is answered by `serve` or `peers` from the `holdings`. In each group the server
 //! has a `place`, where it takes a term (`greeting`), compares itself with its peers (`survey`), catches up (`mend`,
-//! `finishing`), rebuilds pieces (`pull`) and drops abandoned writes (`sweep`).
+//! `finishing`), rebuilds pieces (`pull`), makes sources spare (`handover`) and drops abandoned writes (`sweep`).
 
 mod common;
 mod door;
 mod finishing;
 mod greeting;
+mod handover;
 mod holdings;
 mod mend;
 mod notes;
@@ -193,9 +194,8 @@ impl<S: Storage> Member<S> {
             place.update(common, group.clone());
             self.places.insert(group.id, place);
         } else if let Some(seat) = seat {
-            let former =
-                self.records.get(&group.id).map(|old| old.seats().find(|it| it.endpoint.key == common.public_key));
-            if former.is_some_and(|former| former.is_none_or(|former| former.position != seat.position)) {
+            // Even in its old position it must start empty: the others may have swept what it alone had committed.
+            if self.records.contains_key(&group.id) {
                 common.discard_group(group.id);
             }
             let is_newcomer = seat.founding_disk != Some(common.holdings.storage.disk());

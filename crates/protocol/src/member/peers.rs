@@ -1,5 +1,5 @@
 //! The answers to Void, Survey and List, which only members ask. A member gives them even while it is catching up, or
-//! a power cut would leave everyone waiting; but not from a disk that was empty.
+//! a power cut would leave everyone waiting; but a disk that was empty helps nobody to catch up.
 
 use stonework_map::{BlockId, ExtentId, MAX_BLOCKS_IN_EXTENT, Position};
 
@@ -40,9 +40,8 @@ impl Place {
         for &block in blocks {
             let is_ours = common.volume_of(block.extent, self.group.id).is_some();
             let record = if is_ours { common.holdings.record(block) } else { None };
-            committed.push(
-                record.filter(|_| !self.unknown(common, block.extent).contains(block.index)).map(|it| it.committed),
-            );
+            // Even a newcomer must tell what it has committed, or a sweep would drop the pieces of that version.
+            committed.push(record.map(|record| record.committed));
         }
         let (yours, mine) = (self.greeting.notices[usize::from(from)], self.greeting.notice());
         common.reply(to, Answer::Voided { yours, mine, committed });

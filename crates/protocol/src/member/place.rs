@@ -7,6 +7,7 @@ use stonework_map::{Code, ExtentId, Group, Position, PublicKey, Seat, ServerId, 
 use super::common::{Common, Echo, ReplyTo};
 use super::finishing::Finishing;
 use super::greeting::Greeting;
+use super::handover::Handover;
 use super::mend::Mends;
 use super::notes::{GroupNote, Key};
 use super::pager::Pager;
@@ -38,6 +39,7 @@ pub(super) struct Place {
     pub mends: Mends,
     pub pulls: Pulls,
     pub finishings: BTreeMap<u64, Finishing>,
+    pub handover: Handover,
     pub sweep: Option<Sweep>,
     /// Something has happened that `work` should look at.
     pub is_stirred: bool,
@@ -69,6 +71,7 @@ impl Place {
             mends: Mends::default(),
             pulls: Pulls::default(),
             finishings: BTreeMap::new(),
+            handover: Handover::default(),
             sweep: None,
             is_stirred: true,
         };
@@ -111,6 +114,7 @@ impl Place {
             self.pulls.start_over();
             self.pagers.clear();
             self.finishings.clear();
+            self.handover = Handover::default();
             self.sweep = None;
         }
         self.save(common);
@@ -187,6 +191,7 @@ impl Place {
             self.compare(common);
             self.mend(common);
             self.rebuild(common);
+            self.review_handover(common);
         }
         if self.is_newcomer && self.progress.is_complete() {
             self.is_newcomer = false;
@@ -234,7 +239,11 @@ impl Place {
             Standing::Starting
         } else if !self.progress.is_complete() {
             Standing::CatchingUp
-        } else if !self.comparison.has_passed() || !self.mends.is_empty() || self.pulls.has_holes() {
+        } else if !self.comparison.has_passed()
+            || !self.mends.is_empty()
+            || self.pulls.has_holes()
+            || self.owes_handover()
+        {
             Standing::Rebuilding
         } else {
             Standing::Whole

@@ -43,6 +43,15 @@ struct Pull {
     ticks: u32,
 }
 
+impl Pull {
+    /// Whether answers from `more` servers could still complete any version. A liar can name any number that nobody
+    /// holds, and they must not keep their places for as long as it stays silent.
+    fn has_hope(&self, more: usize, quorum: usize) -> bool {
+        let offers = |slot: usize| self.answers.values().filter(|(_, pieces)| pieces[slot].is_some()).count();
+        more > 0 && (0..self.wanted.len()).any(|slot| !self.is_done[slot] && offers(slot) + more >= quorum)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Pulls {
     running: BTreeMap<u64, Pull>,
@@ -52,6 +61,9 @@ pub(super) struct Pulls {
     current: (ExtentId, Vec<(u16, Version)>),
     /// Extents whose holes wait for a later tick.
     postponed: BTreeSet<ExtentId>,
+    /// Extents in which a client has just met or made a hole. They count as lacking only once their turn has come, or
+    /// a tenant that withholds its Prepares could keep this member from ever being whole, and so stop every move.
+    fresh: BTreeSet<ExtentId>,
     ticks: u32,
 }
 
@@ -61,7 +73,12 @@ impl Pulls {
         self.wanting.insert(extent)
     }
 
-    /// For a hole that a Prepare on its way may yet fill, or one that cannot be filled now.
+    /// For a hole that a Prepare on its way may yet fill.
+    pub fn want_soon(&mut self, extent: ExtentId) {
+        self.fresh.insert(extent);
+    }
+
+    /// For a hole that cannot be filled now.
     pub fn want_later(&mut self, extent: ExtentId) {
         self.postponed.insert(extent);
     }
@@ -88,7 +105,7 @@ impl Pulls {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.extents_left() == 0 && self.running.is_empty()
+        self.extents_left() == 0 && self.fresh.is_empty() && self.running.is_empty()
     }
 
     pub fn has_backlog(&self) -> bool {
@@ -146,6 +163,7 @@ impl Place {
         self.pulls.ticks = self.pulls.ticks.wrapping_add(1);
         if self.pulls.ticks.is_multiple_of(STUCK_TICKS) {
             self.pulls.wanting.append(&mut self.pulls.postponed);
+            self.pulls.wanting.append(&mut self.pulls.fresh);
         }
         for (task, mut pull) in std::mem::take(&mut self.pulls.running) {
             pull.ticks += 1;
@@ -169,7 +187,7 @@ impl Place {
             pull.has_news = false;
             self.install(common, &mut pull);
             let asked = self.others().len() + if pull.has_asked_sources { self.group.sources.len() } else { 0 };
-            let is_exhausted = pull.answers.len() >= asked;
+            let is_exhausted = !pull.has_hope(asked.saturating_sub(pull.answers.len()), quorum);
             let has_sources_left = !pull.has_asked_sources && !self.group.sources.is_empty();
             if pull.is_done.iter().all(|&is_done| is_done) || is_exhausted && !has_sources_left {
                 self.end_pull(common, pull);

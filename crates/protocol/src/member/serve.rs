@@ -195,7 +195,7 @@ impl Place {
             is_held &= common.holdings.commit(block, &Opened { version, secret }, record, piece_len, common.clock.now);
         }
         if !is_held {
-            self.pulls.want_later(version.first.extent);
+            self.pulls.want_soon(version.first.extent);
             self.comparison.hurry(common.settings.compare_every);
         }
         let answer = Answer::Committed { starts: self.greeting.starts() };
@@ -244,7 +244,7 @@ impl Place {
             let record = holdings.record(block).ok_or(Refusal::NotNow)?;
             let (version, before) = (record.committed.version, pieces.len());
             if with_pieces && !version.is_empty() && !holdings.storage.read_piece(block, &version, &mut pieces) {
-                self.pulls.want_later(block.extent);
+                self.pulls.want_soon(block.extent);
             }
             let unsettled = record.swept.is_some() || has_pending && holdings.unsettled(block, &record).is_some();
             reports.push(Report {

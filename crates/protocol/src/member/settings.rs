@@ -21,6 +21,8 @@ pub struct Settings {
     pub rebuild_bytes_per_second: Option<u64>,
     /// How far a stamp may be ahead of this server's clock.
     pub stamp_limit: Duration,
+    /// The most grants that are remembered. A client whose grant was forgotten shows it again.
+    pub remembered_grants: usize,
 }
 
 impl Default for Settings {
@@ -34,6 +36,7 @@ impl Default for Settings {
             compare_every: Duration::from_secs(120),
             rebuild_bytes_per_second: Some(32 << 20),
             stamp_limit: Duration::from_secs(24 * 60 * 60),
+            remembered_grants: 1 << 17,
         }
     }
 }

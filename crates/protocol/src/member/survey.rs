@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stonework_map::{ExtentId, Position};
+use stonework_map::{Code, ExtentId, Position};
 
 use super::common::Common;
 use super::holdings::Holdings;
@@ -19,6 +19,8 @@ use crate::{BlockSet, Offence, Positions, Time};
 const MOST_BACKLOG: usize = 4096;
 /// A sign of a gap brings the next comparison forward, but leaves this share of the usual pause between two.
 const HURRIED_SHARE: u32 = 16;
+/// How long a round waits for a page that would outvote one which stops short.
+const SHORT_PAGE_TICKS: u32 = 20;
 
 /// What one member says of an extent.
 #[derive(Clone, Copy, PartialEq)]
@@ -30,6 +32,8 @@ struct Claim {
 /// A page, reduced to its extents.
 struct Page {
     extents: BTreeMap<ExtentId, Claim>,
+    /// The key of its middle entry, if it is at least half full.
+    middle: Option<SurveyKey>,
     /// Where it stops speaking; `None` if it goes to the end.
     reach: Option<SurveyKey>,
 }
@@ -45,7 +49,12 @@ impl Page {
             extent: Some(extent.map_or(0, |index: u32| index.saturating_add(1))),
         };
         let reach = entries.get(PAGE_ENTRIES - 1).map(|last| after(last.key()));
-        Self { extents: entries.iter().filter_map(claim).collect(), reach }
+        let middle = entries.get(PAGE_ENTRIES / 2).map(SurveyEntry::key);
+        Self { extents: entries.iter().filter_map(claim).collect(), middle, reach }
+    }
+
+    fn is_half_before(&self, until: SurveyKey) -> bool {
+        self.middle.is_some_and(|middle| middle < until)
     }
 }
 
@@ -65,6 +74,24 @@ struct Round {
     own: Pager,
     pages: BTreeMap<Position, Page>,
     ticks: u32,
+}
+
+impl Round {
+    /// Whether stopping at `until` may be a liar's choice. With pages of nothing, it could keep a pass from ending.
+    fn stops_short(&self, own: &Page, until: SurveyKey, code: Code) -> bool {
+        let witnesses = self.pages.values().filter(|page| page.is_half_before(until)).count();
+        self.pages.len() < code.data() + code.faults() && !own.is_half_before(until) && witnesses <= code.faults()
+    }
+}
+
+/// What comes of a round.
+struct Verdict {
+    /// How far this member and m others have spoken.
+    until: Option<SurveyKey>,
+    /// The extents before there that need mending.
+    differing: Vec<ExtentId>,
+    /// False if too few have spoken to tell whether the other extents are handed over.
+    is_shared: bool,
 }
 
 #[derive(Default)]
@@ -174,6 +201,7 @@ impl Place {
                 if comparison.has_passed {
                     self.greet_again(common);
                 }
+                self.handover.begin_pass();
                 self.begin_round(common, SurveyKey::default());
             }
             return;
@@ -183,7 +211,8 @@ impl Place {
         if !round.own.is_done() || self.mends.len() > MOST_BACKLOG {
             return;
         }
-        let Some((until, differing)) = self.weigh_pages::<S>() else { return };
+        let Some(Verdict { until, differing, is_shared }) = self.weigh_pages::<S>() else { return };
+        self.handover.has_gaps |= !is_shared;
         let Some(round) = self.comparison.round.take() else { return };
         let with_holes = round.own.with_holes.into_iter().filter(|&extent| reaches(until, extent));
         self.comparison.extents_found += with_holes.filter(|&extent| self.pulls.want(extent)).count() + differing.len();
@@ -205,15 +234,17 @@ impl Place {
         self.is_stirred |= comparison.due <= now;
     }
 
-    /// How far this member and m others have spoken, and the extents before there that need mending; or `None` to
-    /// wait for more pages.
-    fn weigh_pages<S: Storage>(&self) -> Option<(Option<SurveyKey>, Vec<ExtentId>)> {
+    /// `None` to wait for more pages.
+    fn weigh_pages<S: Storage>(&self) -> Option<Verdict> {
         let (round, code) = (self.comparison.round.as_ref()?, self.code());
         let mut reach_of_each: Vec<_> = round.pages.values().map(|page| page.reach).collect();
         reach_of_each.sort_by_key(|reach| std::cmp::Reverse(distance(reach)));
         let reach = *reach_of_each.get(code.data() - 1)?;
         let own = Page::new(&round.own.entries);
         let until = std::cmp::min_by_key(own.reach, reach, distance);
+        if round.ticks < SHORT_PAGE_TICKS && until.is_some_and(|until| round.stops_short(&own, until, code)) {
+            return None;
+        }
 
         let pages = round.pages.values().chain([&own]);
         let mut extents: Vec<_> = pages.flat_map(|page| page.extents.keys().copied()).collect();
@@ -223,7 +254,7 @@ impl Place {
 
         let blank = Claim { digest: Some(Holdings::<S>::blank_digest()), unsettled: false };
         let may_wait = round.ticks < 2 && round.pages.len() < self.others().len();
-        let mut differing = Vec::new();
+        let (mut differing, mut is_shared) = (Vec::new(), true);
         for extent in extents {
             let claim = |page: &Page| page.extents.get(&extent).copied().unwrap_or(blank);
             let claims = || round.pages.values().filter(|page| reaches(page.reach, extent)).map(claim);
@@ -232,6 +263,13 @@ impl Place {
                 |claim: &Claim| digest.is_some() && claim.digest == digest && !(needs_flags && claim.unsettled);
             let agreeing = claims().filter(agrees).count();
             if agreeing >= code.data() {
+                match () {
+                    () if self.is_shared(agreeing) => {}
+                    () if self.is_shared(claims().count()) && may_wait => return None,
+                    () if self.is_shared(claims().count()) => differing.push(extent),
+                    () if self.handover.may_wait(round.ticks) => return None,
+                    () => is_shared = false,
+                }
                 continue;
             }
             // A difference that only f members claim may be made up, and the pages still to come would outvote it.
@@ -240,6 +278,6 @@ impl Place {
             }
             differing.push(extent);
         }
-        Some((until, differing))
+        Some(Verdict { until, differing, is_shared })
     }
 }

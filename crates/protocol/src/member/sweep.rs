@@ -115,7 +115,7 @@ impl Place {
             if all_have_answered && committers.peek().is_none() {
                 common.holdings.sweep(block, version);
             }
-            committers.for_each(|(member, opened)| self.finish(common, block, opened, *member));
+            committers.for_each(|(member, opened)| _ = self.finish(common, block, opened, *member));
         }
     }
 }

@@ -1,0 +1,199 @@
+//! Attacks that take a plan, which chance would not find.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use stonework_lab_sim::story::{Access, Group, Kind};
+use stonework_map::ExtentId;
+use stonework_protocol::member::Settings;
+use stonework_protocol::wire::{Answer, Ask, Listing, PAGE_ENTRIES, Refusal, Report, SurveyEntry};
+use stonework_protocol::{BlockSet, Opened, Rank, Run, RunVersion, Secret, Starts, Version};
+use stonework_seal::SealDigest;
+
+use crate::SECOND;
+
+/// An open version that nobody holds.
+fn invented(rank: Rank, number: u64) -> Opened {
+    let secret = Secret(u128::from(number).to_le_bytes());
+    Opened { version: Version { rank, digest: SealDigest([1; 32]), lock: secret.lock() }, secret }
+}
+
+fn read(group: &Group) -> Ask {
+    Ask::Read { run: Run { first: group.block(), count: 1 }, with_pieces: false }
+}
+
+#[test]
+fn a_source_stays_until_a_version_that_one_member_has_committed_can_do_without_it() {
+    for (code, width, faults) in [("4+2", 6, 1), ("8+4", 12, 2)] {
+        let mut group = Group::new(code);
+        group.write();
+        group.lose(move |message| message.kind == Kind::Prepare && message.server.0 >= width - faults);
+        let new = group.start_write().commit_only_at([1]).crash();
+        group.heal();
+        // The newcomer can catch up without hearing of the version, and the leaver has one of its m+f pieces.
+        group.replace(0, width);
+        (2..2 + faults).for_each(|server| _ = group.compromise(server));
+        group.restart(width - 1);
+        group.wait_until_whole();
+        assert_eq!(group.read(), new);
+    }
+}
+
+#[test]
+fn a_source_that_returns_to_its_seat_brings_back_no_version_that_the_others_have_swept() {
+    let mut group = Group::new("4+2");
+    let old = group.write();
+    group.start_write().commit_only_at([1]).crash();
+    group.seat(1, 6);
+    group.wait(20 * SECOND);
+    assert_eq!(group.counters(0).swept_versions, 1);
+    // A liar would have only to second it, and the others would follow it to a version that has no pieces.
+    group.seat(1, 1);
+    assert_eq!(group.committed(1), group.committed(0));
+    assert_eq!(group.read(), old);
+}
+
+#[test]
+fn a_sweep_spares_a_version_that_only_a_newcomer_has_committed() {
+    let mut group = Group::new("4+2");
+    group.write();
+    // It cannot catch up, but it can store and commit.
+    group.lose(|message| matches!(message.kind, Kind::Survey | Kind::List));
+    group.begin_move(0, 6);
+    group.wait(SECOND);
+    let new = group.start_write().commit_only_at([6]).crash();
+    group.wait(20 * SECOND);
+    group.heal();
+    group.wait_until_whole();
+    assert_eq!(group.read(), new);
+}
+
+#[test]
+fn a_quick_liar_cannot_lead_a_survey_through_endless_empty_pages() {
+    let mut group = Group::new("4+2");
+    group.write();
+    let digest = Some(blake3::keyed_hash(b"stonework 1 digest of an extent.", &[]).into());
+    group.play(5, move |request| {
+        let Ask::Survey { from, .. } = request.ask else { return Vec::new() };
+        let extents = (from.extent.unwrap_or(0)..).map(|index| ExtentId { volume: from.volume, index });
+        let entries = extents.map(|extent| SurveyEntry::Extent { extent, digest, unsettled: false });
+        vec![(request.id, Answer::Surveyed { entries: entries.take(PAGE_ENTRIES).collect() })]
+    });
+    group.delay(SECOND / 100, |message| message.server.0 == 4);
+    group.restart(0);
+    group.wait_until_whole();
+}
+
+#[test]
+fn a_writer_that_keeps_leaving_a_member_out_does_not_keep_it_from_being_whole() {
+    let mut group = Group::new("4+2");
+    let writer = group.attach(Access::Shared);
+    group.lose(|message| message.kind == Kind::Prepare && message.server.0 == 5);
+    let is_whole = |_: &u32| {
+        group.write_as(writer).unwrap();
+        group.wait(SECOND / 100);
+        group.is_whole(5)
+    };
+    // No other member of the group may be replaced until a newcomer has said so.
+    assert!((0..300).filter(is_whole).count() > 150);
+    assert!(group.counters(5).rebuilt_pieces > 0);
+}
+
+#[test]
+fn a_liar_cannot_bury_a_read_under_candidates() {
+    let mut group = Group::new("4+2");
+    group.write();
+    // To finish this write, server 5 must pull.
+    group.lose(|message| message.kind == Kind::Prepare && message.server.0 == 5);
+    let new = group.start_write().commit_only_at([1, 2]).crash();
+    group.heal();
+
+    // The liar meets every Fetch with one more answer to the Read, and is much quicker than the others.
+    let (rank, fetches) = (group.rank_in(60), Rc::new(Cell::new(0)));
+    let (counted, mut read) = (fetches.clone(), None);
+    group.play(0, move |request| {
+        match request.ask {
+            Ask::Read { .. } => read = Some(request.id),
+            Ask::Fetch { .. } if request.grant.is_some() => counted.set(counted.get() + 1),
+            _ => return Vec::new(),
+        }
+        let reports = vec![Report { committed: invented(rank, counted.get()), unsettled: false, piece_bytes: 0 }];
+        let answer = Answer::Reports { starts: Starts(vec![0; 6]), reports, pieces: Bytes::new() };
+        Vec::from_iter(read.map(|id| (id, answer)))
+    });
+    group.delay(SECOND / 10, |message| message.kind == Kind::Fetch && !message.is_request);
+    assert_eq!(group.read(), new);
+    assert!(fetches.get() < 20, "the liar made the reader fetch {} times", fetches.get());
+}
+
+#[test]
+fn a_pull_of_what_nobody_holds_does_not_wait_for_a_silent_member() {
+    let mut group = Group::new("4+2");
+    group.write();
+    group.compromise(5);
+    let Opened { version, secret } = invented(group.rank_in(60), 1);
+    let vouch = Ask::Vouch { version: RunVersion::single(group.block(), &version), secret };
+    assert_eq!(group.try_to_ask(&group.visitor(Access::ReadOnly), 0, vouch), Some(Answer::Refused(Refusal::NotNow)));
+}
+
+#[test]
+fn a_flag_taken_over_from_a_liar_ends_with_the_generation() {
+    let mut group = Group::new("4+2");
+    group.write();
+    let block = group.block();
+    group.play(5, move |request| {
+        let answer = match request.ask {
+            Ask::Survey { .. } => {
+                let entry = SurveyEntry::Extent { extent: block.extent, digest: None, unsettled: true };
+                Answer::Surveyed { entries: vec![entry] }
+            }
+            Ask::List { .. } => {
+                let (lost, unsettled) = (BlockSet::default(), vec![(block.index, Version::HIGHEST)]);
+                Answer::Listed(Box::new(Listing { volume: None, lost, committed: Vec::new(), unsettled }))
+            }
+            _ => return Vec::new(),
+        };
+        vec![(request.id, answer)]
+    });
+    group.delay(SECOND / 2, |message| message.server.0 == 4 && matches!(message.kind, Kind::Survey | Kind::List));
+    group.restart(0);
+    group.wait(5 * SECOND);
+
+    let is_flagged = |group: &mut Group| match group.ask(&group.visitor(Access::ReadOnly), 0, read(group)) {
+        Answer::Reports { reports, .. } => reports[0].unsettled,
+        other => panic!("the server answered {other:?}"),
+    };
+    assert!(is_flagged(&mut group));
+    let holder = group.attach(Access::Exclusive);
+    group.write_as(holder).unwrap();
+    assert!(!is_flagged(&mut group));
+}
+
+#[test]
+fn a_liars_notices_do_not_make_reads_wait_for_the_disk() {
+    let mut group = Group::new("4+2");
+    group.write();
+    let (liar, reader) = (group.compromise(5), group.visitor(Access::ReadOnly));
+    group.stall_disk(0);
+    let notice = group.notice(5, 99);
+    assert_eq!(group.try_to_ask(&liar, 0, Ask::Void { notice, blocks: Vec::new() }), None);
+    assert!(matches!(group.try_to_ask(&reader, 0, read(&group)), Some(Answer::Reports { .. })));
+}
+
+#[test]
+fn a_tenant_who_opens_in_a_loop_does_not_crowd_out_older_grants_for_good() {
+    let mut group = Group::with_settings("4+2", Settings { remembered_grants: 8, ..Settings::default() });
+    group.write();
+    let hosts = [group.attach(Access::ReadOnly), group.attach(Access::ReadOnly)];
+    for id in 0..20 {
+        let tenant = group.visitor_with_grant(1 << 60 | id);
+        (0..6).for_each(|server| _ = group.ask(&tenant, server, read(&group)));
+    }
+    (0..3).flat_map(|_| hosts).for_each(|host| _ = group.read_as(host));
+    for host in hosts {
+        let before = group.rounds(host);
+        group.read_as(host);
+        assert_eq!(group.rounds(host) - before, 1);
+    }
+}
