@@ -4,6 +4,7 @@
 //! of mutated seeds, and on every input that once found a bug. A target fails by panicking.
 
 mod control;
+mod disk;
 mod fixtures;
 mod frames;
 mod live;
@@ -37,6 +38,10 @@ pub const CLIENT: Target = Target { name: "client", run: live::run_client, seeds
 pub const FRAMES: Target = Target { name: "frames", run: frames::run, seeds: frames::seeds };
 /// What an NBD client sends.
 pub const NBD: Target = Target { name: "nbd", run: nbd::run, seeds: nbd::seeds };
+/// A store whose files are damaged.
+pub const DISK: Target = Target { name: "disk", run: disk::run, seeds: disk::seeds };
+/// What a store's files hold, with and without their checksums.
+pub const DISK_RECORDS: Target = Target { name: "disk_records", run: disk::run_records, seeds: disk::record_seeds };
 /// Groups, volumes and grants.
 pub const RECORDS: Target = Target { name: "records", run: records::run, seeds: records::seeds };
 /// Messages to and from the manager.
@@ -45,7 +50,7 @@ pub const CONTROL: Target = Target { name: "control", run: control::run, seeds: 
 pub const MANAGER: Target = Target { name: "manager", run: manager::run, seeds: control::seeds };
 
 /// Every target.
-pub const TARGETS: [Target; 8] = [WIRE, MEMBER, CLIENT, FRAMES, NBD, RECORDS, CONTROL, MANAGER];
+pub const TARGETS: [Target; 10] = [WIRE, MEMBER, CLIENT, FRAMES, NBD, DISK, DISK_RECORDS, RECORDS, CONTROL, MANAGER];
 
 impl Target {
     /// The seeds, and then `count` mutations of them, the same every time.

@@ -38,6 +38,11 @@ fn nbd() {
 }
 
 #[test]
+fn disk() {
+    survives(DISK, 50);
+}
+
+#[test]
 fn records() {
     survives(RECORDS, 10_000);
 }
@@ -45,6 +50,11 @@ fn records() {
 #[test]
 fn control() {
     survives(CONTROL, 100_000);
+}
+
+#[test]
+fn disk_records() {
+    survives(DISK_RECORDS, 100_000);
 }
 
 #[test]
