@@ -9,6 +9,8 @@ mod library;
 mod membership;
 mod mistakes;
 mod outages;
+mod rot;
+mod space;
 mod tools;
 mod trust;
 mod volumes;

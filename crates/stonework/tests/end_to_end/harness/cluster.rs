@@ -56,7 +56,6 @@ impl TestCluster {
     }
 
     /// A running cluster whose servers have these lines of TOML in their configuration.
-    #[allow(dead_code)]
     pub fn with_servers_configured(shape: Shape, lines: &str) -> Self {
         let mut this = Self::empty();
         let shape = Shape { port: Some(this.port.first), ..shape };
