@@ -386,7 +386,7 @@ impl<S: Storage> Member<S> {
 
     /// Its state in each group that it is a member of.
     pub fn groups(&self) -> Vec<GroupStatus> {
-        self.places.values().map(Place::status).collect()
+        self.places.values().map(|place| place.status(self.common.holdings.storage.durable())).collect()
     }
 
     /// Its counts.

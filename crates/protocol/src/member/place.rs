@@ -16,7 +16,7 @@ use super::pull::Pulls;
 use super::survey::Comparison;
 use super::sweep::Sweep;
 use super::{GroupStatus, Standing};
-use crate::storage::Storage;
+use crate::storage::{Sequence, Storage};
 use crate::tag::PairKeys;
 use crate::wire::{Answer, Ask, Papers, Refusal, Request, RequestId};
 use crate::{Culprit, Notice, Offence, Positions, Time};
@@ -41,6 +41,8 @@ pub(super) struct Place {
     pub finishings: BTreeMap<u64, Finishing>,
     pub handover: Handover,
     pub sweep: Option<Sweep>,
+    /// While it lacks nothing: the latest change at the moment when that became so.
+    whole_after: Option<Sequence>,
     /// Something has happened that `work` should look at.
     pub is_stirred: bool,
 }
@@ -73,6 +75,7 @@ impl Place {
             finishings: BTreeMap::new(),
             handover: Handover::default(),
             sweep: None,
+            whole_after: None,
             is_stirred: true,
         };
         place.greet(common, place.others());
@@ -186,6 +189,7 @@ impl Place {
     /// Does a bounded share of what the latest answers have made possible.
     pub fn work<S: Storage>(&mut self, common: &mut Common<S>) {
         self.is_stirred = false;
+        let whole_after = self.whole_after.take().filter(|_| self.standing() == Standing::Whole);
         self.make_pages(common);
         if self.greeting.is_speaking() {
             self.compare(common);
@@ -198,6 +202,7 @@ impl Place {
             self.save(common);
         }
         if self.standing() == Standing::Whole {
+            self.whole_after = whole_after.or(Some(common.holdings.storage.written()));
             self.comparison.confirm_check();
         }
     }
@@ -250,8 +255,11 @@ impl Place {
         }
     }
 
-    pub fn status(&self) -> GroupStatus {
-        let (standing, checked) = (self.standing(), self.comparison.checked);
+    /// The manager drops the sources on the word "whole", so that waits until what was rebuilt is durable.
+    pub fn status(&self, durable: Sequence) -> GroupStatus {
+        let is_durable = self.whole_after.is_some_and(|change| change <= durable);
+        let standing = self.standing().min(if is_durable { Standing::Whole } else { Standing::Rebuilding });
+        let checked = self.comparison.checked;
         let left = self.mends.len() + self.pulls.extents_left();
         let progress_permille = self.comparison.permille(left, standing == Standing::Whole);
         GroupStatus { group: self.group.id, epoch: self.group.epoch, standing, checked, progress_permille }
