@@ -65,7 +65,8 @@ fn test(filter: Option<String>) -> Result<()> {
     lint()?;
     // The lab's tests start the product's binary. Building the tests with it lets both share one set of features.
     run(&mut cargo("build --workspace --bins --tests"))?;
-    run(cargo("test --workspace --no-fail-fast").args(filter))
+    run(cargo("test --workspace --no-fail-fast").args(&filter))?;
+    if filter.is_none() { mutants::run(&[], None) } else { Ok(()) }
 }
 
 fn main() -> ExitCode {

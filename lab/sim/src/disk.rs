@@ -160,8 +160,12 @@ impl Disk {
         let pieces: Vec<PieceKey> = self.shown.pieces.keys().copied().collect();
         match dice.pick_any(&pieces) {
             Some(key) if dice.chance(0.6) => _ = self.rotten_pieces.insert(*key),
-            _ => _ = self.rotten_records.insert(dice.pick(blocks)),
+            _ => self.rot_record(dice.pick(blocks)),
         }
+    }
+
+    pub(crate) fn rot_record(&mut self, block: BlockId) {
+        self.rotten_records.insert(block);
     }
 
     pub(crate) fn scrub(&mut self) {

@@ -182,9 +182,8 @@ impl World {
     }
 
     fn lose_data(&mut self, faults: &mut Faults) {
-        let is_beyond_bound = !self.plan.affords_amnesia();
         // With f liars, a newcomer and an old disk could each catch up from the other.
-        if is_beyond_bound && !self.manager.group().sources.is_empty() {
+        if !self.plan.affords_amnesia() && !self.manager.group().sources.is_empty() {
             return;
         }
         self.has_recovered(faults);
@@ -192,9 +191,7 @@ impl World {
         if self.server(server).is_dead() || faults.forgetful.is_some() && self.dice.chance(0.8) {
             return;
         }
-        (faults.forgetful, faults.check) = (Some(server), faults.check + 1);
-        faults.is_beyond_bound |= is_beyond_bound;
-        self.marks.note_if(is_beyond_bound, Mark::BeyondBound);
+        self.note_loss(server, faults);
         let snapshots = &self.servers[server.0 as usize].snapshots;
         let snapshot = match self.dice.below(5) {
             0 => return self.rot(server),
@@ -204,6 +201,12 @@ impl World {
         };
         self.swap_disk(server, snapshot);
         self.start_soon(server);
+    }
+
+    pub fn note_loss(&mut self, server: ServerId, faults: &mut Faults) {
+        (faults.forgetful, faults.check) = (Some(server), faults.check + 1);
+        faults.is_beyond_bound = !self.plan.affords_amnesia();
+        self.marks.note_if(faults.is_beyond_bound, Mark::BeyondBound);
     }
 
     fn rot(&mut self, server: ServerId) {

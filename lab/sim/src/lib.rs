@@ -4,6 +4,7 @@
 //! that tear unsynced writes, among lying servers and a lying writer who know everything. All of it follows from one
 //! seed, so a failure replays exactly. [`story`] drives the same world by hand, for tests.
 
+mod ambushes;
 mod checks;
 mod contents;
 mod dice;

@@ -18,6 +18,7 @@ macro_rules! marks {
 }
 
 marks! {
+    Ambush: "the run began with an ambush",
     Read: "a read ended",
     Write: "a write ended",
     Patch: "a write of part of a block ended",

@@ -117,6 +117,8 @@ pub struct Envelope {
     pub is_request: bool,
     /// What it is about.
     pub kind: Kind,
+    /// It is a Void that asks about blocks, or the answer to one.
+    pub(crate) is_sweep: bool,
     pub(crate) task: u64,
     /// How often the answering server had lost its disk.
     pub(crate) disk_losses: u32,

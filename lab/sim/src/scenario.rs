@@ -23,10 +23,11 @@ const MAX_OPEN_CALLS: usize = 4;
 impl World {
     pub fn play(&mut self) {
         let mut faults = Faults::default();
-        if self.dice.chance(0.9) {
-            self.run_until(SHORT_PATIENCE, |world| world.why_not_whole(0).is_none());
-        }
+        let is_whole = self.dice.chance(0.9) && self.run_until(SHORT_PATIENCE, |world| world.is_healthy(&faults));
         self.add_host(self.plan.first_access);
+        if is_whole && self.plan.first_access == Access::Shared && self.dice.chance(0.25) {
+            self.ambush(&mut faults);
+        }
         for storm in 0..self.plan.storms {
             if storm > 0 {
                 self.lull(&mut faults);
@@ -41,7 +42,7 @@ impl World {
 
     fn storm(&mut self, faults: &mut Faults) {
         self.note(|_| "a storm begins".to_owned());
-        self.network.is_calm = false;
+        (self.network.is_calm, self.liars.is_silent) = (false, false);
         for _ in 0..4 + self.dice.below(36 / self.plan.storms) {
             if self.dice.chance(self.plan.calls) {
                 self.draw_call();

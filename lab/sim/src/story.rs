@@ -203,6 +203,11 @@ impl Group {
         self.world.start_server(ServerId(server));
     }
 
+    /// How far the server says that it has come.
+    pub fn standing(&mut self, server: u32) -> Option<Standing> {
+        self.world.server(ServerId(server)).status().map(|status| status.standing)
+    }
+
     /// A copy of a server's disk.
     pub fn snapshot(&mut self, server: u32) -> Disk {
         self.disk(server).snapshot()

@@ -36,7 +36,7 @@ pub enum Event {
     Volume(ServerId, Verified<Volume>),
 }
 
-/// Says which messages a story loses.
+/// Says which messages an ambush or a story holds back.
 pub type Filter = Box<dyn Fn(&Envelope) -> bool>;
 
 /// What a story has a lying server send back for each request.
@@ -69,6 +69,7 @@ pub struct World {
     pub detours: Vec<(Filter, Duration)>,
     pub script: Option<Script>,
     pub stalled_disks: Vec<ServerId>,
+    pub held: Vec<Packet>,
     pub last_answer_to_liar: Option<Answer>,
 }
 
@@ -97,6 +98,7 @@ impl World {
             detours: Vec::new(),
             script: None,
             stalled_disks: Vec::new(),
+            held: Vec::new(),
             last_answer_to_liar: None,
             plan,
             dice,
@@ -221,7 +223,8 @@ impl World {
     pub fn send_request(&mut self, asker: Link, server: ServerId, request: Request) {
         self.overhear_request(asker, server, &request);
         let (kind, task) = (Kind::of_ask(&request.ask), request.id.task);
-        let envelope = Envelope { asker, server, is_request: true, kind, task, disk_losses: 0 };
+        let is_sweep = matches!(&request.ask, Ask::Void { blocks, .. } if !blocks.is_empty());
+        let envelope = Envelope { asker, server, is_request: true, kind, is_sweep, task, disk_losses: 0 };
         self.post(Packet { envelope, frame: frame(request) });
     }
 
@@ -234,7 +237,8 @@ impl World {
         if kind != Kind::Refusal {
             *answered_in = response.epoch.max(*answered_in);
         }
-        let envelope = Envelope { asker, server, is_request: false, kind, task, disk_losses };
+        let is_sweep = matches!(&response.answer, Answer::Voided { committed, .. } if !committed.is_empty());
+        let envelope = Envelope { asker, server, is_request: false, kind, is_sweep, task, disk_losses };
         self.post(Packet { envelope, frame: frame(response) });
     }
 
@@ -244,8 +248,8 @@ impl World {
         for word in [self.now.as_nanos() as u64, envelope.asker.number(), envelope.server.0.into(), tail] {
             self.digest = (self.digest.rotate_left(7) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         }
-        if self.filters.iter().any(|is_lost| is_lost(envelope)) {
-            return;
+        if self.filters.iter().any(|is_held| is_held(envelope)) {
+            return self.held.push(packet);
         }
         let detour: Duration = self.detours.iter().filter(|(takes, _)| takes(envelope)).map(|(_, span)| *span).sum();
         let has_liar = self.liars.is_quick() && self.liars.includes(Node::Server(envelope.server));

@@ -3,7 +3,6 @@
 use super::{Edit, Mutant};
 
 const FINISH: &str = "crates/protocol/src/finish.rs";
-const TAG: &str = "crates/protocol/src/tag.rs";
 const TERM: &str = "crates/protocol/src/term.rs";
 const VERSION: &str = "crates/protocol/src/version.rs";
 const PURSUIT: &str = "crates/protocol/src/client/pursuit.rs";
@@ -16,6 +15,7 @@ const GREETING: &str = "crates/protocol/src/member/greeting.rs";
 const HOLDINGS: &str = "crates/protocol/src/member/holdings.rs";
 const MEMBER: &str = "crates/protocol/src/member/mod.rs";
 const MEND: &str = "crates/protocol/src/member/mend.rs";
+const PEERS: &str = "crates/protocol/src/member/peers.rs";
 const PLACE: &str = "crates/protocol/src/member/place.rs";
 const PULL: &str = "crates/protocol/src/member/pull.rs";
 const SERVE: &str = "crates/protocol/src/member/serve.rs";
@@ -188,11 +188,14 @@ const OF_RECOVERY: &[Mutant] = &[
         ],
     ),
     mutant("start_number_without_proof", 0, &[(GREETING, "if «yours.term > own.term» &&", "false")]),
-    mutant("old_disk_keeps_tags", 0, &[(GREETING, "«self.greeted.contains(giver)» && term", "return true")]),
     mutant(
-        "empty_disk_reports",
+        "old_disk_keeps_tags",
         0,
-        &[(MEMBER, "«seat.founding_disk != Some(common.holdings.storage.disk())»", "false")],
+        &[(
+            GREETING,
+            "«self.greeted.contains(giver)» && term",
+            "if term.start < self.notices[usize::from(giver)].term.start { return true } else { self.greeted.contains(giver) }",
+        )],
     ),
     mutant(
         "lost_means_unwritten",
@@ -208,7 +211,6 @@ const OF_RECOVERY: &[Mutant] = &[
         0,
         &[(DOOR, "if «group.epoch > request.epoch»", "request.grant.is_none() && group.epoch > request.epoch")],
     ),
-    mutant("tags_outlive_epochs", 0, &[(TAG, "(group, «epoch», version).serialize", "Epoch(0)")]),
     mutant(
         "sources_keep_nothing",
         0,
@@ -220,6 +222,16 @@ const OF_RECOVERY: &[Mutant] = &[
     ),
     mutant("sources_are_not_asked", 0, &[(PULL, "filter(|_| «pull.has_asked_sources»)", "false")]),
     mutant("whole_with_holes", 0, &[(PLACE, "|| «self.pulls.has_holes()»", "false")]),
+    mutant("whole_before_sync", 0, &[(PLACE, "if «is_durable» {", "true")]),
+    mutant(
+        "newcomer_hides_commits",
+        0,
+        &[(
+            PEERS,
+            "committed.push(«record.map(|record| record.committed)»)",
+            "record.filter(|_| !self.is_newcomer).map(|record| record.committed)",
+        )],
+    ),
     mutant("old_seat_keeps_pieces", 0, &[(MEMBER, "«common.discard_group(group.id)»", "()")]),
 ];
 

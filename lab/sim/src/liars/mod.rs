@@ -112,6 +112,28 @@ impl Liars {
         *key == lying_writer_key().public() || self.servers.iter().any(|&liar| *key == server_key(liar).public())
     }
 
+    /// From now on they tell only the lies that pass for a correct member's answers.
+    pub fn keep_a_straight_face(&mut self) {
+        let Temper { is_quick, meddling, .. } = self.temper;
+        let [blunders, silence, spoiled_tags, spoiled_pieces, withheld_pieces, odd_terms] = [0.0; 6];
+        let tales = vec![Tale::Lagging];
+        self.temper = Temper {
+            tales,
+            blunders,
+            silence,
+            spoiled_tags,
+            spoiled_pieces,
+            withheld_pieces,
+            odd_terms,
+            is_quick,
+            meddling,
+        };
+    }
+
+    pub fn withhold_pieces(&mut self) {
+        self.temper.withheld_pieces = 1.0;
+    }
+
     pub fn is_quick(&self) -> bool {
         self.temper.is_quick
     }

@@ -33,6 +33,15 @@ impl World {
         Pass { volume: self.manager.volumes[0].clone(), grant, groups: vec![self.manager.group().clone()] }
     }
 
+    pub fn show_lying_pass(&mut self) {
+        let Pass { volume, grant, groups } = self.lying_pass();
+        let (group, volume) = (&groups[0], Some(volume.signed().clone()));
+        let papers = Papers { group: group.signed().clone(), volume, grant: Some(grant.signed().clone()) };
+        for member in self.manager.members() {
+            self.ask_as_liar(Node::LyingWriter, member, group.epoch, Ask::Show(Box::new(papers.clone())));
+        }
+    }
+
     pub fn draw_lying_write(&mut self) {
         let (code, now_ns) = (self.plan.code, self.clock(0).wall_ns);
         let dice = &mut self.liars.dice;
@@ -63,14 +72,12 @@ impl World {
         let secret = Secret(self.liars.dice.bytes());
         let version = RunVersion { first: block, rank, lock: secret.lock(), digests: vec![layout.digest(&seal)] };
 
-        let Pass { volume, grant, groups } = self.lying_pass();
-        let (group, volume) = (&groups[0], Some(volume.signed().clone()));
-        let papers = Papers { group: group.signed().clone(), volume, grant: Some(grant.signed().clone()) };
+        let (grant, group) = (self.lying_pass().grant, self.manager.group().clone());
+        self.show_lying_pass();
         self.note(|_| format!("the lying writer writes number {number}: {flaws:?}"));
         for (seat, fragment) in group.members.iter().zip(fragments) {
             let (member, pieces) = (seat.endpoint.server, [&seal[..], &fragment].concat().into());
             self.lore.note_prepare(self.plan.code, &version, seat.position, &pieces);
-            self.ask_as_liar(Node::LyingWriter, member, group.epoch, Ask::Show(Box::new(papers.clone())));
             if !flaws.skipped.contains(seat.position) {
                 let prepare = Ask::Prepare { version: version.clone(), pieces };
                 self.ask_as_liar(Node::LyingWriter, member, group.epoch, prepare);

@@ -1,7 +1,8 @@
 //! Old disks, empty disks and changes of membership.
 
 use stonework_lab_sim::Mark;
-use stonework_lab_sim::story::{Access, Group};
+use stonework_lab_sim::story::{Access, Group, Kind};
+use stonework_protocol::member::Standing;
 use stonework_protocol::wire::{Answer, Ask, Refusal};
 
 use crate::SECOND;
@@ -82,4 +83,16 @@ fn a_member_passes_a_notice_that_a_thief_of_its_key_sent() {
     group.silence(1);
     group.silence(2);
     assert_eq!(group.read_as(reader), value);
+}
+
+#[test]
+fn a_member_is_not_whole_until_what_it_rebuilt_is_durable() {
+    let mut group = Group::new("4+2");
+    group.lose(|message| message.kind == Kind::Prepare && message.server.0 == 0);
+    group.write();
+    group.wait(SECOND / 100);
+    group.stall_disk(0);
+    group.wait(5 * SECOND);
+    assert_eq!(group.counters(0).rebuilt_pieces, 1);
+    assert_eq!(group.standing(0), Some(Standing::Rebuilding));
 }
