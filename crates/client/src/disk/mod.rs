@@ -203,7 +203,7 @@ impl Disks {
         self.clock = clock;
         self.in_volley = false;
         while let Some((_, task)) = self.sleepers.pop_front_if(|(due, _)| *due <= clock.now) {
-            self.granted(task);
+            self.admitted(task);
         }
         self.take_letters();
         loop {
@@ -368,8 +368,12 @@ impl Disks {
 impl Drop for Disks {
     /// Writes in progress are abandoned, so no other thread may go on as if their blocks were its own.
     fn drop(&mut self) {
-        for task in self.tasks.values().filter(|task| task.claim.is_some()) {
+        let claims = || self.tasks.iter().filter_map(|(id, task)| Some((*id, task, task.claim?)));
+        for (_, task, _) in claims().filter(|(_, task, _)| task.work.may_write()) {
             self.disks[&task.volume].attachment.end(Error::Closed);
+        }
+        for (id, task, run) in claims() {
+            self.disks[&task.volume].attachment.locks().release(run, &self.mailbox, id);
         }
     }
 }

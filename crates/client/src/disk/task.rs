@@ -30,7 +30,7 @@ pub(super) struct Task {
     pub weight_bytes: usize,
     /// The run that it has locked, or waits to.
     pub claim: Option<Run>,
-    work: Work,
+    pub work: Work,
 }
 
 pub(super) enum Work {
@@ -54,6 +54,8 @@ pub(super) struct Reading {
     /// The bytes of the run that were asked for.
     wanted: Range<usize>,
     rounds: u32,
+    /// It has found a block unsettled, and reads again with the run to itself.
+    is_settling: bool,
     /// What it has read under the lock, and may tell once `writes_back` are done.
     data: Bytes,
     writes_back: usize,
@@ -71,7 +73,8 @@ pub(super) struct Patch {
 
 impl Work {
     pub fn read(run: Run, part: usize, wanted: Range<usize>) -> Self {
-        Self::Read(Reading { run, part, wanted, rounds: 0, data: Bytes::new(), writes_back: 0, starved: false })
+        let (data, is_settling) = (Bytes::new(), false);
+        Self::Read(Reading { run, part, wanted, rounds: 0, is_settling, data, writes_back: 0, starved: false })
     }
 
     pub fn patch(block: BlockId, patch: Patch) -> Self {
@@ -91,8 +94,18 @@ impl Work {
         match *self {
             Self::Write { run, .. } | Self::Search(Step::Trim(run)) => Some((run, Mode::Shared)),
             Self::Patch { block, .. } => Some((single(block), Mode::Exclusive)),
-            Self::Read(_) | Self::Search(_) => None,
+            Self::Read(Reading { run, is_settling: true, .. }) => Some((run, Mode::Exclusive)),
+            // Or it could report a dead holder's write that has just surfaced, while another task undoes that write.
+            Self::Read(Reading { run, .. }) | Self::Search(Step::Probe(run)) => Some((run, Mode::Shared)),
+            Self::Search(Step::Scan { .. }) => None,
         }
+    }
+
+    pub fn may_write(&self) -> bool {
+        !matches!(
+            self,
+            Self::Read(Reading { is_settling: false, .. }) | Self::Search(Step::Probe(_) | Step::Scan { .. })
+        )
     }
 
     fn first_call(&mut self, volume: VolumeId) -> Call {
@@ -231,12 +244,16 @@ impl Disks {
 
     /// A dead holder's write must not surface after this one has told anyone what the block holds.
     fn read_returned(&mut self, id: TaskId, unsettled: Option<Box<BlockSet>>) {
-        let Some(Task { work: Work::Read(reading), claim, .. }) = self.tasks.get_mut(&id) else { return };
+        let Some(Task { work: Work::Read(reading), volume, .. }) = self.tasks.get_mut(&id) else { return };
         let run = reading.run;
         let calls = match unsettled {
             None => Vec::new(),
-            // Without the lock, the write-back could undo a write of our own.
-            Some(_) if claim.is_none() => return self.claim(id, run, Mode::Exclusive),
+            // With a shared lock, the write-back could undo a write of our own.
+            Some(_) if !reading.is_settling => {
+                reading.is_settling = true;
+                self.disks[volume].attachment.locks().release(run, &self.mailbox, id);
+                return self.admitted(id);
+            }
             Some(unsettled) => writes_back(run, &reading.data, &unsettled),
         };
         reading.writes_back = calls.len();
@@ -253,6 +270,7 @@ impl Disks {
             return self.end_task(id, Ok(()));
         }
         // The read waits for room without its lock, since a trim of these very blocks may be what makes the room.
+        reading.is_settling = false;
         if let Some(run) = claim.take() {
             self.disks[volume].attachment.locks().release(run, &self.mailbox, id);
         }
