@@ -86,7 +86,7 @@ impl World {
     }
 
     /// A pending write is handed on to a member, slowly, while others sweep it or lose it. A new holder hears only from
-    /// those. Then the liars finish the write.
+    /// those. Then the liars finish the write, perhaps while the holder is still writing the block back.
     fn surface_late(&mut self, Cast { block, few, rest }: &Cast, faults: &mut Faults) {
         let (receiver, forgetful, variant) = (few[0], few[1], self.dice.below(3));
         let snapshot = self.snapshot(forgetful);
@@ -105,14 +105,19 @@ impl World {
         }
         let (holder, rest) = (self.take_over(), rest.clone());
         self.hold(move |it| it.asker.node == Node::Host(holder) && it.kind == Kind::Read && rest.contains(&it.server));
+        let is_write_back = move |it: &Envelope| it.asker.node == Node::Host(holder) && it.kind == Kind::Prepare;
+        let is_slow = self.dice.chance(0.3);
+        self.hold(move |it| is_slow && is_write_back(it));
         let verb = self.dice.pick(&[Verb::Read, Verb::Read, Verb::Status]);
         self.start_call(holder, Call::on(verb, *block));
-        self.outwait_a_client();
+        (0..2).for_each(|_| self.outwait_a_client());
         self.filters.clear();
-        self.let_through(|it| !it.is_sweep);
+        self.hold(move |it| is_slow && is_write_back(it));
+        self.let_through(|it| !it.is_sweep && !is_write_back(it));
         self.vouch_as_liar(&version, &self.correct_members());
         self.commit_as_liar(&version);
         self.start_call(holder, Call::on(Verb::Read, *block));
+        self.pause();
     }
 
     /// Every member in turn goes back to before a lying write was prepared, and perhaps before a takeover. Then the

@@ -118,11 +118,16 @@ impl Group {
 
     /// Reads the block.
     pub fn read_as(&mut self, host: Host) -> Value {
-        self.world.start_call(host.0, Call::on(Verb::Read, self.block()));
+        self.begin_read(host);
         match self.end(host) {
             Ok(Reply::Read { data, .. }) => contents::value_of(&data.into_bytes()[..HALF_BYTES], 0),
             other => panic!("the read ended with {other:?}"),
         }
+    }
+
+    /// Starts a read, and does not wait for it. The checks judge what it returns.
+    pub fn begin_read(&mut self, host: Host) {
+        self.world.start_call(host.0, Call::on(Verb::Read, self.block()));
     }
 
     /// Starts a write, and does not wait for it.
@@ -277,9 +282,14 @@ impl Group {
 
     /// The lying client sends a Commit, with every tag that was ever given for the version and those of the liars.
     pub fn lying_commit(&mut self, version: &RunVersion, server: u32) -> Answer {
+        self.commit_as(&Visitor { node: Node::LyingWriter, pass: Some(self.world.lying_pass()) }, version, server)
+    }
+
+    /// The same, under any visitor's name.
+    pub fn commit_as(&mut self, visitor: &Visitor, version: &RunVersion, server: u32) -> Answer {
         let group = self.world.manager.group().clone();
         let commit = self.world.commit_with_tags(version.clone(), &group, ServerId(server), true);
-        self.ask(&Visitor { node: Node::LyingWriter, pass: Some(self.world.lying_pass()) }, server, commit)
+        self.ask(visitor, server, commit)
     }
 
     /// Hands a server to the liars, who use its key by hand and answer nothing.

@@ -147,6 +147,11 @@ const OF_WRITES: &[Mutant] = &[
     mutant("tags_do_not_cancel_sweep", 0, &[(HOLDINGS, "pending.sweep) = (now, «None»)", "pending.sweep")]),
     mutant("sweep_ignores_commits", 0, &[(SWEEP, "all_have_answered && «committers.peek().is_none()»", "true")]),
     mutant("probe_ignores_flags", 0, &[(THIN, "«vote.settled.len() >= code.data()»", "true")]),
+    mutant(
+        "read_takes_no_lock",
+        0,
+        &[(TASK, "Step::Probe(run)) => Some((«run», Mode::Shared))", "Run { count: 0, first: run.extent().block(0) }")],
+    ),
     mutant("patch_takes_no_lock", 0, &[(TASK, "Some((single(block), «Mode::Exclusive»))", "Mode::Shared")]),
 ];
 
