@@ -9,6 +9,10 @@ One entry for each: what went wrong, what found it, the fix, and the test that k
 - **One garbled notice set two members against each other for good.** Found by torture (seed 4), and told in
   [0019](0019-catching-up.md). Tests: `a_notice_without_its_senders_signature_is_not_recorded` and
   `a_member_passes_a_notice_that_a_thief_of_its_key_sent`.
+- **A library client whose map named only removed servers stalled for up to 90 s**, until its pass was next renewed anyway:
+  no server was left to forward it. The test of draining every server passed, but took 63 s, of which the moves were 20.
+  A request that is a second overdue now has the pass renewed. Test: `asks_the_manager_when_no_server_answers`, in
+  `every_original_server_is_drained_and_removed_and_a_client_with_the_old_map_finds_its_way`.
 
 ## From a hostile reading
 

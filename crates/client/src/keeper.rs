@@ -1,7 +1,7 @@
 //! Keeps the passes of the library's open volumes up to date.
 //!
 //! A watch for each node would take a thread and a connection apiece. So a pass is renewed when a server says that its
-//! grant is revoked, when the program asks, and otherwise now and then.
+//! grant is revoked, when a request is overdue, when the program asks, and otherwise now and then.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -52,7 +52,7 @@ enum Errand {
     Hurry(Key),
 }
 
-/// The thread that renews passes. It gets an errand for each open and each revocation.
+/// The thread that renews passes. It gets an errand for each open, each revocation and each stall.
 #[derive(Clone)]
 pub(crate) struct Keeper(Sender<Errand>);
 

@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::sync::{Arc, Weak};
 use std::task::{Wake, Waker};
 use std::thread::{self, ThreadId};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use stonework_map::{NodeKey, ServerId, VolumeId};
@@ -16,6 +16,8 @@ use crate::disk::{Attachment, Counters, Error, Event, Reply, Request, RequestId}
 use crate::keeper::Keeper;
 use crate::network::Network;
 use crate::witness::{Courier, Witness};
+
+const INSPECT_EVERY: Duration = Duration::from_millis(500);
 
 const WAKER: mio::Token = mio::Token(0);
 
@@ -116,8 +118,40 @@ impl Runtime {
 
 struct Guest {
     network: Network,
-    requests: FxHashMap<RequestId, Done>,
+    requests: FxHashMap<RequestId, Waiting>,
+    /// When to look for requests that are overdue, while there are any requests.
+    inspect_at: Option<Instant>,
     timer: Option<Instant>,
+}
+
+struct Waiting {
+    done: Done,
+    volume: VolumeId,
+    /// How many inspections have found it waiting.
+    inspections: u32,
+}
+
+impl Guest {
+    /// The volumes whose maps may be too old. If every server that a map names has gone, none is left to say so.
+    fn overdue_volumes(&mut self) -> BTreeSet<VolumeId> {
+        let mut overdue = BTreeSet::new();
+        if self.requests.is_empty() {
+            self.inspect_at = None;
+            return overdue;
+        }
+        let now = Instant::now();
+        if *self.inspect_at.get_or_insert(now + INSPECT_EVERY) <= now {
+            self.inspect_at = Some(now + INSPECT_EVERY);
+            for waiting in self.requests.values_mut() {
+                waiting.inspections = waiting.inspections.saturating_add(1);
+                // Ever more rarely, so that an outage of servers does not become a storm at the manager.
+                if waiting.inspections > 1 && waiting.inspections.is_power_of_two() {
+                    overdue.insert(waiting.volume);
+                }
+            }
+        }
+        overdue
+    }
 }
 
 struct Driver {
@@ -173,7 +207,8 @@ impl Driver {
 
     fn obey(&mut self, node: NodeId, order: Order) {
         if !self.nodes.contains_key(&node) {
-            let guest = |network: Network| Guest { network, requests: FxHashMap::default(), timer: None };
+            let guest =
+                |network: Network| Guest { network, requests: FxHashMap::default(), inspect_at: None, timer: None };
             self.nodes.extend(self.arrivals.try_iter().map(|network| (network.set_number(), guest(network))));
         }
         let Some(guest) = self.nodes.get_mut(&node) else { return };
@@ -182,7 +217,7 @@ impl Driver {
             Order::Open(attachment) => guest.network.open(&attachment),
             Order::Start(attachment, request, done) => {
                 let id = guest.network.start(&attachment, request, guest.network.clock());
-                guest.requests.insert(id, done);
+                guest.requests.insert(id, Waiting { done, volume: attachment.volume(), inspections: 0 });
             }
             Order::Avoid(servers) => guest.network.avoid(servers),
             Order::Count(answer) => drop(answer.send(guest.network.counters())),
@@ -203,13 +238,13 @@ impl Driver {
         let mut revoked: Vec<VolumeId> = Vec::new();
         while let Some(event) = guest.network.poll_event() {
             match event {
-                Event::Ended(request, result) => guest.requests.remove(&request).map_or((), |done| done(result)),
+                Event::Ended(request, result) => guest.requests.remove(&request).map_or((), |it| (it.done)(result)),
                 Event::Revoked(volume) => revoked.push(volume),
                 Event::Ready(_) | Event::Closed(..) | Event::Accused(_) => {}
             }
         }
-        revoked.into_iter().for_each(|volume| self.keeper.hurry(node, volume));
-        let timer = guest.network.poll_timeout();
+        revoked.into_iter().chain(guest.overdue_volumes()).for_each(|volume| self.keeper.hurry(node, volume));
+        let timer = guest.network.poll_timeout().into_iter().chain(guest.inspect_at).min();
         if timer != guest.timer {
             std::mem::replace(&mut guest.timer, timer).map(|old| self.timers.remove(&(old, node)));
             self.timers.extend(timer.map(|due| (due, node)));

@@ -1,6 +1,10 @@
 //! Servers come and go under a guest that checks every answer.
 
 use std::collections::BTreeSet;
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use stonework_client::{Access, Node, Reply, Request, Runtime, Volume};
 use stonework_control::{Health, ServerState, ServerView, Status, load_key};
@@ -60,18 +64,48 @@ fn restart_manager_with(cluster: &TestCluster, lines: &str) {
     cluster.wait_ok();
 }
 
-/// A library client, which hears of no change to the map until it asks.
+#[derive(Default)]
+struct Gate {
+    shut: AtomicBool,
+    turned_away: AtomicU32,
+}
+
+/// Forwards connections to `target`, unless the gate is shut.
+fn relay(target: SocketAddr, gate: Arc<Gate>) -> SocketAddr {
+    let listener = TcpListener::bind((target.ip(), 0)).unwrap();
+    let address = listener.local_addr().unwrap();
+    let pipe = |from: Arc<TcpStream>, to: Arc<TcpStream>| {
+        std::thread::spawn(move || (std::io::copy(&mut &*from, &mut &*to), to.shutdown(Shutdown::Both)))
+    };
+    std::thread::spawn(move || {
+        for caller in listener.incoming().flatten().map(Arc::new) {
+            if gate.shut.load(SeqCst) {
+                gate.turned_away.fetch_add(1, SeqCst);
+            } else if let Ok(callee) = TcpStream::connect(target).map(Arc::new) {
+                pipe(caller.clone(), callee.clone());
+                pipe(callee, caller);
+            }
+        }
+    });
+    address
+}
+
+/// A library client that is cut off from the manager until it wakes.
 struct Sleeper {
     volume: Volume,
+    gate: Arc<Gate>,
     _node: Node,
 }
 
 impl Sleeper {
     fn new(cluster: &TestCluster) -> Self {
-        let config = cluster.add_client("sleeper").unwrap();
+        let (mut config, gate) = (cluster.add_client("sleeper").unwrap(), Arc::<Gate>::default());
+        config.manager.addresses = vec![relay(cluster.manager().address, gate.clone()).to_string()];
         cluster.admin().unwrap().attach(VOLUME, "sleeper", Access::ReadOnly, false).unwrap();
         let node = Node::new(&Runtime::new().unwrap(), load_key(&config.key_file).unwrap(), config.manager).unwrap();
-        Self { volume: node.open(VOLUME).unwrap(), _node: node }
+        let volume = node.open(VOLUME).unwrap();
+        gate.shut.store(true, SeqCst);
+        Self { volume, gate, _node: node }
     }
 
     fn known_servers(&self) -> BTreeSet<ServerId> {
@@ -79,9 +113,16 @@ impl Sleeper {
         pass.groups.iter().flat_map(|group| &group.members).map(|seat| seat.endpoint.server).collect()
     }
 
+    /// A client that only renewed its map now and then would not ask so often in all the time that a test waits.
+    fn asks_the_manager_when_no_server_answers(&self) {
+        let _stalled = self.volume.start(Request::Read { offset: 0, length: MIB });
+        eventually("it asks for the map", || self.gate.turned_away.load(SeqCst) >= 16);
+    }
+
     /// Wakes with a map that names only the first six servers, and reads what the gateway reads.
     fn finds_its_way(&self, cluster: &TestCluster) {
         assert_eq!(self.known_servers(), (1..=6).map(ServerId).collect());
+        self.gate.shut.store(false, SeqCst);
         let mut disk = cluster.disk();
         for offset in (0..DATA_BYTES).step_by(MIB as usize) {
             let read = self.volume.start(Request::Read { offset, length: MIB }).wait_for(PATIENCE);
@@ -107,6 +148,7 @@ fn every_original_server_is_drained_and_removed_and_a_client_with_the_old_map_fi
         busy.load.await_progress();
     }
     assert_eq!(seats(&busy.cluster), [8; 6]);
+    sleeper.asks_the_manager_when_no_server_answers();
     sleeper.finds_its_way(&busy.cluster);
     busy.finish(&["server-6", "server-9"]);
 }
