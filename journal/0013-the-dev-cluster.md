@@ -2,7 +2,7 @@
 
 **Problem.** Tests and torture run many clusters at once on one machine, kill their nodes, and start them again on
 their old addresses. Two things must then hold: a node's address is still free when it comes back, and a pid that
-`dev ps` prints, or that `dev down` signals, is that node and no other. Nothing was measured here; the options were
+`dev ps` prints, or that `dev down` signals, is that node and no other. The options were not built, only
 weighed against what Linux guarantees.
 
 | where nodes listen | |
@@ -29,3 +29,7 @@ readable only when every thread is gone.
 
 **One refusal.** `dev start` takes a missing server directory for an empty disk, but refuses to start a manager whose
 directory is gone: it would sign again the volume ids and generations that the servers have already seen.
+
+**Measured**, once, with the `dev` profile on 8 cores of a machine with a load of about 150: 600 servers were
+ready in 16 s and stopped in 0.2 s. Idle, with one volume in 8 groups, the 602 processes took 0.24 of a core in all, and
+a server about 10 MB of memory and 3 MB of disk.
