@@ -12,18 +12,10 @@ pub(super) const PAGE_MEMORY_BYTES: usize = PAGE_BLOCKS * size_of::<Slot>() + 2 
 const PIECE_OVERHEAD_BYTES: usize = 16;
 const VISITS_IN_A_TRIM: usize = 512;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum State {
-    Clean,
-    /// Changed since the last checkpoint began.
-    Dirty,
-    /// The checkpoint under way wants it just as it is.
-    Frozen,
-}
-
 pub(super) struct Resident {
     pub page: Page,
-    pub state: State,
+    /// The number of the checkpoint that is to write it, if it has changed.
+    pub due: Option<u64>,
     /// Whether the page was used since the clock's hand last passed.
     pub used: bool,
     /// A bit for each slot whose piece may be cached, and for each whose piece was used since the hand last passed.
@@ -65,7 +57,7 @@ impl Cache {
         if self.clock.len() > 2 * self.pages.len() + PAGE_BLOCKS {
             self.clock = self.pages.keys().copied().collect();
         }
-        self.pages.insert(key, Resident { page, state: State::Clean, used: false, cached_pieces: 0, used_pieces: 0 });
+        self.pages.insert(key, Resident { page, due: None, used: false, cached_pieces: 0, used_pieces: 0 });
         self.clock.push_back(key);
     }
 
@@ -107,7 +99,7 @@ impl Cache {
             let too_many_pages = self.pages.len() * PAGE_MEMORY_BYTES > self.budget_bytes / 2;
             let Some(key) = self.clock.pop_front() else { return };
             let Some(resident) = self.pages.get_mut(&key) else { continue };
-            if too_many_pages && !resident.used && resident.state == State::Clean {
+            if too_many_pages && !resident.used && resident.due.is_none() {
                 self.remove(key);
                 continue;
             }

@@ -124,7 +124,7 @@ impl Log {
     fn write_pages(&mut self, catalog: Catalog, dirty_before: usize) -> Stage {
         let pages = &mut self.index.pages;
         for _ in 0..PAGES_IN_A_STEP.max(2 * (pages.dirty.len() - dirty_before)) {
-            let Some(key) = pages.frozen.pop() else { break };
+            let Some(key) = pages.frozen.pop_first() else { break };
             pages.write_if_frozen(&mut self.disk, key);
         }
         if !pages.frozen.is_empty() {

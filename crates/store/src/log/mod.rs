@@ -66,7 +66,7 @@ pub(crate) struct Tuning {
 impl Tuning {
     const USUAL: Self = Self {
         segment_bytes: 16 << 20,
-        small_segment_bytes: 1 << 20,
+        small_segment_bytes: 512 << 10,
         tail_bytes: 256 << 20,
         tick: Duration::from_secs(1),
     };

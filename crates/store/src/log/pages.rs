@@ -1,12 +1,12 @@
 //! The index's pages: loading them, changing them, and writing them out for a checkpoint.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use stonework_map::ExtentId;
 use stonework_protocol::BlockSet;
 use stonework_protocol::storage::Damage;
 
-use super::cache::{Cache, Resident, State};
+use super::cache::{Cache, Resident};
 use super::disk::Disk;
 use super::format::catalog::Delta;
 use super::format::page::{PAGE_BLOCKS, PAGES_IN_EXTENT, Page, PageKey};
@@ -20,8 +20,11 @@ pub(super) struct Pages {
     pub damage: VecDeque<Damage>,
     /// Pieces were given up unseen, so the ledger counts too much until a walk has counted afresh.
     pub miscounted: bool,
-    pub dirty: Vec<PageKey>,
-    pub frozen: Vec<PageKey>,
+    /// Changed since the last checkpoint began.
+    pub dirty: BTreeSet<PageKey>,
+    /// Wanted, just as they are, by the checkpoint under way. They go out in order, to be read together.
+    pub frozen: BTreeSet<PageKey>,
+    next_checkpoint: u64,
     /// For the checkpoint under way.
     pub delta: Delta,
     removed: Vec<PageKey>,
@@ -35,8 +38,9 @@ impl Pages {
             cache,
             damage: VecDeque::new(),
             miscounted: false,
-            dirty: Vec::new(),
-            frozen: Vec::new(),
+            dirty: BTreeSet::new(),
+            frozen: BTreeSet::new(),
+            next_checkpoint: 0,
             delta: Delta::default(),
             removed: Vec::new(),
             encoded: Vec::new(),
@@ -75,9 +79,8 @@ impl Pages {
 
     /// The page, made if need be, to be changed and then written by the next checkpoint.
     pub fn edit(&mut self, disk: &mut Disk, key: PageKey) -> &mut Resident {
-        let state = self.get(disk, key).map(|resident| resident.state);
-        match state {
-            Some(State::Frozen) => self.write_if_frozen(disk, key),
+        match self.get(disk, key).map(|resident| resident.due) {
+            Some(Some(due)) if due < self.next_checkpoint => self.write_if_frozen(disk, key),
             Some(_) => {}
             None => {
                 self.table.insert(key, Place::default());
@@ -85,8 +88,8 @@ impl Pages {
             }
         }
         let resident = self.cache.pages.get_mut(&key).expect("the page was loaded or made just now");
-        if std::mem::replace(&mut resident.state, State::Dirty) != State::Dirty {
-            self.dirty.push(key);
+        if resident.due.replace(self.next_checkpoint).is_none() {
+            self.dirty.insert(key);
         }
         resident
     }
@@ -115,16 +118,14 @@ impl Pages {
             self.table.iter().for_each(|(&key, &place)| self.delta.set_page(key, Some(place)));
         }
         self.frozen = std::mem::take(&mut self.dirty);
-        // Taken from the back, they go out in order, and an extent's pages can be read together.
-        self.frozen.sort_unstable_by(|left, right| right.cmp(left));
-        for key in &self.frozen {
-            self.cache.pages.entry(*key).and_modify(|resident| resident.state = State::Frozen);
-        }
+        self.next_checkpoint += 1;
     }
 
     pub fn write_if_frozen(&mut self, disk: &mut Disk, key: PageKey) {
-        let Some(resident) = self.cache.pages.get_mut(&key).filter(|page| page.state == State::Frozen) else { return };
-        resident.state = State::Clean;
+        let Some(resident) = self.cache.pages.get_mut(&key) else { return };
+        if resident.due.take_if(|due| *due < self.next_checkpoint).is_none() {
+            return;
+        }
         self.encoded.clear();
         resident.page.encode(&mut self.encoded);
         let place = disk.append(Kind::Index, &self.encoded, checksum(&self.encoded));

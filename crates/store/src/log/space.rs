@@ -139,7 +139,7 @@ impl Disk {
     pub fn tick(&mut self) {
         self.retry();
         let small = u64::from(self.space.tuning.small_segment_bytes);
-        let wanted = (self.ledger.totals(Pool::Pieces).live_bytes / 256).clamp(2 * small, 1024 * small);
+        let wanted = (self.ledger.totals(Pool::Pieces).live_bytes / 256).clamp(2 * small, 2048 * small);
         let close_enough = (wanted / 2 + 1..2 * wanted).contains(&self.space.ballast_bytes);
         if !close_enough && !self.is_tight() && self.space.available_bytes > 4 * wanted {
             self.set_ballast(wanted);
