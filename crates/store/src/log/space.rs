@@ -283,10 +283,11 @@ impl Disk {
         let written_bytes = self.ledger.account(segment).written_bytes;
         let bytes = self.ledger.close(segment);
         let worthwhile = written_bytes >= self.space.tuning.segment_bytes / 2 && !self.is_tight();
-        // The journal takes about as much as is live before the next collection, and would never get to any more.
-        let most_bytes =
-            self.ledger.totals(Pool::Pieces).live_bytes.max(4 * u64::from(self.space.tuning.segment_bytes));
-        if may_recycle && worthwhile && self.space.recycled_bytes < most_bytes.min(RECYCLED_BYTES) {
+        // Keeps what the journal will take until the next collection ends, with garbage at 1.5 times what is live.
+        let pieces = self.ledger.totals(Pool::Pieces);
+        let peak_bytes = pieces.live_bytes.max(4 * u64::from(self.space.tuning.segment_bytes)) * 3 / 2;
+        let wanted_bytes = peak_bytes.saturating_sub(pieces.garbage_bytes()).min(RECYCLED_BYTES);
+        if may_recycle && worthwhile && self.space.recycled_bytes < wanted_bytes {
             self.space.recycled.push((segment, bytes));
             self.space.recycled_bytes += u64::from(bytes);
         } else {
