@@ -13,6 +13,11 @@ One entry for each: what went wrong, what found it, the fix, and the test that k
   no server was left to forward it. The test of draining every server passed, but took 63 s, of which the moves were 20.
   A request that is a second overdue now has the pass renewed. Test: `asks_the_manager_when_no_server_answers`, in
   `every_original_server_is_drained_and_removed_and_a_client_with_the_old_map_finds_its_way`.
+- **Every server accepted a run that mixed a trim with a write.** The seal's check took a trim's piece to have no bytes,
+  while the server cut a run's pieces evenly, so it would store half a piece for each block and give its tags. Seen in
+  reading the two side by side, and confirmed on real processes by adding it to `lie-client mixed-blocks`. The check now
+  takes one whole piece for every digest. Tests: that mode, and
+  `a_run_is_refused_for_one_bad_block_or_a_wrong_length_or_a_trim_among_its_writes`.
 
 ## From a hostile reading
 
