@@ -77,3 +77,14 @@ find any of three bugs planted to test it (a missing length check, a missing bou
 altered whichever of a liar's messages was next in the queue, and advanced the client after each answer, so that a read
 had settled before a lie or a spare fragment came. The second delivers in rounds, liars first, often in one batch, and
 checks what was stored against the volume's bounds. Its fixed run finds all three, and a fourth in the sweep.
+`disk` fails, as it should, when the store's checksum is taken out.
+
+Inputs run under libFuzzer, a few minutes at a time, with assertions and overflow checks and no sanitizer:
+
+| wire | disk_records | control | records | nbd | frames | manager | disk | member | client |
+|---|---|---|---|---|---|---|---|---|---|
+| 27 M | 17 M | 16 M | 10 M | 6.9 M | 4.0 M | 306,000 | 39,000 | 37,000 | 34,000 |
+
+None failed. The last three manage only about 50 inputs a second, so their search is shallow. The one finding came
+from the fixed run of `disk` on the fjall engine, which can refuse to open after damage to a file. It stands: the
+target checks the default engine, which is now the log.
