@@ -23,3 +23,22 @@ fn torture_at_8_4_breaks_no_promise() {
 fn hot_blocks_stay_linearizable_and_return_to_one_version() {
     passes("hot --clients 100 --processes 2 --duration 3 --two-round-percent 0");
 }
+
+/// Runs `load` twice at once on an nbdkit plugin, and then `check`.
+fn load_and_check(plugin: &str) -> std::process::Output {
+    let directory = tempfile::tempdir().unwrap();
+    let script = r#"load() { "$LAB" load "$uri" --duration 2 --span 8M --read-all --out "$1"; }
+        load first & load second && wait $! && "$LAB" check first second"#;
+    let mut nbdkit = Command::new("nbdkit");
+    nbdkit.args(["--unix", "-", "--filter=noparallel", plugin, "8M", "serialize=all-requests", "--run", script]);
+    nbdkit.env("LAB", env!("CARGO_BIN_EXE_stonework-lab")).current_dir(&directory).output().unwrap()
+}
+
+#[test]
+fn by_hand_an_honest_server_passes_and_one_that_drops_writes_fails() {
+    let honest = load_and_check("memory");
+    assert!(honest.status.success(), "{honest:?}");
+    let forgetful = load_and_check("null");
+    let verdict = String::from_utf8_lossy(&forgetful.stdout);
+    assert!(!forgetful.status.success() && verdict.contains("missed an acknowledged write"), "{forgetful:?}");
+}
