@@ -56,6 +56,8 @@ pub(super) struct Rogue<'a> {
     /// The last that each member gave a tag in.
     terms: BTreeMap<Position, Term>,
     over_quota: Positions,
+    /// Those that have let all its patience pass once, and now get only the grace.
+    mute: Positions,
 }
 
 impl<'a> Rogue<'a> {
@@ -93,6 +95,7 @@ impl<'a> Rogue<'a> {
             next_task: rng.random::<u64>() >> 1,
             terms: BTreeMap::new(),
             over_quota: Positions::default(),
+            mute: Positions::default(),
             cluster,
             plan,
             name,
@@ -290,7 +293,8 @@ impl<'a> Rogue<'a> {
     /// Asks each member its question. If it `insists`, it asks again of those that are away or not ready.
     fn round(&mut self, asks: BTreeMap<Position, Ask>, insists: bool) -> Result<BTreeMap<Position, Answer>> {
         let (mut answers, mut waiting) = (BTreeMap::new(), BTreeMap::new());
-        let (mut deadline, mut retry) = (Instant::now() + if insists { PATIENCE } else { GRACE }, Instant::now());
+        let started = Instant::now();
+        let (mut deadline, mut retry) = (started + if insists { PATIENCE } else { GRACE }, started);
         while answers.len() < asks.len() && Instant::now() < deadline {
             if retry <= Instant::now() {
                 retry = Instant::now() + RETRY_PAUSE;
@@ -309,9 +313,13 @@ impl<'a> Rogue<'a> {
                     }
                 }
             }
-            if !answers.is_empty() && asks.len() - answers.len() <= self.code().faults() {
+            let only_mute = asks.keys().all(|to| answers.contains_key(to) || self.mute.contains(*to));
+            if only_mute || !answers.is_empty() && asks.len() - answers.len() <= self.code().faults() {
                 deadline = deadline.min(Instant::now() + GRACE);
             }
+        }
+        if started.elapsed() >= PATIENCE {
+            self.mute = self.mute | asks.keys().copied().filter(|to| !answers.contains_key(to)).collect();
         }
         Ok(answers)
     }
