@@ -33,6 +33,9 @@ The test suite's random seeds passed with all of these in place. Each but the la
   before the server knew of its seat; it now counts it from the server's first answer there.
 - **A sweep dropped a version that a newcomer had committed**, since a newcomer said nothing of any block, and that counted
   as "not committed". The reading passed over this one; 2 of 100,000 further seeds found it.
+- **A write could stall for good in a new epoch.** Two members refused its stamp and had to pull it, the other four had
+  swept it, and with only four tags there was no Commit whose refusal would say so. It now prepares at all again. One of
+  120,000 further seeds found it.
 - **A liar could keep a restarted server from ever catching up**, with full pages of empty extents, sent before the
   slowest correct page. A round now waits up to 2 s to outvote a page that only f members make short.
 - **A liar could answer one Read for ever**, each time with a new candidate: 296 rounds of fetches in one read.

@@ -98,6 +98,11 @@ impl Group {
         self.world.hosts[host.0].skew_ns = seconds * 1_000_000_000;
     }
 
+    /// Sets a server's wall clock this many seconds off.
+    pub fn skew_server(&mut self, server: u32, seconds: i64) {
+        self.world.server(ServerId(server)).skew_ns = seconds * 1_000_000_000;
+    }
+
     /// Writes a new value through a new client.
     pub fn write(&mut self) -> Value {
         let host = self.attach(Access::Shared);

@@ -11,7 +11,7 @@ use stonework_protocol::wire::{Answer, Ask, Listing, PAGE_ENTRIES, Refusal, Repo
 use stonework_protocol::{BlockSet, Opened, Rank, Run, RunVersion, Secret, Starts, Version};
 use stonework_seal::SealDigest;
 
-use crate::SECOND;
+use crate::{DAY_SECONDS, SECOND};
 
 /// An open version that nobody holds.
 fn invented(rank: Rank, number: u64) -> Opened {
@@ -67,6 +67,25 @@ fn a_sweep_spares_a_version_that_only_a_newcomer_has_committed() {
     group.heal();
     group.wait_until_whole();
     assert_eq!(group.read(), new);
+}
+
+#[test]
+fn a_write_that_two_members_must_pull_in_a_new_epoch_outlives_the_sweeps_of_the_others() {
+    let mut group = Group::new("4+2");
+    let writer = group.attach(Access::Shared);
+    // The stamp is too far ahead for one member, and for the newcomer.
+    group.skew(writer, DAY_SECONDS - 60);
+    [5, 6].into_iter().for_each(|server| group.skew_server(server, -3600));
+    group.lose(|message| matches!(message.kind, Kind::Commit | Kind::Vouch));
+    let value = group.begin_write(writer);
+    group.wait(SECOND);
+    group.begin_move(0, 6);
+    group.heal();
+    group.lose(|message| message.kind == Kind::Vouch);
+    group.wait(25 * SECOND);
+    group.heal();
+    group.end(writer).unwrap();
+    assert_eq!(group.read(), value);
 }
 
 #[test]
