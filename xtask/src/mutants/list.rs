@@ -33,7 +33,7 @@ const fn mutant(name: &'static str, seed: u64, edits: &'static [Edit]) -> Mutant
 const OF_A_BLOCK: &[Mutant] = &[
     mutant(
         "no_secret",
-        0,
+        13,
         &[
             (VERSION, "«self.secret.lock() == self.version.lock»", "true"),
             (SERVE, "if «secret.lock() == version.lock»", "true"),
@@ -41,7 +41,7 @@ const OF_A_BLOCK: &[Mutant] = &[
     ),
     mutant(
         "small_hold",
-        0,
+        8,
         &[
             (FINISH, "self.tagged.len() >= self.code.data() + «self.code.faults()»", "self.code.faults() - 1"),
             (SERVE, "valid.len() >= code.data() + «code.faults()»", "code.faults() - 1"),
@@ -49,7 +49,7 @@ const OF_A_BLOCK: &[Mutant] = &[
     ),
     mutant(
         "small_commit",
-        0,
+        1377,
         &[
             (
                 FINISH,
@@ -59,12 +59,12 @@ const OF_A_BLOCK: &[Mutant] = &[
             (PURSUIT, "it.is_complete(«code.data()»)", "code.data() - 1"),
         ],
     ),
-    mutant("small_floor", 0, &[(FINISH, "reports.get(code.data() - «1»)", "2")]),
-    mutant("no_restamp", 0, &[(WRITE, "self.finish.is_durable() && «rank > floor»", "true")]),
-    mutant("no_finish", 0, &[(PURSUIT, "«it.block.is_some() && it.is_complete(code.data())»", "it.block.is_some()")]),
+    mutant("small_floor", 154, &[(FINISH, "reports.get(code.data() - «1»)", "2")]),
+    mutant("no_restamp", 32, &[(WRITE, "self.finish.is_durable() && «rank > floor»", "true")]),
+    mutant("no_finish", 375, &[(PURSUIT, "«it.block.is_some() && it.is_complete(code.data())»", "it.block.is_some()")]),
     mutant(
         "reader_skips_fingerprint",
-        0,
+        402,
         &[(
             RECOVER,
             "if let Ok(consistent) = «seal.check(self.layout, &fragment)»",
@@ -73,7 +73,7 @@ const OF_A_BLOCK: &[Mutant] = &[
     ),
     mutant(
         "server_skips_fingerprint",
-        0,
+        8,
         &[(
             CHECK,
             "«Kernel::best().fingerprints(seal.point, &[bytes])[0]»",
@@ -82,7 +82,7 @@ const OF_A_BLOCK: &[Mutant] = &[
     ),
     mutant(
         "no_superseded_vouch",
-        0,
+        2,
         &[
             (HOLDINGS, "Ordering::Less => «true»", "false"),
             (
@@ -92,10 +92,10 @@ const OF_A_BLOCK: &[Mutant] = &[
             ),
         ],
     ),
-    mutant("no_pull", 0, &[(SERVE, "if «!self.pulls.has_room_for(&to.caller.key)»", "true")]),
+    mutant("no_pull", 1931, &[(SERVE, "if «!self.pulls.has_room_for(&to.caller.key)»", "true")]),
     mutant(
         "sweep_without_all",
-        0,
+        241,
         &[
             (SWEEP, "|batch| «batch.answered() == others»", "batch.answered().len() + 1 >= others.len()"),
             (
@@ -107,52 +107,52 @@ const OF_A_BLOCK: &[Mutant] = &[
     ),
     mutant(
         "sweep_keeps_tags",
-        0,
+        12,
         &[(
             GREETING,
             "&& term >= «self.notices[usize::from(giver)].term»",
             "Term { sweep: 0, ..self.notices[usize::from(giver)].term }",
         )],
     ),
-    mutant("no_catch_up", 0, &[(SERVE, "let is_caught_up = «self.progress.covers(run)»", "true")]),
+    mutant("no_catch_up", 154, &[(SERVE, "let is_caught_up = «self.progress.covers(run)»", "true")]),
     mutant(
         "no_tags_while_catching_up",
-        0,
+        702,
         &[(
             SERVE,
             "«common.reply_after(common.holdings.last_change(version.run()), to, Answer::Tags { term, macs, committed })»",
             "if self.progress.covers(version.run()) { common.reply(to, Answer::Tags { term, macs, committed }) }",
         )],
     ),
-    mutant("answers_outlive_disks", 0, &[(TERM, "«believes.of(other) > starts(other).of(other)»", "false")]),
-    mutant("no_fence", 0, &[(DOOR, "volume.deleted || «volume.fence(grant.access) > grant.generation»", "false")]),
-    mutant("no_settle", 0, &[(READ, "if «is_inherited» &&", "false")]),
+    mutant("answers_outlive_disks", 161, &[(TERM, "«believes.of(other) > starts(other).of(other)»", "false")]),
+    mutant("no_fence", 66, &[(DOOR, "volume.deleted || «volume.fence(grant.access) > grant.generation»", "false")]),
+    mutant("no_settle", 70, &[(READ, "if «is_inherited» &&", "false")]),
 ];
 
 /// The rules of durability, sweeps, stamps and the disk layer.
 const OF_WRITES: &[Mutant] = &[
-    mutant("answers_before_sync", 0, &[(COMMON, "«rests_on.max(self.last_note)»", "self.last_note")]),
+    mutant("answers_before_sync", 64, &[(COMMON, "«rests_on.max(self.last_note)»", "self.last_note")]),
     mutant(
         "restamp_keeps_secret",
-        0,
+        1081,
         &[(
             WRITE,
             "rank: Rank) {\n        let secret = «context.fresh_secret()»",
             "match self.finish.vouch() { Ask::Vouch { secret, .. } => secret, _ => unreachable!() }",
         )],
     ),
-    mutant("no_stamp_limit", 0, &[(SERVE, "if lacking && «!is_near»", "false")]),
-    mutant("renews_only_voided_tags", 0, &[(FINISH, "if «voided.is_empty()»", "true")]),
-    mutant("sweep_leaves_no_mark", 0, &[(HOLDINGS, "«self.mark_unsettled(block, version)»;", "()")]),
-    mutant("tags_do_not_cancel_sweep", 0, &[(HOLDINGS, "pending.sweep) = (now, «None»)", "pending.sweep")]),
-    mutant("sweep_ignores_commits", 0, &[(SWEEP, "all_have_answered && «committers.peek().is_none()»", "true")]),
-    mutant("probe_ignores_flags", 0, &[(THIN, "«vote.settled.len() >= code.data()»", "true")]),
+    mutant("no_stamp_limit", 8, &[(SERVE, "if lacking && «!is_near»", "false")]),
+    mutant("renews_only_voided_tags", 12, &[(FINISH, "if «voided.is_empty()»", "true")]),
+    mutant("sweep_leaves_no_mark", 212, &[(HOLDINGS, "«self.mark_unsettled(block, version)»;", "()")]),
+    mutant("tags_do_not_cancel_sweep", 409, &[(HOLDINGS, "pending.sweep) = (now, «None»)", "pending.sweep")]),
+    mutant("sweep_ignores_commits", 110, &[(SWEEP, "all_have_answered && «committers.peek().is_none()»", "true")]),
+    mutant("probe_ignores_flags", 409, &[(THIN, "«vote.settled.len() >= code.data()»", "true")]),
     mutant(
         "read_takes_no_lock",
-        0,
+        212,
         &[(TASK, "Step::Probe(run)) => Some((«run», Mode::Shared))", "Run { count: 0, first: run.extent().block(0) }")],
     ),
-    mutant("patch_takes_no_lock", 0, &[(TASK, "Some((single(block), «Mode::Exclusive»))", "Mode::Shared")]),
+    mutant("patch_takes_no_lock", 28, &[(TASK, "Some((single(block), «Mode::Exclusive»))", "Mode::Shared")]),
 ];
 
 /// The rules of old disks, empty disks, rot and membership.
@@ -160,16 +160,16 @@ const OF_RECOVERY: &[Mutant] = &[
     mutant("follows_f_reports", 0, &[(MEND, ".count() > «faults»", "faults - 1")]),
     mutant(
         "catches_up_from_too_few",
-        0,
+        606,
         &[
             (MEND, "filter(is_below).count() < «quorum»", "quorum - 1"),
             (SURVEY, "agreeing >= «code.data()»", "code.data() - 1"),
         ],
     ),
-    mutant("no_relearned_flags", 0, &[(MEND, "if «!is_behind» ||", "true")]),
+    mutant("no_relearned_flags", 118, &[(MEND, "if «!is_behind» ||", "true")]),
     mutant(
         "no_relearned_fences",
-        0,
+        66,
         &[
             (
                 MEND,
@@ -185,17 +185,17 @@ const OF_RECOVERY: &[Mutant] = &[
     ),
     mutant(
         "start_number_from_own_disk",
-        0,
+        161,
         &[
             (GREETING, "*highest_start = «start.max(*highest_start)»", "*highest_start"),
             (GREETING, "} else if «yours.term > own.term» {", "false"),
             (GREETING, "} else if «start == greeting.term.start»", "start >= greeting.term.start"),
         ],
     ),
-    mutant("start_number_without_proof", 0, &[(GREETING, "if «yours.term > own.term» &&", "false")]),
+    mutant("start_number_without_proof", 2, &[(GREETING, "if «yours.term > own.term» &&", "false")]),
     mutant(
         "old_disk_keeps_tags",
-        0,
+        1762,
         &[(
             GREETING,
             "«self.greeted.contains(giver)» && term",
@@ -204,7 +204,7 @@ const OF_RECOVERY: &[Mutant] = &[
     ),
     mutant(
         "lost_means_unwritten",
-        0,
+        125,
         &[(
             PLACE,
             "«self.renew_term(common)»;",
@@ -213,20 +213,20 @@ const OF_RECOVERY: &[Mutant] = &[
     ),
     mutant(
         "old_epochs_are_served",
-        0,
+        21,
         &[(DOOR, "if «group.epoch > request.epoch»", "request.grant.is_none() && group.epoch > request.epoch")],
     ),
     mutant(
         "sources_keep_nothing",
-        0,
+        73,
         &[(
             MEMBER,
             "«group.seats().all(|seat| seat.endpoint.key != common.public_key)»",
             "seat_of(group, &common.public_key).is_none()",
         )],
     ),
-    mutant("sources_are_not_asked", 0, &[(PULL, "filter(|_| «pull.has_asked_sources»)", "false")]),
-    mutant("whole_with_holes", 0, &[(PLACE, "|| «self.pulls.has_holes()»", "false")]),
+    mutant("sources_are_not_asked", 73, &[(PULL, "filter(|_| «pull.has_asked_sources»)", "false")]),
+    mutant("whole_with_holes", 358, &[(PLACE, "|| «self.pulls.has_holes()»", "false")]),
     mutant("whole_before_sync", 0, &[(PLACE, "if «is_durable» {", "true")]),
     mutant(
         "newcomer_hides_commits",

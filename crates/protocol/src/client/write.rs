@@ -145,11 +145,11 @@ impl Operation for Write {
         }
         let lacking = members & self.finish.lacking();
         if self.is_shown {
-            // A Vouch has no limit on its stamp, and the version is durable by now, so it can be rebuilt.
+            // A Vouch has no limit on its stamp. If holders have left the group, it only clears the way for a Prepare.
             context.send_to(lacking & self.too_far, self.attempt, &self.finish.vouch());
             // In a new epoch the holders may be too few for a Commit, whose refusal would tell that they have swept it.
             let is_stranded = !self.finish.is_durable() && !self.too_far.is_empty();
-            self.prepare(context, if is_stranded { members } else { lacking } - self.too_far);
+            self.prepare(context, if is_stranded { members } else { lacking });
             self.finish.repeat(members);
         } else {
             let unreported = members.iter().filter(|&member| self.first_reports[usize::from(member)].is_none());

@@ -1,6 +1,6 @@
 //! The one repair: fetch m pieces of a version, and rebuild this member's own.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -12,7 +12,7 @@ use super::holdings::blocks_of;
 use super::place::Place;
 use crate::storage::Storage;
 use crate::wire::{Answer, Ask, Found, Refusal, RequestId};
-use crate::{Culprit, Offence, Run, RunVersion, Version};
+use crate::{Culprit, Offence, Rank, Run, RunVersion, Version};
 
 /// The most pulls at a time in one group: to fill holes, and for the Vouches of one caller.
 const MOST_FOR_HOLES: usize = 4;
@@ -61,6 +61,8 @@ pub(super) struct Pulls {
     current: (ExtentId, Vec<(u16, Version)>),
     /// Extents whose holes wait for a later tick.
     postponed: BTreeSet<ExtentId>,
+    /// The latest versions that too few hold for a rebuild, but more than f: some correct member took their stamp.
+    seconded: VecDeque<(Run, Rank)>,
     /// Extents in which a client has just met or made a hole. They count as lacking only once their turn has come, or
     /// a tenant that withholds its Prepares could keep this member from ever being whole, and so stop every move.
     fresh: BTreeSet<ExtentId>,
@@ -81,6 +83,11 @@ impl Pulls {
     /// For a hole that cannot be filled now.
     pub fn want_later(&mut self, extent: ExtentId) {
         self.postponed.insert(extent);
+    }
+
+    /// Whether a Prepare of this version is spared the limit on stamps.
+    pub fn is_seconded(&self, version: &RunVersion) -> bool {
+        self.seconded.contains(&(version.run(), version.rank))
     }
 
     pub fn owns(&self, task: u64) -> bool {
@@ -281,6 +288,11 @@ impl Place {
 
     fn end_pull<S: Storage>(&mut self, common: &mut Common<S>, pull: Pull) {
         if let Some(Waiter { to, version }) = pull.waiter {
+            let holders = pull.answers.values().filter(|(_, pieces)| pieces.iter().any(Option::is_some)).count();
+            if holders > self.code().faults() && pull.is_done.contains(&false) && !self.pulls.is_seconded(&version) {
+                self.pulls.seconded.truncate(MOST_RUNNING - 1);
+                self.pulls.seconded.push_front((version.run(), version.rank));
+            }
             if !self.greeting.is_speaking() || !self.give_tags_if_held(common, to, &version).is_empty() {
                 common.reply_after(0, to, Answer::Refused(Refusal::NotNow));
             }

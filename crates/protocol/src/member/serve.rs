@@ -88,7 +88,8 @@ impl Place {
             .zip(&records)
             .any(|((block, version), record)| !holdings.can_vouch(block, &version, record));
         let is_near = version.rank.stamp <= common.clock.wall_ns.saturating_add(stamp_limit)
-            || version.rank <= Rank { stamp: highest.stamp.saturating_add(1), ..highest };
+            || version.rank <= Rank { stamp: highest.stamp.saturating_add(1), ..highest }
+            || self.pulls.is_seconded(version);
         if lacking && !is_near {
             return Err(Denial(Refusal::FarStamp { committed: report }, Some(Offence::FarStamp)));
         }

@@ -5,7 +5,7 @@ use stonework_lab_sim::story::{Access, Group, Kind};
 use stonework_protocol::member::Standing;
 use stonework_protocol::wire::{Answer, Ask, Refusal};
 
-use crate::SECOND;
+use crate::{DAY_SECONDS, SECOND};
 
 #[test]
 fn every_disk_in_turn_is_emptied_and_then_rolled_back() {
@@ -95,4 +95,20 @@ fn a_member_is_not_whole_until_what_it_rebuilt_is_durable() {
     group.wait(5 * SECOND);
     assert_eq!(group.counters(0).rebuilt_pieces, 1);
     assert_eq!(group.standing(0), Some(Standing::Rebuilding));
+}
+
+#[test]
+fn a_write_ends_though_its_holders_give_way_to_servers_whose_clocks_are_days_behind() {
+    let mut group = Group::new("4+2");
+    [5, 6].into_iter().for_each(|server| group.skew_server(server, -3 * DAY_SECONDS));
+    let host = group.attach(Access::Shared);
+    group.lose(|message| matches!(message.kind, Kind::Commit | Kind::Vouch));
+    let value = group.begin_write(host);
+    group.wait(SECOND / 100);
+    group.replace(0, 6);
+    group.wait(SECOND);
+    group.heal();
+    group.silence(1);
+    group.end(host).unwrap();
+    assert_eq!(group.read(), value);
 }
