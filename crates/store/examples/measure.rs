@@ -64,10 +64,12 @@ struct Driver {
     retired: VecDeque<(BlockId, Version)>,
     syncing: VecDeque<(Sequence, Request)>,
     stamp: u64,
+    /// In CPU time, which a busy machine does not stretch.
+    longest_poll: Duration,
 }
 
-fn cpu() -> Duration {
-    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("CPU time is not negative")
+fn cpu(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().expect("CPU time is not negative")
 }
 
 impl Driver {
@@ -90,6 +92,7 @@ impl Driver {
             retired: VecDeque::new(),
             syncing: VecDeque::new(),
             stamp: 1 << 50,
+            longest_poll: Duration::ZERO,
         }
     }
 
@@ -97,7 +100,9 @@ impl Driver {
         self.store.flush();
         let timeout = self.store.poll_timeout().map_or(most, |timeout| timeout.min(most));
         _ = self.poll.poll(&mut Events::with_capacity(1), Some(timeout));
+        let before = cpu(ClockId::ThreadCPUTime);
         self.store.poll().unwrap();
+        self.longest_poll = self.longest_poll.max(cpu(ClockId::ThreadCPUTime) - before);
     }
 
     fn prepare(&mut self, mut request: Request) {
@@ -174,20 +179,21 @@ impl Driver {
     }
 
     fn measure(&mut self, name: &str, load: Load) {
-        let (began, cpu_before, before) = (Instant::now(), cpu(), self.store.usage());
+        let (began, cpu_before, before) = (Instant::now(), cpu(ClockId::ProcessCPUTime), self.store.usage());
         let mut latencies = self.run(load);
         let (seconds, after) = (began.elapsed().as_secs_f64(), self.store.usage());
         let blocks = load.requests * u64::from(load.run_blocks);
-        let cpu_us = (cpu() - cpu_before).as_secs_f64() * 1e6 / blocks as f64;
+        let cpu_us = (cpu(ClockId::ProcessCPUTime) - cpu_before).as_secs_f64() * 1e6 / blocks as f64;
         latencies.sort_unstable();
         let [p50, p999] = [500, 999].map(|permille| latencies[latencies.len() * permille / 1000].as_micros());
         let [written, read] = [after.written_bytes - before.written_bytes, after.read_bytes - before.read_bytes]
             .map(|bytes| bytes / blocks);
         println!(
             "{name:<24}{:>9.0} blocks/s {cpu_us:>7.2} us CPU  p50 {p50:>6} us  p99.9 {p999:>7} us  \
-             written {written:>6} B  read {read:>6} B  on disk {:>6} B",
+             written {written:>6} B  read {read:>6} B  on disk {:>6} B  longest poll {:>5} us",
             blocks as f64 / seconds,
             after.used_bytes / self.blocks,
+            std::mem::take(&mut self.longest_poll).as_micros(),
         );
     }
 }

@@ -4,7 +4,8 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use super::format::catalog::{Contents, Delta, Head, Record, chain, scan};
-use super::io::{Buffer, Files, SECTOR_BYTES, is_out_of_space, read_salvaging};
+use super::io::{Buffer, File, Files, SECTOR_BYTES, is_out_of_space, read_salvaging};
+use super::stream::WRITE_BYTES;
 
 const COPIES: [&str; 2] = ["catalog-a", "catalog-b"];
 const DRAFT: &str = "catalog-draft";
@@ -51,7 +52,7 @@ impl Catalog {
             let file = self.files.open(name, true)?;
             let end = file.length()?.next_multiple_of(SECTOR_BYTES as u64);
             self.suspect |= end != self.copy_bytes;
-            file.write(&record, end)?;
+            write_gently(&*file, &record, end)?;
         }
         self.head = head;
         self.copy_bytes += record.len() as u64;
@@ -101,7 +102,7 @@ impl Catalog {
         let record = Record { head, parent: 0, delta: &snapshot.0 }.encode();
         for name in COPIES {
             _ = self.files.remove(DRAFT);
-            let written = self.files.open(DRAFT, true).and_then(|draft| draft.write(&record, 0));
+            let written = self.files.open(DRAFT, true).and_then(|draft| write_gently(&*draft, &record, 0));
             written.inspect_err(|_| _ = self.files.remove(DRAFT))?;
             self.files.rename(DRAFT, name)?;
             self.files.sync()?;
@@ -110,4 +111,12 @@ impl Catalog {
         (self.snapshot_bytes, self.copy_bytes) = (record.len() as u64, record.len() as u64);
         Ok(())
     }
+}
+
+/// In parts, so that the journal's writes can pass between them.
+fn write_gently(file: &dyn File, bytes: &[u8], offset: u64) -> io::Result<()> {
+    bytes
+        .chunks(WRITE_BYTES)
+        .zip((offset..).step_by(WRITE_BYTES))
+        .try_for_each(|(part, offset)| file.write(part, offset))
 }
