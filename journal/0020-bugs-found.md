@@ -19,6 +19,25 @@ One entry for each: what went wrong, what found it, the fix, and the test that k
   takes one whole piece for every digest. Tests: that mode, and
   `a_run_is_refused_for_one_bad_block_or_a_wrong_length_or_a_trim_among_its_writes`.
 
+## From the simulator
+
+The stories are in `lab/sim/tests/stories`. Each was seen to fail with its fix taken out.
+
+- **A writer could chase the sweeps for ever** (158 of the first 10,000 seeds). It renewed only the tags that were called
+  void, at its next timer, and by then others were. Now one void tag renews them all. It takes sweeps about as quick as a
+  client's retries. `a_writer_that_was_cut_off_outruns_the_sweeps`.
+- **A server that rejoined a group in another position served the pieces of its old one** (2 of 10,000), and vouched with
+  them. It now gives them up first, and at a start checks the pending ones, which a crash can bring back.
+  `a_server_that_takes_another_seat_keeps_no_piece_of_its_old_one`, `a_crash_brings_back_no_piece_of_an_old_seat`.
+- **A member said that it was whole before what it had rebuilt was synced** (1 of 20,000), and the source was dropped on its
+  word. `a_member_is_not_whole_until_what_it_rebuilt_is_durable`.
+- **A block changed under its exclusive holder** (1 of 60,000). One read was writing an unsettled block back when a dead
+  write surfaced, and a second read, which took no lock, returned that. Reads and probes now share the lock.
+  `a_holder_is_not_shown_a_dead_write_that_its_own_write_back_undoes`.
+- **A write never ended** (2 of about 240,000) when its holders were replaced by servers whose clocks were days behind: they
+  refused its stamp, it could not restamp, and too few held it for a Vouch. A stamp that more than f hold is now accepted.
+  `a_write_ends_though_its_holders_give_way_to_servers_whose_clocks_are_days_behind`.
+
 ## From a hostile reading
 
 The test suite's random seeds passed with all of these in place. Each but the last has a story in

@@ -15,7 +15,6 @@ const GREETING: &str = "crates/protocol/src/member/greeting.rs";
 const HOLDINGS: &str = "crates/protocol/src/member/holdings.rs";
 const MEMBER: &str = "crates/protocol/src/member/mod.rs";
 const MEND: &str = "crates/protocol/src/member/mend.rs";
-const PEERS: &str = "crates/protocol/src/member/peers.rs";
 const PLACE: &str = "crates/protocol/src/member/place.rs";
 const PULL: &str = "crates/protocol/src/member/pull.rs";
 const SERVE: &str = "crates/protocol/src/member/serve.rs";
@@ -227,17 +226,7 @@ const OF_RECOVERY: &[Mutant] = &[
     ),
     mutant("sources_are_not_asked", 73, &[(PULL, "filter(|_| «pull.has_asked_sources»)", "false")]),
     mutant("whole_with_holes", 358, &[(PLACE, "|| «self.pulls.has_holes()»", "false")]),
-    mutant("whole_before_sync", 0, &[(PLACE, "if «is_durable» {", "true")]),
-    mutant(
-        "newcomer_hides_commits",
-        0,
-        &[(
-            PEERS,
-            "committed.push(«record.map(|record| record.committed)»)",
-            "record.filter(|_| !self.is_newcomer).map(|record| record.committed)",
-        )],
-    ),
-    mutant("old_seat_keeps_pieces", 0, &[(MEMBER, "«common.discard_group(group.id)»", "()")]),
+    mutant("old_seat_keeps_pieces", 1599, &[(MEMBER, "«common.discard_group(group.id)»", "()")]),
 ];
 
 pub(super) fn all() -> impl Iterator<Item = &'static Mutant> {

@@ -115,7 +115,15 @@ fn mutated_tree() -> Result<BTreeMap<PathBuf, Vec<u8>>> {
 /// Builds the mutated tree, and returns the driver.
 fn build() -> Result<PathBuf> {
     let home = root().join("target/mutants");
-    for (path, contents) in mutated_tree()? {
+    let files = mutated_tree()?;
+    // Once a file has come or gone, the old copy could hold a module or a crate too many.
+    let listing = format!("{:?}", files.keys());
+    if fs::read_to_string(home.join("files")).ok().as_ref() != Some(&listing) && home.join("tree").exists() {
+        fs::remove_dir_all(home.join("tree"))?;
+    }
+    fs::create_dir_all(&home)?;
+    fs::write(home.join("files"), listing)?;
+    for (path, contents) in files {
         let path = home.join("tree").join(path);
         // A file that is left alone keeps its time, so that cargo rebuilds only what has changed.
         if fs::read(&path).ok().as_ref() != Some(&contents) {
