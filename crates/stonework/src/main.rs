@@ -17,6 +17,10 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
+/// The system's allocator hands large buffers back to the kernel at once, and faults them in again for the next request.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Virtual disks that stay right when disks rot and servers lie.
 ///
 /// To try it on this machine: stonework dev up
