@@ -60,7 +60,8 @@ impl Embedded {
 
     fn create(directory: &Path) -> Result<redb::Database, redb::Error> {
         fs::create_dir_all(directory)?;
-        let database = redb::Builder::new().set_cache_size(CACHE_BYTES).create(directory.join("manager.redb"))?;
+        let file = directory.join(format!("manager{}.redb", stonework_map::VARIANT));
+        let database = redb::Builder::new().set_cache_size(CACHE_BYTES).create(file)?;
         // A commit syncs the file, but not the names that lead to it.
         let sync = |path: &Path| -> io::Result<()> { File::open(path)?.sync_all() };
         sync(directory)?;

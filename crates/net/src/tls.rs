@@ -11,7 +11,7 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, ClientConfig, CommonState, DigitallySignedStruct, ServerConfig, SignatureScheme};
-use stonework_map::{NodeKey, PublicKey};
+use stonework_map::{NodeKey, PublicKey, VARIANT};
 
 use crate::Error;
 
@@ -77,7 +77,8 @@ impl Identity {
             .dangerous()
             .with_custom_certificate_verifier(Arc::new(Pinned(*peer)))
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(self.0.clone())));
-        config.alpn_protocols = vec![protocol.into()];
+        // A crash-only build reaches no real node.
+        config.alpn_protocols = vec![format!("{protocol}{VARIANT}").into()];
         config.resumption = Resumption::disabled();
         config.enable_secret_extraction = true;
         Arc::new(config)
@@ -89,7 +90,8 @@ impl Identity {
             .expect("the provider has a TLS 1.3 suite")
             .with_client_cert_verifier(Arc::new(AnyKey))
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(self.0.clone())));
-        config.alpn_protocols = vec![protocol.into()];
+        // The plain name lets the lab's tools manage a crash-only cluster. Its data protocol has another name anyway.
+        config.alpn_protocols = vec![format!("{protocol}{VARIANT}").into(), protocol.into()];
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
         config.enable_secret_extraction = true;

@@ -5,6 +5,8 @@
 //! network that authenticates, and that may lose, delay, repeat and reorder. `docs/PROTOCOL.md` gives the reasons.
 
 pub mod client;
+#[cfg_attr(feature = "crash-only", path = "crash_only.rs")]
+mod crypto;
 mod evidence;
 mod finish;
 pub mod member;

@@ -17,8 +17,7 @@ pub struct Lock(pub [u8; 16]);
 impl Secret {
     /// The lock that this secret opens.
     pub fn lock(&self) -> Lock {
-        let hash = blake3::keyed_hash(b"stonework 1 lock of a secret....", &self.0);
-        Lock(std::array::from_fn(|index| hash.as_bytes()[index]))
+        Lock(crate::crypto::lock(&self.0))
     }
 }
 
@@ -50,7 +49,7 @@ impl Version {
     /// Above every other: the end of a range.
     pub const HIGHEST: Self = Self {
         rank: Rank { generation: Generation(u32::MAX), stamp: u64::MAX },
-        digest: SealDigest([u8::MAX; 32]),
+        digest: SealDigest::HIGHEST,
         lock: Lock([u8::MAX; 16]),
     };
 

@@ -11,7 +11,7 @@ use crate::tag::{Mac, Tag};
 use crate::{BlockSet, Notice, Opened, Positions, Rank, Run, RunVersion, Secret, Starts, Term, Version};
 
 /// Names this format when a connection is made.
-pub const PROTOCOL_NAME: &str = "stonework-data/1";
+pub const PROTOCOL_NAME: &str = crate::crypto::PROTOCOL_NAME;
 
 /// No correct node sends a longer message.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;

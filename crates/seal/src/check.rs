@@ -7,7 +7,7 @@ use crate::{
     field::Symbol,
     hash::{Hash, LANES, SealHashes},
     kernel::Kernel,
-    layout::hash_at,
+    piece::hash_at,
 };
 
 /// A seal that hashes to the digest that was asked for. Only [`NamedSeal::new`] makes one.

@@ -4,8 +4,6 @@ use std::{fmt, io, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{field::SYMBOL_LEN, hash::HASH_LEN};
-
 /// One of the codes offered: 4+2, 8+2, 8+4 or 16+4. Every way to make one, decoding included, checks that.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, serde::Serialize, serde::Deserialize)]
 #[serde(try_from = "String", into = "String")]
@@ -41,16 +39,6 @@ impl Code {
     /// n = m + 2f: the servers in a group.
     pub fn width(self) -> usize {
         usize::from(self.data + self.parity)
-    }
-
-    /// The bytes in a seal.
-    pub fn seal_len(self) -> usize {
-        self.hash_list_len() + SYMBOL_LEN * self.data()
-    }
-
-    /// The bytes in a list of n hashes: the start of a seal, and the most that can follow a fragment in a piece.
-    pub fn hash_list_len(self) -> usize {
-        HASH_LEN * self.width()
     }
 
     /// The bytes in a piece as a writer sends it: a seal and a fragment.

@@ -9,10 +9,9 @@ use arrayvec::ArrayVec;
 
 use crate::{
     Code, Layout, MAX_DATA, MAX_PARITY, MAX_WIDTH, Offer, Position,
-    check::Consistent,
     field::{self, DOT_IDENTITY},
     kernel::{Kernel, Matrix, Term},
-    sealing::with_scratch,
+    scratch::with_scratch,
 };
 
 /// At most one fragment for each position.
@@ -33,8 +32,8 @@ impl Code {
         let mut fragments: ByPosition = [None; MAX_WIDTH];
         for offer in offers {
             let slot = fragments[..self.width()].get_mut(usize::from(offer.position));
-            let (Some(slot), Some(piece)) = (slot, layout.split(offer.piece)) else { return false };
-            if slot.replace(piece.fragment).is_some_and(|other| other != piece.fragment) {
+            let (Some(slot), Some(fragment)) = (slot, layout.fragment_of(offer.piece)) else { return false };
+            if slot.replace(fragment).is_some_and(|other| other != fragment) {
                 return false;
             }
         }
@@ -53,11 +52,6 @@ impl Code {
 }
 
 impl Layout {
-    /// Decodes from m or more fragments of distinct positions, all consistent with one seal.
-    pub(crate) fn decode(self, fragments: &[Consistent], block: &mut [u8]) {
-        self.decode_unchecked(&by_position(fragments.iter().map(Consistent::parts)), block);
-    }
-
     /// Decodes from the m lowest positions, which must be there. It is for the caller to prove the block right.
     pub(crate) fn decode_unchecked(self, fragments: &ByPosition, block: &mut [u8]) {
         let (data, parity) = fragments[..self.code().width()].split_at(self.code().data());

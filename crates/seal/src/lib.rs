@@ -7,21 +7,44 @@
 //! [`Code`] has the calls of the data path, which take runs of blocks so that the hashes fill the vector lanes.
 //! [`Layout`] has the same steps one at a time.
 
-mod check;
+// The vector code keeps its fingerprints in the build that takes none.
+#![cfg_attr(feature = "crash-only", allow(dead_code))]
+
 mod code;
 mod decode;
 mod field;
-mod hash;
 mod kernel;
 mod layout;
+mod scratch;
+
+// All that distrust needs, and what stands in for it when its price is measured.
+#[cfg(not(feature = "crash-only"))]
+mod check;
+#[cfg(not(feature = "crash-only"))]
+mod hash;
+#[cfg(not(feature = "crash-only"))]
+mod piece;
+#[cfg(not(feature = "crash-only"))]
 mod recover;
+#[cfg(not(feature = "crash-only"))]
 mod sealing;
+
+#[cfg(feature = "crash-only")]
+mod crash_only;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use code::{Code, UnknownCode};
-pub use hash::Hash;
-pub use layout::{Layout, Piece};
+pub use layout::Layout;
+#[cfg(not(feature = "crash-only"))]
+pub use {hash::Hash, piece::Piece};
+
+const IS_CRASH_ONLY: bool = cfg!(feature = "crash-only");
+
+/// Ends the names of this build's protocols and disk formats, so that a crash-only build mixes with no real one.
+pub const VARIANT: &str = if IS_CRASH_ONLY { "+crash-only" } else { "" };
+
+const DIGEST_LEN: usize = if IS_CRASH_ONLY { 4 } else { 32 };
 
 /// The longest block.
 pub const MAX_BLOCK_LEN: usize = 64 << 10;
@@ -40,11 +63,14 @@ pub type Position = u8;
 
 /// `H(seal)`, which names a block's contents.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
-pub struct SealDigest(pub [u8; 32]);
+pub struct SealDigest(pub [u8; DIGEST_LEN]);
 
 impl SealDigest {
     /// Names the empty seal of a trimmed or unwritten block, whose pieces have no bytes.
-    pub const EMPTY: Self = Self([0; 32]);
+    pub const EMPTY: Self = Self([0; DIGEST_LEN]);
+
+    /// Above every other.
+    pub const HIGHEST: Self = Self([u8::MAX; DIGEST_LEN]);
 }
 
 /// A run of blocks, ready to send.

@@ -12,8 +12,8 @@ use crate::{
     field,
     hash::{Hash, LANES},
     kernel::Kernel,
-    layout::hash_at,
-    sealing::with_scratch,
+    piece::hash_at,
+    scratch::with_scratch,
 };
 
 const UNRECOVERED: Verdict = Verdict { recovered: false, false_offers: 0 };
@@ -55,6 +55,11 @@ impl Code {
 }
 
 impl Layout {
+    /// Decodes from m or more fragments of distinct positions, all consistent with one seal.
+    pub(crate) fn decode(self, fragments: &[Consistent], block: &mut [u8]) {
+        self.decode_unchecked(&by_position(fragments.iter().map(Consistent::parts)), block);
+    }
+
     fn recover_batch<'a>(self, wanted: &[Wanted<'a>], searches: &mut Vec<Search<'a>>, blocks: &mut [u8]) {
         searches.clear();
         searches.extend(wanted.iter().map(|wanted| Search::new(self, wanted)));

@@ -1,7 +1,5 @@
 //! The writer's side: encoding and sealing a run of blocks.
 
-use std::cell::RefCell;
-
 use arrayvec::ArrayVec;
 
 use crate::{
@@ -9,27 +7,11 @@ use crate::{
     field::SYMBOL_LEN,
     hash::{self, Hash, LANES},
     kernel::Kernel,
+    scratch::with_scratch,
 };
 
 /// Blocks are worked on this many bytes at a time, so that each pass over them finds them in the cache.
 const BATCH_LEN: usize = 128 << 10;
-
-thread_local! {
-    static SCRATCH: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
-}
-
-/// Lends `len` bytes of unspecified contents, without allocating or zeroing them each time. Calls must not nest.
-pub(crate) fn with_scratch<T>(len: usize, work: impl FnOnce(&mut [u8]) -> T) -> T {
-    // A vector that straddles two cache lines costs two loads or stores.
-    const CACHE_LINE_LEN: usize = 64;
-    SCRATCH.with_borrow_mut(|scratch| {
-        if scratch.len() < len + CACHE_LINE_LEN {
-            scratch.resize(len + CACHE_LINE_LEN, 0);
-        }
-        let start = scratch.as_ptr().addr().wrapping_neg() % CACHE_LINE_LEN;
-        work(&mut scratch[start..start + len])
-    })
-}
 
 impl Code {
     /// Encodes and seals `blocks`, which holds a whole number of blocks.

@@ -25,7 +25,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 ///
 /// To try it on this machine: stonework dev up
 #[derive(Parser)]
-#[command(name = "stonework", version)]
+#[command(name = "stonework", version = format!("{}{}", env!("CARGO_PKG_VERSION"), stonework_map::VARIANT).leak() as &str)]
 struct Arguments {
     #[command(subcommand)]
     command: Command,

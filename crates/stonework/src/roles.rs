@@ -48,6 +48,9 @@ fn prepare() -> Result<Arc<AtomicBool>> {
     let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_ansi(io::stderr().is_terminal());
     // A log on a full disk must not take the node down.
     tracing_subscriber::registry().with(lines.log_internal_errors(false)).with(filter).init();
+    if cfg!(feature = "crash-only") {
+        tracing::warn!("this is the crash-only build, made for measurements: it believes whatever a server says");
+    }
     if let Err(error) = stonework_net::raise_descriptor_limit() {
         tracing::warn!(%error, "cannot raise the limit on open files, which bounds connections");
     }

@@ -34,10 +34,11 @@ impl Directory {
             EngineKind::Fjall => "fjall-1",
             EngineKind::Log => "log-1",
         };
+        let expected = format!("{expected}{}", stonework_seal::VARIANT);
         let names = list(path).map_err(failed)?;
         let formats: Vec<_> = names.iter().filter_map(|name| name.strip_prefix(FORMAT_PREFIX)).collect();
         if let Some(&found) = formats.iter().find(|&&format| format != expected) {
-            return Err(OpenError::Format { path: path.into(), found: found.into(), expected: expected.into() });
+            return Err(OpenError::Format { path: path.into(), found: found.into(), expected });
         }
         let marker_path = path.join(format!("{FORMAT_PREFIX}{expected}"));
         if formats.is_empty() {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use stonework_map::{
     BadRecord, ExtentId, GroupId, NodeKey, Position, PublicKey, ServerId, Signed, Verified, Volume, VolumeId,
 };
-use stonework_seal::{Layout, Piece};
+use stonework_seal::Layout;
 
 use super::holdings::Holdings;
 use super::notes::{self, Key};
@@ -15,7 +15,7 @@ use super::{Caller, Output, Settings};
 use crate::storage::{Sequence, Storage};
 use crate::tag::PairKeys;
 use crate::wire::{Answer, Request, RequestId, Response};
-use crate::{Accusation, Clock, Culprit, Offence, Version};
+use crate::{Accusation, Clock, Culprit, Offence};
 
 /// The link on which a member asks itself.
 pub(super) const OWN_LINK: u64 = u64::MAX;
@@ -144,7 +144,7 @@ impl<S: Storage> Common<S> {
             let Some(layout) = volume.and_then(|volume| Layout::new(volume.code, volume.block_len())) else { continue };
             piece.clear();
             if self.holdings.storage.read_piece(block, &version, &mut piece)
-                && !fits(layout, position, &version, &piece)
+                && !layout.fits(position, version.digest, &piece)
             {
                 self.holdings.forget(block, version);
             }
@@ -163,15 +163,5 @@ impl<S: Storage> Common<S> {
             let earliest = self.clock.now.saturating_sub(Duration::from_millis(5));
             self.throttled_until = self.throttled_until.max(earliest) + cost;
         }
-    }
-}
-
-/// Whether a piece that this server once checked or rebuilt is the one for `position`.
-fn fits(layout: Layout, position: Position, version: &Version, piece: &[u8]) -> bool {
-    match layout.split(piece) {
-        Some(Piece { fragment, true_hashes: Some(hashes), .. }) => {
-            hashes.as_chunks().0.get(usize::from(position)) == layout.hashes(&[fragment]).first()
-        }
-        _ => layout.code().check(layout.block_len(), position, &[version.digest], piece).is_ok(),
     }
 }

@@ -399,5 +399,5 @@ impl<S: Storage> Holdings<S> {
 
 /// A true hash of the list. A sum of hashes would be cheaper to keep up, but a lying writer could steer it.
 fn digest(versions: &[u8]) -> [u8; 32] {
-    blake3::keyed_hash(b"stonework 1 digest of an extent.", versions).into()
+    crate::crypto::widen(crate::crypto::hash(b"stonework 1 digest of an extent.", versions))
 }

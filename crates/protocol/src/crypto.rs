@@ -1,0 +1,58 @@
+//! The protocol's hashes and MACs. The crash-only build has `crash_only.rs` in this file's place.
+
+use aes::Aes128Enc;
+use aes::cipher::{BlockEncrypt, KeyInit};
+use stonework_map::{NodeKey, PublicKey};
+use subtle::ConstantTimeEq;
+
+use crate::Term;
+
+pub(crate) const PROTOCOL_NAME: &str = "stonework-data/1";
+
+pub(crate) type Hash = [u8; 32];
+
+/// The authenticator in a tag.
+pub type Mac = [u8; 16];
+
+pub(crate) fn hash(domain: &[u8; 32], bytes: &[u8]) -> Hash {
+    blake3::keyed_hash(domain, bytes).into()
+}
+
+/// A hash as an extent's summary holds it.
+pub(crate) fn widen(hash: Hash) -> [u8; 32] {
+    hash
+}
+
+pub(crate) fn lock(secret: &[u8; 16]) -> [u8; 16] {
+    hash(b"stonework 1 lock of a secret....", secret).as_chunks().0[0]
+}
+
+pub(crate) fn macs_match(left: Mac, right: Mac) -> bool {
+    u128::from_le_bytes(left).ct_eq(&u128::from_le_bytes(right)).into()
+}
+
+/// The key for one server's tags to one other.
+#[derive(Clone)]
+pub(crate) struct MacKey(Aes128Enc);
+
+impl MacKey {
+    /// The key towards the peer, and the key from it.
+    pub fn agree(own: &NodeKey, peer: &PublicKey) -> [Self; 2] {
+        let shared = own.agree(peer);
+        [[shared, own.public().0, peer.0], [shared, peer.0, own.public().0]].map(|parts| {
+            let key = blake3::derive_key("stonework 1 tag key", parts.as_flattened());
+            Self(Aes128Enc::new(key[..16].into()))
+        })
+    }
+
+    /// CBC-MAC is sound here because every message has exactly three blocks.
+    pub fn mac(&self, subject: &Hash, term: Term) -> Mac {
+        let term = (u128::from(term.start) << 32 | u128::from(term.sweep)).to_le_bytes();
+        let mut state = aes::Block::default();
+        for block in [&term, &subject[..16], &subject[16..]] {
+            state.iter_mut().zip(block).for_each(|(byte, input)| *byte ^= input);
+            self.0.encrypt_block(&mut state);
+        }
+        state.into()
+    }
+}

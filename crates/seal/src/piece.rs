@@ -1,0 +1,98 @@
+//! The parts of a piece, and the steps of sealing one at a time.
+
+use crate::{
+    Code, Layout, Position, SealDigest,
+    field::{self, SYMBOL_LEN, Symbol},
+    hash::{self, HASH_LEN, Hash},
+};
+
+/// A piece of a possible length, in its parts. Their contents are unchecked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Piece<'a> {
+    /// The n hashes and the m fingerprints.
+    pub seal: &'a [u8],
+    /// This position's share of the block.
+    pub fragment: &'a [u8],
+    /// The hashes of the block's n fragments, kept by a server whose own hash in the seal is junk.
+    pub true_hashes: Option<&'a [u8]>,
+}
+
+impl Code {
+    /// The bytes in a seal.
+    pub fn seal_len(self) -> usize {
+        self.hash_list_len() + SYMBOL_LEN * self.data()
+    }
+
+    /// The bytes in a list of n hashes: the start of a seal, and the most that can follow a fragment in a piece.
+    pub fn hash_list_len(self) -> usize {
+        HASH_LEN * self.width()
+    }
+}
+
+impl Layout {
+    /// None if no piece has this length.
+    pub fn split(self, piece: &[u8]) -> Option<Piece<'_>> {
+        let (seal, rest) = piece.split_at_checked(self.code().seal_len())?;
+        let (fragment, rest) = rest.split_at_checked(self.fragment_len())?;
+        let true_hashes = match rest.len() {
+            0 => None,
+            len if len == self.code().hash_list_len() => Some(rest),
+            _ => return None,
+        };
+        Some(Piece { seal, fragment, true_hashes })
+    }
+
+    pub(crate) fn fragment_of(self, piece: &[u8]) -> Option<&[u8]> {
+        Some(self.split(piece)?.fragment)
+    }
+
+    /// Whether a piece that a server once checked or rebuilt is the one for `position`.
+    pub fn fits(self, position: Position, digest: SealDigest, piece: &[u8]) -> bool {
+        match self.split(piece) {
+            Some(Piece { fragment, true_hashes: Some(hashes), .. }) => {
+                hashes.as_chunks().0.get(usize::from(position)) == self.hashes(&[fragment]).first()
+            }
+            _ => self.code().check(self.block_len(), position, &[digest], piece).is_ok(),
+        }
+    }
+
+    /// The hash of each fragment. Panics if one has another length.
+    pub fn hashes(self, fragments: &[impl AsRef<[u8]>]) -> Vec<Hash> {
+        assert!(fragments.iter().all(|fragment| fragment.as_ref().len() == self.fragment_len()));
+        let mut hashes = Vec::with_capacity(fragments.len());
+        self.hash_fragments(fragments.iter().map(AsRef::as_ref), |hash| hashes.push(hash));
+        hashes
+    }
+
+    /// The n `hashes`, then the fingerprints of `block`'s data fragments at the point that they give.
+    /// Panics if either has another length.
+    pub fn seal(self, hashes: &[Hash], block: &[u8]) -> Vec<u8> {
+        assert_eq!((hashes.len(), block.len()), (self.code().width(), self.block_len()));
+        let mut seal = hashes.as_flattened().to_vec();
+        let point = hash::point(&self.hash_lists([seal.as_slice()].into_iter())[0]);
+        seal.extend(block.chunks(self.fragment_len()).flat_map(|data| field::polyval(point, data).to_le_bytes()));
+        seal
+    }
+
+    /// `H(seal)`. Panics if `seal` has another length.
+    pub fn digest(self, seal: &[u8]) -> SealDigest {
+        assert_eq!(seal.len(), self.code().seal_len());
+        self.hash_seals(&[seal])[0].digest
+    }
+
+    /// The code's symbol at `position` of the seal's m fingerprints.
+    pub(crate) fn sealed_fingerprint(self, seal: &[u8], position: Position) -> Symbol {
+        let mut fingerprints = field::symbols(&seal[self.code().hash_list_len()..]);
+        let Some(row) = usize::from(position).checked_sub(self.code().data()) else {
+            return fingerprints.nth(position.into()).expect("a seal has a fingerprint for each data position");
+        };
+        let terms =
+            fingerprints.enumerate().map(|(column, each)| field::shift_down(each, field::exponent(row, column)));
+        terms.fold(0, |sum, term| sum ^ term)
+    }
+}
+
+/// The hash at `position` of a seal or of a true hash list.
+pub(crate) fn hash_at(list: &[u8], position: Position) -> &Hash {
+    &list.as_chunks::<HASH_LEN>().0[usize::from(position)]
+}
