@@ -5,7 +5,8 @@ for a few microseconds of CPU, with an index that does not fit in memory, and mu
 
 **First, fjall** (an LSM tree, with values kept apart), with our checksum on every value and one synced batch at a time
 on a thread. The baseline runs on it. It writes a piece to its journal and again to a blob file, cannot say whether a
-read will wait for the disk, and a damaged file can keep it from opening at all.
+read will wait for the disk, and a damaged file can keep it from opening at all. It has been removed: the last
+commit that has it is `fc341a2` (`store.engine = "fjall"`), and [0010](0010-the-baseline.md) compares the two end to end.
 
 **Then our own** (the layout is drawn on `Log`): pieces are written once, into the journal's frames, and stay there until
 collected; index pages of 64 records are copied on write; a catalog, kept twice, roots them.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stonework_control::{ConfigError, ManagerAddress, beside, read_toml};
 use stonework_protocol::member::Settings;
-use stonework_store::{EngineKind, Options};
+use stonework_store::Options;
 
 use crate::Error;
 
@@ -108,8 +108,6 @@ impl Config {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct StoreConfig {
-    /// Which engine keeps the data.
-    pub engine: EngineKind,
     /// The most that the store may take of its file system. By default, all of it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub capacity_bytes: Option<u64>,
@@ -121,15 +119,15 @@ pub struct StoreConfig {
 
 impl Default for StoreConfig {
     fn default() -> Self {
-        let Options { engine, capacity_bytes, cache_bytes, scrub_every, .. } = Options::default();
-        Self { engine, capacity_bytes, cache_bytes, scrub_every_seconds: scrub_every.as_secs() as u32 }
+        let Options { capacity_bytes, cache_bytes, scrub_every, .. } = Options::default();
+        Self { capacity_bytes, cache_bytes, scrub_every_seconds: scrub_every.as_secs() as u32 }
     }
 }
 
 impl StoreConfig {
     pub(crate) fn options(&self) -> Options {
-        let Self { engine, capacity_bytes, cache_bytes, scrub_every_seconds } = *self;
-        Options { engine, capacity_bytes, cache_bytes, scrub_every: seconds(scrub_every_seconds), ..Options::default() }
+        let Self { capacity_bytes, cache_bytes, scrub_every_seconds } = *self;
+        Options { capacity_bytes, cache_bytes, scrub_every: seconds(scrub_every_seconds), ..Options::default() }
     }
 }
 

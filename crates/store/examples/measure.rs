@@ -18,14 +18,12 @@ use stonework_map::{BlockId, ExtentId, Generation, VolumeId};
 use stonework_protocol::storage::{Sequence, Storage};
 use stonework_protocol::{Opened, Rank, Run, Secret, Version};
 use stonework_seal::SealDigest;
-use stonework_store::{EngineKind, Options, Store};
+use stonework_store::{Options, Store};
 
 #[derive(Parser)]
 struct Arguments {
     /// Made, and removed at the end.
     directory: PathBuf,
-    #[arg(long)]
-    fjall: bool,
     #[arg(long)]
     threads: bool,
     #[arg(long, default_value_t = 1 << 19)]
@@ -74,13 +72,8 @@ fn cpu(clock: ClockId) -> Duration {
 
 impl Driver {
     fn open(arguments: &Arguments) -> Self {
-        let engine = if arguments.fjall { EngineKind::Fjall } else { EngineKind::Log };
-        let options = Options {
-            engine,
-            io_uring: !arguments.threads,
-            cache_bytes: arguments.cache_mib << 20,
-            ..Options::default()
-        };
+        let options =
+            Options { io_uring: !arguments.threads, cache_bytes: arguments.cache_mib << 20, ..Options::default() };
         let (store, poll) = (Store::open(&arguments.directory, &options).unwrap(), Poll::new().unwrap());
         poll.registry().register(&mut SourceFd(&store.as_raw_fd()), Token(0), Interest::READABLE).unwrap();
         let piece = (0..arguments.piece_bytes).map(|_| rand::random()).collect();

@@ -5,12 +5,12 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use crate::{EngineKind, OpenError};
+use crate::OpenError;
 
 /// The format is in a file's name, where a flipped bit in some file's contents cannot change it.
 const FORMAT_PREFIX: &str = "format-";
-const OWN_PREFIXES: [&str; 8] =
-    [FORMAT_PREFIX, "fjall", "catalog-", "journal-", "index-", "packed-", "ballast", "lost+found"];
+const FORMAT: &str = "log-1";
+const OWN_PREFIXES: [&str; 7] = [FORMAT_PREFIX, "catalog-", "journal-", "index-", "packed-", "ballast", "lost+found"];
 
 /// Holds the lock. It is on the directory itself, so that deleting a file cannot let a second process in.
 pub(crate) struct Directory {
@@ -21,7 +21,7 @@ pub(crate) struct Directory {
 }
 
 impl Directory {
-    pub fn claim(path: &Path, engine: EngineKind) -> Result<Self, OpenError> {
+    pub fn claim(path: &Path) -> Result<Self, OpenError> {
         let failed = |cause| OpenError::Io { path: path.into(), cause };
         fs::create_dir_all(path).map_err(failed)?;
         let lock = File::open(path).map_err(failed)?;
@@ -30,11 +30,7 @@ impl Directory {
             TryLockError::Error(cause) => failed(cause),
         })?;
 
-        let expected = match engine {
-            EngineKind::Fjall => "fjall-1",
-            EngineKind::Log => "log-1",
-        };
-        let expected = format!("{expected}{}", stonework_seal::VARIANT);
+        let expected = format!("{FORMAT}{}", stonework_seal::VARIANT);
         let names = list(path).map_err(failed)?;
         let formats: Vec<_> = names.iter().filter_map(|name| name.strip_prefix(FORMAT_PREFIX)).collect();
         if let Some(&found) = formats.iter().find(|&&format| format != expected) {

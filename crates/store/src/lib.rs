@@ -11,7 +11,6 @@
 mod directory;
 mod error;
 mod log;
-mod lsm;
 mod options;
 #[cfg(test)]
 mod tests;
@@ -22,59 +21,44 @@ use std::time::Duration;
 
 pub use error::{Fault, OpenError};
 pub use log::parse_disk_records;
-pub use options::{EngineKind, Options, ScrubProgress, Usage};
+pub use options::{Options, ScrubProgress, Usage};
 use stonework_map::{BlockId, DiskId, ExtentId};
 use stonework_protocol::storage::{BlockRecord, Damage, LoosePiece, Lost, Sequence, Storage};
 use stonework_protocol::{Opened, Run, Version};
 
 use crate::directory::Directory;
-
-trait Engine: Storage + AsRawFd + Send {
-    fn flush(&mut self);
-    fn poll(&mut self) -> Result<(), Fault>;
-    fn poll_timeout(&self) -> Option<Duration>;
-    fn prefetch(&mut self, run: Run, with_pieces: bool, token: u64) -> bool;
-    fn poll_prefetched(&mut self) -> Option<u64>;
-    fn scrub_now(&mut self) -> u64;
-    fn scrub_progress(&self) -> ScrubProgress;
-    fn usage(&self) -> Usage;
-    fn close(&mut self) -> Result<(), Fault>;
-}
+use crate::log::Log;
 
 /// One server's disk. Dropping it is a crash; see [`Store::close`].
 pub struct Store {
-    engine: Box<dyn Engine>,
-    // Declared last, so that the lock outlives the engine's last write.
+    log: Log,
+    // Declared last, so that the lock outlives the log's last write.
     directory: Directory,
 }
 
 impl Store {
     /// Opens the store in `path`, or makes one if the directory is missing or empty.
     pub fn open(path: &Path, options: &Options) -> Result<Self, OpenError> {
-        let directory = Directory::claim(path, options.engine)?;
-        let engine: Box<dyn Engine> = match options.engine {
-            EngineKind::Fjall => Box::new(lsm::Lsm::open(path, options)?),
-            EngineKind::Log => Box::new(log::Log::open_directory(path, options)?),
-        };
-        Ok(Self { engine, directory })
+        let directory = Directory::claim(path)?;
+        Ok(Self { log: Log::open_directory(path, options)?, directory })
     }
 
     /// Starts making all changes so far durable, and starts the reads that `prefetch` asked for. Never waits, and
     /// costs next to nothing if there is nothing to do. Changes that it cannot send yet go out with a later call.
     pub fn flush(&mut self) {
-        self.engine.flush();
+        self.log.flush();
     }
 
     /// Takes what the disk has finished, which may move `durable`, and does a small share of background work.
     ///
     /// After an error `durable` never moves again: drop the store, and open it afresh.
     pub fn poll(&mut self) -> Result<(), Fault> {
-        self.engine.poll()
+        self.log.poll()
     }
 
     /// How soon to call `poll` and `flush` if the file descriptor stays quiet.
     pub fn poll_timeout(&self) -> Option<Duration> {
-        self.engine.poll_timeout()
+        self.log.poll_timeout()
     }
 
     /// Whether the run's records, and if asked its committed pieces, are in memory. If not, they are fetched, and
@@ -82,23 +66,23 @@ impl Store {
     ///
     /// This is only for speed, and `run` may be anything that a peer sent.
     pub fn prefetch(&mut self, run: Run, with_pieces: bool, token: u64) -> bool {
-        self.engine.prefetch(run, with_pieces, token)
+        self.log.prefetch(run, with_pieces, token)
     }
 
     /// The token of the next `prefetch` that has ended.
     pub fn poll_prefetched(&mut self) -> Option<u64> {
-        self.engine.poll_prefetched()
+        self.log.poll_prefetched()
     }
 
     /// Begins a scrub of everything at full speed. It has ended when [`ScrubProgress::passes`] reaches the result.
     /// What it finds comes out of `poll_damage`.
     pub fn scrub_now(&mut self) -> u64 {
-        self.engine.scrub_now()
+        self.log.scrub_now()
     }
 
     /// How far scrubbing has come.
     pub fn scrub_progress(&self) -> ScrubProgress {
-        self.engine.scrub_progress()
+        self.log.scrub_progress()
     }
 
     /// Whether the directory has been emptied, removed or replaced, so that changes go to files that no later start
@@ -109,75 +93,75 @@ impl Store {
 
     /// Space and traffic.
     pub fn usage(&self) -> Usage {
-        self.engine.usage()
+        self.log.usage()
     }
 
     /// Waits until everything is durable, and leaves the store quick to open.
     pub fn close(mut self) -> Result<(), Fault> {
-        self.engine.close()
+        self.log.close()
     }
 }
 
 impl AsRawFd for Store {
     fn as_raw_fd(&self) -> RawFd {
-        self.engine.as_raw_fd()
+        self.log.as_raw_fd()
     }
 }
 
 impl Storage for Store {
     fn disk(&self) -> DiskId {
-        self.engine.disk()
+        self.log.disk()
     }
 
     fn record(&mut self, block: BlockId) -> Result<BlockRecord, Lost> {
-        self.engine.record(block)
+        self.log.record(block)
     }
 
     fn set_record(&mut self, block: BlockId, committed: &Opened, swept: Option<&Version>) {
-        self.engine.set_record(block, committed, swept);
+        self.log.set_record(block, committed, swept);
     }
 
     fn put_piece(&mut self, block: BlockId, version: &Version, piece: &[u8]) {
-        self.engine.put_piece(block, version, piece);
+        self.log.put_piece(block, version, piece);
     }
 
     fn read_piece(&mut self, block: BlockId, version: &Version, out: &mut Vec<u8>) -> bool {
-        self.engine.read_piece(block, version, out)
+        self.log.read_piece(block, version, out)
     }
 
     fn remove_piece(&mut self, block: BlockId, version: &Version) {
-        self.engine.remove_piece(block, version);
+        self.log.remove_piece(block, version);
     }
 
     fn loose_pieces(&mut self) -> Vec<LoosePiece> {
-        self.engine.loose_pieces()
+        self.log.loose_pieces()
     }
 
     fn remove_extent(&mut self, extent: ExtentId) {
-        self.engine.remove_extent(extent);
+        self.log.remove_extent(extent);
     }
 
     fn notes(&mut self) -> Vec<(Vec<u8>, Vec<u8>)> {
-        self.engine.notes()
+        self.log.notes()
     }
 
     fn set_note(&mut self, key: &[u8], value: Option<&[u8]>) {
-        self.engine.set_note(key, value);
+        self.log.set_note(key, value);
     }
 
     fn written(&self) -> Sequence {
-        self.engine.written()
+        self.log.written()
     }
 
     fn durable(&self) -> Sequence {
-        self.engine.durable()
+        self.log.durable()
     }
 
     fn is_full(&self) -> bool {
-        self.engine.is_full()
+        self.log.is_full()
     }
 
     fn poll_damage(&mut self) -> Option<Damage> {
-        self.engine.poll_damage()
+        self.log.poll_damage()
     }
 }

@@ -2,22 +2,9 @@
 
 use std::time::Duration;
 
-/// Which engine keeps the data.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum EngineKind {
-    /// The `fjall` crate's log-structured merge tree.
-    Fjall,
-    /// A log of checksummed segments, made for this job.
-    #[default]
-    Log,
-}
-
 /// A store's limits and paces.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// Which engine keeps the data.
-    pub engine: EngineKind,
     /// The most that the store may take of its file system.
     pub capacity_bytes: Option<u64>,
     /// The most memory for cached pieces and records. It is taken as it is needed.
@@ -31,7 +18,6 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         Self {
-            engine: EngineKind::default(),
             capacity_bytes: None,
             cache_bytes: 2 << 30,
             scrub_every: Duration::from_secs(7 * 24 * 60 * 60),

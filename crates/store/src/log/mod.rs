@@ -1,4 +1,4 @@
-//! The engine made for this job: a log of checksummed segments, with its index inside it.
+//! A log of checksummed segments, with its index inside it.
 
 mod cache;
 mod catalog;
@@ -47,7 +47,7 @@ use self::ledger::Pool;
 use self::notes::Notes;
 use self::pace::Pace;
 use self::scrub::Scrubber;
-use crate::{Engine, Fault, OpenError, Options, ScrubProgress, Usage};
+use crate::{Fault, OpenError, Options, ScrubProgress, Usage};
 
 /// With this much waiting for the disk, `flush` waits too, which slows the loop to the disk's pace.
 const BACKLOG_BYTES: usize = 64 << 20;
@@ -235,8 +235,9 @@ impl Storage for Log {
     }
 }
 
-impl Engine for Log {
-    fn flush(&mut self) {
+/// What a loop drives it with, as told on [`Store`](crate::Store).
+impl Log {
+    pub fn flush(&mut self) {
         self.journal.flush(&mut self.disk);
         while self.disk.stream(Kind::Journal).backlog_bytes > BACKLOG_BYTES && !self.is_stuck() {
             self.disk.wait();
@@ -245,11 +246,11 @@ impl Engine for Log {
         self.disk.start();
     }
 
-    fn poll(&mut self) -> Result<(), Fault> {
+    pub fn poll(&mut self) -> Result<(), Fault> {
         self.advance(Instant::now())
     }
 
-    fn poll_timeout(&self) -> Option<Duration> {
+    pub fn poll_timeout(&self) -> Option<Duration> {
         let woken = self.pace.is_asleep() && self.pace.operations > 0;
         if woken || !self.disk.reads.finished.is_empty() || !self.prefetched.is_empty() || self.disk.fault.is_some() {
             return Some(Duration::ZERO);
@@ -257,29 +258,29 @@ impl Engine for Log {
         self.wake_at.map(|time| time.saturating_duration_since(Instant::now()))
     }
 
-    fn prefetch(&mut self, run: Run, with_pieces: bool, token: u64) -> bool {
+    pub fn prefetch(&mut self, run: Run, with_pieces: bool, token: u64) -> bool {
         self.prefetch_run(run, with_pieces, token)
     }
 
-    fn poll_prefetched(&mut self) -> Option<u64> {
+    pub fn poll_prefetched(&mut self) -> Option<u64> {
         self.prefetched.pop_front()
     }
 
-    fn scrub_now(&mut self) -> u64 {
+    pub fn scrub_now(&mut self) -> u64 {
         self.wake_at = Some(Instant::now());
         self.scrubber.request()
     }
 
-    fn scrub_progress(&self) -> ScrubProgress {
+    pub fn scrub_progress(&self) -> ScrubProgress {
         self.scrubber.progress(self.index.pages.table.len())
     }
 
-    fn usage(&self) -> Usage {
+    pub fn usage(&self) -> Usage {
         let used_bytes = self.disk.used_bytes();
         Usage { used_bytes, capacity_bytes: self.disk.measured_capacity_bytes(), ..self.disk.traffic }
     }
 
-    fn close(&mut self) -> Result<(), Fault> {
+    pub fn close(&mut self) -> Result<(), Fault> {
         let checkpoint = self.checkpoints.request();
         while self.checkpoints.completed < checkpoint && !self.is_stuck() {
             if !self.advance_checkpoint() {

@@ -8,7 +8,7 @@ use stonework_protocol::Run;
 use stonework_protocol::storage::Storage;
 
 use self::model::{Model, extent, has_piece, opened, piece};
-use crate::{EngineKind, OpenError, Options, Store};
+use crate::{OpenError, Options, Store};
 
 fn keeps_the_contract(options: &Options) {
     let directory = tempfile::tempdir().unwrap();
@@ -42,29 +42,19 @@ fn turn(store: &mut Store) {
 }
 
 #[test]
-fn fjall_keeps_the_contract() {
-    keeps_the_contract(&Options { engine: EngineKind::Fjall, ..Options::default() });
-}
-
-#[test]
 fn the_log_keeps_the_contract() {
-    keeps_the_contract(&Options { engine: EngineKind::Log, ..Options::default() });
+    keeps_the_contract(&Options::default());
 }
 
 #[test]
 fn the_log_keeps_the_contract_on_threads_with_hardly_a_cache() {
-    keeps_the_contract(&Options {
-        engine: EngineKind::Log,
-        io_uring: false,
-        cache_bytes: 64 << 10,
-        ..Options::default()
-    });
+    keeps_the_contract(&Options { io_uring: false, cache_bytes: 64 << 10, ..Options::default() });
 }
 
 #[test]
 fn after_a_prefetch_a_run_is_read_from_memory() {
     let directory = tempfile::tempdir().unwrap();
-    let open = || Store::open(directory.path(), &Options { engine: EngineKind::Log, ..Options::default() }).unwrap();
+    let open = || Store::open(directory.path(), &Options::default()).unwrap();
     let (run, committed) = (Run { first: extent(0).block(10), count: 256 }, opened(1, 1280));
     let mut store = open();
     for block in run.blocks() {

@@ -1,4 +1,4 @@
-//! All that the engine asks of the operating system, narrow enough for a test to fake.
+//! All that the log asks of the operating system, narrow enough for a test to fake.
 
 mod buffer;
 mod files;

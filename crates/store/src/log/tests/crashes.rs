@@ -8,8 +8,8 @@ use stonework_protocol::storage::{Sequence, Storage};
 
 use super::fake::FakeFiles;
 use super::{Rig, TINY, block};
+use crate::Options;
 use crate::tests::model::{Change, Model, opened};
-use crate::{Engine, Options};
 
 /// Makes random changes until the disk fails, and returns each with its number.
 fn run_until_failure(rig: &mut Rig, mut model: Model, random: &mut ChaCha8Rng) -> Vec<(Sequence, Change)> {

@@ -1,4 +1,4 @@
-//! The engine on a fake disk, with tiny segments and a clock that the test moves.
+//! The log on a fake disk, with tiny segments and a clock that the test moves.
 
 mod crashes;
 mod fake;
@@ -15,7 +15,7 @@ use stonework_protocol::storage::Storage;
 use self::fake::{FakeFiles, FakeQueue};
 use super::{Log, Tuning};
 use crate::tests::model::{extent, has_piece, piece};
-use crate::{Engine, Fault, Options};
+use crate::{Fault, Options};
 
 const TINY: Tuning = Tuning {
     segment_bytes: 128 << 10,

@@ -11,7 +11,7 @@ use super::fake::FakeFiles;
 use super::{Rig, TINY, Tuning, block};
 use crate::log::io::{Files, SECTOR_BYTES};
 use crate::tests::model::{has_piece, opened};
-use crate::{Engine, Options, parse_disk_records};
+use crate::{Options, parse_disk_records};
 
 const BLOCKS: usize = 300;
 

@@ -6,9 +6,9 @@ use stonework_protocol::storage::Storage;
 
 use super::fake::FakeFiles;
 use super::{Rig, TINY, Tuning, block};
+use crate::Options;
 use crate::log::cache::PAGE_MEMORY_BYTES;
 use crate::tests::model::{extent, opened};
-use crate::{Engine, Options};
 
 /// Writes until the store says that it is full, and says how many blocks it took.
 fn fill(rig: &mut Rig, stamp: u64) -> usize {
