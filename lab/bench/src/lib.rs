@@ -7,6 +7,7 @@ mod dev;
 mod generator;
 mod ledger;
 mod load;
+pub mod measure;
 mod report;
 mod worker;
 

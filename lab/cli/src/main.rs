@@ -16,6 +16,7 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     Bench(stonework_lab_bench::Arguments),
+    Measure(stonework_lab_bench::measure::Arguments),
     Lie(stonework_lab_lies::LieArguments),
     LieClient(stonework_lab_lies::LieClientArguments),
     Torture(torture::Arguments),
@@ -31,6 +32,7 @@ enum Command {
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Bench(arguments) => stonework_lab_bench::run(&arguments),
+        Command::Measure(arguments) => stonework_lab_bench::measure::run(&arguments),
         Command::Lie(arguments) => stonework_lab_lies::run_lie(arguments),
         Command::LieClient(arguments) => stonework_lab_lies::run_lie_client(arguments),
         Command::Torture(arguments) => torture::run(&arguments),

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use signal_hook::consts::{SIGINT, SIGTERM};
-use stonework_control::load_key;
+use stonework_control::{NodeConfig, Size, load_key};
 use stonework_dev::Cluster;
+use stonework_map::Code;
 
 use crate::{client, server};
 
@@ -47,8 +48,20 @@ const BY_HAND: &str = "On any machine, give the server a private `listen` and it
 #[derive(clap::Args, Debug)]
 pub struct LieClientArguments {
     /// The dev cluster's directory. The attack is on a volume of its own, which is deleted afterwards
-    #[arg(long)]
-    dir: PathBuf,
+    #[arg(long, required_unless_present = "admin", conflicts_with_all = ["admin", "code", "block_size"])]
+    dir: Option<PathBuf>,
+    /// By hand: an admin's file, for a cluster on any machines. Their memory is not watched
+    #[arg(long, requires = "keys", value_name = "FILE")]
+    admin: Option<PathBuf>,
+    /// By hand: a directory for the clients' keys. For --league it holds the servers', as NAME.key
+    #[arg(long, requires = "admin", value_name = "DIR")]
+    keys: Option<PathBuf>,
+    /// By hand: the volume's code
+    #[arg(long, default_value = "4+2")]
+    code: Code,
+    /// By hand: the volume's block size
+    #[arg(long, default_value = "4K")]
+    block_size: Size,
     /// How it lies
     mode: client::Mode,
     /// Hold the keys of f of the block's servers, too
@@ -84,9 +97,17 @@ pub fn run_lie(arguments: LieArguments) -> Result<()> {
 
 /// Runs `stonework-lab lie-client`. It fails if the liar did any harm.
 pub fn run_lie_client(arguments: LieClientArguments) -> Result<()> {
-    let LieClientArguments { dir, mode, league, seconds, seed } = arguments;
+    let LieClientArguments { dir, admin, keys, code, block_size, mode, league, seconds, seed } = arguments;
+    let target = match (dir, admin.zip(keys)) {
+        (Some(directory), _) => client::Target::of(&open(&directory)?)?,
+        (_, Some((admin, keys))) => {
+            let block_bytes = block_size.0.try_into().context("--block-size is too large")?;
+            client::Target { admin: NodeConfig::load(&admin)?, keys, code, block_bytes, server_pids: Vec::new() }
+        }
+        _ => bail!("name a cluster\nhint: give --dir, or --admin and --keys"),
+    };
     let seed = seed.unwrap_or_else(rand::random);
-    let proof = client::prove(&open(&dir)?, mode, league, Duration::from_secs(seconds), seed);
+    let proof = client::prove(&target, mode, league, Duration::from_secs(seconds), seed);
     print!("{}", proof.with_context(|| format!("lie-client {mode}, with --seed {seed}"))?);
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stonework_control::load_key;
 use stonework_dev::VOLUME;
-use stonework_lab_lies::client::{Mode, Plan, Witness, attack, prove};
+use stonework_lab_lies::client::{Mode, Plan, Target, Witness, attack, prove};
 use stonework_map::Access;
 use stonework_protocol::Offence;
 
@@ -73,7 +73,8 @@ fn a_siege_stops_only_the_besieger(code: &str) {
     let lab = Lab::up(code, limits);
     for (mode, in_league) in [(Mode::Hoard, false), (Mode::Hoard, true), (Mode::Flood, false), (Mode::NeverRead, false)]
     {
-        let proof = prove(&lab.cluster, mode, in_league, Duration::from_secs(4), rand::random()).unwrap();
+        let proof =
+            prove(&Target::of(&lab.cluster).unwrap(), mode, in_league, Duration::from_secs(4), rand::random()).unwrap();
         println!("{mode}: {proof}");
         assert!(!proof.took_effect && proof.neighbour_writes > 0, "{mode}: {proof}");
         assert!(proof.memory_growth_bytes < 128 * MIB, "{mode}: {proof}");
@@ -96,7 +97,7 @@ fn a_siege_of_twelve_servers_stops_only_the_besieger() {
 fn shared_volume(settings: &str, mode: Mode) -> (Lab, Witness, Plan) {
     let lab = Lab::up("4+2", settings);
     lab.cluster.admin().unwrap().attach(VOLUME, "gateway-0", Access::Shared, true).unwrap();
-    let mut witness = Witness::join(&lab.cluster, "witness", VOLUME).unwrap();
+    let mut witness = Witness::join(&Target::of(&lab.cluster).unwrap(), "witness", VOLUME).unwrap();
     witness.write(0, &[1; BLOCK_LEN]).unwrap();
     let values = [(); 2].map(|()| std::iter::repeat_with(rand::random).take(BLOCK_LEN).collect());
     let (league, duration) = (Vec::new(), Duration::from_secs(60));
@@ -110,7 +111,7 @@ fn abandoned_writes_are_swept_and_the_quota_comes_back() {
     let pending =
         || lab.cluster.admin().unwrap().list_servers().unwrap().iter().map(|it| it.pending_versions).sum::<u64>();
     for seed in 0..2 {
-        let report = attack(&lab.cluster, &Plan { seed, ..plan.clone() }).unwrap();
+        let report = attack(&Target::of(&lab.cluster).unwrap(), &Plan { seed, ..plan.clone() }).unwrap();
         assert!(report.over_quota >= 5 && report.answers["tags"] >= 6, "{report:?}");
         // It waits for reports that were made after the attack.
         lab.wait_ok();
@@ -123,7 +124,7 @@ fn abandoned_writes_are_swept_and_the_quota_comes_back() {
 fn a_block_with_junk_hashes_is_read_from_the_servers_that_had_to_rebuild_it() {
     let (lab, mut witness, plan) = shared_volume("", Mode::JunkHashes);
     let plan = Plan { league: vec!["server-0".into()], ..plan };
-    assert!(attack(&lab.cluster, &plan).unwrap().commits_acknowledged >= 4);
+    assert!(attack(&Target::of(&lab.cluster).unwrap(), &plan).unwrap().commits_acknowledged >= 4);
     lab.wait_ok();
     for pair in lab.cluster.servers().chunks(2) {
         pair.iter().for_each(|server| lab.cluster.kill(&server.name).unwrap());

@@ -7,13 +7,14 @@ mod lies;
 mod network;
 mod proof;
 mod rogue;
+mod target;
 mod witness;
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 pub use proof::{Proof, prove};
-use stonework_dev::Cluster;
+pub use target::Target;
 pub use witness::Witness;
 
 /// How a client lies.
@@ -120,9 +121,9 @@ pub struct Report {
 }
 
 /// Attacks one block. Servers may be down or lying meanwhile; an error means that the manager could not be used.
-pub fn attack(cluster: &Cluster, plan: &Plan) -> Result<Report> {
+pub fn attack(target: &Target, plan: &Plan) -> Result<Report> {
     ensure!(plan.values[0] != plan.values[1], "the two values must differ");
-    let mut rogue = rogue::Rogue::join(cluster, plan)?;
+    let mut rogue = rogue::Rogue::join(target, plan)?;
     lies::tell(plan.mode, &mut rogue)?;
     Ok(rogue.report)
 }

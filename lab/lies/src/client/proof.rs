@@ -8,12 +8,11 @@ use anyhow::{Result, anyhow, bail, ensure};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use stonework_control::{VolumeSpec, load_key};
-use stonework_dev::Cluster;
+use stonework_control::VolumeSpec;
 use stonework_map::{EXTENT_BYTES, Group, ServerId};
 use stonework_protocol::Run;
 
-use super::{Mode, Plan, Report, Witness, attack};
+use super::{Mode, Plan, Report, Target, Witness, attack};
 
 /// At 4+2 these are all the sets of m servers.
 const READERS: usize = 15;
@@ -55,24 +54,25 @@ impl fmt::Display for Proof {
             f,
             "a neighbour wrote and read {neighbour_writes} blocks meanwhile, the slowest in {neighbour_slowest:.1?}"
         )?;
-        writeln!(f, "no server's memory grew by more than {} MiB", self.memory_growth_bytes.div_ceil(1 << 20))
+        let growth = self.memory_growth_bytes.div_ceil(1 << 20);
+        writeln!(f, "the memory of no server that was watched grew by more than {growth} MiB")
     }
 }
 
 /// Attacks a new volume, and fails unless all of this holds: no correct server agreed to what it must refuse; readers
 /// that use different sets of m servers get the same bytes, which are the old ones or the liar's; a correct writer
 /// can then overwrite the block; and a neighbour's I/O went on. No server should be lying meanwhile.
-pub fn prove(cluster: &Cluster, mode: Mode, in_league: bool, duration: Duration, seed: u64) -> Result<Proof> {
-    let (settings, volume) = (cluster.settings(), format!("lie-{mode}-{:08x}", rand::random::<u32>()));
-    let (block_bytes, code) = (settings.block_bytes as u32, settings.code);
-    cluster.admin()?.create_volume(VolumeSpec { name: volume.clone(), size_bytes: EXTENT_BYTES, block_bytes, code })?;
-    let proof = prove_on(cluster, &volume, mode, in_league, duration, seed);
-    let deleted = cluster.admin()?.delete_volume(&volume, true);
+pub fn prove(target: &Target, mode: Mode, in_league: bool, duration: Duration, seed: u64) -> Result<Proof> {
+    let volume = format!("lie-{mode}-{:08x}", rand::random::<u32>());
+    let (block_bytes, code) = (target.block_bytes, target.code);
+    target.admin()?.create_volume(VolumeSpec { name: volume.clone(), size_bytes: EXTENT_BYTES, block_bytes, code })?;
+    let proof = prove_on(target, &volume, mode, in_league, duration, seed);
+    let deleted = target.admin()?.delete_volume(&volume, true);
     proof.and_then(|proof| Ok(deleted.map(|()| proof)?))
 }
 
 fn prove_on(
-    cluster: &Cluster,
+    target: &Target,
     volume: &str,
     mode: Mode,
     in_league: bool,
@@ -80,19 +80,19 @@ fn prove_on(
     seed: u64,
 ) -> Result<Proof> {
     let mut rng = ChaCha8Rng::seed_from_u64(!seed);
-    let mut witness = Witness::join(cluster, &format!("witness-{mode}"), volume)?;
+    let mut witness = Witness::join(target, &format!("witness-{mode}"), volume)?;
     let (group, block_len) = (witness.group(BLOCK).clone(), witness.pass.volume.block_len());
     let [before, first, second, after] = [(); 4].map(|()| random_bytes(&mut rng, block_len));
     witness.write(0, &before.repeat(Run::MAX_BYTES / block_len))?;
 
-    let league = if in_league { draw_league(cluster, &group, &mut rng)? } else { Vec::new() };
+    let league = if in_league { draw_league(target, &group, &mut rng)? } else { Vec::new() };
     let duration = if mode == Mode::Hoard { HOARD_PATIENCE } else { duration };
     let plan = Plan { mode, volume: volume.into(), block: BLOCK, values: [first, second], league, duration, seed };
     let is_over = AtomicBool::new(false);
     let (report, neighbour) = std::thread::scope(|scope| {
         // Deposing the liar would fence the neighbour too.
-        let neighbour = scope.spawn(|| watch(cluster, (mode != Mode::Deposed).then_some(&mut witness), &is_over));
-        let report = attack(cluster, &plan);
+        let neighbour = scope.spawn(|| watch(target, (mode != Mode::Deposed).then_some(&mut witness), &is_over));
+        let report = attack(target, &plan);
         is_over.store(true, Ordering::Relaxed);
         (report, neighbour.join())
     });
@@ -105,7 +105,7 @@ fn prove_on(
         report.over_quota
     );
 
-    let mut witness = Witness::join(cluster, &format!("witness-{mode}"), volume)?;
+    let mut witness = Witness::join(target, &format!("witness-{mode}"), volume)?;
     let sets = late_sets(&group, &mut rng);
     let (took_effect, readers_within_m) = read_until_steady(&mut witness, &sets, &before, &report)?;
     witness.write(BLOCK, &after)?;
@@ -132,12 +132,11 @@ fn random_bytes(rng: &mut impl Rng, len: usize) -> Vec<u8> {
     bytes
 }
 
-fn draw_league(cluster: &Cluster, group: &Group, rng: &mut impl Rng) -> Result<Vec<String>> {
-    let mut members = Vec::new();
-    for server in cluster.servers() {
-        let key = load_key(&server.key_file)?.public();
-        members.extend(group.members.iter().any(|seat| seat.endpoint.key == key).then_some(server.name));
-    }
+fn draw_league(target: &Target, group: &Group, rng: &mut impl Rng) -> Result<Vec<String>> {
+    let servers = target.admin()?.list_servers()?.into_iter();
+    let members = servers.filter(|server| group.members.iter().any(|seat| seat.endpoint.key == server.key));
+    let members: Vec<_> = members.map(|server| server.name).filter(|name| target.key_file(name).exists()).collect();
+    ensure!(members.len() >= group.code.faults(), "{} lacks the keys of the block's servers", target.keys.display());
     Ok(members.choose_multiple(rng, group.code.faults()).cloned().collect())
 }
 
@@ -189,8 +188,8 @@ struct Watched {
 }
 
 /// Writes and reads the last blocks of the extent, and samples the servers' memory, until the attack is over.
-fn watch(cluster: &Cluster, mut neighbour: Option<&mut Witness>, is_over: &AtomicBool) -> Result<Watched> {
-    let pids: Vec<u32> = cluster.servers().iter().filter_map(|server| server.pid()).collect();
+fn watch(target: &Target, mut neighbour: Option<&mut Witness>, is_over: &AtomicBool) -> Result<Watched> {
+    let pids = &target.server_pids;
     let at_first: Vec<_> = pids.iter().map(|&pid| resident_bytes(pid)).collect();
     let mut watched = Watched::default();
     loop {

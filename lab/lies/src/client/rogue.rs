@@ -9,7 +9,6 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use stonework_control::load_key;
-use stonework_dev::Cluster;
 use stonework_map::{Access, BlockId, Code, Grant, GrantId, Group, NodeKey, Position, Verified, Volume};
 use stonework_net::Event;
 use stonework_protocol::tag::{Mac, PairKeys, Subject, Tag};
@@ -18,7 +17,7 @@ use stonework_protocol::{Positions, Rank, Run, RunVersion, Secret, Term};
 use stonework_seal::{Layout, SealDigest};
 
 use super::network::Network;
-use super::{Mode, Plan, Report};
+use super::{Mode, Plan, Report, Target};
 
 /// How long it waits for all but f of the answers to a round.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -38,7 +37,7 @@ pub(super) struct Draft {
 pub(super) type Tags = BTreeMap<Position, (Term, Vec<Mac>)>;
 
 pub(super) struct Rogue<'a> {
-    pub cluster: &'a Cluster,
+    pub target: &'a Target,
     pub plan: &'a Plan,
     pub name: String,
     pub network: Network,
@@ -61,11 +60,11 @@ pub(super) struct Rogue<'a> {
 }
 
 impl<'a> Rogue<'a> {
-    pub fn join(cluster: &'a Cluster, plan: &'a Plan) -> Result<Self> {
+    pub fn join(target: &'a Target, plan: &'a Plan) -> Result<Self> {
         let name = format!("liar-{}", plan.mode);
-        let config = cluster.add_client(&name)?;
+        let config = target.add_client(&name)?;
         let may_write = !matches!(plan.mode, Mode::ReadOnly | Mode::OtherVolume | Mode::NoGrant);
-        cluster.admin()?.attach(
+        target.admin()?.attach(
             &plan.volume,
             &name,
             if may_write { Access::Shared } else { Access::ReadOnly },
@@ -80,7 +79,7 @@ impl<'a> Rogue<'a> {
         let group = group.context("the pass lacks the block's group")?;
         let mut league = BTreeMap::new();
         for server in &plan.league {
-            let key = load_key(&cluster.node(server)?.key_file)?;
+            let key = target.key(server)?;
             let seat = group.members.iter().find(|seat| seat.endpoint.key == key.public());
             league.extend(seat.map(|seat| (seat.position, key)));
         }
@@ -96,7 +95,7 @@ impl<'a> Rogue<'a> {
             terms: BTreeMap::new(),
             over_quota: Positions::default(),
             mute: Positions::default(),
-            cluster,
+            target,
             plan,
             name,
             volume,

@@ -5,13 +5,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use stonework_control::load_key;
-use stonework_dev::Cluster;
 use stonework_map::{Access, Group, Pass, ServerId};
 use stonework_net as net;
 use stonework_protocol::client::{Call, Client, Event, Outcome};
 use stonework_protocol::wire::{Message, Response};
 use stonework_protocol::{Clock, Run};
 
+use super::Target;
 use super::network::Network;
 
 /// A call that takes this long has stalled.
@@ -29,9 +29,9 @@ pub struct Witness {
 
 impl Witness {
     /// Registers the node `name`, attaches `volume` to it, and opens that.
-    pub fn join(cluster: &Cluster, name: &str, volume: &str) -> Result<Self> {
-        let config = cluster.add_client(name)?;
-        cluster.admin()?.attach(volume, name, Access::Shared, false)?;
+    pub fn join(target: &Target, name: &str, volume: &str) -> Result<Self> {
+        let config = target.add_client(name)?;
+        target.admin()?.attach(volume, name, Access::Shared, false)?;
         let pass = config.client()?.open(volume)?.pass;
         let mut client = Client::new(config.manager.key, rand::random());
         client.open(&pass);

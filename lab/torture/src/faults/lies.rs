@@ -79,7 +79,7 @@ fn attack(this: &mut Tormentor, mode: client::Mode) -> Result<Undo> {
     let (league, seed) = (this.round.liars.clone(), this.random.random());
     this.nodes.note(&format!("  attack block {block} as client {:#x}, in league with {league:?}", caller.client));
     let plan = client::Plan { mode, volume: SHARED.into(), block, values, league, duration: SIEGE, seed };
-    let report = client::attack(cluster, &plan)?;
+    let report = client::attack(&client::Target::of(cluster)?, &plan)?;
     this.nodes.note(&format!("  {} requests, answered {:?}", report.requests, report.answers));
     // Any other value that a reader sees is one that nobody wrote.
     report.may_have_written.iter().try_for_each(|value| caller.may_have_written(calls[0], value))?;

@@ -16,8 +16,8 @@ pub(super) fn deposed(rogue: &mut Rogue) -> Result<()> {
     let (early, everyone) = (rogue.sound_draft(0), rogue.everyone());
     let mut tags = rogue.prepare(&early, &everyone)?;
     rogue.collude(&early, &mut tags)?;
-    rogue.cluster.admin()?.detach(&rogue.plan.volume, Some(&rogue.name))?;
-    Witness::join(rogue.cluster, "liar-successor", &rogue.plan.volume)?.fence(rogue.plan.block)?;
+    rogue.target.admin()?.detach(&rogue.plan.volume, Some(&rogue.name))?;
+    Witness::join(rogue.target, "liar-successor", &rogue.plan.volume)?.fence(rogue.plan.block)?;
 
     // Only m+f members are sure to have seen the fence, so the other f may still commit the version that was durable
     // before it, and a reader would then finish that. No new version can get its tags.
@@ -34,7 +34,7 @@ pub(super) fn deposed(rogue: &mut Rogue) -> Result<()> {
 }
 
 pub(super) fn other_volume(rogue: &mut Rogue) -> Result<()> {
-    let (mut admin, name) = (rogue.cluster.admin()?, format!("{}-own", rogue.name));
+    let (mut admin, name) = (rogue.target.admin()?, format!("{}-own", rogue.name));
     let (block_bytes, code) = (rogue.volume.block_bytes, rogue.code());
     match admin.show_volume(&name) {
         // Long enough to lie on every group, the victim's among them.
@@ -47,7 +47,7 @@ pub(super) fn other_volume(rogue: &mut Rogue) -> Result<()> {
         found => found?,
     };
     admin.attach(&name, &rogue.name, Access::Shared, false)?;
-    let own = rogue.cluster.add_client(&rogue.name)?.client()?.open(&name)?.pass;
+    let own = rogue.target.add_client(&rogue.name)?.client()?.open(&name)?.pass;
     (rogue.named_grant, rogue.grant) = (Some(own.grant.id), own.grant);
 
     // First it shows its grant with the victim's record; then, properly, with its own volume's.
@@ -58,7 +58,7 @@ pub(super) fn other_volume(rogue: &mut Rogue) -> Result<()> {
 }
 
 pub(super) fn no_grant(rogue: &mut Rogue) -> Result<()> {
-    let mut owner = Witness::join(rogue.cluster, "liar-victim", &rogue.plan.volume)?;
+    let mut owner = Witness::join(rogue.target, "liar-victim", &rogue.plan.volume)?;
     owner.fence(rogue.plan.block)?;
     // Every server of the group has seen such a grant.
     (rogue.volume, rogue.grant) = (owner.pass.volume.clone(), owner.pass.grant.clone());
