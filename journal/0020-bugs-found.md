@@ -21,7 +21,7 @@ One entry for each: what went wrong, what found it, the fix, and the test that k
 
 ## From the simulator
 
-The stories are in `lab/sim/tests/stories`. Each was seen to fail with its fix taken out.
+The stories are in `lab/sim/tests/stories`. Each of the first five was seen to fail with its fix taken out.
 
 - **A writer could chase the sweeps for ever** (158 of the first 10,000 seeds). It renewed only the tags that were called
   void, at its next timer, and by then others were. Now one void tag renews them all. It takes sweeps about as quick as a
@@ -37,6 +37,14 @@ The stories are in `lab/sim/tests/stories`. Each was seen to fail with its fix t
 - **A write never ended** (2 of about 240,000) when its holders were replaced by servers whose clocks were days behind: they
   refused its stamp, it could not restamp, and too few held it for a Vouch. A stamp that more than f hold is now accepted.
   `a_write_ends_though_its_holders_give_way_to_servers_whose_clocks_are_days_behind`.
+- **A member's tags outlived a pending piece that rotted** (1 of a million). It became whole again, a second disk was rolled
+  back, and the write was committed with three holders. Now that loss takes a new term, as a lost record does.
+  `a_member_takes_back_its_tags_for_a_pending_piece_that_rots`.
+- **Open: a leaver can take a version's m-th piece with it** (1 of a million: seed 809,130 at 88e5cf1). A version V had exactly
+  m correct holders, the leaver among them, and the liar was silent. The source then served no piece of V, which the invariant
+  allows only if it has committed a higher, durable version. The members hold one as pending, but nobody asks a source what it
+  has committed, so nobody finishes it and reads of the block stall; a sweep could drop it. A mend that cannot fill a hole
+  should list the sources too, and sweeps should wait for that. No test plays it yet.
 
 ## From a hostile reading
 

@@ -164,6 +164,10 @@ impl Disk {
         }
     }
 
+    pub(crate) fn rot_loose_pieces(&mut self) {
+        self.rotten_pieces.extend(self.shown.loose().map(|piece| (piece.block, piece.version)));
+    }
+
     pub(crate) fn rot_record(&mut self, block: BlockId) {
         self.rotten_records.insert(block);
     }

@@ -218,6 +218,12 @@ impl Group {
         self.world.server(ServerId(server)).status().map(|status| status.standing)
     }
 
+    /// Spoils every piece of the server's that is not committed, and lets a scrub find that.
+    pub fn rot_loose_pieces(&mut self, server: u32) {
+        self.disk(server).rot_loose_pieces();
+        self.world.scrub(ServerId(server));
+    }
+
     /// A copy of a server's disk.
     pub fn snapshot(&mut self, server: u32) -> Disk {
         self.disk(server).snapshot()

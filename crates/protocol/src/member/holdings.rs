@@ -43,7 +43,7 @@ pub(super) struct Holdings<S> {
     pub extents: BTreeMap<ExtentId, Option<Summary>>,
     /// Blocks whose records the store lost, until they have been caught up on.
     pub lost: BTreeMap<ExtentId, BlockSet>,
-    /// Extents in which `lost` has grown, for the member to act on.
+    /// Extents in which `lost` has grown or a pending piece is gone, for the member to act on.
     pub newly_lost: Vec<ExtentId>,
     /// By a hash of the block: the latest change to it.
     touched: Vec<Sequence>,
@@ -145,6 +145,8 @@ impl<S: Storage> Holdings<S> {
                 self.counters.damaged += 1;
                 if self.pending.contains_key(&(block, version)) {
                     self.sweep(block, version);
+                    // The tags that were given for it are false now, and only a new term takes them back.
+                    self.newly_lost.push(block.extent);
                 } else if self.extents.contains_key(&block.extent) {
                     self.invalidate(block.extent);
                 }

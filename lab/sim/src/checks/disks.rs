@@ -12,16 +12,17 @@ use crate::world::World;
 impl World {
     pub fn check_disks(&mut self) {
         let group = self.manager.group().clone();
-        // Until a server that rejoins has answered in its new seat, its disk is that of the old one, and has no vote.
+        // Until a server that rejoins has answered in its new seat, its votes and pieces are those of the old one.
         let is_rejoining = |seat: &Seat| {
             let had_seat = |old: &Group| old.epoch < seat.since && old.position_of(seat.endpoint.server).is_some();
             self.servers[seat.endpoint.server.0 as usize].answered_in < seat.since
                 && self.manager.groups.iter().any(|old| had_seat(old))
         };
-        let voters: Vec<_> = group.members.iter().filter(|seat| !is_rejoining(seat)).collect();
+        let rejoining: Vec<_> =
+            group.members.iter().filter(|seat| is_rejoining(seat)).map(|seat| seat.endpoint.server).collect();
         let mut images: Vec<Option<&Image>> =
             self.servers.iter_mut().map(|server| server.disk().map(|disk| disk.synced())).collect();
-        self.liars.servers.iter().for_each(|liar| images[liar.0 as usize] = None);
+        self.liars.servers.iter().chain(&rejoining).for_each(|server| images[server.0 as usize] = None);
         let seats = || group.seats().filter_map(|seat| Some((seat, images[seat.endpoint.server.0 as usize]?)));
         let violation = self.plan.blocks.iter().find_map(|&block| {
             let committed = || seats().filter_map(|(seat, image)| Some((seat, image.committed(block)?)));
@@ -30,7 +31,7 @@ impl World {
             if let Some((seat, _)) = highest.filter(|(_, version)| !self.lore.is_open(version)) {
                 return Some(Violation::UnopenedCommit(seat.endpoint.server, block));
             }
-            let of_members = committed().filter(|(seat, _)| voters.contains(seat));
+            let of_members = committed().filter(|(seat, _)| group.members.contains(seat));
             let newest = of_members.map(|(_, version)| version).max().filter(|&it| it != Version::UNWRITTEN)?;
             let is_durable = |version: Version| {
                 let holders = seats().filter(|(_, image)| image.serves(block, &version));

@@ -1,9 +1,9 @@
 //! Writes that nobody commits: sweeps and quotas.
 
 use stonework_lab_sim::story::{Access, Flaws, Group, Kind};
-use stonework_protocol::Offence;
 use stonework_protocol::member::Settings;
 use stonework_protocol::wire::{Answer, Refusal};
+use stonework_protocol::{Offence, Positions};
 
 use crate::SECOND;
 
@@ -82,4 +82,13 @@ fn a_hoarder_fills_only_its_own_quota() {
     assert_eq!(group.read(), new);
     group.wait(20 * SECOND);
     assert_eq!(group.counters(0).pending_bytes, 0);
+}
+
+#[test]
+fn a_member_takes_back_its_tags_for_a_pending_piece_that_rots() {
+    let mut group = Group::new("4+2");
+    let (version, _) = group.lying_write(group.rank_in(0), Flaws { skipped: Positions::only(5), ..Flaws::default() });
+    group.rot_loose_pieces(0);
+    group.wait_until_whole();
+    assert!(matches!(group.lying_commit(&version, 1), Answer::Refused(Refusal::TooFewTags { .. })));
 }
