@@ -34,15 +34,22 @@ does not reach that; it is the simulator's to show.
   servers left it has neither. Fewer would not be safe, so the check was wrong to ask for that: such volumes are now read
   through a read-only attachment, and the limit is stated in the protocol.
 
-**Hot blocks.** 5,000 clients with their own keys, each always in a call, on 16 blocks for 60 s, on the fjall engine, with
-the machine's 32 cores oversubscribed by other work (load 60 to 160). Both histories were linearizable.
+**What it missed.** A read that a successor's write-back undoes was found elsewhere. Three runs of
+nothing but ragged takeovers, 250 s in all, had not shown it.
 
-| | 4+2 | 8+4 |
-|---|---|---|
-| calls | 1,131,609 | 538,360 |
-| median, slowest call | 0.25 s, 1.5 s | 0.51 s, 2.7 s |
-| calls by one client | 195 to 258 | 88 to 133 |
-| reads in one round; in at most two | 98.3%; 99.86% | 98.1%; 99.93% |
-| most rounds | 4 | 4 |
-| peak versions on a server, pending and recent | 2,033 and 15,199 | 3,249 and 7,395 |
-| back to one version of each block after | 1.4 s | 1.2 s |
+**After the fix.** Seven runs on the log engine, 48 minutes in all (16 of them at 8+4) and 6.7 million calls, broke no
+promise. Each of the 61 faults came at least ten times. The median takeover, amid other faults, took under 0.1 s in every
+run; the slowest took 3.1 s, counting rounds with more than f servers away.
+
+**Hot blocks.** 5,000 clients with their own keys, each always in a call, on 16 blocks for 60 s, with the machine's 32 cores
+oversubscribed by other work (load 60 to 160), so the rates are not a comparison. Every history was linearizable.
+
+| | 4+2, fjall | 8+4, fjall | 4+2, log | 8+4, log |
+|---|---|---|---|---|
+| calls | 1,131,609 | 538,360 | 1,607,512 | 913,479 |
+| median; slowest call | 0.25 s; 1.5 s | 0.51 s; 2.7 s | 0.17 s; 2.0 s | 0.30 s; 1.4 s |
+| calls by one client | 195 to 258 | 88 to 133 | 271 to 379 | 157 to 220 |
+| reads in at most two rounds | 99.86% | 99.93% | 99.94% | 99.99% |
+| most rounds | 4 | 4 | 4 | 4 |
+| peak versions on a server: pending; recent | 2,033; 15,199 | 3,249; 7,395 | 1,795; 20,184 | 2,065; 11,602 |
+| back to one version of each block after | 1.4 s | 1.2 s | 1.2 s | 1.6 s |
