@@ -5,8 +5,9 @@ use std::str::FromStr;
 use std::time::Duration;
 use std::{fmt, io};
 
-use socket2::{Domain, SockAddr, Socket, Type};
+use socket2::{Domain, SockAddr, Socket, TcpKeepalive, Type};
 
+const PROBE_EVERY: Duration = Duration::from_secs(2);
 const DEFAULT_PORT: u16 = 10809;
 
 /// `nbd://HOST[:PORT][/EXPORT]` or `nbd+unix:///[EXPORT]?socket=PATH`.
@@ -42,7 +43,10 @@ impl Uri {
                 }
                 let stream = result?;
                 stream.set_nodelay(true)?;
-                Socket::from(stream)
+                // A host that loses its power closes nothing, and a client that only waits would never learn of it.
+                let socket = Socket::from(stream);
+                socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_EVERY).with_interval(PROBE_EVERY))?;
+                socket
             }
             Place::Unix(path) => {
                 let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
