@@ -73,3 +73,26 @@ The test suite's random seeds passed with all of these in place. Each but the la
 - **A writer that left one member out of its Prepares kept it from being whole**, and so held up every move.
 - **A liar's list of start numbers could be a megabyte long**, and a read copies it for each candidate of each block. It is
   now bounded when decoded (`term.rs`).
+
+## From a hostile reading of the store
+
+The tests are in `crates/store/src/log/tests`, and each failed before its fix.
+
+- **A tenant could have a server wipe itself.** The catalog lists pending versions, whose locks a writer chooses, and two
+  locks can spell a whole empty snapshot with a higher number. Inside a torn or damaged record, at the start of a sector, it
+  won over both true copies, and the store, finding no root, deleted every segment. One power cut could have done that to
+  a whole group. A snapshot now counts only at the start of its file. `a_tenants_bytes_in_a_torn_checkpoint_do_not_pass_for_a_catalog`.
+- **So could a disk that failed its reads for a moment**, as it may when the store is opened again after a failed write:
+  an unreadable catalog was taken for a lost one. The store now refuses to open.
+  `a_disk_that_fails_its_reads_for_a_while_is_not_wiped`.
+- **Writes outran collection.** It moved 128 pieces in a turn of the loop, however many were written in it. At 2,048 a turn
+  the files had reached 15 times what was live when the test ended; they now peak at 5.9. A pass that is behind takes steps
+  as large as the turn's writes, up to 32 times the usual. `collection_keeps_up_with_thousands_of_writes_in_each_turn`.
+- **A removed piece came back as a committed one**, if its version was committed later and the journal replayed. After a
+  change of seat that is a wrong piece, counted as held. Removing a pending piece is now journalled.
+  `a_removed_piece_does_not_come_back_as_a_committed_one`.
+- **Segments' numbers wrapped around** after 2^30 files, some 16 PB, and new files overwrote live ones. The store now stops
+  first. `a_store_stops_before_it_runs_out_of_names_for_its_segments`.
+- **Any short write through io_uring was taken for a full disk**, and so tried again for ever. A thread now writes on
+  until it learns the cause. This one was only read, and has no test that is sure to meet it; the end-to-end test
+  `a_server_whose_writes_fail_opens_its_store_again_and_catches_up` can.

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-/// Why a store does not open. Damage is never the reason.
+/// Why a store does not open. Wrong or missing bytes are never the reason, but a disk that fails its reads may be.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     /// Another process has it open.

@@ -28,9 +28,10 @@ impl Catalog {
     pub fn open(files: Arc<dyn Files>) -> io::Result<(Self, Option<Contents>)> {
         let mut catalog =
             Self { files, head: Head::default(), snapshot_bytes: 0, copy_bytes: 0, suspect: false, broken: false };
-        let copies = catalog.read()?;
+        let (copies, unread) = catalog.read()?;
         let records: Vec<_> = copies.iter().flat_map(|copy| scan(copy)).collect();
-        let Some((head, deltas)) = chain(&records) else { return Ok((catalog, None)) };
+        // A disk that fails its reads may come back, and its store must not be given up for lost meanwhile.
+        let Some((head, deltas)) = chain(&records) else { return unread.map_or(Ok((catalog, None)), Err) };
         (catalog.head, catalog.snapshot_bytes) = (head, deltas[0].len() as u64);
         catalog.copy_bytes = copies[0].len() as u64;
         catalog.suspect = !catalog.each_suffices(&copies);
@@ -68,7 +69,7 @@ impl Catalog {
         if !long && !self.suspect {
             return Ok(());
         }
-        let copies = self.read()?;
+        let (copies, _) = self.read()?;
         if !long && self.each_suffices(&copies) {
             (self.suspect, self.copy_bytes) = (false, copies[0].len() as u64);
             return Ok(());
@@ -89,13 +90,16 @@ impl Catalog {
         suffices
     }
 
-    fn read(&self) -> io::Result<Vec<Buffer>> {
+    /// Both copies, and why some of them could not be read.
+    fn read(&self) -> io::Result<(Vec<Buffer>, Option<io::Error>)> {
+        let mut unread = None;
         let read = |name: &&str| match self.files.open(name, false) {
-            Ok(file) => file.sync().and_then(|()| read_salvaging(&*file, 0)),
+            Ok(file) => file.sync().and_then(|()| read_salvaging(&*file, 0, |error| unread = Some(error))),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Buffer::default()),
             Err(error) => Err(error),
         };
-        COPIES.iter().map(read).collect()
+        let copies = COPIES.iter().map(read).collect::<io::Result<_>>()?;
+        Ok((copies, unread))
     }
 
     fn rewrite(&mut self, head: Head, snapshot: &Delta) -> io::Result<()> {

@@ -22,6 +22,9 @@ const COPIED_FOR_EACH_WRITTEN: u64 = 2;
 const PAUSE: Duration = Duration::from_millis(10);
 const CHARGE_FOR_A_PAGE_BYTES: u64 = 2048;
 const MOST_ALLOWANCE_BYTES: u64 = 16 << 20;
+/// A pass that is behind takes one more batch's worth for each so much that the journal took since its last step.
+const WRITTEN_FOR_A_BATCH_BYTES: u64 = 64 << 10;
+const MOST_HASTE: u64 = 31;
 /// Thoroughness at rest may copy this much for each byte written, so that a trickle cannot wear out the disk.
 const CREDIT_FOR_EACH_WRITTEN: u64 = 4;
 
@@ -52,12 +55,22 @@ pub(super) struct Collector {
     allowance_bytes: u64,
     /// The journal's total at the last look.
     journal_bytes: u64,
+    /// The same, at the last step of a pass.
+    stepped_at_bytes: u64,
     paused_until: Option<Instant>,
 }
 
 impl Collector {
     pub fn new(credit_bytes: u64) -> Self {
-        Self { pass: None, should_plan: false, credit_bytes, allowance_bytes: 0, journal_bytes: 0, paused_until: None }
+        Self {
+            pass: None,
+            should_plan: false,
+            credit_bytes,
+            allowance_bytes: 0,
+            journal_bytes: 0,
+            stepped_at_bytes: 0,
+            paused_until: None,
+        }
     }
 
     pub fn is_recounting(&self) -> bool {
@@ -164,6 +177,12 @@ impl Log {
             return Progress::Until(until);
         }
         collector.paused_until = Some(now + PAUSE);
+        // A step comes once in a turn of the loop at best, and a turn can take any number of writes.
+        let written_bytes =
+            collector.journal_bytes - std::mem::replace(&mut collector.stepped_at_bytes, collector.journal_bytes);
+        let is_behind = plan::is_behind(&self.disk, &self.tuning, pass.pool);
+        pass.walk.haste =
+            if is_behind { (written_bytes / WRITTEN_FOR_A_BATCH_BYTES).min(MOST_HASTE) as usize } else { 0 };
         if let Some(bytes) = pass.walk.fetch_pieces(&mut self.index, &mut self.disk, Reader::Collector(pass.pool)) {
             collector.spend(bytes);
             return Progress::Made;

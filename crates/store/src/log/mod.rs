@@ -195,6 +195,10 @@ impl Storage for Log {
     }
 
     fn remove_piece(&mut self, block: BlockId, version: &Version) {
+        // Otherwise a replay could give a pending piece to a later commit. A retired one is forgotten in any case.
+        if self.index.pending.contains_key(&(block, *version)) {
+            self.add(&Entry::RemovePiece(block, *version));
+        }
         self.index.remove_loose(&mut self.disk, block, version);
     }
 

@@ -41,6 +41,12 @@ impl Urge {
     }
 }
 
+/// Whether collection matters more than the length of its steps.
+pub(super) fn is_behind(disk: &Disk, tuning: &Tuning, pool: Pool) -> bool {
+    let garbage_bytes = disk.ledger.totals(pool).garbage_bytes();
+    disk.is_full() || garbage_bytes > disk.room_bytes().min(2 * Urge::Lazy.threshold_bytes(pool, disk, tuning))
+}
+
 /// The segments to collect, if enough would be gained.
 pub(super) fn choose(disk: &Disk, tuning: &Tuning, pool: Pool, urge: Urge) -> Vec<SegmentId> {
     let threshold_bytes = urge.threshold_bytes(pool, disk, tuning);

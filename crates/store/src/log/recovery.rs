@@ -135,7 +135,7 @@ impl Log {
     fn read_frames(&mut self, start: Position, frames: &mut Vec<Replay>) -> io::Result<()> {
         let file = self.disk.files.open(&start.segment.file_name(), false)?;
         file.sync()?;
-        let bytes = read_salvaging(&*file, start.offset.into())?;
+        let bytes = read_salvaging(&*file, start.offset.into(), drop)?;
         for frame in frame::scan(&bytes, self.journal.salt, start) {
             let header = frame.header;
             let pieces_intact = frame::entries(frame.entries).all(|entry| match entry {
@@ -185,6 +185,7 @@ impl Log {
                     }
                     index.set_record(disk, block, &committed, derived, swept.as_ref());
                 }
+                Entry::RemovePiece(block, version) => index.remove_loose(disk, block, &version),
                 Entry::RemoveExtent(extent) => index.remove_extent(disk, extent),
                 Entry::Note(key, value) => self.notes.set(key, value),
             }

@@ -185,6 +185,9 @@ impl Disk {
 
     fn make(&mut self, segment: SegmentId, source: Source) {
         self.space.unmade.insert(segment, false);
+        if self.space.next_serial > SegmentId::LAST_SERIAL {
+            return self.handle_error(&io::Error::other("the store has no more names for files, and must be emptied"));
+        }
         if let Source::Zeroed(bytes) = source {
             self.traffic.written_bytes += u64::from(bytes);
         }

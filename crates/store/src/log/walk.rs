@@ -26,6 +26,8 @@ pub(super) struct Walk {
     pub after: Option<PageKey>,
     /// Found by the owner in the pages that it was given, and handed back to it before any further page.
     pub pieces: VecDeque<Name>,
+    /// How many further batches' worth the next batch takes.
+    pub haste: usize,
     batch: Option<Batch>,
     pub fetched: Option<Fetched>,
 }
@@ -44,8 +46,8 @@ impl Walk {
     pub fn fetch_pieces(&mut self, index: &mut Index, disk: &mut Disk, reader: Reader) -> Option<u64> {
         self.pieces.front()?;
         let (mut names, mut places, mut bytes) = (Vec::new(), Vec::new(), 0);
-        while names.len() < PIECES_IN_A_BATCH
-            && bytes < BYTES_IN_A_BATCH
+        while names.len() < PIECES_IN_A_BATCH * (1 + self.haste)
+            && bytes < BYTES_IN_A_BATCH * (1 + self.haste as u64)
             && let Some(name) = self.pieces.pop_front()
         {
             let Some(piece) = index.piece(disk, name) else { continue };
@@ -72,7 +74,7 @@ impl Walk {
         let mut rest = index.pages.table.range((start, Bound::Unbounded)).take(KEYS_IN_A_BATCH).peekable();
         rest.peek()?;
         let (mut keys, mut places) = (Vec::new(), Vec::new());
-        while keys.len() < PAGES_IN_A_BATCH
+        while keys.len() < PAGES_IN_A_BATCH * (1 + self.haste)
             && let Some((&key, &place)) = rest.next()
         {
             self.after = Some(key);

@@ -158,13 +158,17 @@ impl Record<'_> {
 }
 
 /// The sound records in one copy of the catalog.
+///
+/// The inside of a torn or damaged record is searched too, and tenants choose some of its bytes. They cannot guess a
+/// parent's nonce, but a snapshot has none, so it counts only at the start of the file.
 pub(crate) fn scan(bytes: &[u8]) -> Vec<Record<'_>> {
-    scan_sectors(bytes, |_, bytes| {
+    scan_sectors(bytes, |offset, bytes| {
         let (header, body) = bytes.split_at_checked(HEADER_BYTES)?;
         let (magic, sum, head, parent, length): ([u8; 4], u32, Head, u64, u64) = borsh::from_slice(header).ok()?;
         let delta = body.get(..usize::try_from(length).ok()?)?;
         let length = HEADER_BYTES + delta.len();
-        (magic == MAGIC && sum == checksum(&bytes[8..length])).then_some((Record { head, parent, delta }, length))
+        let is_sound = magic == MAGIC && (parent != 0 || offset == 0) && sum == checksum(&bytes[8..length]);
+        is_sound.then_some((Record { head, parent, delta }, length))
     })
 }
 

@@ -15,6 +15,7 @@ const RECORD: u8 = 1;
 const SWEPT_RECORD: u8 = 2;
 const REMOVE_EXTENT: u8 = 3;
 const NOTE: u8 = 4;
+const REMOVE_PIECE: u8 = 5;
 
 /// One change.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -27,6 +28,7 @@ pub(crate) enum Entry<'a> {
         derived: bool,
         swept: Option<Version>,
     },
+    RemovePiece(BlockId, Version),
     RemoveExtent(ExtentId),
     Note(&'a [u8], Option<&'a [u8]>),
 }
@@ -52,6 +54,11 @@ impl EntryWriter {
                 coder.put_block(out, *block);
                 coder.put_opened(out, committed, *derived);
                 swept.iter().for_each(|swept| coder.put_version(out, swept));
+            }
+            Entry::RemovePiece(block, version) => {
+                out.push(REMOVE_PIECE);
+                coder.put_block(out, *block);
+                coder.put_version(out, version);
             }
             Entry::RemoveExtent(extent) => {
                 out.push(REMOVE_EXTENT);
@@ -84,6 +91,7 @@ pub(crate) fn entries(mut input: &[u8]) -> impl Iterator<Item = Entry<'_>> {
                 let swept = if kind == SWEPT_RECORD { Some(coder.take_version(input)?) } else { None };
                 Entry::Record { block, committed, derived, swept }
             }
+            REMOVE_PIECE => Entry::RemovePiece(coder.take_block(input)?, coder.take_version(input)?),
             REMOVE_EXTENT => Entry::RemoveExtent(coder.take_block(input)?.extent),
             NOTE => Entry::Note(take_bytes(input)??, take_bytes(input)?),
             _ => return None,

@@ -30,6 +30,9 @@ impl Kind {
 pub(crate) struct SegmentId(u32);
 
 impl SegmentId {
+    /// Enough for some 16 PB. A store that has stopped may name a few more, which must not wrap around.
+    pub const LAST_SERIAL: u32 = (u32::MAX >> 2) - (1 << 20);
+
     pub fn new(serial: u32, kind: Kind) -> Self {
         Self(serial << 2 | kind as u32)
     }

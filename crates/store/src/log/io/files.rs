@@ -42,7 +42,7 @@ pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
 }
 
 /// The file from `offset` on, with zeros for sectors that cannot be read.
-pub(crate) fn read_salvaging(file: &dyn File, offset: u64) -> io::Result<Buffer> {
+pub(crate) fn read_salvaging(file: &dyn File, offset: u64, mut failed: impl FnMut(io::Error)) -> io::Result<Buffer> {
     const CHUNK_BYTES: usize = 4 << 20;
     let length = file.length()?.saturating_sub(offset) as usize;
     let mut buffer = Buffer::zeroed(length.next_multiple_of(SECTOR_BYTES));
@@ -51,7 +51,8 @@ pub(crate) fn read_salvaging(file: &dyn File, offset: u64) -> io::Result<Buffer>
             continue;
         }
         for (sector, offset) in chunk.chunks_mut(SECTOR_BYTES).zip((offset..).step_by(SECTOR_BYTES)) {
-            if file.read(sector, offset).is_err() {
+            if let Err(error) = file.read(sector, offset) {
+                failed(error);
                 sector.fill(0);
             }
         }

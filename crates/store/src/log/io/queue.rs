@@ -51,10 +51,7 @@ impl Transfer {
                 buffer.resize(bytes.unwrap_or(0));
                 Done::Read { fetch, span, buffer }
             }
-            Self::Write { stream, number, buffer } => {
-                let whole = |bytes| if bytes == buffer.len() { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) };
-                Done::Written { stream, number, result: bytes.and_then(whole) }
-            }
+            Self::Write { stream, number, .. } => Done::Written { stream, number, result: bytes.map(drop) },
         }
     }
 }
@@ -129,11 +126,18 @@ impl Queue for SystemQueue {
     }
 
     fn pop(&mut self) -> Option<Done> {
-        let transferred = match &mut self.transfers {
-            Transfers::Ring(ring) => ring.pop(),
-            Transfers::Threads(_) => None,
-        };
-        transferred.or_else(|| self.finished.try_recv().ok())
+        while let Transfers::Ring(ring) = &mut self.transfers
+            && let Some(((file, offset, transfer), bytes)) = ring.pop()
+        {
+            match (&transfer, &bytes) {
+                // A short write does not say why. A thread writes on until it is through, or is told.
+                (Transfer::Write { buffer, .. }, Ok(bytes)) if *bytes < buffer.len() => {
+                    self.chores.push(Task::Transfer(file, offset, transfer));
+                }
+                _ => return Some(transfer.finish(bytes)),
+            }
+        }
+        self.finished.try_recv().ok()
     }
 
     fn wait(&mut self) {

@@ -7,16 +7,19 @@ use std::sync::Arc;
 
 use io_uring::{IoUring, Probe, opcode, types};
 
-use super::{Done, File, Transfer};
+use super::{File, Transfer};
 
 const DEPTH: usize = 256;
+
+/// A transfer, with its file and its offset there.
+type Order = (Arc<dyn File>, u64, Transfer);
 
 pub(super) struct Ring {
     ring: IoUring,
     /// Writes go to the front, since answers wait for them.
-    waiting: VecDeque<(Arc<dyn File>, u64, Transfer)>,
+    waiting: VecDeque<Order>,
     /// Keeps each file and buffer alive for as long as the kernel uses it.
-    flying: Vec<Option<(Arc<dyn File>, Transfer)>>,
+    flying: Vec<Option<Order>>,
     vacant: Vec<usize>,
 }
 
@@ -57,7 +60,7 @@ impl Ring {
                 }
             };
             self.vacant.pop();
-            self.flying[slot] = Some((file, transfer));
+            self.flying[slot] = Some((file, offset, transfer));
             // SAFETY: the buffer's bytes are on the heap, and `flying` holds them and the file until the completion is
             // taken, which `drop` waits for. Nothing else can reach a read's buffer, or change a write's.
             let pushed = unsafe { self.ring.submission().push(&entry.user_data(slot as u64)) };
@@ -66,13 +69,14 @@ impl Ring {
         self.ring.submission().is_empty() || (self.ring.submit().is_ok() && self.ring.submission().is_empty())
     }
 
-    pub fn pop(&mut self) -> Option<Done> {
+    /// A transfer that has ended, as it was pushed, and how many bytes it moved.
+    pub fn pop(&mut self) -> Option<(Order, io::Result<usize>)> {
         let completion = self.ring.completion().next()?;
         let slot = completion.user_data() as usize;
-        let (_, transfer) = self.flying[slot].take().expect("each submission completes once");
+        let order = self.flying[slot].take().expect("each submission completes once");
         self.vacant.push(slot);
         let result = completion.result();
-        Some(transfer.finish(usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result))))
+        Some((order, usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result))))
     }
 }
 

@@ -9,7 +9,9 @@ use stonework_protocol::storage::{Sequence, Storage};
 use super::fake::FakeFiles;
 use super::{Rig, TINY, block};
 use crate::Options;
-use crate::tests::model::{Change, Model, opened};
+use crate::log::format::catalog::{Head, Record};
+use crate::log::io::SECTOR_BYTES;
+use crate::tests::model::{Change, Model, opened, piece};
 
 /// Makes random changes until the disk fails, and returns each with its number.
 fn run_until_failure(rig: &mut Rig, mut model: Model, random: &mut ChaCha8Rng) -> Vec<(Sequence, Change)> {
@@ -86,4 +88,38 @@ fn a_failed_sync_stops_the_store_though_the_disk_works_again() {
 
     drop(rig);
     assert!(Rig::open(&files).holds(block(0), &opened(1, 1280)));
+}
+
+#[test]
+fn a_tenants_bytes_in_a_torn_checkpoint_do_not_pass_for_a_catalog() {
+    let files = FakeFiles::new(0);
+    let mut rig = Rig::open(&files);
+    rig.write(block(0), &opened(1, 1280));
+    rig.rest();
+    let disk = rig.log.disk();
+
+    // A tenant spells this with the locks of two pending trims. At an odd stride, one of them starts a sector.
+    let forgery = Record { head: Head { number: 1 << 40, nonce: 1 }, parent: 0, delta: &[] }.encode();
+    rig.log.set_note(b"key", Some(&forgery[..41].repeat(2 * SECTOR_BYTES)));
+    rig.sync();
+    let before = files.state().clone();
+    rig.log.close().unwrap();
+    let record = files.state().file("catalog-a").clone();
+
+    let files = FakeFiles::with(before);
+    files.state().file("catalog-a").extend(&record[..record.len() - 2 * SECTOR_BYTES]);
+    let mut rig = Rig::open(&files);
+    assert!(rig.log.disk() == disk && rig.holds(block(0), &opened(1, 1280)));
+}
+
+#[test]
+fn a_removed_piece_does_not_come_back_as_a_committed_one() {
+    let (files, new) = (FakeFiles::new(0), opened(1, 1280));
+    let mut rig = Rig::open(&files);
+    rig.log.put_piece(block(0), &new.version, &piece(block(0), &new.version));
+    rig.log.remove_piece(block(0), &new.version);
+    rig.log.set_record(block(0), &new, None);
+    rig.sync();
+    drop(rig);
+    assert!(!Rig::open(&files).log.record(block(0)).unwrap().held);
 }

@@ -25,6 +25,8 @@ pub struct State {
     pub next_write: Option<Result<(), ErrorKind>>,
     /// Reads that touch this sector of this file fail.
     pub unreadable: Option<(String, usize)>,
+    /// Every read fails.
+    pub is_deaf: bool,
     random: ChaCha8Rng,
 }
 
@@ -85,6 +87,7 @@ impl FakeFiles {
             changes_left: u64::MAX,
             next_write: None,
             unreadable: None,
+            is_deaf: false,
             random: ChaCha8Rng::seed_from_u64(seed),
         })
     }
@@ -148,6 +151,9 @@ impl File for FakeFile {
     fn read(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let (state, offset) = (self.0.state(), offset as usize);
         assert_eq!((buffer.as_ptr().addr() | buffer.len() | offset) % SECTOR_BYTES, 0);
+        if state.is_deaf {
+            return Err(ErrorKind::Other.into());
+        }
         if let Some((name, sector)) = &state.unreadable
             && state.names.get(name) == Some(&self.1)
             && (offset..offset + buffer.len()).contains(&(sector * SECTOR_BYTES))

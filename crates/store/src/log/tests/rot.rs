@@ -175,6 +175,15 @@ fn a_running_store_outlives_both_copies_of_the_catalog_and_a_stopped_one_starts_
     assert_ne!(Rig::open(&files).log.disk(), disk);
 }
 
+#[test]
+fn a_disk_that_fails_its_reads_for_a_while_is_not_wiped() {
+    let files = filled();
+    files.state().is_deaf = true;
+    assert!(Rig::try_open(&files, &Options::default(), TINY, 0).is_err());
+    files.state().is_deaf = false;
+    assert!(missing_blocks(&mut Rig::open(&files)).is_empty());
+}
+
 /// Thirty frames of three blocks each, and no checkpoint.
 fn crashed_with_a_tail() -> (FakeFiles, String) {
     let files = FakeFiles::new(0);

@@ -1,5 +1,7 @@
 //! Full disks, and giving space back.
 
+use std::time::Duration;
+
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use stonework_protocol::storage::Storage;
@@ -8,6 +10,7 @@ use super::fake::FakeFiles;
 use super::{Rig, TINY, Tuning, block};
 use crate::Options;
 use crate::log::cache::PAGE_MEMORY_BYTES;
+use crate::log::format::SegmentId;
 use crate::tests::model::{extent, opened};
 
 /// Writes until the store says that it is full, and says how many blocks it took.
@@ -122,4 +125,39 @@ fn overwriting_keeps_to_the_budgets_and_rest_leaves_little_garbage() {
     (0..32).for_each(|index| rig.log.remove_extent(extent(index)));
     rig.rest();
     assert!(files.state().used_bytes() < 1 << 20);
+}
+
+#[test]
+fn collection_keeps_up_with_thousands_of_writes_in_each_turn() {
+    const BLOCKS: usize = 16 << 10;
+    let (files, mut random) = (FakeFiles::new(0), ChaCha8Rng::seed_from_u64(0));
+    let tuning = Tuning { segment_bytes: 1 << 20, tail_bytes: 16 << 20, tick: Duration::from_millis(10), ..TINY };
+    let mut rig = Rig::try_open(&files, &Options::default(), tuning, 0).unwrap();
+    let mut peak_bytes = 0;
+    for stamp in 1..=30 * BLOCKS {
+        let number = if stamp <= BLOCKS { stamp - 1 } else { random.random_range(0..BLOCKS) };
+        rig.write(block(number), &opened(stamp as u64, 1280));
+        if stamp % 2048 == 0 {
+            rig.turn(10).unwrap();
+            // The disk is not what holds it up.
+            (0..100).for_each(|_| rig.log.disk.wait());
+            peak_bytes = peak_bytes.max(rig.log.usage().used_bytes);
+        }
+    }
+    assert!(peak_bytes < 7 * 1280 * BLOCKS as u64, "{} bytes a block", peak_bytes / BLOCKS as u64);
+}
+
+#[test]
+fn a_store_stops_before_it_runs_out_of_names_for_its_segments() {
+    let files = FakeFiles::new(0);
+    let mut rig = Rig::open(&files);
+    (0..200).for_each(|number| rig.write(block(number), &opened(1, 1280)));
+    rig.sync();
+    rig.log.disk.space.next_serial = SegmentId::LAST_SERIAL;
+    (200..1000).for_each(|number| rig.write(block(number), &opened(1, 1280)));
+    let fault = (0..1000).find_map(|_| rig.turn(1).err());
+    drop(rig);
+    let mut rig = Rig::open(&files);
+    assert!((0..200).all(|number| rig.holds(block(number), &opened(1, 1280))));
+    assert!(fault.is_some());
 }
