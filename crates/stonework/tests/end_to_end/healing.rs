@@ -4,7 +4,7 @@ use std::fs;
 
 use stonework_dev::Signal;
 
-use crate::harness::{Load, MIB, Region, Run, TestCluster, eventually, tool};
+use crate::harness::{BINARY, Load, MIB, Region, Run, TestCluster, eventually, tool};
 
 /// With as many servers as the code is wide, every server is in every group.
 const NARROW: &str = "--code 4+2 --servers 6 --size 64M";
@@ -101,4 +101,30 @@ fn a_server_that_was_only_paused_fills_its_gaps() {
     cluster.kill("server-0").unwrap();
     cluster.kill("server-1").unwrap();
     regions.iter_mut().for_each(|region| region.check(&mut cluster.disk()));
+}
+
+#[test]
+fn a_server_whose_writes_fail_opens_its_store_again_and_catches_up() {
+    let cluster = TestCluster::up(NARROW);
+    let (server, mut disk) = (cluster.node("server-0").unwrap(), cluster.disk());
+    // With this signal ignored, the kernel fails a write that passes the limit on a file's size.
+    cluster.stop(&server.name).unwrap();
+    let start = r#"trap "" XFSZ; exec "$0" dev start server-0 --dir "$1""#;
+    tool("sh").args(["-c", start, BINARY]).arg(cluster.path("cluster")).succeeds();
+    let pid = server.pid().unwrap();
+    let limit_files = |bytes| tool("prlimit").arg(format!("--pid={pid}")).arg(format!("--fsize={bytes}:")).succeeds();
+    let early = Region::filled(&mut disk, 32 * MIB..40 * MIB);
+    cluster.wait_ok();
+    let load = Load::start(&cluster, 0..16 * MIB);
+
+    limit_files("65536");
+    let missed = Region::filled(&mut disk, 40 * MIB..56 * MIB);
+    eventually("a write fails", || server.log_tail(1000).contains("the disk failed a write: File too large"));
+    limit_files("unlimited");
+
+    let mut regions = load.finish();
+    regions.extend([early, missed]);
+    cluster.wait_ok();
+    assert_eq!(server.pid(), Some(pid));
+    check_that_every_server_is_whole(&cluster, &mut regions);
 }

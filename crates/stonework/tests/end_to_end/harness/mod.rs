@@ -8,7 +8,7 @@ mod region;
 use std::time::{Duration, Instant};
 
 pub use cluster::TestCluster;
-pub use command::{Background, Run, stonework, tool};
+pub use command::{BINARY, Background, Run, stonework, tool};
 pub use load::Load;
 pub use region::{Disk, Region, connect};
 
