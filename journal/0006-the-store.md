@@ -62,6 +62,12 @@ Logging single records and merging them into pages later is the next thing to tr
 at about 50 bytes for 64 blocks, which comes to about 3 GB for 5 TB of 4 KiB blocks; rewriting the catalog takes a few
 times its size for a moment.
 
+Its p99.9 was 150 ms. One run with 8 million pieces, a cache of 144 MiB and a timer on each step gave 52 ms, and showed two
+kinds of stall. Twice `set_record` held the loop, for 24 and then 46 ms, which fits the table of retired pieces doubling.
+And once the disk slowed during a checkpoint: its writes of pages took 160 ms, and five frames in a row 20 to 36 ms each,
+where a write needs two. No poll, submission, open or waiting read took 10 ms. Whether these two explain all of the 150
+is not known.
+
 **The tests have teeth.** 1,500 power cuts on a fake disk that tears and reorders found no fault. Each of these, put in
 by hand, made that test fail: committing the catalog before what it points to is durable; freeing segments before the
 checkpoint; letting a page change under a checkpoint; not moving a piece that is committed behind the collector;

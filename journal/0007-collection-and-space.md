@@ -15,7 +15,8 @@ data. The price is a random read for each uncached piece that moves, and that sp
 which on a full-sized server will take hours. The other way was reasoned about, not built.
 
 **When.** Under load, once garbage equals what is live, and only segments that are half dead; the collector may copy two
-bytes for each one written, 128 pieces at a time. The longest step measured took 0.7 to 3 ms of CPU. Near a full disk
+bytes for each one written, 128 pieces at a time, or more once it has fallen behind ([0020](0020-bugs-found.md)). The longest
+usual step measured took 0.7 to 3 ms of CPU. Near a full disk
 it starts much sooner. After three quiet seconds it goes on until under 1% is garbage, but on credit, four bytes for each
 one written, so that a trickle cannot make it rewrite the disk again and again.
 
