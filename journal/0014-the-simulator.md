@@ -20,13 +20,17 @@ A seed at 4+2 costs about 4 to 8 ms of a core, and one at 8+4 four times that.
 - A committed trim needs no piece, and now counts as held.
 - The piece that a lost record named stays on the disk until the next start. After rot, only versions above the committed one must be gone.
 
+A fourth came out only at seed 1,038,250. A lying writer chose a stamp below that of a write which had just ended, and a read
+that had begun before both returned the lie. Later reads returned the correct write. That is linearizable only if a faulty
+client's write may take effect before it was sent, and no promise says otherwise. The check now dates a lie from the oldest call that is open.
+
 **A limit of the design.** A holder's write-back is a write that nobody asked for. A read-only client can see a deposed
 host's unacknowledged write, and then the old value again. The history is first checked whole; if it fails, such reads alone are
 set aside, and the run is counted. With f liars, a run does not roll a disk back during a move either: the newcomer and the old
 disk could catch up from each other.
 
 **A million seeds**, at 88e5cf1: 950,000 at 4+2 and 50,000 at 8+4, in 10 minutes on 16 threads of a busy machine. No wrong
-answer, and two stalls at 4+2: one is fixed, and one is open. Runs in which:
+answer, and two stalls at 4+2: both are fixed since, and the million has not been run again. Runs in which:
 
 | | 4+2 | 8+4 |
 |---|---|---|

@@ -21,7 +21,7 @@ One entry for each: what went wrong, what found it, the fix, and the test that k
 
 ## From the simulator
 
-The stories are in `lab/sim/tests/stories`. Each of the first five was seen to fail with its fix taken out.
+The stories are in `lab/sim/tests/stories`. Each but the last and that of the rotted piece was seen to fail with its fix taken out.
 
 - **A writer could chase the sweeps for ever** (158 of the first 10,000 seeds). It renewed only the tags that were called
   void, at its next timer, and by then others were. Now one void tag renews them all. It takes sweeps about as quick as a
@@ -40,11 +40,12 @@ The stories are in `lab/sim/tests/stories`. Each of the first five was seen to f
 - **A member's tags outlived a pending piece that rotted** (1 of a million). It became whole again, a second disk was rolled
   back, and the write was committed with three holders. Now that loss takes a new term, as a lost record does.
   `a_member_takes_back_its_tags_for_a_pending_piece_that_rots`.
-- **Open: a leaver can take a version's m-th piece with it** (1 of a million: seed 809,130 at 88e5cf1). A version V had exactly
-  m correct holders, the leaver among them, and the liar was silent. The source then served no piece of V, which the invariant
-  allows only if it has committed a higher, durable version. The members hold one as pending, but nobody asks a source what it
-  has committed, so nobody finishes it and reads of the block stall; a sweep could drop it. A mend that cannot fill a hole
-  should list the sources too, and sweeps should wait for that. No test plays it yet.
+- **A leaver took a version's m-th piece with it** (1 of a million). It alone had committed a higher version, and so given up
+  its piece of the one before, which had no slack. Nobody asked a source what it had committed, and reads stalled for good.
+  A member that cannot fill a hole now asks, and finishes the answer. A sweep that comes first can still lose the block.
+  `a_version_that_only_the_leaver_has_committed_is_finished_if_the_one_before_needed_its_piece`.
+- **A source served the pieces of an earlier seat** (1 of 150,000), having missed the epoch in which it held the new one.
+  `a_source_for_a_seat_that_it_never_heard_of_serves_no_piece_of_its_old_one`.
 
 ## From a hostile reading
 

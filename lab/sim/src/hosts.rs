@@ -98,6 +98,11 @@ impl Host {
         self.calls.len()
     }
 
+    /// When the oldest of its open calls began.
+    pub fn oldest_call(&self) -> Option<u64> {
+        self.calls.values().map(|open| open.invoked).min()
+    }
+
     pub fn is_writing(&self) -> bool {
         self.calls.values().any(|open| open.call.verb == Verb::Write)
     }

@@ -5,7 +5,7 @@ use stonework_map::{Access, ExtentId, Grant, Group, GroupId, Position, Signed, V
 use super::common::ReplyTo;
 use super::place::seat_of;
 use super::serve::{self, Denial, Served};
-use super::{Caller, Member};
+use super::{Caller, Member, peers};
 use crate::storage::Storage;
 use crate::wire::{Answer, Ask, Papers, Refusal, Request};
 use crate::{Culprit, Offence};
@@ -63,6 +63,11 @@ impl<S: Storage> Member<S> {
         match (&request.ask, right) {
             (Ask::Show(_), _) => {
                 common.reply_after(0, to, Answer::Shown);
+                Ok(())
+            }
+            (Ask::Void { blocks, .. }, Right::Member(_)) if place.is_none() => {
+                let committed = peers::committed(common, request.group, blocks)?;
+                common.reply(to, Answer::Voided { yours: Default::default(), mine: None, committed });
                 Ok(())
             }
             (Ask::Void { notice, .. } | Ask::Survey { notice, .. } | Ask::List { notice, .. }, Right::Member(from)) => {

@@ -133,10 +133,11 @@ impl<S: Storage> Member<S> {
             .for_each(|volume| member.common.index_volume(volume));
         for GroupNote { record, notices, is_newcomer } in groups {
             let Ok(group) = record.verified_before() else { continue };
-            if let Some(seat) = seat_of(&group, &member.common.public_key) {
-                if seat.founding_disk.is_none() {
-                    member.common.drop_misplaced_pieces(group.id, seat.position);
-                }
+            let key = member.common.public_key;
+            if let Some(seat) = group.seats().find(|seat| seat.endpoint.key == key && seat.founding_disk.is_none()) {
+                member.common.drop_misplaced_pieces(group.id, seat.position);
+            }
+            if let Some(seat) = seat_of(&group, &key) {
                 let place = Place::new(&mut member.common, group.clone(), seat.position, notices, is_newcomer);
                 member.places.insert(group.id, place);
             }
@@ -205,6 +206,15 @@ impl<S: Storage> Member<S> {
             place.save(common);
             self.places.insert(group.id, place);
         } else {
+            // It may have taken another seat and lost it again without hearing of that, and is a source for the new one.
+            let key = common.public_key;
+            let position =
+                |group: &Group| group.seats().find(|seat| seat.endpoint.key == key).map(|seat| seat.position);
+            if position(&group).is_some()
+                && self.records.get(&group.id).is_some_and(|old| position(old) != position(&group))
+            {
+                common.discard_group(group.id);
+            }
             let note = GroupNote { record: group.signed().clone(), notices: Vec::new(), is_newcomer: true };
             common.set_note(&Key::Group(group.id), &note);
             common.discard_from = Some(ExtentId::default());

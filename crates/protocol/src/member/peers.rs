@@ -1,16 +1,35 @@
 //! The answers to Void, Survey and List, which only members ask. A member gives them even while it is catching up, or
 //! a power cut would leave everyone waiting; but a disk that was empty helps nobody to catch up.
 
-use stonework_map::{BlockId, ExtentId, MAX_BLOCKS_IN_EXTENT, Position};
+use stonework_map::{BlockId, ExtentId, GroupId, MAX_BLOCKS_IN_EXTENT, Position};
 
 use super::common::{Common, ReplyTo};
 use super::holdings::blocks_of;
 use super::pager::Pager;
 use super::place::Place;
-use super::serve::Served;
+use super::serve::{Denial, Served};
 use crate::storage::Storage;
 use crate::wire::{Answer, Listing, PAGE_ENTRIES, Refusal, SurveyKey};
-use crate::{BlockSet, Offence, Positions, Version};
+use crate::{BlockSet, Offence, Opened, Positions, Version};
+
+/// What a member or a source has committed of each block, where it can tell.
+pub(super) fn committed<S: Storage>(
+    common: &mut Common<S>,
+    group: GroupId,
+    blocks: &[BlockId],
+) -> Result<Vec<Option<Opened>>, Denial> {
+    if blocks.len() > PAGE_ENTRIES || blocks.iter().any(|block| usize::from(block.index) >= MAX_BLOCKS_IN_EXTENT) {
+        return Err(Offence::Malformed.into());
+    }
+    let mut committed = Vec::with_capacity(blocks.len());
+    for &block in blocks {
+        let is_ours = common.volume_of(block.extent, group).is_some();
+        let record = if is_ours { common.holdings.record(block) } else { None };
+        // Even a newcomer must tell what it has committed, or a sweep would drop the pieces of that version.
+        committed.push(record.map(|record| record.committed));
+    }
+    Ok(committed)
+}
 
 impl Place {
     /// The extent's blocks that this member knows that it knows nothing of.
@@ -33,16 +52,7 @@ impl Place {
         from: Position,
         blocks: &[BlockId],
     ) -> Served {
-        if blocks.len() > PAGE_ENTRIES || blocks.iter().any(|block| usize::from(block.index) >= MAX_BLOCKS_IN_EXTENT) {
-            return Err(Offence::Malformed.into());
-        }
-        let mut committed = Vec::with_capacity(blocks.len());
-        for &block in blocks {
-            let is_ours = common.volume_of(block.extent, self.group.id).is_some();
-            let record = if is_ours { common.holdings.record(block) } else { None };
-            // Even a newcomer must tell what it has committed, or a sweep would drop the pieces of that version.
-            committed.push(record.map(|record| record.committed));
-        }
+        let committed = committed(common, self.group.id, blocks)?;
         let (yours, mine) = (self.greeting.notices[usize::from(from)], self.greeting.notice());
         common.reply(to, Answer::Voided { yours, mine, committed });
         // A member that is heard from is up, so whatever is wanted of it need not wait for a tick.

@@ -162,7 +162,12 @@ impl Place {
         if self.pulls.owns(id.task) {
             return self.take_fetched(common, from, id.task, answer);
         }
-        let Some(member) = self.group.position_of(from) else { return };
+        let Some(member) = self.group.position_of(from) else {
+            if let Answer::Voided { committed, .. } = answer {
+                self.take_source_answer(common, from, id.task, &committed);
+            }
+            return;
+        };
         match answer {
             Answer::Voided { yours, mine, committed } if member != self.position => {
                 if id.task == self.greeting.task {

@@ -300,6 +300,8 @@ impl Place {
             // The likely reason is that the peers have moved on to a newer version.
             self.mends.want(pull.extent);
             self.pulls.want_later(pull.extent);
+            let holes = pull.wanted.iter().zip(&pull.is_done).filter(|(_, is_done)| !**is_done);
+            self.ask_sources(common, holes.map(|((index, _), _)| pull.extent.block(*index)).collect());
         }
     }
 }

@@ -8,6 +8,7 @@ use stonework_seal::Layout;
 
 use crate::checks::Deed;
 use crate::contents;
+use crate::hosts::Host;
 use crate::manager::{lying_writer_key, sign};
 use crate::network::Node;
 use crate::plan::{BLOCK_BYTES, VOLUME};
@@ -87,7 +88,10 @@ impl World {
         self.ledger.lies.insert(number);
         // Without the right to write, it explains nothing that anybody reads.
         if grant.access.may_write() && rank.generation <= grant.generation {
-            let (invoked, action) = (self.ledger.tick(), Action::Attempt(Value::Written(number)));
+            // A low stamp can put it before a write that has ended, which a read that is still open may yet show.
+            let oldest_call = self.hosts.iter().filter_map(Host::oldest_call).min();
+            let (invoked, action) =
+                (oldest_call.unwrap_or(self.ledger.tick()), Action::Attempt(Value::Written(number)));
             let (halves, host, generation) = (0..2, usize::MAX, grant.generation);
             let deed = Deed { block, halves, host, is_exclusive: false, generation, invoked, ended: NEVER, action };
             self.ledger.deeds.push(deed);

@@ -112,3 +112,31 @@ fn a_write_ends_though_its_holders_give_way_to_servers_whose_clocks_are_days_beh
     group.end(host).unwrap();
     assert_eq!(group.read(), value);
 }
+
+#[test]
+fn a_version_that_only_the_leaver_has_committed_is_finished_if_the_one_before_needed_its_piece() {
+    let mut group = Group::new("4+2");
+    group.lose(|message| message.server.0 == 1 && matches!(message.kind, Kind::Prepare | Kind::Vouch));
+    group.lose(|message| message.kind == Kind::Fetch);
+    group.write();
+    let new = group.start_write().commit_only_at([0]).crash();
+    group.wait(2 * SECOND);
+    group.compromise(5);
+    group.begin_move(0, 6);
+    group.wait(SECOND / 10);
+    group.heal();
+    assert_eq!(group.read(), new);
+}
+
+#[test]
+fn a_source_for_a_seat_that_it_never_heard_of_serves_no_piece_of_its_old_one() {
+    let mut group = Group::new("4+2");
+    group.write();
+    let stale = group.snapshot(0);
+    group.replace(0, 6);
+    group.replace(1, 0);
+    group.seat(1, 7);
+    group.swap_disk(0, Some(stale));
+    group.wait(SECOND);
+    assert_eq!(group.pieces(0), 0);
+}
