@@ -45,5 +45,8 @@ answer, and two stalls at 4+2: both are fixed since, and the million has not bee
 | a member was replaced; by a liar; by a former member | 259,519; 16,081; 56,897 | 13,850; 1,032; 3,113 |
 | there were more than f faults; and a call stalled | 293,003; 1,025 | 15,296; 21 |
 
+The next 230,000 seeds at 4+2 found two more bugs in rejoining, and the fourth wrong check. The 80,000 after those fixes were
+clean. So failures still come at about one in 100,000 new seeds, most of them around moves.
+
 **Not simulated.** More than one group or volume, surveys of more than a page, resizing and deleting, an attachment on several
 threads, and the real store, links and manager.

@@ -21,7 +21,7 @@ One entry for each: what went wrong, what found it, the fix, and the test that k
 
 ## From the simulator
 
-The stories are in `lab/sim/tests/stories`. Each but the last and that of the rotted piece was seen to fail with its fix taken out.
+The stories are in `lab/sim/tests/stories`. Each but the last two and that of the rotted piece was seen to fail with its fix taken out.
 
 - **A writer could chase the sweeps for ever** (158 of the first 10,000 seeds). It renewed only the tags that were called
   void, at its next timer, and by then others were. Now one void tag renews them all. It takes sweeps about as quick as a
@@ -46,6 +46,8 @@ The stories are in `lab/sim/tests/stories`. Each but the last and that of the ro
   `a_version_that_only_the_leaver_has_committed_is_finished_if_the_one_before_needed_its_piece`.
 - **A source served the pieces of an earlier seat** (1 of 150,000), having missed the epoch in which it held the new one.
   `a_source_for_a_seat_that_it_never_heard_of_serves_no_piece_of_its_old_one`.
+- **So did a member**, when the piece was one that a lost record had named (1 of 80,000): nothing but the store knew of it.
+  `the_piece_that_a_lost_record_named_does_not_follow_a_server_to_another_seat`.
 
 ## From a hostile reading
 

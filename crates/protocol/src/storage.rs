@@ -75,7 +75,7 @@ pub trait Storage {
     /// Gives up a loose piece, if it is there. This need not count as a change.
     fn remove_piece(&mut self, block: BlockId, version: &Version);
 
-    /// Every loose piece. Asked once, at the start.
+    /// Every loose piece. Asked at the start, and when the server takes another seat in a group.
     fn loose_pieces(&mut self) -> Vec<LoosePiece>;
 
     /// Gives up an extent's records and the pieces of their committed versions.

@@ -224,6 +224,13 @@ impl Group {
         self.world.scrub(ServerId(server));
     }
 
+    /// Spoils the server's record of the block, and lets a scrub find that.
+    pub fn rot_record(&mut self, server: u32) {
+        let block = self.block();
+        self.disk(server).rot_record(block);
+        self.world.scrub(ServerId(server));
+    }
+
     /// A copy of a server's disk.
     pub fn snapshot(&mut self, server: u32) -> Disk {
         self.disk(server).snapshot()

@@ -226,7 +226,7 @@ const OF_RECOVERY: &[Mutant] = &[
     ),
     mutant("sources_are_not_asked", 73, &[(PULL, "filter(|_| «pull.has_asked_sources»)", "false")]),
     mutant("whole_with_holes", 358, &[(PLACE, "|| «self.pulls.has_holes()»", "false")]),
-    mutant("old_seat_keeps_pieces", 1599, &[(MEMBER, "«common.discard_group(group.id)»", "()")]),
+    mutant("old_seat_keeps_pieces", 1599, &[(MEMBER, "if «self.records.contains_key(&group.id)»", "false")]),
 ];
 
 pub(super) fn all() -> impl Iterator<Item = &'static Mutant> {

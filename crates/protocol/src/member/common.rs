@@ -134,6 +134,12 @@ impl<S: Storage> Common<S> {
                 self.holdings.discard(extent);
             }
         }
+        // Only the store knows of the piece that a lost record named.
+        for piece in self.holdings.storage.loose_pieces() {
+            if self.volume_of(piece.block.extent, group).is_some() {
+                self.holdings.storage.remove_piece(piece.block, &piece.version);
+            }
+        }
     }
 
     /// Drops the pending pieces that are not `position`'s. A crash can bring back those of an earlier seat.

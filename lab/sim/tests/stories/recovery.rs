@@ -140,3 +140,15 @@ fn a_source_for_a_seat_that_it_never_heard_of_serves_no_piece_of_its_old_one() {
     group.wait(SECOND);
     assert_eq!(group.pieces(0), 0);
 }
+
+#[test]
+fn the_piece_that_a_lost_record_named_does_not_follow_a_server_to_another_seat() {
+    let mut group = Group::new("4+2");
+    group.write();
+    group.start_write().commit_only_at([0]).crash();
+    group.rot_record(0);
+    group.wait_until_whole();
+    group.replace(0, 6);
+    group.replace(1, 0);
+    assert_eq!(group.pieces(0), 1);
+}
