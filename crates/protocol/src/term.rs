@@ -64,7 +64,7 @@ impl Starts {
     /// Stands for a member that the sender has not heard from since its own start, and so believes nothing of.
     pub const UNKNOWN: u32 = u32::MAX;
 
-    fn of(&self, position: Position) -> u32 {
+    pub(crate) fn of(&self, position: Position) -> u32 {
         self.0.get(usize::from(position)).copied().unwrap_or(Self::UNKNOWN)
     }
 

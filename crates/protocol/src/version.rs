@@ -30,6 +30,16 @@ pub struct Rank {
     pub stamp: u64,
 }
 
+impl Rank {
+    /// Only a write-back has this stamp.
+    pub const WRITE_BACK_STAMP: u64 = 0;
+
+    /// Whether this is an exclusive holder's restatement of what it inherited. No grant has generation zero.
+    pub fn is_write_back(&self) -> bool {
+        self.stamp == Self::WRITE_BACK_STAMP && self.generation > Generation(0)
+    }
+}
+
 /// One attempt to write one block, ordered as a tuple.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Version {

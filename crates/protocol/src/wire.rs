@@ -103,8 +103,8 @@ pub enum Answer {
     Shown,
     /// A MAC for each member, in order; and the highest rank committed in the run, unless still catching up.
     Tags { term: Term, macs: Vec<Mac>, committed: Option<Rank> },
-    /// Every block of the run is at or above the version.
-    Committed { starts: Starts },
+    /// Every block of the run is at or above the version; for some block it may be [`Report::contested`].
+    Committed { starts: Starts, contested: bool },
     /// One report for each block, and the pieces that they announce, end to end.
     Reports {
         starts: Starts,
@@ -139,6 +139,8 @@ pub struct Report {
     pub committed: Opened,
     /// It holds, or has swept, a higher one.
     pub unsettled: bool,
+    /// It knows of a later generation's write-back that may undo this version. Only an exclusive holder counts it then.
+    pub contested: bool,
     /// The length of the piece that comes with this; zero if none does.
     pub piece_bytes: u32,
 }
@@ -150,6 +152,8 @@ pub struct Found {
     pub piece_bytes: Option<u32>,
     /// It has committed that version or a higher one.
     pub reached: bool,
+    /// That version is [`Report::contested`], or the committed one is of a later generation.
+    pub contested: bool,
 }
 
 /// A place in a group's contents: each volume's record comes before its extents.
@@ -190,7 +194,7 @@ pub struct Listing {
     pub lost: BlockSet,
     /// The written blocks by index, in order.
     pub committed: Vec<(u16, Opened)>,
-    /// The unsettled blocks by index, in order, each with the highest version that it holds or has swept.
+    /// The unsettled blocks by index, in order, each with a mark for the versions that it holds or has swept.
     pub unsettled: Vec<(u16, Version)>,
 }
 

@@ -37,7 +37,7 @@ pub(crate) fn response(response: &mut Response, seen: &[Answer], script: &mut Sc
             (Answer::Fetched { found, .. }, true) => resize(found, script),
             (Answer::Scanned { extents, .. }, true) => resize(extents, script),
             (
-                Answer::Committed { starts }
+                Answer::Committed { starts, .. }
                 | Answer::Reports { starts, .. }
                 | Answer::Fetched { starts, .. }
                 | Answer::Scanned { starts, .. },

@@ -39,10 +39,11 @@ impl World {
         if self.dice.chance(0.6) {
             self.call_anew(Access::Shared, Verb::Write, cast.block);
         }
-        match self.dice.below(6) {
+        match self.dice.below(9) {
             0 | 1 => self.lose_a_witness(&cast, faults),
             2 | 3 => self.surface_late(&cast, faults),
-            4 => self.roll_all_back(&cast, faults),
+            4..7 => self.race_a_write_back(&cast, faults),
+            7 => self.roll_all_back(&cast, faults),
             _ => self.replace_behind_a_clients_back(&cast),
         }
         self.release();
@@ -114,10 +115,60 @@ impl World {
         self.filters.clear();
         self.hold(move |it| is_slow && is_write_back(it));
         self.let_through(|it| !it.is_sweep && !is_write_back(it));
-        self.vouch_as_liar(&version, &self.correct_members());
-        self.commit_as_liar(&version);
+        self.finish_as_liar(&version);
         self.start_call(holder, Call::on(Verb::Read, *block));
         self.pause();
+    }
+
+    /// A lying write surfaces at some members after a new holder has read the block, before or after its write-back is
+    /// prepared. The holder may die before it commits, and members may sweep the write-back or lose it. A reader looks on.
+    fn race_a_write_back(&mut self, Cast { block, few, rest }: &Cast, faults: &mut Faults) {
+        let version = self.lie_to_all_but(*block, &[]);
+        let (holder, onlooker) = (self.take_over(), self.add_host(Access::ReadOnly));
+        let (asker, snapshots) = (Node::Host(holder), few.iter().map(|&it| self.snapshot(it)).collect::<Vec<_>>());
+        let unprepared = self.dice.pick(&[[&few[..], rest].concat(), rest[..rest.len() / 2].to_vec(), Vec::new()]);
+        self.hold(move |it| it.asker.node == asker && it.kind == Kind::Prepare && unprepared.contains(&it.server));
+        let is_commit = move |it: &Envelope| it.asker.node == asker && it.kind == Kind::Commit;
+        self.hold(is_commit);
+        let call = Call::on(Verb::Read, *block);
+        let call = self.dice.pick(&[call.clone(), call.clone(), Call { verb: Verb::Write, half: Some(0), ..call }]);
+        self.start_call(holder, call);
+        (0..2).for_each(|_| self.outwait_a_client());
+        if self.dice.chance(0.5) {
+            self.crash_host(holder);
+        }
+        let spared = self.dice.below(2 * self.plan.code.faults() + 2);
+        let spared = self.dice.shuffled(self.correct_members())[..spared].to_vec();
+        let accomplice = self.accomplice();
+        self.hold(move |it| it.asker.node == accomplice && it.kind == Kind::Commit && spared.contains(&it.server));
+        self.liars.second_the_newest();
+        self.finish_as_liar(&version);
+        match self.dice.below(4) {
+            0 => self.run_for(self.plan.settings.sweep_after + self.plan.settings.tick * 8),
+            1 => {
+                for (&server, snapshot) in few.iter().zip(snapshots) {
+                    self.forget(server, snapshot, faults);
+                    if !self.run_until(self.plan.unit * 200, |world| world.is_healthy(faults)) {
+                        break;
+                    }
+                }
+            }
+            _ => {}
+        }
+        self.start_call(onlooker, Call::on(Verb::Read, *block));
+        (0..2).for_each(|_| self.outwait_a_client());
+        self.liars.keep_a_straight_face();
+        self.filters.clear();
+        let is_lost = self.dice.chance(0.3) && !self.hosts[holder].is_alive();
+        self.held.retain(|packet| !(is_lost && is_commit(&packet.envelope)));
+        self.release();
+        (0..2).for_each(|_| self.outwait_a_client());
+        self.start_call(onlooker, Call::on(Verb::Read, *block));
+    }
+
+    fn finish_as_liar(&mut self, version: &RunVersion) {
+        self.vouch_as_liar(version, &self.correct_members());
+        self.commit_as_liar(version);
     }
 
     /// Every member in turn goes back to before a lying write was prepared, and perhaps before a takeover. Then the

@@ -7,7 +7,7 @@ use stonework_client::disk::{Attachment, Disks, Error, Event, Reply, Request, Re
 use stonework_lab_history::{Action, NEVER, Value};
 use stonework_map::{Access, BlockId, Generation, ServerId};
 use stonework_protocol::wire::Response;
-use stonework_protocol::{Clock, Run, Time};
+use stonework_protocol::{Clock, Time};
 
 use crate::checks::{Deed, Violation};
 use crate::contents::{self, HALF_BYTES};
@@ -69,11 +69,8 @@ struct OpenCall {
     call: Call,
     invoked: u64,
     first_number: u64,
-    generation: Generation,
     /// It began after its host was fenced, so it must never be acknowledged.
     is_doomed: bool,
-    /// The blocks that the host has prepared since it began.
-    prepared: Vec<BlockId>,
 }
 
 pub struct Host {
@@ -103,19 +100,17 @@ impl Host {
         self.calls.values().map(|open| open.invoked).min()
     }
 
+    /// The blocks of each open call, or `None` for one that is no read.
+    pub fn open_reads(&self) -> impl Iterator<Item = Option<&[BlockId]>> {
+        self.calls.values().map(|open| (open.call.verb == Verb::Read).then_some(&open.call.blocks[..]))
+    }
+
     pub fn is_writing(&self) -> bool {
         self.calls.values().any(|open| open.call.verb == Verb::Write)
     }
 
     pub fn volleys(&self) -> u64 {
         self.disks.as_ref().map_or(0, |disks| disks.counters().volleys)
-    }
-
-    pub fn note_prepare(&mut self, run: Run) {
-        for open in self.calls.values_mut() {
-            let news: Vec<_> = run.blocks().filter(|block| !open.prepared.contains(block)).collect();
-            open.prepared.extend(news);
-        }
     }
 }
 
@@ -164,9 +159,8 @@ impl World {
         let host = &mut self.hosts[index];
         let Some(disks) = &mut host.disks else { return first_number };
         let id = disks.start(&host.attachment, call.request(first_number), clock);
-        let (generation, prepared) = (host.generation, Vec::new());
-        let is_doomed = call.verb == Verb::Write && generation < self.ledger.fence;
-        host.calls.insert(id, OpenCall { call, invoked, first_number, generation, is_doomed, prepared });
+        let is_doomed = call.verb == Verb::Write && host.generation < self.ledger.fence;
+        host.calls.insert(id, OpenCall { call, invoked, first_number, is_doomed });
         self.advance_host(index);
         first_number
     }
@@ -261,11 +255,8 @@ impl World {
         let ended = if matches!(result, Ok(_) | Err(Error::Full)) { now } else { NEVER };
         let is_exclusive = self.hosts[host].access == Access::Exclusive;
         for (&block, number) in call.blocks.iter().zip(open.first_number..) {
-            let (invoked, generation) = (open.invoked, open.generation);
-            let deed = |halves, action| Deed { block, halves, host, is_exclusive, generation, invoked, ended, action };
-            if is_exclusive && open.prepared.contains(&block) && (call.verb == Verb::Read || call.half.is_some()) {
-                self.ledger.writes_back.push((block, generation, ended));
-            }
+            let invoked = open.invoked;
+            let deed = |halves, action| Deed { block, halves, host, is_exclusive, invoked, ended, action };
             let value = if call.verb == Verb::Write { Value::Written(number) } else { Value::Zeros };
             match (call.verb, result) {
                 (Verb::Write | Verb::Trim, Ok(_)) => self.ledger.deeds.push(deed(call.halves(), Action::Write(value))),

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use stonework_map::Access;
+use stonework_map::{Access, BlockId};
+use stonework_protocol::Version;
 
 use crate::checks::Violation;
 use crate::faults::Faults;
@@ -105,12 +106,40 @@ impl World {
             world.meddle();
             waiting(world).is_none()
         });
+        if waiting(self).is_some() && !faults.is_beyond_bound && self.violation.is_none() && self.waits_for_holder() {
+            self.marks.note(Mark::WaitedForHolder);
+            self.end_contests();
+            self.run_until(PATIENCE, |world| waiting(world).is_none());
+        }
         match waiting(self) {
             Some(_) if faults.is_beyond_bound => self.marks.note(Mark::Stalled),
             Some(host) => self.fail(Violation::CallNeverEnded(Node::Host(host))),
             None => return true,
         }
         false
+    }
+
+    /// The one stall that the protocol allows: every open call is a read, by a client that is not exclusive, of a block
+    /// whose newest committed version differs from a write-back that a later holder has left behind.
+    fn waits_for_holder(&mut self) -> bool {
+        let mut contested = self.plan.blocks.clone();
+        contested.retain(|&block| {
+            let members = self.correct_members().into_iter();
+            let newest = members.filter_map(|server| self.holding(server, block).0).max().unwrap_or(Version::UNWRITTEN);
+            self.lore.versions(block).any(|it| {
+                it.rank.is_write_back() && it.rank.generation > newest.rank.generation && it.digest != newest.digest
+            })
+        });
+        let is_excused =
+            |read: Option<&[BlockId]>| read.is_some_and(|read| read.iter().any(|it| contested.contains(it)));
+        self.hosts.iter().all(|host| host.open_reads().all(|it| host.access != Access::Exclusive && is_excused(it)))
+    }
+
+    /// A holder reads every block; or, if the volume is shared, somebody writes them.
+    fn end_contests(&mut self) {
+        let verb = if self.manager.access == Access::Exclusive { Verb::Read } else { Verb::Write };
+        let host = self.writer();
+        self.plan.blocks.clone().into_iter().for_each(|block| _ = self.start_call(host, Call::on(verb, block)));
     }
 
     fn heal(&mut self, faults: &mut Faults) {

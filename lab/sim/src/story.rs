@@ -52,6 +52,13 @@ pub struct Group {
 #[derive(Clone, Copy, Debug)]
 pub struct Host(usize);
 
+impl Host {
+    /// What the network calls it.
+    pub fn node(self) -> Node {
+        Node::Host(self.0)
+    }
+}
+
 /// Somebody who sends requests by hand, under the lying client's key or a server's.
 #[derive(Clone, Debug)]
 pub struct Visitor {
@@ -146,6 +153,16 @@ impl Group {
         self.check();
         assert!(has_ended, "the call never ended");
         self.world.hosts[host.0].last_result.take().expect("the client has made a call")
+    }
+
+    /// Whether the client's call has yet to end.
+    pub fn is_waiting(&self, host: Host) -> bool {
+        self.world.hosts[host.0].open_calls() > 0
+    }
+
+    /// The client dies.
+    pub fn crash(&mut self, host: Host) {
+        self.world.crash_host(host.0);
     }
 
     /// Starts a write through a new client, for the story to interfere with.
@@ -296,6 +313,17 @@ impl Group {
         let (version, number) = self.world.lying_write(self.block(), rank, flaws);
         self.wait(MOMENT);
         (version, Value::Written(number))
+    }
+
+    /// The piece of a lying write that belongs in `position`.
+    pub fn piece(&self, version: &RunVersion, position: Position) -> Bytes {
+        self.world.lore.piece(version.digests[0], position)
+    }
+
+    /// A Vouch for a lying write.
+    pub fn vouch(&self, version: &RunVersion) -> Ask {
+        let secret = self.world.lore.secret(version.lock).expect("the lying writer tells its secrets");
+        Ask::Vouch { version: version.clone(), secret }
     }
 
     /// The lying client sends a Commit, with every tag that was ever given for the version and those of the liars.

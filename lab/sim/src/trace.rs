@@ -81,15 +81,21 @@ pub fn response(response: &Response) -> String {
     let flag = |is_set: bool, word: &'static str| if is_set { word } else { "" };
     let answer = match &response.answer {
         Answer::Tags { term: given, committed, .. } => format!("Tags {} {}", term(*given), list(*committed, rank)),
-        Answer::Committed { starts: believed } => format!("Committed {}", starts(believed)),
+        Answer::Committed { starts: believed, contested } => {
+            format!("Committed {}{}", starts(believed), flag(*contested, " contested"))
+        }
         Answer::Reports { starts: believed, reports, .. } => {
             let reports = list(reports.iter().take(4), |it| {
-                version(&it.committed.version) + flag(it.piece_bytes > 0, " piece") + flag(it.unsettled, " unsettled")
+                version(&it.committed.version)
+                    + flag(it.piece_bytes > 0, " piece")
+                    + flag(it.unsettled, " unsettled")
+                    + flag(it.contested, " contested")
             });
             format!("Reports {reports} {}", starts(believed))
         }
         Answer::Fetched { found, .. } => {
-            format!("Fetched {}", list(found, |it| format!("{:?}{}", it.piece_bytes, flag(it.reached, " reached"))))
+            let flags = |reached, contested| [flag(reached, " reached"), flag(contested, " contested")].concat();
+            format!("Fetched {}", list(found, |it| format!("{:?}{}", it.piece_bytes, flags(it.reached, it.contested))))
         }
         Answer::Voided { yours, mine, committed } => {
             let committed = list(committed, |it| it.map_or("lost".to_owned(), |it| version(&it.version)));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use stonework_map::{Epoch, Group, ServerId, Verified, Volume};
 use stonework_protocol::storage::Sequence;
 use stonework_protocol::wire::{Answer, Ask, Message, Refusal, Request, RequestId, Response};
-use stonework_protocol::{Clock, Lock, RunVersion, Time};
+use stonework_protocol::{Clock, Lock, RunVersion, Time, Version};
 
 use crate::checks::{Ledger, Violation};
 use crate::dice::Dice;
@@ -264,13 +264,15 @@ impl World {
             self.topics.entry(key).or_insert_with(|| version.clone());
         }
         match (&request.ask, asker.node) {
-            (Ask::Prepare { version, pieces }, Node::Host(host)) => {
+            (Ask::Prepare { version, pieces }, Node::Host(_)) => {
                 let group = self.manager.group_in(request.epoch);
                 let position = group.and_then(|group| group.position_of(server)).expect("hosts ask only members");
+                let is_rival = |it: Version| it.rank == version.rank && it.digest != version.digests[0];
+                let is_again = version.rank.is_write_back() && self.lore.versions(version.first).any(is_rival);
+                self.marks.note_if(is_again, Mark::WriteBackAgain);
                 self.lore.note_prepare(self.plan.code, version, position, pieces);
                 let (latest, _) = self.attempts.entry((asker.node, request.id.task)).or_insert((version.lock, None));
                 self.marks.note_if(std::mem::replace(latest, version.lock) != version.lock, Mark::Restamped);
-                self.hosts[host].note_prepare(version.run());
             }
             (Ask::Commit { version, secret, .. } | Ask::Vouch { version, secret }, _) if is_host => {
                 self.marks.note_if(matches!(request.ask, Ask::Vouch { .. }), Mark::ReaderFinished);
@@ -308,6 +310,7 @@ impl World {
             Answer::Reports { reports, .. } => {
                 let usual_bytes = self.plan.code.piece_len(BLOCK_BYTES) as u32;
                 self.marks.note_if(reports.iter().any(|it| it.piece_bytes > usual_bytes), Mark::JunkHashRebuilt);
+                self.marks.note_if(reports.iter().any(|it| it.contested), Mark::Contested);
             }
             Answer::Scanned { .. } => self.marks.note(Mark::Scan),
             Answer::Refused(Refusal::FarStamp { .. }) => self.marks.note(Mark::FarStamp),

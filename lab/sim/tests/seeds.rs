@@ -18,7 +18,7 @@ fn run(code: &str, seeds: u64) -> stonework_lab_sim::Summary {
 fn no_seed_breaks_a_promise_at_4_plus_2_and_they_reach_every_mark() {
     let marks = run("4+2", 10_000).marks;
     for &(mark, text) in Mark::ALL {
-        assert!(marks.count(mark) > 0 || mark == Mark::OverwrittenAfterRead, "in no run {text}");
+        assert!(marks.count(mark) > 0, "in no run {text}");
     }
 }
 

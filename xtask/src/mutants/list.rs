@@ -9,6 +9,7 @@ const PURSUIT: &str = "crates/protocol/src/client/pursuit.rs";
 const READ: &str = "crates/protocol/src/client/read.rs";
 const THIN: &str = "crates/protocol/src/client/thin.rs";
 const WRITE: &str = "crates/protocol/src/client/write.rs";
+const WRITE_BACK: &str = "crates/protocol/src/client/write_back.rs";
 const COMMON: &str = "crates/protocol/src/member/common.rs";
 const DOOR: &str = "crates/protocol/src/member/door.rs";
 const GREETING: &str = "crates/protocol/src/member/greeting.rs";
@@ -16,6 +17,7 @@ const HOLDINGS: &str = "crates/protocol/src/member/holdings.rs";
 const MEMBER: &str = "crates/protocol/src/member/mod.rs";
 const MEND: &str = "crates/protocol/src/member/mend.rs";
 const PLACE: &str = "crates/protocol/src/member/place.rs";
+const PROMISE: &str = "crates/protocol/src/member/promise.rs";
 const PULL: &str = "crates/protocol/src/member/pull.rs";
 const SERVE: &str = "crates/protocol/src/member/serve.rs";
 const SURVEY: &str = "crates/protocol/src/member/survey.rs";
@@ -145,13 +147,33 @@ const OF_WRITES: &[Mutant] = &[
     mutant("sweep_leaves_no_mark", 212, &[(HOLDINGS, "«self.mark_unsettled(block, version)»;", "()")]),
     mutant("tags_do_not_cancel_sweep", 409, &[(HOLDINGS, "pending.sweep) = (now, «None»)", "pending.sweep")]),
     mutant("sweep_ignores_commits", 110, &[(SWEEP, "all_have_answered && «committers.peek().is_none()»", "true")]),
-    mutant("probe_ignores_flags", 409, &[(THIN, "«vote.settled.len() >= code.data()»", "true")]),
+    mutant("probe_ignores_flags", 409, &[(THIN, "«(vote.settled - doubled).len() >= code.data()»", "true")]),
     mutant(
         "read_takes_no_lock",
         212,
         &[(TASK, "Step::Probe(run)) => Some((«run», Mode::Shared))", "Run { count: 0, first: run.extent().block(0) }")],
     ),
     mutant("patch_takes_no_lock", 28, &[(TASK, "Some((single(block), «Mode::Exclusive»))", "Mode::Shared")]),
+];
+
+/// The rules that keep a write-back from undoing what a reader has seen.
+const OF_WRITE_BACKS: &[Mutant] = &[
+    mutant("write_back_has_no_condition", 0, &[(WRITE_BACK, "if «report.committed.version > self.base»", "false")]),
+    mutant("vote_ignores_contests", 0, &[(READ, "if «vote.is_contested» &&", "false")]),
+    mutant("reports_ignore_contests", 0, &[(PURSUIT, "is_contested = «report.contested» ||", "false")]),
+    mutant("fetch_ignores_contests", 0, &[(PURSUIT, "counts(context, «found.contested»)", "false")]),
+    mutant("commit_ignores_contests", 0, &[(PURSUIT, "counts(context, «*contested»)", "false")]),
+    mutant(
+        "later_generations_count",
+        0,
+        &[
+            (PURSUIT, "«report.committed.version.rank.generation > version.rank.generation»", "false"),
+            (PROMISE, "«record.committed.version.rank.generation > generation»", "false"),
+        ],
+    ),
+    mutant("holder_heeds_contests", 0, &[(PURSUIT, "!is_contested || «context.is_exclusive()»", "false")]),
+    mutant("no_relearned_promises", 0, &[(PROMISE, "promises.get(«code.faults()»)", "usize::MAX")]),
+    mutant("patch_skips_write_back", 0, &[(TASK, "if «!unsettled.is_empty()»", "false")]),
 ];
 
 /// The rules of old disks, empty disks, rot and membership.
@@ -230,7 +252,7 @@ const OF_RECOVERY: &[Mutant] = &[
 ];
 
 pub(super) fn all() -> impl Iterator<Item = &'static Mutant> {
-    [OF_A_BLOCK, OF_WRITES, OF_RECOVERY].into_iter().flatten()
+    [OF_A_BLOCK, OF_WRITES, OF_WRITE_BACKS, OF_RECOVERY].into_iter().flatten()
 }
 
 /// Code that only the mutants need, and the file that each piece is added to.

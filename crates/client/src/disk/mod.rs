@@ -251,7 +251,8 @@ impl Disks {
         match call {
             Call::Read { .. } => self.counters.reads += 1,
             Call::Write { .. } => self.counters.writes += 1,
-            Call::Trim { .. } => self.counters.trims += 1,
+            Call::WriteBack { base, .. } if !base.is_empty() => self.counters.writes += 1,
+            Call::Trim { .. } | Call::WriteBack { .. } => self.counters.trims += 1,
             Call::Fence { .. } | Call::Probe { .. } | Call::Scan { .. } => {}
         }
         self.calls.insert(self.client.start(call, self.clock), caller);

@@ -7,9 +7,9 @@ use bytes::Bytes;
 use smallvec::{SmallVec, smallvec};
 use stonework_map::{Access, BlockId, Volume, VolumeId};
 use stonework_protocol::client::{Call, Failure, Outcome};
-use stonework_protocol::{BlockSet, Run};
+use stonework_protocol::{Run, Version};
 
-use super::layout::{is_zeros, stretches};
+use super::layout::is_zeros;
 use super::locks::Mode;
 use super::operation::Progress;
 use super::search::Step;
@@ -30,6 +30,9 @@ pub(super) struct Task {
     pub weight_bytes: usize,
     /// The run that it has locked, or waits to.
     pub claim: Option<Run>,
+    /// Its write-backs that have yet to end, and whether one has failed. It then reads again.
+    writes_back: usize,
+    is_starved: bool,
     pub work: Work,
 }
 
@@ -56,11 +59,7 @@ pub(super) struct Reading {
     rounds: u32,
     /// It has found a block unsettled, and reads again with the run to itself.
     is_settling: bool,
-    /// What it has read under the lock, and may tell once `writes_back` are done.
     data: Bytes,
-    writes_back: usize,
-    /// A write-back has found the disks full.
-    starved: bool,
 }
 
 /// A change to part of a block.
@@ -74,7 +73,7 @@ pub(super) struct Patch {
 impl Work {
     pub fn read(run: Run, part: usize, wanted: Range<usize>) -> Self {
         let (data, is_settling) = (Bytes::new(), false);
-        Self::Read(Reading { run, part, wanted, rounds: 0, is_settling, data, writes_back: 0, starved: false })
+        Self::Read(Reading { run, part, wanted, rounds: 0, is_settling, data })
     }
 
     pub fn patch(block: BlockId, patch: Patch) -> Self {
@@ -124,21 +123,10 @@ fn single(first: BlockId) -> Run {
     Run { first, count: 1 }
 }
 
-/// The calls that give each unsettled block of `run` a version of this generation, with the same contents.
-fn writes_back(run: Run, data: &Bytes, unsettled: &BlockSet) -> Vec<Call> {
-    let block_len = data.len() / usize::from(run.count);
-    let place = |index: u16| usize::from(index - run.first.index) * block_len;
-    let empty = |index: u16| is_zeros(&data[place(index)..place(index + 1)]);
-    let trims = stretches(run, |index| unsettled.contains(index) && empty(index));
-    let writes = stretches(run, |index| unsettled.contains(index) && !empty(index));
-    let write = |run: Run| Call::Write { run, data: data.slice(place(run.first.index)..place(run.indices().end)) };
-    trims.into_iter().map(|run| Call::Trim { run }).chain(writes.into_iter().map(write)).collect()
-}
-
-/// The call that stores `old` with `patches` applied, unless it is certain to read as that already.
-fn apply(block: BlockId, old: Bytes, settled: bool, patches: &[Patch]) -> Option<Call> {
+/// The call that stores `old` with `patches` applied, unless it reads as that already.
+fn apply(block: BlockId, old: Bytes, patches: &[Patch]) -> Option<Call> {
     let only_zeroing = patches.iter().all(|patch| patch.data.is_none());
-    if only_zeroing && settled && patches.iter().all(|patch| is_zeros(&old[patch.place.clone()])) {
+    if only_zeroing && patches.iter().all(|patch| is_zeros(&old[patch.place.clone()])) {
         return None;
     }
     let mut new = Vec::from(old);
@@ -163,7 +151,8 @@ impl Disks {
                 return joined.append(patches);
             }
         }
-        let task = Task { volume: volume.id, request, weight_bytes: work.weight_bytes(volume), claim: None, work };
+        let (weight_bytes, writes_back, is_starved) = (work.weight_bytes(volume), 0, false);
+        let task = Task { volume: volume.id, request, weight_bytes, claim: None, writes_back, is_starved, work };
         self.tasks.insert(self.last_task, task);
         disk.waiting.push_back(self.last_task);
     }
@@ -202,23 +191,36 @@ impl Disks {
         let Some(disk) = self.disks.get_mut(&task.volume) else { return };
         let search = |operations| Self::search_of(operations, task.request);
         match (&mut task.work, result) {
-            (Work::Read(reading), result) if reading.writes_back > 0 => {
-                reading.writes_back -= 1;
-                reading.starved |= result.is_err();
-                if reading.writes_back == 0 {
+            (_, result) if task.writes_back > 0 => {
+                task.writes_back -= 1;
+                task.is_starved |= result.is_err();
+                if task.writes_back == 0 {
                     self.written_back(id);
                 }
             }
             (Work::Read(reading), Ok(Outcome::Read { data, unsettled, rounds })) => {
                 self.counters.read_rounds += u64::from(rounds);
                 reading.rounds += rounds;
-                reading.data = data;
-                self.read_returned(id, unsettled.filter(|unsettled| !unsettled.is_empty()));
+                let run = reading.run;
+                if unsettled.is_empty() {
+                    reading.data = data;
+                    self.end_task(id, Ok(()));
+                } else if std::mem::replace(&mut reading.is_settling, true) {
+                    self.write_back(id, run, &data, &unsettled);
+                } else {
+                    // With a shared lock, the write-back would race with writes of our own.
+                    disk.attachment.locks().release(run, &self.mailbox, id);
+                    self.admitted(id);
+                }
             }
-            (Work::Patch { block, patches }, Ok(Outcome::Read { data, unsettled, rounds })) => {
+            (&mut Work::Patch { block, ref patches }, Ok(Outcome::Read { data, unsettled, rounds })) => {
                 self.counters.read_rounds += u64::from(rounds);
-                disk.joinable.remove(block);
-                match apply(*block, data, unsettled.is_none(), patches) {
+                // The rest of the block is restated, so it is written back like any other.
+                if !unsettled.is_empty() {
+                    return self.write_back(id, single(block), &data, &unsettled);
+                }
+                disk.joinable.remove(&block);
+                match apply(block, data, patches) {
                     Some(call) => self.call(Caller::Task(id), call),
                     None => self.end_task(id, Ok(())),
                 }
@@ -243,32 +245,24 @@ impl Disks {
     }
 
     /// A dead holder's write must not surface after this one has told anyone what the block holds.
-    fn read_returned(&mut self, id: TaskId, unsettled: Option<Box<BlockSet>>) {
-        let Some(Task { work: Work::Read(reading), volume, .. }) = self.tasks.get_mut(&id) else { return };
-        let run = reading.run;
-        let calls = match unsettled {
-            None => Vec::new(),
-            // With a shared lock, the write-back could undo a write of our own.
-            Some(_) if !reading.is_settling => {
-                reading.is_settling = true;
-                self.disks[volume].attachment.locks().release(run, &self.mailbox, id);
-                return self.admitted(id);
-            }
-            Some(unsettled) => writes_back(run, &reading.data, &unsettled),
-        };
-        reading.writes_back = calls.len();
-        if calls.is_empty() {
-            return self.end_task(id, Ok(()));
-        }
+    fn write_back(&mut self, id: TaskId, run: Run, data: &Bytes, unsettled: &[(BlockId, Version)]) {
+        let Some(task) = self.tasks.get_mut(&id) else { return };
+        task.writes_back = unsettled.len();
         self.counters.settlements += 1;
-        calls.into_iter().for_each(|call| self.call(Caller::Task(id), call));
+        let block_len = data.len() / usize::from(run.count);
+        for &(block, base) in unsettled {
+            let start = usize::from(block.index - run.first.index) * block_len;
+            let data = data.slice(start..start + block_len);
+            self.call(Caller::Task(id), Call::WriteBack { run: single(block), base, data });
+        }
     }
 
     fn written_back(&mut self, id: TaskId) {
-        let Some(Task { work: Work::Read(reading), claim, volume, .. }) = self.tasks.get_mut(&id) else { return };
-        if !std::mem::take(&mut reading.starved) {
-            return self.end_task(id, Ok(()));
+        let Some(Task { work, claim, volume, is_starved, .. }) = self.tasks.get_mut(&id) else { return };
+        if !std::mem::take(is_starved) {
+            return self.granted(id);
         }
+        let Work::Read(reading) = work else { return self.end_task(id, Err(Error::Full)) };
         // The read waits for room without its lock, since a trim of these very blocks may be what makes the room.
         reading.is_settling = false;
         if let Some(run) = claim.take() {

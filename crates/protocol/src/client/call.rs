@@ -1,9 +1,9 @@
 //! What a client can be asked to do, and what comes of it.
 
 use bytes::Bytes;
-use stonework_map::{GroupId, VolumeId};
+use stonework_map::{BlockId, GroupId, VolumeId};
 
-use crate::{Accusation, BlockSet, Run};
+use crate::{Accusation, BlockSet, Run, Version};
 
 /// Names a call until it ends.
 pub type CallId = u64;
@@ -18,6 +18,9 @@ pub enum Call {
     Read { run: Run },
     /// Writes a run of at most [`Run::MAX_BYTES`].
     Write { run: Run, data: Bytes },
+    /// For an exclusive holder: gives a run of one block a version of its own generation, with the `data` that it read
+    /// as the unsettled version `base`. It is [`Outcome::Overtaken`] if another client may have read a later one.
+    WriteBack { run: Run, base: Version, data: Bytes },
     /// Makes every block of a run, of any length, read as zeros. Each gets a version, written before or not.
     Trim { run: Run },
     /// Finds the blocks of a run, of any length, that may hold data. For the others it counts as a read of zeros.
@@ -31,12 +34,14 @@ pub enum Call {
 #[derive(Clone, Debug, PartialEq)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Outcome {
-    /// Of a fence, a write or a trim.
+    /// Of a fence, a write, a write-back or a trim.
     Done,
-    /// Of a read, with the number of rounds that it took. A block is `unsettled` (by its index in the extent) if the
-    /// grant is exclusive and a write by an earlier holder could still surface. The holder must then shut out its own
-    /// writes to that block, read it again and, if it is still unsettled, write it back, before it tells anyone.
-    Read { data: Bytes, unsettled: Option<Box<BlockSet>>, rounds: u32 },
+    /// Of a write-back that will never take effect. The next read finds a later version.
+    Overtaken,
+    /// Of a read, with the number of rounds that it took. A block is `unsettled` (with the version read) if the grant
+    /// is exclusive and a write by an earlier holder could still surface. The holder must then shut out its own calls
+    /// on that block, and read it and write it back until it is settled, before it tells anyone or patches it.
+    Read { data: Bytes, unsettled: Vec<(BlockId, Version)>, rounds: u32 },
     /// Of a probe: the blocks, by index in the extent, that may hold data.
     Probed(Box<BlockSet>),
     /// Of a scan: the extents that may hold data, of those before `until`, which is past `from`.

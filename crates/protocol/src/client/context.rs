@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rand::Rng;
 use rand_chacha::ChaCha20Rng;
-use stonework_map::{Code, Grant, Group, Position, ServerId, Verified, Volume};
+use stonework_map::{Access, Code, Grant, Group, Position, ServerId, Verified, Volume};
 use stonework_seal::MAX_WIDTH;
 
 use super::roster::{Peer, Roster, SHUN_LIAR};
@@ -79,6 +79,16 @@ impl Context<'_> {
         Positions::all(self.code().width())
     }
 
+    pub fn is_exclusive(&self) -> bool {
+        self.grant.access == Access::Exclusive
+    }
+
+    /// The members whose word that nothing is pending does not count, since a source may hold it in their position.
+    /// Only an exclusive holder relies on that word.
+    pub fn doubled(&self) -> Positions {
+        self.group.sources.iter().filter(|_| self.is_exclusive()).map(|seat| seat.position).collect()
+    }
+
     fn server(&self, member: Position) -> ServerId {
         self.group.members[usize::from(member)].endpoint.server
     }
@@ -134,7 +144,7 @@ impl Context<'_> {
                     self.accuse(from, Offence::Malformed);
                 }
             }
-            Answer::Committed { starts } => finish.take_acknowledgement(from, starts),
+            Answer::Committed { starts, .. } => finish.take_acknowledgement(from, starts),
             Answer::Refused(Refusal::TooFewTags { forged, voided }) => {
                 let convicted = finish.take_refusal(from, forged, voided);
                 convicted.iter().for_each(|giver| self.accuse(giver, Offence::BadTags));

@@ -1,4 +1,5 @@
-//! The way out for a writer whose floor lies beyond the servers' limit on stamps.
+//! The way out for a writer whose floor lies beyond the servers' limit on stamps, and for a write-back that
+//! meets a later version.
 //!
 //! A server takes a stamp one past its committed one, however far ahead that is. So the writer finishes, at every
 //! member, the highest version that each reports. The highest of a correct member can be finished, and is at or above
@@ -9,7 +10,7 @@ use stonework_map::Position;
 use super::context::Context;
 use crate::finish::Finish;
 use crate::wire::{Answer, Ask};
-use crate::{Positions, Run, RunVersion};
+use crate::{Positions, Run, RunVersion, Version};
 
 pub(super) struct Level {
     run: Run,
@@ -39,6 +40,12 @@ impl Level {
             finish.repeat(members);
             context.send_commits(finish, *step);
         }
+    }
+
+    /// Whether m members are at or above some version that is above `base`.
+    pub fn has_passed(&self, base: &Version) -> bool {
+        let is_above = |finish: &Finish| finish.version.versions().all(|(_, version)| version > *base);
+        self.finishes.iter().flatten().any(|(_, finish)| finish.is_complete() && is_above(finish))
     }
 
     pub fn take(&mut self, context: &mut Context, from: Position, step: u32, answer: Answer) {

@@ -10,6 +10,7 @@ mod reports;
 mod roster;
 mod thin;
 mod write;
+mod write_back;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -18,7 +19,9 @@ pub use call::{Call, CallId, Event, Failure, Outcome};
 use context::{Context, INTRODUCTION, Operation, Shared};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use stonework_map::{Endpoint, Grant, Group, GroupId, Pass, PublicKey, ServerId, Signed, Verified, Volume, VolumeId};
+use stonework_map::{
+    Access, Endpoint, Grant, Group, GroupId, Pass, PublicKey, ServerId, Signed, Verified, Volume, VolumeId,
+};
 use stonework_seal::MAX_WIDTH;
 
 use crate::wire::{Answer, Refusal, Request, Response};
@@ -158,9 +161,11 @@ impl Client {
     fn locate(&self, call: &Call) -> Result<(VolumeId, GroupId), Failure> {
         let id = match call {
             Call::Fence { volume, .. } | Call::Scan { volume, .. } => *volume,
-            Call::Read { run } | Call::Write { run, .. } | Call::Trim { run } | Call::Probe { run } => {
-                run.extent().volume
-            }
+            Call::Read { run }
+            | Call::Write { run, .. }
+            | Call::WriteBack { run, .. }
+            | Call::Trim { run }
+            | Call::Probe { run } => run.extent().volume,
         };
         let OpenVolume { volume, grant, .. } = self.volumes.get(&id).ok_or(Failure::Closed)?;
         let bytes = |run: &Run| usize::from(run.count) * volume.block_len();
@@ -176,6 +181,10 @@ impl Client {
             Call::Trim { run } => holder(run).filter(|_| grant.access.may_write()),
             Call::Write { run, data } => holder(run)
                 .filter(|_| grant.access.may_write() && bytes(run) <= Run::MAX_BYTES && bytes(run) == data.len()),
+            Call::WriteBack { run, base, data } => holder(run).filter(|_| {
+                let is_heir = grant.access == Access::Exclusive && base.rank.generation < grant.generation;
+                is_heir && run.count == 1 && bytes(run) == data.len()
+            }),
         };
         let is_usable = |group: &GroupId| self.groups.get(group).is_some_and(|group| group.code == volume.code);
         Ok((id, group.filter(is_usable).ok_or(Failure::Invalid)?))
@@ -388,6 +397,7 @@ fn make_operation(call: Call, context: &mut Context) -> Box<dyn Operation> {
         Call::Fence { .. } => Box::new(fence::Fence::default()),
         Call::Read { run } => Box::new(read::Read::new(context, run)),
         Call::Write { run, data } => Box::new(write::Write::new(context, run, Some(&data))),
+        Call::WriteBack { run, base, data } => Box::new(write_back::WriteBack::new(context, run, base, &data)),
         Call::Trim { run } => Box::new(write::Write::new(context, run, None)),
         Call::Probe { run } => Box::new(thin::Probe::new(context, run)),
         Call::Scan { from, until, .. } => Box::new(thin::Scan::new(context, from, until)),

@@ -78,10 +78,11 @@ impl Candidate {
         }
     }
 
-    fn take_report(&mut self, from: Position, reports: &Reports, slot: u16, quorum: usize) {
+    fn take_report(&mut self, context: &Context, from: Position, reports: &Reports, slot: u16) {
         let (report, version) = (reports.report(slot.into()), self.opened.version);
-        if report.committed.version >= version {
-            self.take_reached(from, &reports.starts, reports.round, quorum);
+        let is_contested = report.contested || report.committed.version.rank.generation > version.rank.generation;
+        if report.committed.version >= version && counts(context, is_contested) {
+            self.take_reached(from, &reports.starts, reports.round, context.code().data());
         }
         if report.committed.version == version {
             self.heard.insert(from);
@@ -171,7 +172,7 @@ impl Pursuits {
                     is_forger = true;
                 }
             }
-            candidates.iter_mut().for_each(|candidate| candidate.take_report(from, reports, slot, code.data()));
+            candidates.iter_mut().for_each(|candidate| candidate.take_report(context, from, reports, slot));
         }
         if is_forger {
             context.accuse(from, Offence::Forgery);
@@ -196,7 +197,9 @@ impl Pursuits {
         let Some(candidate) = self.by_slot.values_mut().flatten().find(is_its_own) else { return };
         let round = candidate.found_round.max(self.retry_round) + 3;
         match &answer {
-            Answer::Committed { starts } => candidate.take_reached(from, starts, round, context.code().data()),
+            Answer::Committed { starts, contested } if counts(context, *contested) => {
+                candidate.take_reached(from, starts, round, context.code().data());
+            }
             // A member that vouches has rebuilt its piece, if it lacked it.
             Answer::Tags { .. } if candidate.block.is_none() => candidate.fetched.remove(from),
             Answer::Refused(Refusal::NotNow) => return,
@@ -226,7 +229,7 @@ impl Pursuits {
             if found.piece_bytes.is_some() {
                 candidate.take_piece(from, piece, fetch.round);
             }
-            if found.reached {
+            if found.reached && counts(context, found.contested) {
                 candidate.take_reached(from, starts, fetch.round, context.code().data());
             }
         }
@@ -314,6 +317,12 @@ impl Pursuits {
         self.last_step = (self.last_step + 1).clamp(Self::FIRST_STEP, u32::MAX - 1);
         self.last_step
     }
+}
+
+/// Whether a member that is at or above a candidate counts. An exclusive holder writes a contested version back before it
+/// tells anyone; any other reader could be left with a value that a write-back then undoes.
+fn counts(context: &Context, is_contested: bool) -> bool {
+    !is_contested || context.is_exclusive()
 }
 
 /// Drops the second of a member's candidates if it has too many, so that a liar cannot crowd out another's.

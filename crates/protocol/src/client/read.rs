@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use stonework_map::{Access, Position};
+use stonework_map::Position;
 use stonework_seal::{Offer, Wanted};
 
 use super::context::{Context, Operation};
@@ -45,10 +45,9 @@ impl Harvest {
         self.open.remove(slot);
         self.open_count -= 1;
         self.rounds = self.rounds.max(rounds);
-        let is_inherited =
-            context.grant.access == Access::Exclusive && version.rank.generation < context.grant.generation;
-        if is_inherited && settled.len() < context.code().data() {
-            self.doubtful.insert(slot, (version, settled));
+        let is_inherited = context.is_exclusive() && version.rank.generation < context.grant.generation;
+        if is_inherited && (settled - context.doubled()).len() < context.code().data() {
+            self.doubtful.insert(slot, (version, settled - context.doubled()));
         }
     }
 }
@@ -101,6 +100,9 @@ impl Read {
         let mut last_vote = None;
         for slot in (0..self.harvest.run.count).filter(|&slot| open.contains(slot)) {
             let Some(vote) = self.ballot.winner(slot.into(), code.data()) else { continue };
+            if vote.is_contested && !context.is_exclusive() {
+                continue;
+            }
             if last_vote.is_none_or(|(_, last): (u16, Vote)| vote.voters.len() < last.voters.len()) {
                 last_vote = Some((slot, vote));
             }
@@ -171,17 +173,20 @@ impl Read {
 
     /// Whether answers still to come could show a doubtful block to be settled, which would spare a write.
     fn awaits_settling(&mut self, context: &Context) -> bool {
-        let (ballot, quorum) = (&self.ballot, context.code().data());
+        if self.harvest.doubtful.is_empty() {
+            return false;
+        }
+        let (ballot, quorum, doubled) = (&self.ballot, context.code().data(), context.doubled());
         self.harvest.doubtful.retain(|&slot, (version, settled)| {
             for (member, reports) in ballot.iter() {
                 let report = reports.report(slot.into());
-                if report.committed.version == *version && !report.unsettled {
+                if report.committed.version == *version && !report.unsettled && !doubled.contains(member) {
                     settled.insert(member);
                 }
             }
             settled.len() < quorum
         });
-        let silent = (context.everyone() - ballot.answered).len();
+        let silent = (context.everyone() - ballot.answered - doubled).len();
         !self.is_impatient && self.harvest.doubtful.values().any(|(_, settled)| settled.len() + silent >= quorum)
     }
 }
@@ -275,8 +280,8 @@ impl Operation for Read {
             return None;
         }
         let Harvest { run, data, doubtful, rounds, .. } = &mut self.harvest;
-        let unsettled = || Box::new(doubtful.keys().map(|slot| run.first.index + slot).collect());
-        let unsettled = (!doubtful.is_empty()).then(unsettled);
+        let block = |slot| run.extent().block(run.first.index + slot);
+        let unsettled = doubtful.iter().map(|(slot, (version, _))| (block(slot), *version)).collect();
         Some(Ok(Outcome::Read { data: std::mem::take(data).into(), unsettled, rounds: *rounds }))
     }
 }

@@ -58,6 +58,8 @@ pub(super) struct Vote {
     pub voters: Positions,
     /// Those of them that hold nothing higher.
     pub settled: Positions,
+    /// Some of them say that a write-back may undo it.
+    pub is_contested: bool,
 }
 
 /// Each member's first answer.
@@ -94,11 +96,13 @@ impl Ballot {
         let mut uncounted = self.answered;
         while uncounted.len() >= quorum {
             let version = self.of(uncounted.iter().next()?).report(slot).committed.version;
-            let mut vote = Vote { version, voters: Positions::default(), settled: Positions::default() };
+            let mut vote =
+                Vote { version, voters: Positions::default(), settled: Positions::default(), is_contested: false };
             for member in uncounted.iter() {
                 let report = self.of(member).report(slot);
                 if report.committed.version == version {
                     vote.voters.insert(member);
+                    vote.is_contested |= report.contested;
                     if !report.unsettled {
                         vote.settled.insert(member);
                     }

@@ -53,11 +53,11 @@ impl Operation for Probe {
             return None;
         }
         let may_wait = answered != context.everyone() && !self.is_impatient;
-        let mut used = BlockSet::default();
+        let (mut used, doubled) = (BlockSet::default(), context.doubled());
         for (slot, index) in self.run.indices().enumerate() {
             // The m must agree on the version too: a trim that only some have committed may yet be passed over.
             let vote = self.ballot.winner(slot, code.data());
-            if vote.is_some_and(|vote| vote.version.is_empty() && vote.settled.len() >= code.data()) {
+            if vote.is_some_and(|vote| vote.version.is_empty() && (vote.settled - doubled).len() >= code.data()) {
                 continue;
             }
             let claims = self.ballot.iter().filter(|(_, it)| !it.report(slot).committed.version.is_empty());
@@ -93,6 +93,13 @@ impl Scan {
     /// Where the member's page stops speaking.
     fn reach(&self, member: Position) -> u32 {
         self.page(member).get(PAGE_ENTRIES - 1).map_or(self.until, |last| last + 1)
+    }
+
+    /// The answer where too few members count to call any extent empty.
+    fn every_extent(&self, context: &Context) -> Outcome {
+        let until = self.until.min(self.from.saturating_add(PAGE_ENTRIES as u32));
+        let extents = (self.from..until).filter(|&index| context.volume.group_of(index) == context.group.id).collect();
+        Outcome::Scanned { extents, until }
     }
 
     fn believed(&self) -> Positions {
@@ -135,13 +142,17 @@ impl Operation for Scan {
 
     fn advance(&mut self, context: &mut Context) -> Option<Result<Outcome, Failure>> {
         let (code, believed) = (context.code(), self.believed());
-        let mut reaches: Vec<u32> = believed.iter().map(|member| self.reach(member)).collect();
+        let may_wait = self.answered != context.everyone() && !self.is_impatient;
+        let counted = believed - context.doubled();
+        if counted.len() < code.data() && believed.len() >= code.data() && !may_wait {
+            return Some(Ok(self.every_extent(context)));
+        }
+        let mut reaches: Vec<u32> = counted.iter().map(|member| self.reach(member)).collect();
         reaches.sort_unstable_by(|left, right| right.cmp(left));
         let until = *reaches.get(code.data() - 1)?;
-        let mut listed: Vec<u32> = believed.iter().flat_map(|member| self.page(member)).copied().collect();
+        let mut listed: Vec<u32> = counted.iter().flat_map(|member| self.page(member)).copied().collect();
         listed.retain(|&index| index < until);
         listed.sort_unstable();
-        let may_wait = self.answered != context.everyone() && !self.is_impatient;
         let mut extents = Vec::new();
         for claims in listed.chunk_by(|left, right| left == right) {
             let speakers = reaches.iter().filter(|&&reach| reach > claims[0]).count();

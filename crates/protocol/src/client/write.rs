@@ -32,13 +32,17 @@ pub(super) struct Write {
 impl Write {
     /// `data` is `None` for a trim.
     pub fn new(context: &mut Context, run: Run, data: Option<&[u8]>) -> Self {
+        let rank = Rank { generation: context.grant.generation, stamp: context.fresh_stamp() };
+        Self::ranked(context, run, data, rank)
+    }
+
+    pub fn ranked(context: &mut Context, run: Run, data: Option<&[u8]>, rank: Rank) -> Self {
         let code = context.code();
         let (digests, pieces) = match data.map(|data| code.seal(context.volume.block_len(), data)) {
             Some(sealed) => (sealed.digests, sealed.pieces.into_iter().map(Bytes::from).collect()),
             None => (vec![SealDigest::EMPTY; run.count.into()], vec![Bytes::new(); code.width()]),
         };
         let secret = context.fresh_secret();
-        let rank = Rank { generation: context.grant.generation, stamp: context.fresh_stamp() };
         Self {
             run,
             pieces,
@@ -54,7 +58,7 @@ impl Write {
         }
     }
 
-    fn prepare(&self, context: &mut Context, members: Positions) {
+    pub fn prepare(&self, context: &mut Context, members: Positions) {
         for member in members.iter() {
             let pieces = self.pieces[usize::from(member)].clone();
             context.send(member, self.attempt, Ask::Prepare { version: self.finish.version.clone(), pieces });
@@ -94,6 +98,22 @@ impl Write {
             _ => {}
         }
         false
+    }
+
+    pub fn is_starved(&self, context: &Context) -> bool {
+        self.full.len() > context.code().faults()
+    }
+
+    /// Round two, which shows the secret.
+    pub fn commit(&mut self, context: &mut Context) -> Option<Result<Outcome, Failure>> {
+        (self.is_shown, self.level) = (true, None);
+        context.send_commits(&mut self.finish, self.attempt);
+        if self.is_complete || !self.finish.is_complete() {
+            return None;
+        }
+        self.is_complete = true;
+        self.pieces = Vec::new();
+        Some(Ok(Outcome::Done))
     }
 }
 
@@ -164,21 +184,14 @@ impl Operation for Write {
 
     fn advance(&mut self, context: &mut Context) -> Option<Result<Outcome, Failure>> {
         if !self.is_shown {
-            if self.full.len() > context.code().faults() {
+            if self.is_starved(context) {
                 return Some(Err(Failure::Full));
             }
             if !self.may_show(context) {
                 return None;
             }
-            (self.is_shown, self.level) = (true, None);
         }
-        context.send_commits(&mut self.finish, self.attempt);
-        if self.is_complete || !self.finish.is_complete() {
-            return None;
-        }
-        self.is_complete = true;
-        self.pieces = Vec::new();
-        Some(Ok(Outcome::Done))
+        self.commit(context)
     }
 
     /// A member that a liar's tag kept from committing can still be sent the tags that came late.

@@ -106,6 +106,12 @@ impl<S: Storage> Member<S> {
             Ask::Prepare { version, .. } if version.rank.generation > volume.generation => {
                 Err(Offence::Trespass.into())
             }
+            // A write-back can hold readers up until its writer has read the block again.
+            Ask::Prepare { version, .. }
+                if version.rank.is_write_back() && !matches!(right, Right::Client(_, Access::Exclusive)) =>
+            {
+                Err(Offence::Trespass.into())
+            }
             Ask::Prepare { version, pieces } => place.prepare(common, to, &volume, &version, &pieces),
             Ask::Commit { version, secret, tags } => place.commit(common, to, &volume, &version, secret, &tags),
             Ask::Vouch { version, secret } => place.vouch(common, to, &volume, version, &secret),

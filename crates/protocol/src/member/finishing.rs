@@ -77,7 +77,7 @@ impl Place {
         let finish = &mut finishing.finish;
         match answer {
             Answer::Tags { term, macs, .. } => _ = finish.take_tags(from, term, macs),
-            Answer::Committed { starts } => finish.take_acknowledgement(from, starts),
+            Answer::Committed { starts, .. } => finish.take_acknowledgement(from, starts),
             Answer::Refused(Refusal::TooFewTags { forged, voided }) => _ = finish.take_refusal(from, forged, voided),
             _ => {}
         }

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use stonework_map::{BlockId, ExtentId, MAX_BLOCKS_IN_EXTENT, PublicKey, VolumeId};
 
 use super::notes::{self, Key, Summary};
-use super::{Counters, Settings};
+use super::{Counters, Settings, promise};
 use crate::storage::{BlockRecord, Damage, Sequence, Storage};
 use crate::{BlockSet, Opened, Run, Time, Version};
 
@@ -334,8 +334,9 @@ impl<S: Storage> Holdings<S> {
 
     pub fn mark_unsettled(&mut self, block: BlockId, version: Version) {
         let record = self.record_or_blank(block);
-        if Some(version) > record.swept {
-            self.set_record(block, &record.committed, Some(version));
+        let mark = Some(promise::merge(record.swept, version, &record.committed.version));
+        if mark != record.swept {
+            self.set_record(block, &record.committed, mark);
         }
     }
 

@@ -10,9 +10,10 @@ use stonework_map::{BlockId, ExtentId, MAX_BLOCKS_IN_EXTENT, Position, Volume};
 
 use super::common::Common;
 use super::place::Place;
+use super::promise;
 use crate::storage::Storage;
 use crate::wire::{Ask, Listing, RequestId};
-use crate::{BlockSet, Offence, Opened, Positions, Rank, Version};
+use crate::{BlockSet, Offence, Opened, Positions, Version};
 
 /// The most mends at a time in one group: for the survey, and in all, counting those that clients wait for.
 const MOST_IN_BACKGROUND: usize = 2;
@@ -260,15 +261,14 @@ impl Place {
             }
         }
         // An old disk may have forgotten that it held a higher version, and handed it on. Unless m peers rule that out,
-        // the block takes over their flag.
+        // the block takes over their flag, and their promise.
         let highest = || mend.first(index).filter_map(|view| view.highest(index));
         if !is_behind || highest().filter(|&version| version <= own).count() >= quorum {
             return true;
         }
-        if has_heard_enough && let Some(version) = highest().max() {
-            // The version may be a liar's, and must not be one that no write ever passes.
-            let rank = Rank { generation: volume.generation, stamp: u64::MAX };
-            common.holdings.mark_unsettled(block, version.min(Version { rank, ..Version::HIGHEST }));
+        let relearn = || promise::relearn(self.code(), &highest().collect::<Vec<_>>(), &own, volume.generation);
+        if let Some(mark) = has_heard_enough.then(relearn).flatten() {
+            common.holdings.mark_unsettled(block, mark);
         }
         has_heard_enough
     }

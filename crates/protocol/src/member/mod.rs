@@ -17,6 +17,7 @@ mod pager;
 mod peers;
 mod place;
 mod progress;
+mod promise;
 mod pull;
 mod serve;
 mod settings;

@@ -87,7 +87,7 @@ impl Place {
                 committed.extend(
                     (record.committed.version != Version::UNWRITTEN).then_some((block.index, record.committed)),
                 );
-                unsettled.extend(holdings.unsettled(block, &record).map(|version| (block.index, version)));
+                unsettled.extend(holdings.mark(block, &record).map(|version| (block.index, version)));
             }
         }
         let lost = self.unknown(common, extent);

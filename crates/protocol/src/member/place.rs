@@ -119,6 +119,9 @@ impl Place {
             self.finishings.clear();
             self.handover = Handover::default();
             self.sweep = None;
+        } else if old.sources.len() != self.group.sources.len() {
+            // A holder that has this record no longer allows for what the sources hold.
+            self.pulls.start_over();
         }
         self.save(common);
         self.greet(common, self.others());

@@ -7,6 +7,7 @@ use stonework_seal::Inconsistent;
 
 use super::common::{Common, ReplyTo};
 use super::place::Place;
+use super::promise::MARK_STAMP;
 use super::pull::Waiter;
 use crate::storage::{BlockRecord, Storage};
 use crate::tag::{Subject, Tag};
@@ -90,6 +91,7 @@ impl Place {
         let is_near = version.rank.stamp <= common.clock.wall_ns.saturating_add(stamp_limit)
             || version.rank <= Rank { stamp: highest.stamp.saturating_add(1), ..highest }
             || self.pulls.is_seconded(version);
+        let is_near = is_near && version.rank.stamp != MARK_STAMP;
         if lacking && !is_near {
             return Err(Denial(Refusal::FarStamp { committed: report }, Some(Offence::FarStamp)));
         }
@@ -199,7 +201,9 @@ impl Place {
             self.pulls.want_soon(version.first.extent);
             self.comparison.hurry(common.settings.compare_every);
         }
-        let answer = Answer::Committed { starts: self.greeting.starts() };
+        let contests = |((block, version), record)| common.holdings.contests(block, &version, record);
+        let contested = version.rank.generation < volume.generation && version.versions().zip(&records).any(contests);
+        let answer = Answer::Committed { starts: self.greeting.starts(), contested };
         common.reply_after(common.holdings.last_change(version.run()), to, answer);
         Ok(())
     }
@@ -251,6 +255,7 @@ impl Place {
             reports.push(Report {
                 committed: record.committed,
                 unsettled,
+                contested: unsettled && holdings.contests(block, &version, &record),
                 piece_bytes: (pieces.len() - before) as u32,
             });
         }
@@ -294,11 +299,13 @@ pub(super) fn fetch<S: Storage>(
     let (mut found, mut pieces, mut rests_on) = (Vec::with_capacity(wanted.len()), Vec::new(), 0);
     let holdings = &mut common.holdings;
     for (block, version) in wanted.iter().map(|(index, version)| (extent.block(*index), version)) {
-        let (committed, before) = (holdings.record(block).map(|record| record.committed.version), pieces.len());
+        let (record, before) = (holdings.record(block), pieces.len());
+        let committed = record.as_ref().map(|record| record.committed.version);
         let is_held = version.is_empty() && committed == Some(*version)
             || holdings.storage.read_piece(block, version, &mut pieces);
         let reached = starts.is_some() && committed >= Some(*version);
-        found.push(Found { piece_bytes: is_held.then_some((pieces.len() - before) as u32), reached });
+        let contested = reached && record.is_some_and(|record| holdings.contests(block, version, &record));
+        found.push(Found { piece_bytes: is_held.then_some((pieces.len() - before) as u32), reached, contested });
         rests_on = holdings.last_change(Run { first: block, count: 1 }).max(rests_on);
     }
     common.reply_after(

@@ -60,8 +60,8 @@ fn exchanges(stamp: u8) -> Vec<(&'static str, Ask, Answer)> {
     let (starts, piece_bytes, extent) = (|| Starts(vec![3; 6]), piece().len() as u32, BLOCK.extent);
     let notice = Notice { term: TERM, proof: [1; 64] };
     let tags = Answer::Tags { term: TERM, macs: vec![[0; 16]; 6], committed: Some(rank) };
-    let reports = vec![Report { committed: opened, unsettled: false, piece_bytes }];
-    let found = vec![Found { piece_bytes: Some(piece_bytes), reached: true }];
+    let reports = vec![Report { committed: opened, unsettled: false, contested: false, piece_bytes }];
+    let found = vec![Found { piece_bytes: Some(piece_bytes), reached: true, contested: false }];
     let entries = vec![SurveyEntry::Extent { extent, digest: Some([stamp; 32]), unsettled: false }];
     let listing =
         Listing { volume: None, lost: BlockSet::default(), committed: vec![(0, opened)], unsettled: Vec::new() };
@@ -73,7 +73,7 @@ fn exchanges(stamp: u8) -> Vec<(&'static str, Ask, Answer)> {
         (
             "commit",
             Ask::Commit { version: version(), secret, tags: Vec::new() },
-            Answer::Committed { starts: starts() },
+            Answer::Committed { starts: starts(), contested: false },
         ),
         ("vouch", Ask::Vouch { version: version(), secret }, tags),
         ("read", read, Answer::Reports { starts: starts(), reports, pieces: piece() }),

@@ -3,7 +3,6 @@
 use stonework_lab_history::{Action, Record, Value, check};
 
 use super::{Deed, Ledger, Violation};
-use crate::marks::Mark;
 use crate::plan::{BLOCK_BYTES, offset_of};
 use crate::world::World;
 
@@ -23,19 +22,6 @@ fn first_violation<'a>(deeds: impl IntoIterator<Item = &'a Deed>) -> Option<ston
 }
 
 impl Ledger {
-    /// Whether `read` saw an unacknowledged write of a deposed host, before a later holder had written the block back.
-    ///
-    /// Writing back is a write, which no caller asked for: to an onlooker the block goes from A to B, and to A again.
-    fn may_precede_write_back(&self, read: &Deed) -> bool {
-        let Action::Read(value) = read.action else { return false };
-        let attempts = self.deeds.iter().filter(|it| it.block == read.block && it.action == Action::Attempt(value));
-        let mut writes_back = self.writes_back.iter().filter(|(block, ..)| *block == read.block);
-        !read.is_exclusive
-            && writes_back.any(|&(_, generation, ended)| {
-                read.invoked < ended && attempts.clone().any(|attempt| attempt.generation < generation)
-            })
-    }
-
     /// The holder's own calls, after a write of the first value that it inherited in each half of each block.
     fn view_of(&self, holder: usize) -> Vec<Deed> {
         let mut view: Vec<Deed> = self.deeds.iter().filter(|deed| deed.host == holder).cloned().collect();
@@ -63,11 +49,8 @@ impl World {
         if let Some(violation) = holders.into_iter().find_map(|holder| first_violation(&ledger.view_of(holder))) {
             return self.fail(Violation::ChangedUnderHolder(violation));
         }
-        if first_violation(&ledger.deeds).is_some() {
-            match first_violation(ledger.deeds.iter().filter(|deed| !ledger.may_precede_write_back(deed))) {
-                Some(violation) => self.fail(Violation::History(violation)),
-                None => self.marks.note(Mark::OverwrittenAfterRead),
-            }
+        if let Some(violation) = first_violation(&ledger.deeds) {
+            self.fail(Violation::History(violation));
         }
     }
 }

@@ -81,7 +81,6 @@ pub struct Deed {
     pub halves: Range<u8>,
     pub host: usize,
     pub is_exclusive: bool,
-    pub generation: Generation,
     /// In the ledger's ticks.
     pub invoked: u64,
     pub ended: u64,
@@ -94,8 +93,6 @@ pub struct Ledger {
     ticks: u64,
     last_number: u64,
     pub deeds: Vec<Deed>,
-    /// The calls in which a holder may have written what it had read: the block, the generation and the end.
-    pub writes_back: Vec<(BlockId, Generation, u64)>,
     /// Generations below this one are fenced.
     pub fence: Generation,
     /// The numbers of writes whose hosts crashed, and of those that lied.

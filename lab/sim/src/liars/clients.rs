@@ -15,6 +15,10 @@ impl Lie<'_> {
         Starts(self.group.members.iter().map(|it| if it.position == self.position { own } else { others }).collect())
     }
 
+    pub(super) fn contests(&mut self) -> bool {
+        self.chance(|temper| temper.odd_terms)
+    }
+
     pub(super) fn tags(&mut self, version: &RunVersion) -> Answer {
         let term = if self.chance(|temper| temper.odd_terms) { Term::default() } else { LAST_TERM };
         let good = if self.chance(|temper| temper.spoiled_tags) { self.dice.pick(&[0.0, 0.3, 0.7]) } else { 1.0 };
@@ -34,7 +38,7 @@ impl Lie<'_> {
             let committed = self.tale(block);
             let piece = with_pieces.then(|| self.piece(&committed.version)).flatten().unwrap_or_default();
             let unsettled = self.world.plan.blocks.contains(&block) && self.dice.chance(0.1);
-            reports.push(Report { committed, unsettled, piece_bytes: piece.len() as u32 });
+            reports.push(Report { committed, unsettled, contested: self.contests(), piece_bytes: piece.len() as u32 });
             pieces.extend_from_slice(&piece);
         }
         Answer::Reports { starts: self.starts(), reports, pieces: pieces.into() }
@@ -44,7 +48,11 @@ impl Lie<'_> {
         let (mut found, mut pieces) = (Vec::new(), Vec::new());
         for (_, version) in wanted {
             let piece = self.piece(version);
-            found.push(Found { piece_bytes: piece.as_ref().map(|it| it.len() as u32), reached: self.dice.chance(0.9) });
+            found.push(Found {
+                piece_bytes: piece.as_ref().map(|it| it.len() as u32),
+                reached: self.dice.chance(0.9),
+                contested: self.contests(),
+            });
             pieces.extend_from_slice(&piece.unwrap_or_default());
         }
         Answer::Fetched { starts: self.starts(), found, pieces: pieces.into() }

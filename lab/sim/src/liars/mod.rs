@@ -37,6 +37,8 @@ enum Tale {
     Seconded,
     /// The lowest that any correct member has.
     Lagging,
+    /// The highest that any correct member has.
+    Highest,
     /// An attempt whose secret it does not know.
     Unopened,
     /// Contents of its own, under a secret of its own.
@@ -130,6 +132,10 @@ impl Liars {
         };
     }
 
+    pub fn second_the_newest(&mut self) {
+        self.temper.tales = vec![Tale::Highest];
+    }
+
     pub fn withhold_pieces(&mut self) {
         self.temper.withheld_pieces = 1.0;
     }
@@ -193,7 +199,7 @@ impl Lie<'_> {
         match ask {
             Ask::Show(_) => Answer::Shown,
             Ask::Prepare { version, .. } | Ask::Vouch { version, .. } => self.tags(&version),
-            Ask::Commit { .. } => Answer::Committed { starts: self.starts() },
+            Ask::Commit { .. } => Answer::Committed { starts: self.starts(), contested: self.contests() },
             Ask::Read { run, with_pieces } => self.reports(run, with_pieces),
             Ask::Fetch { wanted, .. } => self.fetched(&wanted),
             Ask::Scan { from, until, .. } => self.scanned(from, until),
@@ -223,6 +229,9 @@ impl Lie<'_> {
             }
             Tale::Lagging => {
                 opened(world.correct_members().into_iter().filter_map(|server| world.holding(server, block).0).min())
+            }
+            Tale::Highest => {
+                opened(world.correct_members().into_iter().filter_map(|server| world.holding(server, block).0).max())
             }
             Tale::Unopened => {
                 let versions: Vec<_> = world.lore.versions(block).filter(|it| !world.lore.is_open(it)).collect();
@@ -307,7 +316,7 @@ fn mangle(answer: &mut Answer, dice: &mut Dice) {
     }
     match answer {
         Answer::Tags { macs, .. } => resize(macs, dice),
-        Answer::Committed { starts } => resize(&mut starts.0, dice),
+        Answer::Committed { starts, .. } => resize(&mut starts.0, dice),
         Answer::Reports { pieces, .. } | Answer::Fetched { pieces, .. } if dice.chance(0.5) => pieces.truncate(7),
         Answer::Reports { reports, .. } => resize(reports, dice),
         Answer::Fetched { found, .. } => resize(found, dice),

@@ -92,8 +92,8 @@ impl World {
             let oldest_call = self.hosts.iter().filter_map(Host::oldest_call).min();
             let (invoked, action) =
                 (oldest_call.unwrap_or(self.ledger.tick()), Action::Attempt(Value::Written(number)));
-            let (halves, host, generation) = (0..2, usize::MAX, grant.generation);
-            let deed = Deed { block, halves, host, is_exclusive: false, generation, invoked, ended: NEVER, action };
+            let (halves, host) = (0..2, usize::MAX);
+            let deed = Deed { block, halves, host, is_exclusive: false, invoked, ended: NEVER, action };
             self.ledger.deeds.push(deed);
         }
         (version, number)

@@ -137,7 +137,12 @@ fn a_liar_cannot_bury_a_read_under_candidates() {
             Ask::Fetch { .. } if request.grant.is_some() => counted.set(counted.get() + 1),
             _ => return Vec::new(),
         }
-        let reports = vec![Report { committed: invented(rank, counted.get()), unsettled: false, piece_bytes: 0 }];
+        let reports = vec![Report {
+            committed: invented(rank, counted.get()),
+            unsettled: false,
+            contested: false,
+            piece_bytes: 0,
+        }];
         let answer = Answer::Reports { starts: Starts(vec![0; 6]), reports, pieces: Bytes::new() };
         Vec::from_iter(read.map(|id| (id, answer)))
     });

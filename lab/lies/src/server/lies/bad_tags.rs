@@ -21,7 +21,7 @@ impl Lie for BadTags {
     fn answer(&mut self, scene: &mut Scene, _request: &Request, answer: &mut Answer) {
         match answer {
             Answer::Tags { macs, .. } => macs.iter_mut().for_each(|mac| mac[0] ^= u8::from(scene.rng.random::<bool>())),
-            Answer::Committed { starts } => {
+            Answer::Committed { starts, .. } => {
                 let forged = Positions::all(starts.0.len());
                 *answer = Answer::Refused(Refusal::TooFewTags { forged, voided: Positions::default() });
             }

@@ -30,19 +30,24 @@ impl Invent {
     fn invent_for_client(&mut self, scene: &mut Scene, request: &Request, answer: &mut Answer) {
         match (&request.ask, answer) {
             (_, Answer::Tags { committed, .. }) => *committed = Some(higher(scene, committed.unwrap_or_default())),
-            (_, Answer::Committed { starts }) => void_others(scene, starts),
+            (_, Answer::Committed { starts, .. }) => void_others(scene, starts),
             (&Ask::Read { run, with_pieces }, Answer::Reports { starts, reports, pieces }) => {
                 let (digest, piece) = self.contents(scene, request, run.extent());
                 let piece = if with_pieces { piece } else { &[] };
                 let highest = reports.iter().map(|report| report.committed.version.rank).max();
                 let committed = version_above(scene, highest.unwrap_or_default(), digest);
-                reports.fill(Report { committed, unsettled: scene.rng.random(), piece_bytes: piece.len() as u32 });
+                reports.fill(Report {
+                    committed,
+                    unsettled: scene.rng.random(),
+                    contested: scene.rng.random(),
+                    piece_bytes: piece.len() as u32,
+                });
                 *pieces = piece.repeat(reports.len()).into();
                 void_others(scene, starts);
             }
             (Ask::Fetch { extent, .. }, Answer::Fetched { found, pieces, .. }) => {
                 let (_, piece) = self.contents(scene, request, *extent);
-                found.fill(Found { piece_bytes: Some(piece.len() as u32), reached: true });
+                found.fill(Found { piece_bytes: Some(piece.len() as u32), reached: true, contested: false });
                 *pieces = piece.repeat(found.len()).into();
             }
             (&Ask::Scan { from, until, .. }, Answer::Scanned { extents, .. }) => {

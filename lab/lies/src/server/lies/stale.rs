@@ -46,7 +46,7 @@ impl Stale {
             let (committed, piece) =
                 self.past.get(&block).map_or((report.committed, &present), |past| (past.0, &past.1));
             let piece: &[u8] = if with_pieces { piece } else { &[] };
-            *report = Report { committed, unsettled: false, piece_bytes: piece.len() as u32 };
+            *report = Report { committed, unsettled: false, contested: false, piece_bytes: piece.len() as u32 };
             served.extend_from_slice(piece);
         }
         *pieces = served.into();
@@ -91,7 +91,7 @@ impl Lie for Stale {
             (_, Answer::Reports { reports, pieces, .. }) => self.rewind_reports(request, reports, pieces),
             (_, Answer::Fetched { starts, found, pieces }) => {
                 rewind_starts(starts);
-                found.fill(Found { piece_bytes: None, reached: false });
+                found.fill(Found { piece_bytes: None, reached: false, contested: false });
                 pieces.clear();
             }
             (_, Answer::Scanned { extents, .. }) => extents.truncate(extents.len() / 2),

@@ -16,11 +16,16 @@ impl Lie for Zeros {
         match answer {
             Answer::Tags { committed, .. } => *committed = Some(Rank::default()),
             Answer::Reports { reports, pieces, .. } => {
-                reports.fill(Report { committed: Opened::UNWRITTEN, unsettled: false, piece_bytes: 0 });
+                reports.fill(Report {
+                    committed: Opened::UNWRITTEN,
+                    unsettled: false,
+                    contested: false,
+                    piece_bytes: 0,
+                });
                 pieces.clear();
             }
             Answer::Fetched { found, pieces, .. } => {
-                found.fill(Found { piece_bytes: None, reached: false });
+                found.fill(Found { piece_bytes: None, reached: false, contested: false });
                 pieces.clear();
             }
             Answer::Scanned { extents, .. } => extents.clear(),
