@@ -148,11 +148,6 @@ const OF_WRITES: &[Mutant] = &[
     mutant("tags_do_not_cancel_sweep", 409, &[(HOLDINGS, "pending.sweep) = (now, «None»)", "pending.sweep")]),
     mutant("sweep_ignores_commits", 110, &[(SWEEP, "all_have_answered && «committers.peek().is_none()»", "true")]),
     mutant("probe_ignores_flags", 409, &[(THIN, "«(vote.settled - doubled).len() >= code.data()»", "true")]),
-    mutant(
-        "read_takes_no_lock",
-        212,
-        &[(TASK, "Step::Probe(run)) => Some((«run», Mode::Shared))", "Run { count: 0, first: run.extent().block(0) }")],
-    ),
     mutant("patch_takes_no_lock", 28, &[(TASK, "Some((single(block), «Mode::Exclusive»))", "Mode::Shared")]),
 ];
 

@@ -17,7 +17,7 @@ const SHARDS: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Mode {
-    /// For reading, and for replacing whole blocks: the protocol orders those by itself.
+    /// For replacing whole blocks: the protocol orders those by itself.
     Shared,
     /// For a write that depends on a read.
     Exclusive,

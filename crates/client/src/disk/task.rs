@@ -94,9 +94,7 @@ impl Work {
             Self::Write { run, .. } | Self::Search(Step::Trim(run)) => Some((run, Mode::Shared)),
             Self::Patch { block, .. } => Some((single(block), Mode::Exclusive)),
             Self::Read(Reading { run, is_settling: true, .. }) => Some((run, Mode::Exclusive)),
-            // Or it could report a dead holder's write that has just surfaced, while another task undoes that write.
-            Self::Read(Reading { run, .. }) | Self::Search(Step::Probe(run)) => Some((run, Mode::Shared)),
-            Self::Search(Step::Scan { .. }) => None,
+            Self::Read(_) | Self::Search(Step::Probe(_) | Step::Scan { .. }) => None,
         }
     }
 
@@ -208,8 +206,7 @@ impl Disks {
                 } else if std::mem::replace(&mut reading.is_settling, true) {
                     self.write_back(id, run, &data, &unsettled);
                 } else {
-                    // With a shared lock, the write-back would race with writes of our own.
-                    disk.attachment.locks().release(run, &self.mailbox, id);
+                    // Without the lock, the write-back would race with others, and with writes of our own.
                     self.admitted(id);
                 }
             }

@@ -1,11 +1,9 @@
 //! Who may do what.
 
 use stonework_lab_sim::Mark;
-use stonework_lab_sim::story::{Access, Error, Flaws, Group, Kind};
+use stonework_lab_sim::story::{Access, Error, Group};
 use stonework_protocol::wire::{Answer, Ask, Refusal};
 use stonework_protocol::{Offence, Run};
-
-use crate::SECOND;
 
 const INVALID: Answer = Answer::Refused(Refusal::Invalid);
 
@@ -87,21 +85,4 @@ fn a_holder_writes_back_a_block_that_a_dead_writer_left_unsettled() {
     assert_eq!(group.read_as(holder), old);
     assert!(group.count(Mark::Settled) > 0);
     assert_eq!(group.committed(0).unwrap().rank.generation.0, 2);
-}
-
-#[test]
-fn a_holder_is_not_shown_a_dead_write_that_its_own_write_back_undoes() {
-    let mut group = Group::new("4+2");
-    let old = group.write();
-    let (dead, _) = group.lying_write(group.rank_in(1), Flaws::default());
-    let (holder, reader) = (group.attach(Access::Exclusive), group.visitor(Access::ReadOnly));
-    group.lose(|message| message.kind == Kind::Prepare);
-    group.begin_read(holder);
-    group.wait(SECOND / 10);
-    (0..6).for_each(|server| _ = group.commit_as(&reader, &dead, server));
-    group.begin_read(holder);
-    group.wait(SECOND / 10);
-    group.heal();
-    group.end(holder).unwrap();
-    assert_eq!(group.read_as(holder), old);
 }

@@ -85,6 +85,21 @@ fn a_reader_is_not_shown_a_dead_write_that_a_write_back_will_undo() {
 }
 
 #[test]
+fn a_holder_is_not_shown_a_dead_write_that_its_own_write_back_undoes() {
+    for kind in [Kind::Prepare, Kind::Commit] {
+        let mut race = Race::new(kind);
+        race.surface_at(0..6);
+        let Race { mut group, holder, old, dead, .. } = race;
+        group.begin_read(holder);
+        group.wait(SECOND / 10);
+        group.heal();
+        group.end(holder).unwrap();
+        // The checks hold the two earlier reads to the same value.
+        assert_eq!(group.read_as(holder), if kind == Kind::Prepare { dead } else { old });
+    }
+}
+
+#[test]
 fn a_holder_that_dies_in_a_write_back_or_a_write_holds_up_no_reader_of_what_it_inherited() {
     let Race { mut group, holder, old, .. } = Race::new(Kind::Commit);
     group.crash(holder);
