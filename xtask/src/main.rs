@@ -1,5 +1,6 @@
 //! `cargo xtask`: every chore.
 
+mod bench;
 mod mutants;
 mod packages;
 
@@ -20,6 +21,13 @@ enum Task {
     },
     /// Check formatting, clippy's lints and the documentation's links
     Lint,
+    /// Measure every target, and make the tables and plots of docs/PERFORMANCE.md. It takes about 20 minutes
+    #[command(disable_help_flag = true)]
+    Bench {
+        /// For `stonework-lab performance`; see --help
+        #[arg(allow_hyphen_values = true)]
+        arguments: Vec<String>,
+    },
     /// Take each rule out of a copy of the protocol, and see that the simulator notices
     Mutants {
         /// Only these mutants
@@ -74,6 +82,7 @@ fn main() -> ExitCode {
     let done = match Task::parse() {
         Task::Test { filter } => test(filter),
         Task::Lint => lint(),
+        Task::Bench { arguments } => bench::run(&arguments),
         Task::Mutants { names, sample } => mutants::run(&names, sample),
     };
     done.inspect_err(|error| eprintln!("error: {error:#}")).map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)

@@ -1,4 +1,4 @@
-//! The programs that the tests run, and the Debian packages that hold them.
+//! The programs that the tests and the benchmarks run, and the Debian packages that hold them.
 
 use std::process::Command;
 
@@ -15,17 +15,35 @@ const PROGRAMS: [(&str, &str); 8] = [
     ("qemu-io", "qemu-utils"),
 ];
 
+/// What `lab/peers/peer` needs beside those. QEMU's driver for RBD is no program, and goes by Ceph's.
+const PEERS: [(&str, &str); 6] = [
+    ("ceph-mgr", "ceph-mgr"),
+    ("ceph-mon", "ceph-mon"),
+    ("ceph-osd", "ceph-osd"),
+    ("jq", "jq"),
+    ("rbd", "ceph-common"),
+    ("rbd", "qemu-block-extra"),
+];
+
 pub fn install_missing() -> Result<()> {
+    install(&PROGRAMS)
+}
+
+pub fn install_missing_peers() -> Result<()> {
+    install(&[&PROGRAMS[..], &PEERS].concat())
+}
+
+fn install(programs: &[(&str, &str)]) -> Result<()> {
     let path = std::env::var_os("PATH").unwrap_or_default();
     let is_missing = |program: &str| !std::env::split_paths(&path).any(|folder| folder.join(program).is_file());
-    let mut packages: Vec<_> = PROGRAMS.iter().filter(|(program, _)| is_missing(program)).map(|pair| pair.1).collect();
+    let mut packages: Vec<_> = programs.iter().filter(|(program, _)| is_missing(program)).map(|pair| pair.1).collect();
     packages.dedup();
     if packages.is_empty() {
         return Ok(());
     }
     crate::run(apt_get().arg("update"))
         .and_then(|()| crate::run(apt_get().args(["install", "--yes", "--no-install-recommends"]).args(&packages)))
-        .with_context(|| format!("the tests need these packages, which could not be installed: {}", packages.join(" ")))
+        .with_context(|| format!("these packages are needed, and could not be installed: {}", packages.join(" ")))
 }
 
 fn apt_get() -> Command {

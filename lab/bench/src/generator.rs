@@ -15,13 +15,15 @@ use crate::{Arguments, MEBIBYTE};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 
-pub(crate) struct Generator {
+/// Checked load on some volumes. It remembers what it has written, from one step to the next.
+pub struct Generator {
     workers: Vec<Worker>,
     pids: Vec<u32>,
 }
 
 impl Generator {
-    pub(crate) fn connect(uris: &[Uri], pids: Vec<u32>, arguments: &Arguments) -> Result<Self> {
+    /// Connects as `arguments` say. The CPU time of `pids` is charged.
+    pub fn connect(uris: &[Uri], pids: Vec<u32>, arguments: &Arguments) -> Result<Self> {
         let each = u64::from(arguments.connections);
         let total = uris.len() * each as usize;
         let mut hands: Vec<Vec<Connection>> = (0..total.min(arguments.threads.into())).map(|_| Vec::new()).collect();
@@ -60,7 +62,13 @@ impl Generator {
         Ok(Self { workers: workers.collect::<Result<_>>()?, pids })
     }
 
-    pub(crate) fn run(&mut self, step: Step) -> Result<Measurement> {
+    /// Charges these processes from now on.
+    pub fn charge(&mut self, pids: Vec<u32>) {
+        self.pids = pids;
+    }
+
+    /// Runs a step, and waits for every reply.
+    pub fn run(&mut self, step: Step) -> Result<Measurement> {
         let own = [std::process::id()];
         let (cpu_before, own_before) = (cpu_seconds(&self.pids)?, cpu_seconds(&own)?);
         let offered_iops = if let Pace::Open(rate) = step.pace { Some(rate) } else { None };

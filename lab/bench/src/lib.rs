@@ -18,10 +18,10 @@ use anyhow::{Result, ensure};
 use stonework_control::Size;
 use stonework_lab_nbd::Uri;
 
-use generator::Generator;
+pub use generator::Generator;
 pub use load::Pattern;
-pub use report::{Latency, Measurement, Report};
-use worker::{Pace, Step, Until};
+pub use report::{Latency, Measurement, Report, cpu_seconds};
+pub use worker::{Pace, Step, Until};
 
 const MEBIBYTE: u64 = 1 << 20;
 const LOWEST_RATE: f64 = 50.0;
@@ -162,7 +162,7 @@ pub fn measure(arguments: &Arguments) -> Result<Report> {
 
 /// Doubles the rate until two steps in a row fail, since one hiccup can fail a step at any rate, and then bisects.
 /// `step` tells whether a rate was within the bounds, and whether it overloaded the server.
-fn search(start_rate: f64, mut step: impl FnMut(f64) -> Result<(bool, bool)>) -> Result<()> {
+pub fn search(start_rate: f64, mut step: impl FnMut(f64) -> Result<(bool, bool)>) -> Result<()> {
     let (mut rate, mut passed, mut failures) = (start_rate, None, 0);
     while failures < 2 {
         match step(rate)? {

@@ -49,7 +49,7 @@ impl Tally {
 }
 
 /// The CPU time, in user and kernel mode, that these processes have used so far.
-pub(crate) fn cpu_seconds(pids: &[u32]) -> Result<f64> {
+pub fn cpu_seconds(pids: &[u32]) -> Result<f64> {
     let mut total = 0.0;
     for &pid in pids {
         let (mut clock, mut used) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
@@ -69,15 +69,25 @@ pub(crate) fn cpu_seconds(pids: &[u32]) -> Result<f64> {
 pub struct Latency {
     pub count: u64,
     pub p50_us: f64,
+    pub p90_us: f64,
     pub p99_us: f64,
     pub p999_us: f64,
+    pub p9999_us: f64,
     pub max_us: f64,
 }
 
 impl Latency {
     fn of(nanoseconds: &Histogram<u64>) -> Self {
         let at = |quantile| nanoseconds.value_at_quantile(quantile) as f64 / 1e3;
-        Self { count: nanoseconds.len(), p50_us: at(0.5), p99_us: at(0.99), p999_us: at(0.999), max_us: at(1.0) }
+        Self {
+            count: nanoseconds.len(),
+            p50_us: at(0.5),
+            p90_us: at(0.9),
+            p99_us: at(0.99),
+            p999_us: at(0.999),
+            p9999_us: at(0.9999),
+            max_us: at(1.0),
+        }
     }
 }
 

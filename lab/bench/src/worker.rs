@@ -26,23 +26,30 @@ const LONGEST_WAIT_NS: u64 = 100_000_000;
 
 /// One stretch of load.
 #[derive(Clone, Copy)]
-pub(crate) struct Step {
+pub struct Step {
+    /// The kind of requests.
     pub pattern: Pattern,
+    /// The size of each, for the patterns that have one.
     pub size_bytes: u32,
+    /// When they are sent.
     pub pace: Pace,
+    /// When it ends.
     pub until: Until,
 }
 
+/// An open or a closed loop.
 #[derive(Clone, Copy)]
-pub(crate) enum Pace {
+pub enum Pace {
     /// I/Os a second, over all connections.
     Open(f64),
     /// Requests in flight on each connection.
     Closed(usize),
 }
 
+/// The end of a step.
 #[derive(Clone, Copy)]
-pub(crate) enum Until {
+pub enum Until {
+    /// This much time has passed.
     Elapsed(Duration),
     /// Each connection has moved this many times its share of its volume.
     Passes(u64),

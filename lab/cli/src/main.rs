@@ -27,6 +27,7 @@ enum Command {
     #[command(hide = true)]
     HotWorker(hot::WorkerArguments),
     Sim(stonework_lab_sim::Arguments),
+    Performance(stonework_lab_performance::Arguments),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -42,6 +43,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Hot(arguments) => hot::run(&arguments),
         Command::HotWorker(arguments) => hot::run_worker(&arguments),
         Command::Sim(arguments) => stonework_lab_sim::run(&arguments),
+        Command::Performance(arguments) => stonework_lab_performance::run(&arguments),
     }
 }
 

@@ -1,0 +1,109 @@
+//! Runs the rows one by one, each in a process of its own, so that none can hang the rest or fill the disk.
+
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process_group};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+
+use crate::record::Record;
+use crate::rows::{BASELINE, ROWS, Row};
+use crate::subject::{self, Peer};
+use crate::{Arguments, machine};
+
+const ROW_PATIENCE: Duration = Duration::from_secs(480);
+const MOST_DISK_BYTES: u64 = 25_000_000_000;
+const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Returns the rows that failed.
+pub(crate) fn measure_all(arguments: &Arguments) -> Result<Vec<&'static str>> {
+    let interrupted = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM, SIGHUP] {
+        signal_hook::flag::register(signal, interrupted.clone())?;
+    }
+    let is_chosen = |row: &&Row| match &arguments.only[..] {
+        [] => row.name != BASELINE || arguments.baseline.is_some(),
+        only => only.iter().any(|name| name == row.name),
+    };
+    let (rows, mut failed): (Vec<_>, _) = (ROWS.iter().filter(is_chosen).collect(), Vec::new());
+    fs::create_dir_all(&arguments.dir)?;
+    let _lock = lock(&arguments.dir)?;
+    clear(arguments, None);
+    for (index, row) in rows.iter().enumerate() {
+        eprintln!("== {} ({} of {})", row.name, index + 1, rows.len());
+        let outcome = measure(arguments, row, &interrupted);
+        let stop = interrupted.load(Ordering::Relaxed);
+        // A peer that a row failed with is not trusted with the next.
+        clear(arguments, rows.get(index + 1).filter(|_| outcome.is_ok() && !stop).and_then(|next| next.peer));
+        if let Err(error) = outcome {
+            eprintln!("== {} FAILED: {error:#}", row.name);
+            failed.push(row.name);
+        }
+        ensure!(!stop, "interrupted\nhint: the rows that are done are kept, and --only measures the others");
+    }
+    Ok(failed)
+}
+
+fn lock(directory: &Path) -> Result<fs::File> {
+    let file = fs::File::open(directory)?;
+    file.try_lock().with_context(|| format!("another benchmark is using {}", directory.display()))?;
+    Ok(file)
+}
+
+fn measure(arguments: &Arguments, row: &Row, interrupted: &AtomicBool) -> Result<()> {
+    let (folder, started) = (arguments.records(), Instant::now());
+    Record { machine: machine::describe(arguments), commit: machine::commit(), ..Record::default() }
+        .save(&folder, row.name)?;
+    let mut command = Command::new(if arguments.cores.is_some() { "taskset" } else { "env" });
+    command.args(arguments.cores.iter().flat_map(|cores| ["--cpu-list", cores]));
+    command.arg(std::env::current_exe()?).args(std::env::args_os().skip(1)).args(["--row", row.name]);
+    let mut child = command.process_group(0).spawn().context("cannot start the row's process")?;
+    let mut most_disk_bytes = 0;
+    let outcome = watch(&mut child, &arguments.scratch(), &mut most_disk_bytes, interrupted);
+    if child.try_wait()?.is_none() {
+        // The group holds whatever it was waiting for, such as a peer's script.
+        kill_process_group(Pid::from_child(&child), Signal::KILL)?;
+        child.wait()?;
+    }
+
+    let mut record = Record::load(&folder, row.name)?;
+    (record.seconds, record.most_disk_bytes) = (started.elapsed().as_secs_f64().round(), most_disk_bytes);
+    record.error = record.error.or(outcome.as_ref().err().map(|error| format!("{error:#}")));
+    record.save(&folder, row.name)?;
+    eprintln!("== {} took {} s and {:.1} GB", row.name, record.seconds, most_disk_bytes as f64 / 1e9);
+    outcome
+}
+
+fn watch(child: &mut Child, scratch: &Path, most_disk_bytes: &mut u64, interrupted: &AtomicBool) -> Result<()> {
+    let started = Instant::now();
+    loop {
+        if let Some(status) = child.try_wait()? {
+            ensure!(status.success(), "its process ended with {status}");
+            return Ok(());
+        }
+        *most_disk_bytes = machine::disk_bytes(scratch).max(*most_disk_bytes);
+        ensure!(*most_disk_bytes < MOST_DISK_BYTES, "its data grew to {} GB", MOST_DISK_BYTES / 1_000_000_000);
+        ensure!(started.elapsed() < ROW_PATIENCE, "it had not ended after {} s", ROW_PATIENCE.as_secs());
+        ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
+        std::thread::sleep(WATCH_INTERVAL);
+    }
+}
+
+/// Ends every daemon but those of `kept`, and deletes their data.
+fn clear(arguments: &Arguments, kept: Option<Peer>) {
+    for scratch in [arguments.scratch(), arguments.scratch_in_memory()] {
+        for entry in fs::read_dir(&scratch).into_iter().flatten().flatten() {
+            if kept.is_none_or(|peer| entry.file_name() != peer.name()) {
+                subject::remove(&entry.path());
+            }
+        }
+        // This fails, as it should, while a peer is kept.
+        let _ = fs::remove_dir(scratch);
+    }
+}
