@@ -2,7 +2,7 @@
 //!
 //!     cargo run --release -p stonework-seal --example speed
 
-use std::{hint::black_box, time::Instant};
+use std::{hint::black_box, ops::Range, time::Instant};
 
 use rand::Rng;
 use stonework_seal::{Code, Offer, Sealed, Wanted};
@@ -18,11 +18,20 @@ fn measure_ns(blocks: usize, mut call: impl FnMut()) -> f64 {
     (0..100).map(trial).fold(f64::INFINITY, f64::min)
 }
 
-fn offers(sealed: &Sealed, positions: std::ops::Range<usize>) -> Vec<Vec<Offer<'_>>> {
-    let piece_len = sealed.pieces[0].len() / sealed.digests.len();
-    let offer =
-        |block, at: usize| Offer { position: at as u8, piece: &sealed.pieces[at][block * piece_len..][..piece_len] };
-    (0..sealed.digests.len()).map(|block| positions.clone().map(|at| offer(block, at)).collect()).collect()
+/// For each block, what each server keeps. Those at `liars` spoil all but the first byte.
+fn kept(code: Code, sealed: &Sealed, liars: Range<usize>) -> Vec<Vec<Vec<u8>>> {
+    let whole_len = sealed.pieces[0].len() / sealed.digests.len();
+    let keep = |block: usize, at: usize| {
+        let mut piece = code.cut(at as u8, &sealed.pieces[at][block * whole_len..][..whole_len], <[u8]>::to_vec);
+        piece[1..].iter_mut().for_each(|byte| *byte ^= u8::from(liars.contains(&at)));
+        piece
+    };
+    (0..sealed.digests.len()).map(|block| (0..code.width()).map(|at| keep(block, at)).collect()).collect()
+}
+
+fn offers(kept: &[Vec<Vec<u8>>], positions: Range<usize>) -> Vec<Vec<Offer<'_>>> {
+    let offers = kept.iter().map(|pieces| positions.clone().map(|at| Offer { position: at as u8, piece: &pieces[at] }));
+    offers.map(Iterator::collect).collect()
 }
 
 fn print_row(code: Code, block_len: usize, count: usize) {
@@ -33,15 +42,20 @@ fn print_row(code: Code, block_len: usize, count: usize) {
     let mut row = vec![
         measure_ns(count, || drop(black_box(code.seal(block_len, &blocks)))),
         measure_ns(count, || code.check(block_len, data as u8, &sealed.digests, &sealed.pieces[data]).unwrap()),
+        measure_ns(count, || {
+            let wholes = sealed.pieces[width - 1].chunks(code.whole_piece_len(block_len));
+            wholes.for_each(|whole| code.cut(width as u8 - 1, whole, |piece| _ = black_box(piece)));
+        }),
     ];
-    for positions in [0..data, width - data..width] {
-        let offers = offers(&sealed, positions);
+    let (honest, spoiled) = (kept(code, &sealed, 0..0), kept(code, &sealed, data - faults..data));
+    for (kept, positions) in [(&honest, 0..data), (&honest, width - data..width), (&spoiled, 0..width)] {
+        let offers = offers(kept, positions);
         let wanted: Vec<_> =
             sealed.digests.iter().zip(&offers).map(|(&digest, offers)| Wanted { digest, offers }).collect();
         row.push(measure_ns(count, || assert!(code.recover(block_len, &wanted, &mut blocks)[0].recovered)));
     }
     for positions in [0..data + faults, faults..width] {
-        let offers = offers(&sealed, positions);
+        let offers = offers(&honest, positions);
         row.push(measure_ns(count, || {
             assert!(
                 offers
@@ -56,8 +70,10 @@ fn print_row(code: Code, block_len: usize, count: usize) {
 }
 
 fn main() {
-    println!("| code | block | run | seal | check | recover | the same, 2f lost | unanimous | the same, f lost |");
-    println!("|---|---|---|---|---|---|---|---|---|");
+    println!(
+        "| code | block | run | seal | check | cut | recover | the same, 2f lost | f lie | unanimous | the same, f lost |"
+    );
+    println!("|---|---|---|---|---|---|---|---|---|---|---|");
     for code in [Code::ALL[0], Code::ALL[2]] {
         for (block_len, count) in [(4096, 1), (4096, 4), (4096, 16), (16384, 1), (65536, 1), (65536, 16)] {
             print_row(code, block_len, count);

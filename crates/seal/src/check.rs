@@ -70,7 +70,7 @@ impl<'a> NamedSeal<'a> {
 }
 
 impl Code {
-    /// A server's check of a run: `pieces` is exactly one consistent piece for each digest, so all have one length.
+    /// A server's check of a run: `pieces` is exactly one consistent whole piece for each digest, so all have one length.
     /// No piece is consistent with [`SealDigest::EMPTY`].
     pub fn check(
         self,
@@ -84,11 +84,11 @@ impl Code {
             return Err(Inconsistent::Hash);
         }
         let mut digests = digests.iter().copied();
-        if digests.len().checked_mul(layout.piece_len()) != Some(pieces.len()) {
+        if digests.len().checked_mul(layout.whole_piece_len()) != Some(pieces.len()) {
             return Err(Inconsistent::Length);
         }
-        for batch in pieces.chunks(LANES * layout.piece_len()) {
-            let pieces = batch.chunks(layout.piece_len()).map(|piece| piece.split_at(self.seal_len()));
+        for batch in pieces.chunks(LANES * layout.whole_piece_len()) {
+            let pieces = batch.chunks(layout.whole_piece_len()).map(|piece| piece.split_at(self.seal_len()));
             let seals: ArrayVec<_, LANES> = pieces.clone().map(|(seal, _)| seal).collect();
             let seal_hashes = layout.hash_seals(&seals);
             let mut hashes = ArrayVec::<Hash, LANES>::new();

@@ -42,8 +42,13 @@ impl Code {
     }
 
     /// The bytes in a piece as a writer sends it: a seal and a fragment.
-    pub fn piece_len(self, block_len: usize) -> usize {
+    pub fn whole_piece_len(self, block_len: usize) -> usize {
         self.seal_len() + block_len / self.data()
+    }
+
+    /// The bytes in a piece as a server keeps it, unless it has a true hash list.
+    pub fn piece_len(self, block_len: usize) -> usize {
+        crate::PIECE_HEAD_LEN + block_len / self.data()
     }
 
     pub(crate) fn parity(self) -> usize {

@@ -10,7 +10,7 @@ use crate::{
     decode::ByPosition, scratch::with_scratch,
 };
 
-const SEAL_LEN: usize = 4;
+const SEAL_LEN: usize = crate::PIECE_HEAD_LEN;
 
 fn checksum(position: usize, fragment: &[u8]) -> [u8; SEAL_LEN] {
     (crc32_iscsi(fragment) ^ position as u32).to_le_bytes()
@@ -52,7 +52,15 @@ impl Code {
             return Err(Inconsistent::Length);
         }
         let mut pieces = pieces.chunks(layout.piece_len()).zip(digests);
-        pieces.all(|(piece, &digest)| layout.fits(position, digest, piece)).then_some(()).ok_or(Inconsistent::Hash)
+        pieces
+            .all(|(piece, &digest)| digest != SealDigest::EMPTY && layout.fits(position, piece))
+            .then_some(())
+            .ok_or(Inconsistent::Hash)
+    }
+
+    /// Lends the piece to keep of a whole one. There is nothing to cut.
+    pub fn cut<T>(self, _position: Position, whole: &[u8], keep: impl FnOnce(&[u8]) -> T) -> T {
+        keep(whole)
     }
 
     /// A reader's check and decoding of many blocks: block k goes to the k-th `block_len` bytes of `blocks`.
@@ -78,9 +86,9 @@ impl Code {
 
 impl Layout {
     /// Whether a piece is undamaged, and the one for `position`.
-    pub fn fits(self, position: Position, digest: SealDigest, piece: &[u8]) -> bool {
+    pub fn fits(self, position: Position, piece: &[u8]) -> bool {
         let is_sealed = |fragment| piece[..SEAL_LEN] == checksum(position.into(), fragment);
-        digest != SealDigest::EMPTY && self.fragment_of(piece).is_some_and(is_sealed)
+        self.fragment_of(piece).is_some_and(is_sealed)
     }
 
     pub(crate) fn fragment_of(self, piece: &[u8]) -> Option<&[u8]> {
@@ -110,7 +118,7 @@ impl Layout {
         for position in 0..self.code().width() as Position {
             let offers = wanted.offers.iter().take(MAX_OFFERS).enumerate();
             for (index, offer) in offers.filter(|(_, offer)| offer.position == position) {
-                if self.fits(position, wanted.digest, offer.piece) {
+                if self.fits(position, offer.piece) {
                     fragments[usize::from(position)] = self.fragment_of(offer.piece);
                     found += 1;
                     break;

@@ -27,6 +27,7 @@ thread_local! {
 impl Code {
     /// Decodes without hashing if the offers, from m+f or more distinct members that name one version, all lie on one
     /// codeword: m of them came from correct servers. False for anything else, and `block` is then unspecified.
+    /// The slices of the seal are not needed for that, and are not looked at.
     pub fn decode_unanimous(self, offers: &[Offer], block: &mut [u8]) -> bool {
         let Some(layout) = Layout::new(self, block.len()) else { return false };
         let mut fragments: ByPosition = [None; MAX_WIDTH];

@@ -36,9 +36,14 @@ impl Layout {
         self.fragment_len
     }
 
-    /// The bytes in a seal and a fragment.
-    pub fn piece_len(self) -> usize {
+    /// The bytes in a piece as a writer sends it.
+    pub fn whole_piece_len(self) -> usize {
         self.code.seal_len() + self.fragment_len
+    }
+
+    /// The bytes in a piece as a server keeps it, unless it has a true hash list.
+    pub fn piece_len(self) -> usize {
+        crate::PIECE_HEAD_LEN + self.fragment_len
     }
 
     /// The n fragments of one block. Panics if `block` has another length.

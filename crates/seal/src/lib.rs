@@ -1,7 +1,8 @@
 //! The erasure code, the homomorphic fingerprint and the seal: pure functions.
 //!
-//! What one server holds of one version of a block is a **piece**: the seal, then its fragment, then (only where the
-//! writer sealed a junk hash for that position) the block's true hash list.
+//! A writer sends each server a **whole piece** of a block: the seal, then that server's fragment. The server checks
+//! it and cuts it down to a **piece**, which it stores and serves: its position (one byte), its coded slice of the
+//! seal, its fragment, and then (only where the writer sealed a junk hash for that position) the true hash list.
 //!
 //! A seal is the n fragment hashes (32 bytes each), then the m data fragments' fingerprints (16 bytes each).
 //! [`Code`] has the calls of the data path, which take runs of blocks so that the hashes fill the vector lanes.
@@ -28,6 +29,8 @@ mod piece;
 mod recover;
 #[cfg(not(feature = "crash-only"))]
 mod sealing;
+#[cfg(not(feature = "crash-only"))]
+mod slices;
 
 #[cfg(feature = "crash-only")]
 mod crash_only;
@@ -45,6 +48,9 @@ const IS_CRASH_ONLY: bool = cfg!(feature = "crash-only");
 pub const VARIANT: &str = if IS_CRASH_ONLY { "+crash-only" } else { "" };
 
 const DIGEST_LEN: usize = if IS_CRASH_ONLY { 4 } else { 32 };
+
+/// What comes before the fragment in a piece: a CRC, or the position and a slice.
+const PIECE_HEAD_LEN: usize = if IS_CRASH_ONLY { 4 } else { 1 + 64 };
 
 /// The longest block.
 pub const MAX_BLOCK_LEN: usize = 64 << 10;
@@ -77,7 +83,7 @@ impl SealDigest {
 pub struct Sealed {
     /// One for each block.
     pub digests: Vec<SealDigest>,
-    /// One for each position: its pieces of all the blocks, end to end.
+    /// One for each position: its whole pieces of all the blocks, end to end.
     pub pieces: Vec<Vec<u8>>,
 }
 

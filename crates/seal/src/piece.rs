@@ -1,16 +1,20 @@
 //! The parts of a piece, and the steps of sealing one at a time.
 
 use crate::{
-    Code, Layout, Position, SealDigest,
+    Code, Layout, PIECE_HEAD_LEN, Position, SealDigest,
     field::{self, SYMBOL_LEN, Symbol},
     hash::{self, HASH_LEN, Hash},
+    scratch::with_scratch,
+    slices::SLICE_LEN,
 };
 
 /// A piece of a possible length, in its parts. Their contents are unchecked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Piece<'a> {
-    /// The n hashes and the m fingerprints.
-    pub seal: &'a [u8],
+    /// Whose it is. A slice cannot be checked alone, so a server that has changed seats could not tell otherwise.
+    pub position: Position,
+    /// This position's share of the seal.
+    pub slice: &'a [u8],
     /// This position's share of the block.
     pub fragment: &'a [u8],
     /// The hashes of the block's n fragments, kept by a server whose own hash in the seal is junk.
@@ -27,33 +31,45 @@ impl Code {
     pub fn hash_list_len(self) -> usize {
         HASH_LEN * self.width()
     }
+
+    /// Lends the piece to keep of a whole one, which [`Code::check`] has passed. That of a trim has no bytes.
+    /// `keep` must not call this crate.
+    pub fn cut<T>(self, position: Position, whole: &[u8], keep: impl FnOnce(&[u8]) -> T) -> T {
+        let Some((seal, fragment)) = whole.split_at_checked(self.seal_len()) else { return keep(&[]) };
+        with_scratch(PIECE_HEAD_LEN + fragment.len(), |piece| {
+            self.write_head(position, seal, piece);
+            piece[PIECE_HEAD_LEN..].copy_from_slice(fragment);
+            keep(piece)
+        })
+    }
+
+    pub(crate) fn write_head(self, position: Position, seal: &[u8], piece: &mut [u8]) {
+        piece[0] = position;
+        piece[1..PIECE_HEAD_LEN].copy_from_slice(&self.slice(seal, position));
+    }
 }
 
 impl Layout {
     /// None if no piece has this length.
     pub fn split(self, piece: &[u8]) -> Option<Piece<'_>> {
-        let (seal, rest) = piece.split_at_checked(self.code().seal_len())?;
+        let (&position, rest) = piece.split_first()?;
+        let (slice, rest) = rest.split_at_checked(SLICE_LEN)?;
         let (fragment, rest) = rest.split_at_checked(self.fragment_len())?;
         let true_hashes = match rest.len() {
             0 => None,
             len if len == self.code().hash_list_len() => Some(rest),
             _ => return None,
         };
-        Some(Piece { seal, fragment, true_hashes })
+        Some(Piece { position, slice, fragment, true_hashes })
     }
 
     pub(crate) fn fragment_of(self, piece: &[u8]) -> Option<&[u8]> {
         Some(self.split(piece)?.fragment)
     }
 
-    /// Whether a piece that a server once checked or rebuilt is the one for `position`.
-    pub fn fits(self, position: Position, digest: SealDigest, piece: &[u8]) -> bool {
-        match self.split(piece) {
-            Some(Piece { fragment, true_hashes: Some(hashes), .. }) => {
-                hashes.as_chunks().0.get(usize::from(position)) == self.hashes(&[fragment]).first()
-            }
-            _ => self.code().check(self.block_len(), position, &[digest], piece).is_ok(),
-        }
+    /// Whether a piece has a possible length, and was made for `position`.
+    pub fn fits(self, position: Position, piece: &[u8]) -> bool {
+        self.split(piece).is_some_and(|piece| piece.position == position)
     }
 
     /// The hash of each fragment. Panics if one has another length.
@@ -95,4 +111,9 @@ impl Layout {
 /// The hash at `position` of a seal or of a true hash list.
 pub(crate) fn hash_at(list: &[u8], position: Position) -> &Hash {
     &list.as_chunks::<HASH_LEN>().0[usize::from(position)]
+}
+
+/// The slice in a piece of a possible length.
+pub(crate) fn slice_of(piece: &[u8]) -> &[u8] {
+    &piece[1..PIECE_HEAD_LEN]
 }

@@ -1,12 +1,12 @@
 //! The reader's side: finding m consistent fragments among hostile offers.
 //!
-//! A batch of blocks moves in rounds. In each, every block picks as many fresh offers as it still lacks, and all the
+//! A batch of blocks first finds its seals, and then moves in rounds. In each, every block picks as many fresh offers as it still lacks, and all the
 //! picks are hashed in one pass. Among correct servers the first round is the last.
 
 use arrayvec::ArrayVec;
 
 use crate::{
-    Code, Layout, MAX_DATA, MAX_OFFERS, Offer, Piece, Position, Verdict, Wanted,
+    Code, Layout, MAX_DATA, MAX_OFFERS, Offer, PIECE_HEAD_LEN, Piece, Position, Verdict, Wanted,
     check::{Consistent, Measured, NamedSeal},
     decode::by_position,
     field,
@@ -14,6 +14,7 @@ use crate::{
     kernel::Kernel,
     piece::hash_at,
     scratch::with_scratch,
+    slices::{Found, Slices, indices},
 };
 
 const UNRECOVERED: Verdict = Verdict { recovered: false, false_offers: 0 };
@@ -27,10 +28,10 @@ impl Code {
     pub fn recover(self, block_len: usize, wanted: &[Wanted], blocks: &mut [u8]) -> Vec<Verdict> {
         let Some(layout) = Layout::new(self, block_len) else { return vec![UNRECOVERED; wanted.len()] };
         let mut verdicts = Vec::with_capacity(wanted.len());
-        let mut searches = Vec::new();
+        let (mut seals, mut suspects) = (Vec::new(), 0);
         let blocks = blocks[..wanted.len() * block_len].chunks_mut(layout.batch_blocks() * block_len);
         for (wanted, blocks) in wanted.chunks(layout.batch_blocks()).zip(blocks) {
-            layout.recover_batch(wanted, &mut searches, blocks);
+            let searches = layout.recover_batch(wanted, &mut seals, &mut suspects, blocks);
             verdicts.extend(searches.iter().map(|search| search.verdict));
         }
         verdicts
@@ -42,10 +43,10 @@ impl Code {
         let layout = Layout::new(self, block_len).filter(|_| usize::from(position) < self.width());
         let Some(layout) = layout else { return vec![(UNRECOVERED, Vec::new()); wanted.len()] };
         let mut rebuilt = Vec::with_capacity(wanted.len());
-        let mut searches = Vec::new();
+        let (mut seals, mut suspects) = (Vec::new(), 0);
         for wanted in wanted.chunks(layout.batch_blocks()) {
             with_scratch(wanted.len() * block_len, |blocks| {
-                layout.recover_batch(wanted, &mut searches, blocks);
+                let searches = layout.recover_batch(wanted, &mut seals, &mut suspects, blocks);
                 let pieces = layout.make_pieces(position, &searches, blocks);
                 rebuilt.extend(searches.iter().map(|search| search.verdict).zip(pieces));
             });
@@ -60,11 +61,18 @@ impl Layout {
         self.decode_unchecked(&by_position(fragments.iter().map(Consistent::parts)), block);
     }
 
-    fn recover_batch<'a>(self, wanted: &[Wanted<'a>], searches: &mut Vec<Search<'a>>, blocks: &mut [u8]) {
-        searches.clear();
-        searches.extend(wanted.iter().map(|wanted| Search::new(self, wanted)));
-        while self.seek_seals(wanted, searches) {}
-        while self.seek_fragments(searches) {}
+    /// `suspects` are the positions that have served a false slice for some earlier block.
+    fn recover_batch<'a>(
+        self,
+        wanted: &[Wanted<'a>],
+        seals: &'a mut Vec<u8>,
+        suspects: &mut u64,
+        blocks: &mut [u8],
+    ) -> Vec<Search<'a>> {
+        let mut searches: Vec<_> = wanted.iter().map(|wanted| Search::new(self, wanted)).collect();
+        seals.resize(wanted.len() * self.code().padded_seal_len(), 0);
+        self.seek_seals(wanted, &mut searches, seals, suspects);
+        while self.seek_fragments(&mut searches) {}
         for (search, block) in searches.iter_mut().zip(blocks.chunks_mut(self.block_len())) {
             if search.consistent.len() == self.code().data() {
                 self.decode(&search.consistent, block);
@@ -73,29 +81,35 @@ impl Layout {
                 search.try_true_hashes(block);
             }
         }
+        searches
     }
 
-    /// Tries one more offer's seal for each block that has none. False if there was nothing to try.
-    fn seek_seals<'a>(self, wanted: &[Wanted], searches: &mut [Search<'a>]) -> bool {
-        let mut seekers = ArrayVec::<usize, LANES>::new();
-        let mut seals = ArrayVec::<&'a [u8], LANES>::new();
-        for (index, search) in searches.iter().enumerate() {
-            if search.seal.is_none() && search.can_succeed() {
-                seekers.push(index);
-                seals.push(search.piece(search.fresh.trailing_zeros() as usize).seal);
+    /// Decodes each block's seal from the likeliest slices, hashes them all in one pass, and hunts for those that fail.
+    /// A liar is found out once, and then asked last, so that it cannot make every block of a run cost a hunt.
+    fn seek_seals<'a>(self, wanted: &[Wanted], searches: &mut [Search<'a>], seals: &'a mut [u8], suspects: &mut u64) {
+        let (seal_len, padded_len) = (self.code().seal_len(), self.code().padded_seal_len());
+        let mut guesses = ArrayVec::<_, LANES>::new();
+        for ((wanted, search), padded) in wanted.iter().zip(searches).zip(seals.chunks_mut(padded_len)) {
+            if let Some(chosen) = search.slices().choose(search.fresh, *suspects) {
+                search.slices().decode(chosen, padded);
+                guesses.push((wanted.digest, search, chosen, padded));
             }
         }
-        for ((&index, &seal), hashes) in seekers.iter().zip(&seals).zip(self.hash_seals(&seals)) {
-            let search = &mut searches[index];
-            search.seal = NamedSeal::new(seal, hashes, wanted[index].digest).ok();
-            let is_right = search.seal.is_some();
-            for offer in indices(search.fresh) {
-                if (search.piece(offer).seal == seal) != is_right {
-                    search.reject(offer);
-                }
-            }
+        let guessed: ArrayVec<_, LANES> = guesses.iter().map(|(.., padded)| &padded[..seal_len]).collect();
+        let all_hashes = self.hash_seals(&guessed);
+        drop(guessed);
+        for ((digest, search, chosen, padded), hashes) in guesses.into_iter().zip(all_hashes) {
+            let found = match hashes.digest == digest {
+                true => Some(Found { chosen, hashes }),
+                false => search.slices().hunt(digest, search.fresh, *suspects, chosen, padded),
+            };
+            // Without the seal there is no telling which of the slices are false.
+            let Some(Found { chosen, hashes }) = found else { continue };
+            let false_slices = search.slices().false_among(search.fresh, chosen, padded);
+            *suspects |= search.positions(false_slices);
+            indices(false_slices).for_each(|offer| search.reject(offer));
+            search.seal = NamedSeal::new(&padded[..seal_len], hashes, digest).ok();
         }
-        !seekers.is_empty()
     }
 
     /// Examines as many offers as each block still lacks. False if there was nothing to examine.
@@ -119,23 +133,22 @@ impl Layout {
 
     /// The fragment of a recovered block always has the sealed fingerprint, by linearity. Only its hash can be junk.
     fn make_pieces(self, position: Position, searches: &[Search], blocks: &[u8]) -> ArrayVec<Vec<u8>, LANES> {
-        let (blocks, seal_len) = (blocks.chunks(self.block_len()), self.code().seal_len());
+        let blocks = blocks.chunks(self.block_len());
         let mut pieces = ArrayVec::new();
         for (search, block) in searches.iter().zip(blocks.clone()) {
             let mut piece = Vec::new();
             if let Some(seal) = search.seal.filter(|_| search.verdict.recovered) {
-                piece.reserve_exact(self.piece_len());
-                piece.extend_from_slice(seal.bytes());
                 piece.resize(self.piece_len(), 0);
-                self.encode_one(block, position.into(), &mut piece[seal_len..]);
+                self.code().write_head(position, seal.bytes(), &mut piece);
+                self.encode_one(block, position.into(), &mut piece[PIECE_HEAD_LEN..]);
             }
             pieces.push(piece);
         }
         let mut hashes = ArrayVec::<Hash, LANES>::new();
-        self.hash_fragments(pieces.iter().filter_map(|piece| piece.get(seal_len..)), |hash| hashes.push(hash));
-        let made = pieces.iter_mut().zip(blocks).filter(|(piece, _)| !piece.is_empty());
-        for ((piece, block), hash) in made.zip(hashes) {
-            if hash != *hash_at(piece, position) {
+        self.hash_fragments(pieces.iter().filter_map(|piece| piece.get(PIECE_HEAD_LEN..)), |hash| hashes.push(hash));
+        let made = pieces.iter_mut().zip(blocks).zip(searches).filter(|((piece, _), _)| !piece.is_empty());
+        for (((piece, block), search), hash) in made.zip(hashes) {
+            if search.seal.is_some_and(|seal| hash != *hash_at(seal.bytes(), position)) {
                 piece.extend_from_slice(self.hashes(&self.encode(block)).as_flattened());
             }
         }
@@ -162,13 +175,17 @@ impl<'a> Search<'a> {
         let offers = &wanted.offers[..wanted.offers.len().min(MAX_OFFERS)];
         let (mut fresh, mut verdict) = (0, UNRECOVERED);
         for (index, offer) in offers.iter().enumerate() {
-            if usize::from(offer.position) < layout.code().width() && layout.split(offer.piece).is_some() {
+            if usize::from(offer.position) < layout.code().width() && layout.fits(offer.position, offer.piece) {
                 fresh |= 1 << index;
             } else {
                 verdict.false_offers |= 1 << index;
             }
         }
         Self { layout, offers, fresh, seal: None, consistent: ArrayVec::new(), listed: 0, verdict }
+    }
+
+    fn slices(&self) -> Slices<'a> {
+        Slices { layout: self.layout, offers: self.offers }
     }
 
     fn piece(&self, offer: usize) -> Piece<'a> {
@@ -270,13 +287,4 @@ impl<'a> Search<'a> {
             });
         consistent.count() >= self.layout.code().data()
     }
-}
-
-/// The set bits, lowest first.
-fn indices(mut mask: u64) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let index = (mask != 0).then(|| mask.trailing_zeros() as usize)?;
-        mask &= mask - 1;
-        Some(index)
-    })
 }

@@ -24,7 +24,7 @@ impl Code {
         let count = blocks.len() / block_len;
         let mut sealed = Sealed {
             digests: Vec::with_capacity(count),
-            pieces: (0..self.width()).map(|_| Vec::with_capacity(count * layout.piece_len())).collect(),
+            pieces: (0..self.width()).map(|_| Vec::with_capacity(count * layout.whole_piece_len())).collect(),
         };
         for batch in blocks.chunks(layout.batch_blocks() * block_len) {
             let parity_len = batch.len() / self.data() * self.parity();

@@ -74,6 +74,21 @@ fn sealing_follows_the_definition() {
 }
 
 #[test]
+fn a_stored_piece_follows_the_definition() {
+    for code in Code::ALL {
+        for (position, whole) in code.seal(4096, &pattern(4096)).pieces.iter().enumerate() {
+            let (seal, fragment) = whole.split_at(code.seal_len());
+            let padded = [seal, &vec![0; 64 * code.data() - seal.len()]].concat();
+            let data: Vec<&[u8]> = padded.chunks(64).collect();
+            let slice = data.get(position).map_or_else(|| parity(position - code.data(), &data), |it| it.to_vec());
+            code.cut(position as u8, whole, |piece| {
+                assert_eq!(piece, [&[position as u8], &slice[..], fragment].concat())
+            });
+        }
+    }
+}
+
+#[test]
 fn digests_are_those_of_the_fixed_vectors() {
     let mut lines = String::new();
     for code in Code::ALL {

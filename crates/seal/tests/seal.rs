@@ -21,13 +21,17 @@ fn layouts() -> impl Iterator<Item = Layout> {
 struct Stored {
     layout: Layout,
     digest: SealDigest,
+    seal: Vec<u8>,
+    /// As the writer sent them.
+    wholes: Vec<Vec<u8>>,
     pieces: Vec<Vec<u8>>,
 }
 
 impl Stored {
     fn new(layout: Layout, seal: &[u8], fragments: &[Vec<u8>]) -> Self {
-        let pieces = fragments.iter().map(|fragment| [seal, fragment].concat()).collect();
-        Self { layout, digest: layout.digest(seal), pieces }
+        let wholes: Vec<_> = fragments.iter().map(|fragment| [seal, fragment].concat()).collect();
+        let pieces = (0..).zip(&wholes).map(|(at, whole)| layout.code().cut(at, whole, <[u8]>::to_vec)).collect();
+        Self { layout, digest: layout.digest(seal), seal: seal.to_vec(), wholes, pieces }
     }
 
     fn with_junk_hashes(layout: Layout, block: &[u8], junk: &[usize]) -> Self {
@@ -42,7 +46,7 @@ impl Stored {
     }
 
     fn check(&self, position: usize) -> Result<(), Inconsistent> {
-        self.layout.code().check(self.layout.block_len(), position as Position, &[self.digest], &self.pieces[position])
+        self.layout.code().check(self.layout.block_len(), position as Position, &[self.digest], &self.wholes[position])
     }
 
     fn offers(&self, positions: impl IntoIterator<Item = usize>) -> Vec<Offer<'_>> {
@@ -85,7 +89,9 @@ fn a_run_is_sealed_as_its_blocks_are_one_by_one_and_every_server_accepts_it() {
             let singly: Vec<_> = blocks.chunks(block_len).map(|block| Stored::honest(layout, block)).collect();
             assert_eq!(sealed.digests, singly.iter().map(|stored| stored.digest).collect::<Vec<_>>());
             for (position, pieces) in sealed.pieces.iter().enumerate() {
-                assert!(pieces.chunks(layout.piece_len()).eq(singly.iter().map(|stored| &stored.pieces[position])));
+                assert!(
+                    pieces.chunks(layout.whole_piece_len()).eq(singly.iter().map(|stored| &stored.wholes[position]))
+                );
                 assert_eq!(code.check(block_len, position as Position, &sealed.digests, pieces), Ok(()));
             }
         }
@@ -93,7 +99,7 @@ fn a_run_is_sealed_as_its_blocks_are_one_by_one_and_every_server_accepts_it() {
 }
 
 #[test]
-fn any_m_consistent_fragments_decode_alike_and_fewer_do_not() {
+fn any_m_stored_pieces_decode_alike_and_fewer_do_not() {
     for code in Code::ALL {
         let block = random_bytes(2, 4096);
         let stored = Stored::honest(Layout::new(code, 4096).unwrap(), &block);
@@ -149,13 +155,69 @@ fn a_reader_does_not_use_a_fragment_that_has_only_the_right_hash() {
 
 #[test]
 fn a_change_to_any_byte_of_a_piece_is_refused() {
-    let mut stored = Stored::honest(default_layout(), &random_bytes(7, 4096));
-    for index in 0..stored.layout.piece_len() {
-        stored.pieces[5][index] ^= 0x10;
+    let block = random_bytes(7, 4096);
+    let mut stored = Stored::honest(default_layout(), &block);
+    for index in 0..stored.layout.whole_piece_len() {
+        stored.wholes[5][index] ^= 0x10;
         let in_seal = index < stored.layout.code().seal_len();
         assert_eq!(stored.check(5), Err(if in_seal { Inconsistent::Digest } else { Inconsistent::Hash }));
-        assert_eq!(stored.recover(&stored.offers([5, 0, 1, 2])), (None, 1));
-        stored.pieces[5][index] ^= 0x10;
+        stored.wholes[5][index] ^= 0x10;
+    }
+    for index in 0..stored.layout.piece_len() {
+        stored.pieces[4][index] ^= 0x10;
+        // Among m offers, any one might hold the false slice.
+        let in_slice = (1..stored.layout.code().piece_len(0)).contains(&index);
+        assert_eq!(stored.recover(&stored.offers([4, 0, 1, 2])), (None, (!in_slice).into()));
+        assert_eq!(stored.recover(&stored.offers([4, 0, 1, 2, 5])), (Some(block.clone()), 1));
+        stored.pieces[4][index] ^= 0x10;
+    }
+}
+
+#[test]
+fn every_set_of_f_liars_is_survived_and_only_they_are_named() {
+    for code in Code::ALL {
+        let (layout, block) = (Layout::new(code, 4096).unwrap(), random_bytes(16, 4096));
+        let (mut stored, other) = (Stored::honest(layout, &block), Stored::honest(layout, &random_bytes(17, 4096)));
+        let (truth, head_len) = (stored.pieces.clone(), code.piece_len(0));
+        // Another slice; one wrong only where the seal may be padding; another fragment; both.
+        let parts = [1..head_len, head_len - 1..head_len, head_len..layout.piece_len(), 1..layout.piece_len()];
+        for liars in subsets(code.width(), code.faults()) {
+            for lies in 0..parts.len().pow(code.faults() as u32) {
+                stored.pieces.clone_from(&truth);
+                let mut false_slices = 0;
+                for (nth, &liar) in liars.iter().enumerate() {
+                    let part = parts[lies / parts.len().pow(nth as u32) % parts.len()].clone();
+                    false_slices |= u64::from(part.start < head_len) << liar;
+                    stored.pieces[liar][part.clone()].copy_from_slice(&other.pieces[liar][part.clone()]);
+                    stored.pieces[liar][part.end - 1] = !truth[liar][part.end - 1];
+                }
+                let all_liars = liars.iter().fold(0, |mask, liar| mask | 1 << liar);
+                for offered in code.data()..=code.width() {
+                    let (recovered, named) = stored.recover(&stored.offers(0..offered));
+                    let honest = offered - liars.iter().filter(|&&liar| liar < offered).count();
+                    assert_eq!(recovered.as_ref(), (honest >= code.data()).then_some(&block));
+                    assert_eq!(named & !all_liars, 0);
+                    // A false fragment is found only if it is needed, and a false slice always.
+                    let found_out = (false_slices | all_liars & ((1 << code.data()) - 1)) & ((1 << offered) - 1);
+                    assert!(recovered.is_none() || named & found_out == found_out);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn sources_that_share_positions_with_members_hide_no_good_slice() {
+    for code in Code::ALL {
+        let (layout, block) = (Layout::new(code, 4096).unwrap(), random_bytes(18, 4096));
+        let (stored, other) = (Stored::honest(layout, &block), Stored::honest(layout, &random_bytes(19, 4096)));
+        let (data, most) = (code.data(), 2 * code.faults());
+        let among =
+            |liars: Vec<Offer>| stored.recover(&[liars, stored.offers(0..data), stored.offers(0..data)].concat());
+        assert_eq!(among(other.offers(data - most..data)), (Some(block.clone()), (1 << most) - 1));
+        assert_eq!(among(other.offers([1; 9])), (Some(block), (1 << 9) - 1));
+        // The search is bounded, and one that gives up blames nobody.
+        assert_eq!(among(other.offers(0..=most)), (None, 0));
     }
 }
 
@@ -173,7 +235,7 @@ fn a_run_is_refused_for_one_bad_block_or_a_wrong_length_or_a_trim_among_its_writ
     assert!(check(3, pieces).is_err() && check(6, pieces).is_err() && check(255, pieces).is_err());
     for block in 0..40 {
         let mut pieces = pieces.clone();
-        pieces[(block + 1) * code.piece_len(4096) - 1] ^= 1;
+        pieces[(block + 1) * code.whole_piece_len(4096) - 1] ^= 1;
         assert_eq!(check(2, &pieces), Err(Inconsistent::Hash));
     }
     for block_len in [0, 1, 4100, 1 << 17, usize::MAX] {
@@ -228,10 +290,10 @@ fn a_forged_fragment_with_the_right_fingerprint_and_a_list_of_its_own_is_not_bel
     let (layout, block) = (default_layout(), random_bytes(11, 4096));
     let mut stored = Stored::with_junk_hashes(layout, &block, &[0, 1]);
     stored.pieces[1] = stored.rebuild(1, 2..6);
-    let seal = layout.split(&stored.pieces[2]).unwrap().seal.to_vec();
+    let seal = stored.seal.clone();
     let mut fragments = layout.encode(&block);
     fragments[0] = forge(layout, &seal, &fragments[0]);
-    stored.pieces[0] = [&seal[..], &fragments[0]].concat();
+    stored.pieces[0] = Stored::new(layout, &seal, &fragments).pieces.remove(0);
     assert_eq!(stored.recover(&stored.offers(0..4)), (None, 1));
 
     stored.pieces[0].extend(layout.hashes(&fragments).as_flattened());
@@ -277,14 +339,19 @@ fn unanimity_takes_m_plus_f_positions_on_one_codeword() {
     }
 }
 
-fn spoil(stored: &Stored, random: &mut ChaCha8Rng) -> (Position, Vec<u8>) {
+fn spoil(stored: &Stored, may_spoil_slice: bool, random: &mut ChaCha8Rng) -> (Position, Vec<u8>) {
     let position = random.random_range(0..stored.pieces.len());
     let mut piece = stored.pieces[position].clone();
     match random.random_range(0..4) {
         0 => return (random.random_range(stored.pieces.len() as Position..=255), piece),
         1 => piece.truncate(random.random_range(0..piece.len())),
         kind => {
-            piece[random.random_range(0..stored.layout.piece_len())] ^= 1;
+            let head_len = stored.layout.code().piece_len(0);
+            piece[random.random_range(if may_spoil_slice {
+                0..head_len
+            } else {
+                head_len..stored.layout.piece_len()
+            })] ^= 1;
             piece.resize(piece.len() + (kind - 2) * stored.layout.code().hash_list_len(), 0);
         }
     }
@@ -303,7 +370,7 @@ fn a_run_is_recovered_among_hostile_offers_and_no_honest_one_is_blamed() {
             let mut pieces: Vec<_> = (0..).zip(stored.pieces.clone()).map(|piece| (true, piece)).collect();
             pieces.shuffle(&mut random);
             pieces.truncate(code.data() - 1 + index % 3);
-            pieces.extend((0..2 * index).map(|_| (false, spoil(stored, &mut random))));
+            pieces.extend((0..2 * index).map(|nth| (false, spoil(stored, nth < 2 * code.faults(), &mut random))));
             pieces.shuffle(&mut random);
             served.push(pieces);
         }

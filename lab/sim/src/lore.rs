@@ -25,7 +25,7 @@ pub struct Lore {
     /// Every attempt that was prepared, oldest first.
     pub attempts: Vec<RunVersion>,
     secrets: BTreeMap<Lock, Secret>,
-    /// By position. A piece that was never sent is empty.
+    /// Whole pieces, by position. One that was never sent is empty.
     pieces: BTreeMap<SealDigest, Vec<Bytes>>,
     /// The numbers of the writes that some open version carries.
     pub open_numbers: BTreeSet<u64>,
@@ -91,7 +91,12 @@ impl Lore {
             .collect()
     }
 
-    pub fn piece(&self, digest: SealDigest, position: Position) -> Bytes {
+    pub fn whole_piece(&self, digest: SealDigest, position: Position) -> Bytes {
         self.pieces.get(&digest).map(|pieces| pieces[usize::from(position)].clone()).unwrap_or_default()
+    }
+
+    /// As a correct server would keep it.
+    pub fn piece(&self, code: Code, digest: SealDigest, position: Position) -> Bytes {
+        code.cut(position, &self.whole_piece(digest, position), Bytes::copy_from_slice)
     }
 }

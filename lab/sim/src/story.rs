@@ -315,9 +315,14 @@ impl Group {
         (version, Value::Written(number))
     }
 
-    /// The piece of a lying write that belongs in `position`.
+    /// What a lying writer made for `position`.
+    pub fn whole_piece(&self, version: &RunVersion, position: Position) -> Bytes {
+        self.world.lore.whole_piece(version.digests[0], position)
+    }
+
+    /// What a server in `position` would keep of it.
     pub fn piece(&self, version: &RunVersion, position: Position) -> Bytes {
-        self.world.lore.piece(version.digests[0], position)
+        self.world.lore.piece(self.world.plan.code, version.digests[0], position)
     }
 
     /// A Vouch for a lying write.

@@ -149,9 +149,7 @@ impl<S: Storage> Common<S> {
             let volume = self.volume_of(block.extent, group).filter(|_| !version.is_empty());
             let Some(layout) = volume.and_then(|volume| Layout::new(volume.code, volume.block_len())) else { continue };
             piece.clear();
-            if self.holdings.storage.read_piece(block, &version, &mut piece)
-                && !layout.fits(position, version.digest, &piece)
-            {
+            if self.holdings.storage.read_piece(block, &version, &mut piece) && !layout.fits(position, &piece) {
                 self.holdings.forget(block, version);
             }
         }

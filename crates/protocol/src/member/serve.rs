@@ -95,18 +95,20 @@ impl Place {
         if lacking && !is_near {
             return Err(Denial(Refusal::FarStamp { committed: report }, Some(Offence::FarStamp)));
         }
-        if lacking && !holdings.can_afford(to.caller.key, volume.id, run.count.into(), pieces.len(), quota) {
+        let bytes = if is_trim { 0 } else { usize::from(run.count) * self.code().piece_len(volume.block_len()) };
+        if lacking && !holdings.can_afford(to.caller.key, volume.id, run.count.into(), bytes, quota) {
             return Err(Denial(Refusal::OverQuota, Some(Offence::Hoarding)));
         }
         let has_room = is_trim || !holdings.storage.is_full();
         if lacking && !has_room {
             return Err(Refusal::Full.into());
         }
-        let piece_len = pieces.len() / usize::from(run.count);
+        let whole_len = pieces.len() / usize::from(run.count);
         for (slot, ((block, version), record)) in version.versions().zip(&records).enumerate() {
             if has_room || version >= record.committed.version {
-                let piece = &pieces[slot * piece_len..][..piece_len];
-                holdings.store(block, version, piece, record, Some(to.caller.key), common.clock.now);
+                self.code().cut(self.position, &pieces[slot * whole_len..][..whole_len], |piece| {
+                    holdings.store(block, version, piece, record, Some(to.caller.key), common.clock.now)
+                });
             }
         }
         self.give_tags(common, to, version, report);

@@ -25,6 +25,9 @@ pub(crate) type Fingerprints = ArrayVec<Symbol, MAX_DATA>;
 /// The vector forms take fragments that are a multiple of this long, as those of all real block sizes are.
 const STRIDE_LEN: usize = 256;
 
+/// The loops of the code also take any multiple of this, such as a slice of a seal.
+const SHORT_STRIDE_LEN: usize = 64;
+
 /// One form of the loops. Only [`Kernel::available`] hands them out, so the processor can run it.
 pub(crate) struct Kernel {
     combine: unsafe fn(&[Term], &mut [u8]),
@@ -47,15 +50,15 @@ impl Kernel {
         return std::iter::empty();
     }
 
-    fn for_len(&self, len: usize) -> &Self {
-        if len > 0 && len.is_multiple_of(STRIDE_LEN) { self } else { &portable::KERNEL }
+    fn for_len(&self, len: usize, stride_len: usize) -> &Self {
+        if len > 0 && len.is_multiple_of(stride_len) { self } else { &portable::KERNEL }
     }
 
     /// Writes the sum of the terms.
     pub fn combine(&self, terms: &[Term], sum: &mut [u8]) {
         assert!(terms.iter().all(|term| term.bytes.len() == sum.len()));
         // SAFETY: the processor has this kernel's features, and the lengths are equal and suit it.
-        unsafe { (self.for_len(sum.len()).combine)(terms, sum) }
+        unsafe { (self.for_len(sum.len(), SHORT_STRIDE_LEN).combine)(terms, sum) }
     }
 
     /// Replaces the column of one to four `fragments` with its product with `matrix`.
@@ -63,7 +66,7 @@ impl Kernel {
         let len = fragments[0].len();
         assert!(fragments.iter().all(|fragment| fragment.len() == len));
         // SAFETY: as in `combine`.
-        unsafe { (self.for_len(len).multiply)(matrix, fragments) }
+        unsafe { (self.for_len(len, SHORT_STRIDE_LEN).multiply)(matrix, fragments) }
     }
 
     /// POLYVAL at `point` of each of one to m fragments.
@@ -71,7 +74,7 @@ impl Kernel {
         let len = fragments[0].len();
         assert!(fragments.iter().all(|fragment| fragment.len() == len));
         // SAFETY: as in `combine`.
-        unsafe { (self.for_len(len).fingerprints)(point, fragments) }
+        unsafe { (self.for_len(len, STRIDE_LEN).fingerprints)(point, fragments) }
     }
 }
 
@@ -86,7 +89,9 @@ mod tests {
     fn every_vector_kernel_gives_the_portable_bytes() {
         let mut random = ChaCha8Rng::seed_from_u64(1);
         for kernel in Kernel::available() {
-            for (len, count) in [(256, 1), (256, 16), (512, 2), (768, 3), (1024, 4), (16384, 5), (48, 4)] {
+            for (len, count) in
+                [(256, 1), (256, 16), (512, 2), (768, 3), (1024, 4), (16384, 5), (48, 4), (64, 16), (320, 3)]
+            {
                 for misalignment in 0..8 {
                     let mut bytes = vec![0xff; misalignment + len * count];
                     if misalignment > 0 {

@@ -1,11 +1,11 @@
 //! The loops on x86-64, written once over a vector of one, two or four symbols.
 //!
 //! Everything here but `available` needs the processor features of its vector type, and is inlined into the entry
-//! points that `kernel!` makes, which enable them. Fragments must have one length, a multiple of `STRIDE_LEN`.
+//! points that `kernel!` makes, which enable them. Fragments must have one length, a multiple of the stride.
 
 use std::{arch::x86_64::*, array, mem::transmute};
 
-use super::{Fingerprints, Kernel, Matrix, Term};
+use super::{Fingerprints, Kernel, Matrix, SHORT_STRIDE_LEN, STRIDE_LEN, Term};
 use crate::field::{SYMBOL_LEN, Symbol};
 
 pub(super) fn available() -> impl Iterator<Item = &'static Kernel> {
@@ -23,7 +23,12 @@ macro_rules! kernel {
             #[target_feature(enable = $features)]
             unsafe fn combine_entry(terms: &[Term], sum: &mut [u8]) {
                 // SAFETY: the features are enabled, and `Kernel` has checked the lengths.
-                unsafe { combine::<$vector>(terms, sum) }
+                unsafe {
+                    match sum.len().is_multiple_of(STRIDE_LEN) {
+                        true => combine::<$vector, UNROLL>(terms, sum),
+                        false => combine::<$vector, { SHORT_STRIDE_LEN / size_of::<$vector>() }>(terms, sum),
+                    }
+                }
             }
             #[target_feature(enable = $features)]
             unsafe fn multiply_entry(matrix: &Matrix, fragments: &mut [&mut [u8]]) {
@@ -173,23 +178,23 @@ impl<V: Vector> Products<V> {
 
 /// The bits that the shifts push out of each half are summed apart, and folded back once for all the terms.
 #[inline(always)]
-unsafe fn combine<V: Vector>(terms: &[Term], sum: &mut [u8]) {
+unsafe fn combine<V: Vector, const VECTORS: usize>(terms: &[Term], sum: &mut [u8]) {
     const BOTH_HALVES: Symbol = 1 << 64 | 1;
     // SAFETY: the caller has the features, and every length is `sum`'s, a multiple of the step.
     unsafe {
-        for offset in (0..sum.len()).step_by(UNROLL * V::LEN) {
-            let mut kept = [V::splat(0); UNROLL];
+        for offset in (0..sum.len()).step_by(VECTORS * V::LEN) {
+            let mut kept = [V::splat(0); VECTORS];
             let mut spilled = kept;
             for term in terms {
                 let right = V::splat(Symbol::from(term.exponent) * BOTH_HALVES);
                 let left = V::splat(Symbol::from(64 - term.exponent) * BOTH_HALVES);
-                for step in 0..UNROLL {
+                for step in 0..VECTORS {
                     let value: V = load(term.bytes, offset + step * V::LEN);
                     kept[step] = kept[step].xor(value.shift_halves_right(right));
                     spilled[step] = spilled[step].xor(value.shift_halves_left(left));
                 }
             }
-            for step in 0..UNROLL {
+            for step in 0..VECTORS {
                 store(sum, offset + step * V::LEN, kept[step].xor(fold(spilled[step])));
             }
         }

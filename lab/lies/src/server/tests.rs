@@ -56,7 +56,8 @@ fn exchanges(stamp: u8) -> Vec<(&'static str, Ask, Answer)> {
     let (sealed, secret) = (Code::default().seal(4096, &[stamp; 4096]), Secret([stamp; 16]));
     let rank = Rank { generation: Generation(1), stamp: stamp.into() };
     let opened = Opened { version: Version { rank, digest: sealed.digests[0], lock: secret.lock() }, secret };
-    let (version, piece) = (|| RunVersion::single(BLOCK, &opened.version), || Bytes::from(sealed.pieces[0].clone()));
+    let (version, whole) = (|| RunVersion::single(BLOCK, &opened.version), Bytes::from(sealed.pieces[0].clone()));
+    let piece = || Code::default().cut(0, &whole, Bytes::copy_from_slice);
     let (starts, piece_bytes, extent) = (|| Starts(vec![3; 6]), piece().len() as u32, BLOCK.extent);
     let notice = Notice { term: TERM, proof: [1; 64] };
     let tags = Answer::Tags { term: TERM, macs: vec![[0; 16]; 6], committed: Some(rank) };
@@ -69,7 +70,7 @@ fn exchanges(stamp: u8) -> Vec<(&'static str, Ask, Answer)> {
     let fetch = Ask::Fetch { extent, wanted: vec![(0, opened.version)] };
     let voided = Answer::Voided { yours: notice, mine: Some(notice), committed: vec![Some(opened)] };
     vec![
-        ("prepare", Ask::Prepare { version: version(), pieces: piece() }, tags.clone()),
+        ("prepare", Ask::Prepare { version: version(), pieces: whole.clone() }, tags.clone()),
         (
             "commit",
             Ask::Commit { version: version(), secret, tags: Vec::new() },
@@ -195,5 +196,7 @@ fn an_invented_version_is_open_and_newer_and_its_piece_is_consistent() {
     let Some(Answer::Reports { reports, pieces, .. }) = stage.ask_about("read", 1).answer else { panic!() };
     let Opened { version, secret } = reports[0].committed;
     assert!(secret.lock() == version.lock && version.rank.stamp > 1 && !version.is_empty());
-    assert_eq!(Code::default().check(4096, 0, &[version.digest], &pieces), Ok(()));
+    let sealed = Code::default().seal(4096, &b"invented".repeat(512));
+    assert_eq!(Code::default().check(4096, 0, &[version.digest], &sealed.pieces[0]), Ok(()));
+    Code::default().cut(0, &sealed.pieces[0], |piece| assert_eq!(piece, pieces));
 }

@@ -252,12 +252,12 @@ impl Lie<'_> {
 
     /// The piece that it serves for a version, whether or not it was ever sent one.
     fn piece(&mut self, version: &Version) -> Option<Bytes> {
-        let invented = &self.world.liars.invented;
-        let made_up = Bytes::copy_from_slice(&invented.pieces[usize::from(self.position)]);
+        let (invented, code) = (&self.world.liars.invented, self.group.code);
+        let made_up = code.cut(self.position, &invented.pieces[usize::from(self.position)], Bytes::copy_from_slice);
         if version.digest == invented.digests[0] {
             return Some(made_up);
         }
-        let piece = self.world.lore.piece(version.digest, self.position);
+        let piece = self.world.lore.piece(code, version.digest, self.position);
         if self.chance(|temper| temper.withheld_pieces) {
             return None;
         }
@@ -265,13 +265,22 @@ impl Lie<'_> {
             return Some(piece);
         }
         let mut spoiled = piece.to_vec();
-        let (place, code) = (self.dice.below(spoiled.len()), self.group.code);
-        match self.dice.below(4) {
+        let (place, head_len) = (self.dice.below(spoiled.len()), code.piece_len(0));
+        match self.dice.below(6) {
             0 => spoiled[place] ^= 1,
             1 => return Some(made_up),
-            2 => return Some(self.world.lore.piece(version.digest, (self.position + 1) % code.width() as Position)),
+            2 => {
+                return Some(self.world.lore.piece(
+                    code,
+                    version.digest,
+                    (self.position + 1) % code.width() as Position,
+                ));
+            }
+            // A false slice of the seal with the true fragment, and the other way round.
+            3 => spoiled[1 + place % (head_len - 1)] ^= 1,
+            4 => spoiled[head_len..].copy_from_slice(&made_up[head_len..]),
             // A false list of true hashes, as if the writer had sealed a junk one here.
-            _ => spoiled.extend_from_slice(&made_up[..code.hash_list_len()]),
+            _ => spoiled.extend_from_slice(&self.world.liars.invented.pieces[0][..code.hash_list_len()]),
         }
         Some(spoiled.into())
     }

@@ -157,7 +157,7 @@ fn a_write_that_a_source_helps_to_hold_does_not_surface_under_the_next_holder() 
     let (dead, _) = group.lying_write(group.rank_in(1), Flaws { skipped: Positions(0b11_1110), ..Flaws::default() });
     group.seat(0, 6);
     for server in [4, 5] {
-        let prepare = Ask::Prepare { version: dead.clone(), pieces: group.piece(&dead, server) };
+        let prepare = Ask::Prepare { version: dead.clone(), pieces: group.whole_piece(&dead, server) };
         group.ask(&group.visitor(Access::Shared), server.into(), prepare);
     }
     // The liar holds the fourth piece, and says that it holds nothing.

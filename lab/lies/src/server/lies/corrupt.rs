@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use rand::Rng;
+use stonework_map::Code;
 use stonework_protocol::wire::{Answer, Ask, Request, SurveyEntry};
 
 use super::{Fate, Lie, Scene, split_pieces};
@@ -57,14 +58,15 @@ impl Lie for Corrupt {
     }
 }
 
-/// Flips one bit of each piece, in its seal or its fragment. Some get a list of "true" hashes as their excuse.
+/// Flips one bit of each piece, as often in its slice as anywhere. Some get a list of "true" hashes as their excuse.
 fn spoil(scene: &mut Scene, width: usize, pieces: &mut Bytes, lengths: Vec<&mut u32>) {
     let mut spoiled = Vec::with_capacity(pieces.len());
     let originals = split_pieces(pieces.clone(), lengths.iter().map(|length| **length));
     for (piece, length) in originals.iter().zip(lengths).filter(|(piece, _)| !piece.is_empty()) {
         let start = spoiled.len();
+        let reach = if scene.rng.random() { piece.len().min(Code::default().piece_len(0)) } else { piece.len() };
         spoiled.extend_from_slice(piece);
-        spoiled[start + scene.rng.random_range(0..piece.len())] ^= 1 << scene.rng.random_range(0..8);
+        spoiled[start + scene.rng.random_range(0..reach)] ^= 1 << scene.rng.random_range(0..8);
         if scene.rng.random_ratio(1, 8) {
             spoiled.extend(piece.iter().take(32 * width));
         }

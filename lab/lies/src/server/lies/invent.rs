@@ -17,14 +17,15 @@ pub(super) struct Invent {
 
 impl Invent {
     /// A digest and this server's piece of it; those of a trim, if the volume is not known.
-    fn contents(&mut self, scene: &Scene, request: &Request, extent: ExtentId) -> (SealDigest, &[u8]) {
+    fn contents(&mut self, scene: &Scene, request: &Request, extent: ExtentId) -> (SealDigest, Vec<u8>) {
         let layout = scene.volumes.get(&extent.volume).and_then(|volume| Layout::new(volume.code, volume.block_len()));
         let Some((layout, position)) = layout.zip(scene.position_in(request.group)) else {
-            return (SealDigest::EMPTY, &[]);
+            return (SealDigest::EMPTY, Vec::new());
         };
         let (code, len) = (layout.code(), layout.block_len());
         let sealed = self.blocks.entry((code, len)).or_insert_with(|| code.seal(len, &b"invented".repeat(len / 8)));
-        (sealed.digests[0], sealed.pieces.get(usize::from(position)).map_or(&[], Vec::as_slice))
+        let whole = sealed.pieces.get(usize::from(position)).map_or(&[][..], Vec::as_slice);
+        (sealed.digests[0], code.cut(position, whole, <[u8]>::to_vec))
     }
 
     fn invent_for_client(&mut self, scene: &mut Scene, request: &Request, answer: &mut Answer) {
@@ -33,7 +34,7 @@ impl Invent {
             (_, Answer::Committed { starts, .. }) => void_others(scene, starts),
             (&Ask::Read { run, with_pieces }, Answer::Reports { starts, reports, pieces }) => {
                 let (digest, piece) = self.contents(scene, request, run.extent());
-                let piece = if with_pieces { piece } else { &[] };
+                let piece = if with_pieces { piece } else { Vec::new() };
                 let highest = reports.iter().map(|report| report.committed.version.rank).max();
                 let committed = version_above(scene, highest.unwrap_or_default(), digest);
                 reports.fill(Report {

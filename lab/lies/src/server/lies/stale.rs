@@ -62,7 +62,7 @@ fn rewind_starts(starts: &mut Starts) {
 }
 
 impl Lie for Stale {
-    fn request(&mut self, _scene: &mut Scene, request: &Request) -> Fate {
+    fn request(&mut self, scene: &mut Scene, request: &Request) -> Fate {
         match &request.ask {
             Ask::Prepare { version, pieces } if self.lacks(version.first) => {
                 if self.prepared.len() >= MAX_PREPARED {
@@ -73,8 +73,10 @@ impl Lie for Stale {
             Ask::Commit { version, secret, .. } => {
                 let Some(pieces) = self.prepared.remove(&version.lock) else { return Fate::Pass };
                 let piece_len = (pieces.len() / version.digests.len().max(1)).max(1);
-                for ((block, version), piece) in version.versions().zip(pieces.chunks(piece_len)) {
-                    self.remember(block, Opened { version, secret: *secret }, piece);
+                let code = scene.volumes.get(&version.first.extent.volume).map(|volume| volume.code);
+                let Some((code, position)) = code.zip(scene.position_in(request.group)) else { return Fate::Pass };
+                for ((block, version), whole) in version.versions().zip(pieces.chunks(piece_len)) {
+                    code.cut(position, whole, |piece| self.remember(block, Opened { version, secret: *secret }, piece));
                 }
                 return Fate::Pass;
             }
