@@ -23,6 +23,7 @@ const SERVE: &str = "crates/protocol/src/member/serve.rs";
 const SURVEY: &str = "crates/protocol/src/member/survey.rs";
 const SWEEP: &str = "crates/protocol/src/member/sweep.rs";
 const CHECK: &str = "crates/seal/src/check.rs";
+const SLICES: &str = "crates/seal/src/slices.rs";
 const RECOVER: &str = "crates/seal/src/recover.rs";
 const TASK: &str = "crates/client/src/disk/task.rs";
 
@@ -70,6 +71,16 @@ const OF_A_BLOCK: &[Mutant] = &[
             RECOVER,
             "if let Ok(consistent) = «seal.check(self.layout, &fragment)»",
             "seal.check(self.layout, &seal.with_sealed_fingerprint(self.layout, &fragment))",
+        )],
+    ),
+    mutant("reader_tries_one_set_of_slices", 126, &[(SLICES, "if «left_out < code.parity()»", "false")]),
+    mutant(
+        "reader_blames_every_slice_tried",
+        219,
+        &[(
+            RECOVER,
+            "let Some(Found { chosen, hashes }) = found else { «continue» };",
+            "indices(chosen).for_each(|offer| search.reject(offer)); continue",
         )],
     ),
     mutant(
