@@ -27,8 +27,7 @@ impl Code {
         let layout = Layout::new(self, block_len).expect("the block length suits the code");
         assert!(blocks.len().is_multiple_of(block_len), "only whole blocks are sealed");
         let count = blocks.len() / block_len;
-        let sent = self.width() - if cfg!(feature = "one-round") { self.faults() } else { 0 };
-        let mut pieces: Vec<_> = (0..sent).map(|_| Vec::with_capacity(count * layout.piece_len())).collect();
+        let mut pieces: Vec<_> = (0..self.width()).map(|_| Vec::with_capacity(count * layout.piece_len())).collect();
         let seal_block = |block| {
             let mut checksums = [[0; SEAL_LEN]; MAX_WIDTH];
             for (position, pieces) in pieces.iter_mut().enumerate() {

@@ -4,7 +4,6 @@ mod call;
 mod context;
 mod fence;
 mod level;
-mod one_round;
 mod pursuit;
 mod read;
 mod reports;
@@ -397,9 +396,6 @@ fn make_operation(call: Call, context: &mut Context) -> Box<dyn Operation> {
     match call {
         Call::Fence { .. } => Box::new(fence::Fence::default()),
         Call::Read { run } => Box::new(read::Read::new(context, run)),
-        Call::Write { run, data } if cfg!(feature = "one-round") => {
-            Box::new(one_round::Write::new(context, run, Some(&data)))
-        }
         Call::Write { run, data } => Box::new(write::Write::new(context, run, Some(&data))),
         Call::WriteBack { run, base, data } => Box::new(write_back::WriteBack::new(context, run, base, &data)),
         Call::Trim { run } => Box::new(write::Write::new(context, run, None)),

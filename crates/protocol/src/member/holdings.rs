@@ -284,18 +284,6 @@ impl<S: Storage> Holdings<S> {
         is_held || opened.version.is_empty()
     }
 
-    /// Stores and commits in one step, and keeps nothing of the old version.
-    pub fn overwrite(&mut self, block: BlockId, opened: &Opened, piece: &[u8], record: &BlockRecord) {
-        let old = record.committed.version;
-        if opened.version > old {
-            self.storage.put_piece(block, &opened.version, piece);
-            self.set_record(block, opened, None);
-            if old != Version::UNWRITTEN {
-                self.storage.remove_piece(block, &old);
-            }
-        }
-    }
-
     fn retire(&mut self, block: BlockId, version: Version, bytes: u32, now: Time) {
         let recents = self.recents.entry(block.extent.volume).or_default();
         recents.queue.push_back((now, block, version, bytes));

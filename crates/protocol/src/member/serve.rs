@@ -80,19 +80,6 @@ impl Place {
             })?;
         }
         let records = records(common, run);
-        if cfg!(feature = "one-round") {
-            let (whole_len, secret) = (pieces.len() / usize::from(run.count), Secret(version.lock.0));
-            for (slot, ((block, version), record)) in version.versions().zip(&records).enumerate() {
-                let piece = &pieces[slot * whole_len..][..whole_len];
-                common.holdings.overwrite(block, &Opened { version, secret }, piece, record);
-            }
-            common.reply_after(
-                common.holdings.last_change(run),
-                to,
-                Answer::Committed { starts: Starts::default(), contested: false },
-            );
-            return Ok(());
-        }
         let highest = highest_rank(&records);
         let report = self.may_report(common, run).then_some(highest);
 
