@@ -5,6 +5,7 @@
 
 mod dev;
 mod generator;
+pub mod intake;
 mod ledger;
 mod load;
 pub mod measure;

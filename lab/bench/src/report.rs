@@ -10,7 +10,7 @@ use stonework_lab_nbd::{Command, Request};
 
 const READ_BOUND_US: f64 = 5_000.0;
 const WRITE_BOUND_US: f64 = 10_000.0;
-const LONGEST_NS: u64 = 1 << 40;
+pub(crate) const LONGEST_NS: u64 = 1 << 40;
 
 /// What one worker saw in one step.
 pub(crate) struct Tally {
@@ -77,7 +77,7 @@ pub struct Latency {
 }
 
 impl Latency {
-    fn of(nanoseconds: &Histogram<u64>) -> Self {
+    pub(crate) fn of(nanoseconds: &Histogram<u64>) -> Self {
         let at = |quantile| nanoseconds.value_at_quantile(quantile) as f64 / 1e3;
         Self {
             count: nanoseconds.len(),

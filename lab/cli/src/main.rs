@@ -17,6 +17,7 @@ struct Arguments {
 enum Command {
     Bench(stonework_lab_bench::Arguments),
     Measure(stonework_lab_bench::measure::Arguments),
+    Intake(stonework_lab_bench::intake::Arguments),
     Lie(stonework_lab_lies::LieArguments),
     LieClient(stonework_lab_lies::LieClientArguments),
     Torture(torture::Arguments),
@@ -34,6 +35,7 @@ fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Bench(arguments) => stonework_lab_bench::run(&arguments),
         Command::Measure(arguments) => stonework_lab_bench::measure::run(&arguments),
+        Command::Intake(arguments) => stonework_lab_bench::intake::run(&arguments),
         Command::Lie(arguments) => stonework_lab_lies::run_lie(arguments),
         Command::LieClient(arguments) => stonework_lab_lies::run_lie_client(arguments),
         Command::Torture(arguments) => torture::run(&arguments),

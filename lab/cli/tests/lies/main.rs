@@ -2,5 +2,6 @@
 
 mod clients;
 mod harness;
+mod intake;
 mod membership;
 mod servers;
