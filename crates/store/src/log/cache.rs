@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
-use foldhash::HashMap;
 use stonework_map::BlockId;
 
 use super::format::page::{PAGE_BLOCKS, Page, PageKey, Piece, Slot};
+use super::recall::Recall;
 
 pub(super) const PAGE_MEMORY_BYTES: usize = PAGE_BLOCKS * size_of::<Slot>() + 2 * size_of::<(PageKey, Resident)>();
 /// What the allocator adds to a piece.
@@ -39,7 +39,7 @@ impl Piece {
 /// A piece hangs from its slot, so a hit costs no second look-up, and an overwritten piece frees its memory at once.
 /// Pages may take half of the budget, since a page in memory saves a read for 64 pieces.
 pub(super) struct Cache {
-    pub pages: HashMap<PageKey, Resident>,
+    pub pages: Recall<PageKey, Resident>,
     /// The pieces in slots, and those that are loose.
     pub piece_bytes: usize,
     pub loose_bytes: usize,
@@ -49,13 +49,13 @@ pub(super) struct Cache {
 
 impl Cache {
     pub fn new(budget_bytes: usize) -> Self {
-        Self { pages: HashMap::default(), piece_bytes: 0, loose_bytes: 0, budget_bytes, clock: VecDeque::new() }
+        Self { pages: Recall::default(), piece_bytes: 0, loose_bytes: 0, budget_bytes, clock: VecDeque::new() }
     }
 
     pub fn insert(&mut self, key: PageKey, page: Page) {
         // Removed pages leave their keys behind.
         if self.clock.len() > 2 * self.pages.len() + PAGE_BLOCKS {
-            self.clock = self.pages.keys().copied().collect();
+            self.clock = self.pages.iter().map(|(key, _)| *key).collect();
         }
         self.pages.insert(key, Resident { page, due: None, used: false, cached_pieces: 0, used_pieces: 0 });
         self.clock.push_back(key);

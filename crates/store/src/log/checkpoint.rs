@@ -100,7 +100,7 @@ impl Log {
         self.checkpoints.rests_on = Kind::ALL.map(|kind| self.disk.cut(kind));
 
         let mut pending = EntryWriter::default();
-        for (&(block, version), piece) in &self.index.pending {
+        for ((block, version), piece) in self.index.pending.iter() {
             pending.push(&Entry::Piece(block, version, piece.place));
         }
         let pages = &mut self.index.pages;

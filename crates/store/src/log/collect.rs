@@ -151,7 +151,7 @@ impl Log {
         let counted =
             self.disk.ledger.accounts().filter(|&(id, account)| Pool::of(id) == Pool::Pieces && account.live_bytes > 0);
         let mut seen: HashMap<_, u32> = counted.map(|(segment, _)| (segment, 0)).collect();
-        for place in self.index.pending.values().map(|piece| piece.place) {
+        for place in self.index.pending.iter().map(|(_, piece)| piece.place) {
             seen.entry(place.segment).and_modify(|bytes| *bytes += place.length);
         }
         seen

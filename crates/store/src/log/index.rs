@@ -1,6 +1,5 @@
 //! Records and pieces by name. A change takes effect here in the same way whether it is new or replayed.
 
-use foldhash::HashMap;
 use stonework_map::{BlockId, ExtentId};
 use stonework_protocol::storage::{BlockRecord, Damage, Lost};
 use stonework_protocol::{Lock, Opened, Secret, Version};
@@ -8,10 +7,9 @@ use stonework_protocol::{Lock, Opened, Secret, Version};
 use super::disk::Disk;
 use super::format::page::{LockState, PageKey, Piece, Slot};
 use super::format::{Kind, Place};
+use super::loose::LoosePieces;
 use super::pages::Pages;
 use super::reads::Fetched;
-
-pub(super) type LoosePieces = HashMap<(BlockId, Version), Piece>;
 
 /// Names a piece: a loose one by its version, or else the block's committed one.
 #[derive(Clone, Copy)]
@@ -50,7 +48,7 @@ pub(super) struct Index {
 impl Index {
     pub fn new(pages: Pages) -> Self {
         let locks = Locks(Secret([0; 16]), Secret([0; 16]).lock());
-        Self { pages, pending: HashMap::default(), retired: HashMap::default(), locks }
+        Self { pages, pending: LoosePieces::default(), retired: LoosePieces::default(), locks }
     }
 
     fn slot(&mut self, disk: &mut Disk, block: BlockId) -> Option<&Slot> {
@@ -170,7 +168,7 @@ impl Index {
     }
 
     pub fn forget_retired(&mut self, disk: &mut Disk) {
-        for (_, piece) in self.retired.drain() {
+        for (_, piece) in std::mem::take(&mut self.retired).iter() {
             disk.ledger.release_retired(piece.place);
             self.pages.cache.loose_bytes -= piece.memory_bytes();
         }

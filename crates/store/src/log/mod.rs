@@ -10,12 +10,14 @@ mod index;
 mod io;
 mod journal;
 mod ledger;
+mod loose;
 mod notes;
 mod pace;
 mod pages;
 mod plan;
 mod prefetch;
 mod reads;
+mod recall;
 mod recovery;
 mod scrub;
 mod space;
@@ -203,8 +205,8 @@ impl Storage for Log {
     }
 
     fn loose_pieces(&mut self) -> Vec<LoosePiece> {
-        let loose = self.index.pending.iter().chain(&self.index.retired);
-        loose.map(|(&(block, version), piece)| LoosePiece { block, version, bytes: piece.place.length }).collect()
+        let loose = self.index.pending.iter().chain(self.index.retired.iter());
+        loose.map(|((block, version), piece)| LoosePiece { block, version, bytes: piece.place.length }).collect()
     }
 
     fn remove_extent(&mut self, extent: ExtentId) {

@@ -71,7 +71,9 @@ impl Pages {
 
     /// The page, unless none of its blocks was ever written.
     pub fn get(&mut self, disk: &mut Disk, key: PageKey) -> Option<&mut Resident> {
-        self.load(disk, key, &Fetched::default());
+        if !self.cache.pages.contains_key(&key) {
+            self.load(disk, key, &Fetched::default());
+        }
         let resident = self.cache.pages.get_mut(&key)?;
         resident.used = true;
         Some(resident)

@@ -6,7 +6,8 @@ use std::ops::Bound;
 use super::disk::Disk;
 use super::format::Place;
 use super::format::page::PageKey;
-use super::index::{Index, LoosePieces, Name};
+use super::index::{Index, Name};
+use super::loose::LoosePieces;
 use super::reads::{Fetched, Reader};
 
 /// A batch holds up the loop for about a tenth of a millisecond, and the device for about one.
@@ -92,6 +93,6 @@ impl Walk {
     /// Queues the loose pieces whose places are `wanted`.
     pub fn add_loose(&mut self, pieces: &LoosePieces, wanted: impl Fn(Place) -> bool) {
         let loose = pieces.iter().filter(|(_, piece)| wanted(piece.place));
-        self.pieces.extend(loose.map(|(&(block, version), _)| Name { block, loose: Some(version) }));
+        self.pieces.extend(loose.map(|((block, version), _)| Name { block, loose: Some(version) }));
     }
 }
