@@ -1,8 +1,10 @@
 //! The versions that a server holds: committed, pending above that, and recent below it.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
+use smallvec::SmallVec;
 use stonework_map::{BlockId, ExtentId, MAX_BLOCKS_IN_EXTENT, PublicKey, VolumeId};
 
 use super::notes::{self, Key, Summary};
@@ -166,7 +168,8 @@ impl<S: Storage> Holdings<S> {
 
     /// Comes before any change to the extent's records, so that no crash leaves a false summary.
     pub fn invalidate(&mut self, extent: ExtentId) {
-        if self.extents.insert(extent, None) != Some(None) {
+        if !self.is_changed(extent) {
+            self.extents.insert(extent, None);
             notes::set(&mut self.storage, &Key::Extent(extent), &None::<Summary>);
         }
     }
@@ -230,34 +233,40 @@ impl<S: Storage> Holdings<S> {
             self.storage.put_piece(block, &version, piece);
             return self.retire(block, version, piece.len() as u32, now);
         }
-        if self.can_vouch(block, &version, record) {
-            return self.renew(block, &version, now);
-        }
         if version == record.committed.version {
+            if record.held {
+                return;
+            }
             self.invalidate(block.extent);
-        } else {
-            self.add_pending(block, version, piece.len() as u32, payer, now);
+        } else if !self.add_pending(block, version, piece.len() as u32, payer, now) {
+            return self.renew(block, &version, now);
         }
         self.storage.put_piece(block, &version, piece);
         self.touch(block);
     }
 
-    fn add_pending(&mut self, block: BlockId, version: Version, bytes: u32, payer: Option<PublicKey>, now: Time) {
-        self.pending.insert((block, version), Pending { payer, bytes, since: now, sweep: None });
+    /// False if it was pending already.
+    fn add_pending(
+        &mut self,
+        block: BlockId,
+        version: Version,
+        bytes: u32,
+        payer: Option<PublicKey>,
+        now: Time,
+    ) -> bool {
+        let Entry::Vacant(entry) = self.pending.entry((block, version)) else { return false };
+        entry.insert(Pending { payer, bytes, since: now, sweep: None });
         *self.charges.entry((block.extent.volume, payer)).or_default() += u64::from(bytes) + OVERHEAD_BYTES;
+        true
     }
 
-    fn take_pending(&mut self, block: BlockId, version: Version) -> Option<u32> {
-        let Pending { payer, bytes, .. } = self.pending.remove(&(block, version))?;
-        if let std::collections::btree_map::Entry::Occupied(mut charge) =
-            self.charges.entry((block.extent.volume, payer))
-        {
-            *charge.get_mut() -= u64::from(bytes) + OVERHEAD_BYTES;
+    fn refund(&mut self, volume: VolumeId, pending: &Pending) {
+        if let Entry::Occupied(mut charge) = self.charges.entry((volume, pending.payer)) {
+            *charge.get_mut() -= u64::from(pending.bytes) + OVERHEAD_BYTES;
             if *charge.get() == 0 {
                 charge.remove();
             }
         }
-        Some(bytes)
     }
 
     /// Commits a version above the one in `record`, and retires all below it. False if its piece is missing.
@@ -274,12 +283,14 @@ impl<S: Storage> Holdings<S> {
         if old != Version::UNWRITTEN {
             self.retire(block, old, if old.is_empty() { 0 } else { piece_len as u32 }, now);
         }
-        let is_held = self.take_pending(block, opened.version).is_some();
-        while let Some((&(_, lower), _)) =
-            self.pending.range((block, Version::UNWRITTEN)..(block, opened.version)).next()
-        {
-            let bytes = self.take_pending(block, lower).unwrap_or(0);
-            self.retire(block, lower, bytes, now);
+        let reached = (block, Version::UNWRITTEN)..=(block, opened.version);
+        let mut is_held = false;
+        for ((_, version), pending) in self.pending.extract_if(reached, |_, _| true).collect::<SmallVec<[_; 1]>>() {
+            self.refund(block.extent.volume, &pending);
+            match version == opened.version {
+                true => is_held = true,
+                false => self.retire(block, version, pending.bytes, now),
+            }
         }
         is_held || opened.version.is_empty()
     }
@@ -328,7 +339,9 @@ impl<S: Storage> Holdings<S> {
 
     /// Drops a pending version that no tag and no peer can count on.
     pub fn forget(&mut self, block: BlockId, version: Version) {
-        self.take_pending(block, version);
+        if let Some(pending) = self.pending.remove(&(block, version)) {
+            self.refund(block.extent.volume, &pending);
+        }
         self.storage.remove_piece(block, &version);
     }
 
