@@ -12,10 +12,34 @@ use super::pursuit::Pursuits;
 use super::reports::{Ballot, Reports, Vote};
 use super::{Failure, Outcome};
 use crate::wire::{Answer, Ask};
-use crate::{BlockSet, Offence, Positions, Run, Version};
+use crate::{BlockSet, Offence, Positions, Run, Time, Version};
 
 /// How long a member that cannot answer reads is asked last.
 const SHUN_UNREADY: Duration = Duration::from_millis(200);
+
+/// Blocks are checked and decoded this many bytes at a time, which stay in the cache meanwhile.
+const BATCH_BYTES: usize = 128 << 10;
+
+/// How a read keeps a member that stalls from holding it up.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Cover {
+    /// It asks m+f, and goes on with the first m.
+    Spare,
+    /// It asks m+f, and gives the last f a moment, since with their fragments nothing needs hashing.
+    AwaitedSpare,
+    /// It asks m, and the rest if the last f of those are late.
+    Hedge,
+}
+
+impl Cover {
+    fn for_bytes(bytes: usize) -> Self {
+        if bytes < LARGE_BYTES { SMALL_COVER } else { LARGE_COVER }
+    }
+}
+
+const LARGE_BYTES: usize = 256 << 10;
+const SMALL_COVER: Cover = Cover::Spare;
+const LARGE_COVER: Cover = Cover::Spare;
 
 type Offers<'a> = SmallVec<[Offer<'a>; 10]>;
 
@@ -23,6 +47,7 @@ type Offers<'a> = SmallVec<[Offer<'a>; 10]>;
 pub(super) struct Harvest {
     pub run: Run,
     block_len: usize,
+    /// It grows just before each part is written, so that the zeros and the data share one trip to memory.
     data: Vec<u8>,
     /// The slots that have no value yet.
     pub open: BlockSet,
@@ -34,7 +59,15 @@ pub(super) struct Harvest {
 
 impl Harvest {
     pub fn block(&mut self, slot: u16) -> &mut [u8] {
-        &mut self.data[usize::from(slot) * self.block_len..][..self.block_len]
+        self.blocks(slot, 1)
+    }
+
+    fn blocks(&mut self, first: u16, count: usize) -> &mut [u8] {
+        let (start, end) = (usize::from(first) * self.block_len, (usize::from(first) + count) * self.block_len);
+        if self.data.len() < end {
+            self.data.resize(end, 0);
+        }
+        &mut self.data[start..end]
     }
 
     /// The block's bytes are in place, or the version is empty.
@@ -60,6 +93,10 @@ pub(super) struct Read {
     awaited: Positions,
     /// The round of the latest Read sent. A Read's step is its round.
     round: u32,
+    cover: Cover,
+    started: Time,
+    /// When the last f of those asked count as late.
+    late_at: Option<Time>,
     has_news: bool,
     is_impatient: bool,
     pursuits: Option<Box<Pursuits>>,
@@ -68,13 +105,16 @@ pub(super) struct Read {
 impl Read {
     pub fn new(context: &Context, run: Run) -> Self {
         let (block_len, count) = (context.volume.block_len(), usize::from(run.count));
-        let (data, open, doubtful) = (vec![0; block_len * count], (0..run.count).collect(), BTreeMap::new());
+        let (data, open, doubtful) = (Vec::with_capacity(block_len * count), (0..run.count).collect(), BTreeMap::new());
         Self {
             harvest: Harvest { run, block_len, data, open, open_count: count, doubtful, rounds: 1 },
             ballot: Ballot::new(context.code().width()),
             asked: Positions::default(),
             awaited: Positions::default(),
             round: 0,
+            cover: Cover::for_bytes(block_len * count),
+            started: context.clock.now,
+            late_at: None,
             has_news: false,
             is_impatient: false,
             pursuits: None,
@@ -91,6 +131,17 @@ impl Read {
 
     fn ask_the_rest(&mut self, context: &mut Context) {
         self.ask(context, context.everyone() - self.asked);
+    }
+
+    /// Whether the last f answers have taken half as long again as the others, all of which are in.
+    fn is_late(&mut self, context: &mut Context) -> bool {
+        let now = context.clock.now;
+        let late_at = *self.late_at.get_or_insert_with(|| {
+            let late_at = now + now.saturating_sub(self.started) / 2;
+            context.set_alarm(late_at);
+            late_at
+        });
+        late_at <= now
     }
 
     /// Delivers every open block for which m first reports agree, and come with consistent fragments.
@@ -115,7 +166,8 @@ impl Read {
             }
         }
         for neighbours in unchecked.chunk_by(|(left, _), (right, _)| left + 1 == *right) {
-            self.check_and_deliver(context, neighbours);
+            let batches = neighbours.chunks(BATCH_BYTES / self.harvest.block_len);
+            batches.for_each(|batch| self.check_and_deliver(context, batch));
         }
         if let Some((slot, vote)) = last_vote {
             self.judge(context, slot, vote);
@@ -132,7 +184,7 @@ impl Read {
             .zip(&offered)
             .map(|((_, vote), offers)| Wanted { digest: vote.version.digest, offers })
             .collect();
-        let blocks = &mut self.harvest.data[usize::from(votes[0].0) * block_len..][..votes.len() * block_len];
+        let blocks = self.harvest.blocks(votes[0].0, votes.len());
         let verdicts = context.code().recover(block_len, &wanted, blocks);
         let mut liars = Positions::default();
         for ((&(slot, vote), offers), verdict) in votes.iter().zip(&offered).zip(verdicts) {
@@ -206,7 +258,8 @@ impl Operation for Read {
         if !self.asked.is_empty() {
             (self.ballot, self.asked, self.pursuits) = (Ballot::new(code.width()), Positions::default(), None);
         }
-        let best = context.shared.roster.best(context.group, code.data() + code.faults(), context.clock.now);
+        let spares = if self.cover == Cover::Hedge { 0 } else { code.faults() };
+        let best = context.shared.roster.best(context.group, code.data() + spares, context.clock.now);
         self.ask(context, best);
     }
 
@@ -260,7 +313,14 @@ impl Operation for Read {
 
     fn advance(&mut self, context: &mut Context) -> Option<Result<Outcome, Failure>> {
         if self.harvest.open_count > 0 {
-            if self.ballot.answered.len() < context.code().data() {
+            let (answers, code) = (self.ballot.answered.len(), context.code());
+            if answers < code.data() {
+                if self.cover == Cover::Hedge && answers >= code.data() - code.faults() && self.is_late(context) {
+                    self.ask_the_rest(context);
+                }
+                return None;
+            }
+            if self.cover == Cover::AwaitedSpare && answers < code.data() + code.faults() && !self.is_late(context) {
                 return None;
             }
             if std::mem::take(&mut self.has_news) {
