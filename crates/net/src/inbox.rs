@@ -66,6 +66,21 @@ impl Deframer {
         if bytes == run.len() { self.runs.pop_front() } else { Some(run.split_to(bytes)) }
     }
 
+    /// The whole frames of at least `min_bytes`, which stay where they are.
+    pub(crate) fn peek_frames(&mut self, min_bytes: usize) -> Vec<Bytes> {
+        self.close_run();
+        let mut frames = Vec::new();
+        for run in &self.runs {
+            let mut rest = &run[..];
+            while rest.has_remaining() {
+                let bytes = rest.get_u32_le() as usize;
+                frames.extend((bytes >= min_bytes).then(|| run.slice_ref(&rest[..bytes])));
+                rest.advance(bytes);
+            }
+        }
+        frames
+    }
+
     /// The length of the first frame that is not whole.
     fn claimed_bytes(&self) -> Option<usize> {
         self.open[self.whole_bytes..].first_chunk().map(|length| u32::from_le_bytes(*length) as usize)

@@ -1,7 +1,7 @@
 //! One non-blocking connection, and the table that holds them.
 
-use std::io::{self, Read};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -9,26 +9,16 @@ use mio::net::TcpStream;
 use stonework_map::{PublicKey, ServerId};
 
 use crate::handshake::Handshake;
+use crate::inlet::{self, Inlet, Scratch};
 use crate::outbox::Outbox;
-use crate::record::{Session, opened_bytes, whole_record};
-use crate::{Deframer, Error, LinkId, Options};
+use crate::record::{Sealer, Session};
+use crate::{Error, LinkId, Options};
 
-/// The most that one system call moves, and so the most that a link reads in one turn. It fits in a core's cache.
-const SCRATCH_BYTES: usize = 288 << 10;
 const HANDSHAKE_READ_BYTES: usize = 4 << 10;
-
-/// The one buffer that all links' records pass through, so that an idle link has none.
-pub(crate) struct Scratch(Box<[u8]>);
-
-impl Scratch {
-    pub(crate) fn new() -> Self {
-        Self(vec![0; SCRATCH_BYTES].into())
-    }
-}
 
 enum Phase {
     Shaking(Box<Handshake>),
-    Up(PublicKey, Box<Session>),
+    Up(PublicKey, Box<Sealer>),
     Over,
 }
 
@@ -36,13 +26,15 @@ enum Phase {
 pub(crate) enum Step {
     Up(PublicKey, SocketAddr),
     Frame(PublicKey, Bytes),
+    /// It has input, for another thread to take in.
+    Lend(Box<Inlet>),
     /// Nothing more in this turn.
     Rest,
 }
 
 pub(crate) struct Link {
     /// None while its name is being looked up.
-    pub(crate) socket: Option<(TcpStream, SocketAddr)>,
+    pub(crate) socket: Option<(Arc<TcpStream>, SocketAddr)>,
     pub(crate) server: Option<ServerId>,
     pub(crate) accepted: bool,
     pub(crate) paused: bool,
@@ -50,14 +42,15 @@ pub(crate) struct Link {
     pub(crate) used_at: Instant,
     pub(crate) outbox: Outbox,
     phase: Phase,
-    /// Bytes that were read, but not opened: the start of a record, as a rule.
+    /// Bytes that the handshake has read, but not used.
     unopened: Vec<u8>,
-    frames: Deframer,
-    /// Ends the link once the frames that came before it are delivered.
-    failure: Option<Error>,
+    /// None until it is up, and while it is on loan.
+    inlet: Option<Box<Inlet>>,
+    /// How many of its next reads had better be made on loan.
+    pub(crate) offered_reads: u8,
     readable: bool,
     writable: bool,
-    /// The end of the stream is waiting, so a short read does not mean that there is nothing left to learn.
+    /// The end of the stream is waiting.
     ending: bool,
     in_ready: bool,
     in_dirty: bool,
@@ -67,13 +60,7 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub(crate) fn new(
-        handshake: Handshake,
-        server: Option<ServerId>,
-        accepted: bool,
-        options: &Options,
-        now: Instant,
-    ) -> Self {
+    pub(crate) fn new(handshake: Handshake, server: Option<ServerId>, accepted: bool, now: Instant) -> Self {
         Self {
             socket: None,
             server,
@@ -84,8 +71,8 @@ impl Link {
             outbox: Outbox::default(),
             phase: Phase::Shaking(Box::new(handshake)),
             unopened: Vec::new(),
-            frames: Deframer::new(options.max_frame_bytes),
-            failure: None,
+            inlet: None,
+            offered_reads: 0,
             readable: false,
             writable: false,
             ending: false,
@@ -110,7 +97,10 @@ impl Link {
 
     /// Whether the link must now join the queue of those with input.
     pub(crate) fn mark_ready(&mut self) -> bool {
-        let has_input = self.readable || self.frames.has_frame() || self.failure.is_some();
+        let has_input = match &self.inlet {
+            Some(inlet) => self.readable || inlet.frames.has_frame() || inlet.failure.is_some(),
+            None => self.readable && !self.is_up(),
+        };
         let joins = has_input && !self.in_ready && !(self.paused && self.is_up());
         self.in_ready |= joins;
         joins
@@ -128,37 +118,52 @@ impl Link {
         (self.in_ready, self.share_frames, self.share_read) = (false, 0, false);
     }
 
-    pub(crate) fn step(&mut self, options: &Options, scratch: &mut Scratch) -> Result<Step, Error> {
-        let Phase::Up(key, _) = self.phase else { return self.shake_hands(scratch) };
+    pub(crate) fn step(&mut self, options: &Options, scratch: &mut Scratch, may_lend: bool) -> Result<Step, Error> {
+        let Phase::Up(key, _) = self.phase else { return self.shake_hands(options, scratch) };
+        let Some(inlet) = &mut self.inlet else { return Ok(Step::Rest) };
         if self.paused || self.share_frames >= options.turn_frames {
             return Ok(Step::Rest);
         }
-        if !self.frames.has_frame() && self.failure.is_none() && self.readable && !self.share_read {
+        if !inlet.frames.has_frame() && inlet.failure.is_none() && self.readable && !self.share_read {
             self.share_read = true;
-            self.failure = self.receive(scratch).err();
+            let is_offered = self.offered_reads > 0;
+            self.offered_reads -= u8::from(is_offered);
+            if is_offered && may_lend {
+                self.readable = false;
+                return Ok(self.inlet.take().map_or(Step::Rest, Step::Lend));
+            }
+            inlet.receive(scratch);
+            self.readable = inlet.last_read.leaves_more(self.ending);
         }
         self.share_frames += 1;
-        match self.frames.next_frame() {
+        match inlet.frames.next_frame() {
             Some(frame) => Ok(Step::Frame(key, frame)),
-            None => self.failure.take().map_or(Ok(Step::Rest), Err),
+            None => inlet.failure.take().map_or(Ok(Step::Rest), Err),
         }
+    }
+
+    /// Whatever the poll reported meanwhile still counts, since it may have come after the borrower's last read.
+    pub(crate) fn take_back(&mut self, inlet: Box<Inlet>) {
+        self.readable |= inlet.last_read.leaves_more(self.ending);
+        self.inlet = Some(inlet);
     }
 
     pub(crate) fn flush(&mut self, scratch: &mut Scratch, now: Instant) -> Result<(), Error> {
         self.in_dirty = false;
-        let Some((stream, _)) = &mut self.socket else { return Ok(()) };
-        let session = if let Phase::Up(_, session) = &mut self.phase { Some(&mut **session) } else { None };
-        self.writable = self.outbox.flush(stream, session, &mut scratch.0, now)?;
+        let Some((stream, _)) = &self.socket else { return Ok(()) };
+        let sealer = if let Phase::Up(_, sealer) = &mut self.phase { Some(&mut **sealer) } else { None };
+        self.writable = self.outbox.flush(&mut &**stream, sealer, &mut scratch.0, now)?;
         Ok(())
     }
 
-    fn shake_hands(&mut self, scratch: &mut Scratch) -> Result<Step, Error> {
-        let read = self.read(&mut scratch.0[..HANDSHAKE_READ_BYTES])?;
-        self.unopened.extend_from_slice(&scratch.0[..read]);
-        let (Phase::Shaking(handshake), Some((_, address))) = (&mut self.phase, &self.socket) else {
+    fn shake_hands(&mut self, options: &Options, scratch: &mut Scratch) -> Result<Step, Error> {
+        let (Phase::Shaking(handshake), Some((stream, address))) = (&mut self.phase, self.socket.clone()) else {
+            self.readable = false;
             return Ok(Step::Rest);
         };
-        let address = *address;
+        let (read, drawn) = inlet::read(&stream, &mut scratch.0[..HANDSHAKE_READ_BYTES])?;
+        self.readable = drawn.leaves_more(self.ending);
+        self.unopened.extend_from_slice(&scratch.0[..read]);
         match handshake.advance(&mut self.unopened, &mut self.outbox.sealed) {
             Ok(true) => {}
             Ok(false) => return Ok(Step::Rest),
@@ -169,48 +174,14 @@ impl Link {
             }
         }
         if let Phase::Shaking(handshake) = std::mem::replace(&mut self.phase, Phase::Over) {
-            let (key, session) = handshake.finish()?;
-            self.phase = Phase::Up(key, Box::new(session));
-            self.readable |= !self.unopened.is_empty();
+            let (key, Session(sealer, opener)) = handshake.finish()?;
+            let unopened = std::mem::take(&mut self.unopened);
+            self.phase = Phase::Up(key, Box::new(sealer));
+            self.readable |= !unopened.is_empty();
+            self.inlet = Some(Box::new(Inlet::new(stream, opener, unopened, options.max_frame_bytes)));
             return Ok(Step::Up(key, address));
         }
         Ok(Step::Rest)
-    }
-
-    /// Reads once, and opens every whole record.
-    fn receive(&mut self, scratch: &mut Scratch) -> Result<(), Error> {
-        let kept = std::mem::take(&mut self.unopened);
-        scratch.0[..kept.len()].copy_from_slice(&kept);
-        let read = self.read(&mut scratch.0[kept.len()..]);
-        let mut rest = &scratch.0[..kept.len() + read.as_ref().map_or(0, |&read| read)];
-        let Phase::Up(_, session) = &mut self.phase else { return Ok(()) };
-        while let Some(length) = whole_record(rest)? {
-            self.frames.add(opened_bytes(length), rest.len(), |room| session.open(&rest[..length], room))?;
-            rest = &rest[length..];
-        }
-        self.unopened = rest.to_vec();
-        read.map(drop)
-    }
-
-    /// A short read has emptied the socket, and the poll reports any later byte: no second call is needed to find out.
-    fn read(&mut self, buffer: &mut [u8]) -> Result<usize, Error> {
-        let Some((stream, _)) = &mut self.socket else {
-            self.readable = false;
-            return Ok(0);
-        };
-        match stream.read(buffer) {
-            Ok(0) => Err(Error::Closed),
-            Ok(read) => {
-                self.readable = read == buffer.len() || self.ending;
-                Ok(read)
-            }
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(0),
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                self.readable = false;
-                Ok(0)
-            }
-            Err(error) => Err(error.into()),
-        }
     }
 }
 

@@ -14,7 +14,8 @@ use stonework_map::{Endpoint, NodeKey, PublicKey, ServerId};
 
 use crate::dial::{Peers, Resolver, Route};
 use crate::handshake::Handshake;
-use crate::link::{Link, Scratch, Step, Table};
+use crate::inlet::{Inlet, Scratch};
+use crate::link::{Link, Step, Table};
 use crate::{Dropped, Error, Options, socket, tls};
 
 /// A token is this bit, the number of the set, and a slot.
@@ -27,6 +28,10 @@ const TURN_HANDSHAKES: usize = 8;
 /// A handshake this old gives up its place to a new one, when there is no other.
 const HANDSHAKE_GRACE: Duration = Duration::from_millis(500);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+/// Beyond this many loans the borrowers are behind, so links read for themselves.
+const MOST_LOANS: usize = 16;
+/// An offer outlasts a read or two of small frames between large ones.
+const OFFERED_READS: u8 = 3;
 /// Strangers must not be able to fill the log.
 const COMPLAINT_PAUSE: Duration = Duration::from_secs(5);
 
@@ -85,6 +90,9 @@ pub struct Links {
     dirty: Vec<LinkId>,
     downs: VecDeque<Event>,
     scratch: Scratch,
+    /// Inlets that the caller has yet to collect, and the number that it has yet to give back.
+    loans: Vec<(LinkId, Box<Inlet>)>,
+    lent: usize,
     now: Instant,
     idle_sweep_at: Instant,
     complain_at: Instant,
@@ -113,7 +121,9 @@ impl Links {
             turn_handshakes: 0,
             dirty: Vec::new(),
             downs: VecDeque::new(),
-            scratch: Scratch::new(),
+            scratch: Scratch::default(),
+            loans: Vec::new(),
+            lent: 0,
             now,
             complain_at: now,
             idle_sweep_at: now + options.idle_timeout / 4,
@@ -173,6 +183,28 @@ impl Links {
     pub fn set_paused(&mut self, link: LinkId, paused: bool) {
         if let Some(state) = self.table.get_mut(link) {
             state.paused = paused;
+            if state.mark_ready() {
+                self.ready.push_back(link);
+            }
+        }
+    }
+
+    /// Offers to have a link's next few reads made on another thread, since they are likely to be large. If other links
+    /// have input by then, its inlet comes out of [`poll_loan`](Self::poll_loan); a lone link would gain nothing.
+    pub fn offer_loan(&mut self, link: LinkId) {
+        self.table.get_mut(link).into_iter().for_each(|state| state.offered_reads = OFFERED_READS);
+    }
+
+    /// An inlet to [`fill`](Inlet::fill) and [`give_back`](Self::give_back). Its link delivers no frames meanwhile.
+    pub fn poll_loan(&mut self) -> Option<(LinkId, Box<Inlet>)> {
+        self.loans.pop()
+    }
+
+    /// Ends a loan. The link may have been closed since.
+    pub fn give_back(&mut self, link: LinkId, inlet: Box<Inlet>) {
+        self.lent -= 1;
+        if let Some(state) = self.table.get_mut(link) {
+            state.take_back(inlet);
             if state.mark_ready() {
                 self.ready.push_back(link);
             }
@@ -321,7 +353,8 @@ impl Links {
             }
         }
         let server = state.server;
-        match state.step(&self.options, &mut self.scratch) {
+        let may_lend = self.lent < MOST_LOANS && (self.lent > 0 || self.ready.len() > 1);
+        match state.step(&self.options, &mut self.scratch, may_lend) {
             Ok(Step::Frame(key, frame)) => {
                 state.used_at = self.now;
                 Some(Event::Frame { link, server, key, frame })
@@ -329,6 +362,11 @@ impl Links {
             Ok(Step::Up(key, address)) => {
                 self.accepted_handshakes -= usize::from(state.accepted);
                 Some(Event::Up { link, server, key, address })
+            }
+            Ok(Step::Lend(inlet)) => {
+                self.loans.push((link, inlet));
+                self.lent += 1;
+                None
             }
             Ok(Step::Rest) => None,
             Err(error) => {
@@ -388,7 +426,7 @@ impl Links {
             match self.listener.as_ref().map(TcpListener::accept) {
                 Some(Ok((stream, address))) => {
                     let handshake = Handshake::server(self.server_config.clone());
-                    let link = self.add(Link::new(handshake, None, true, &self.options, self.now));
+                    let link = self.add(Link::new(handshake, None, true, self.now));
                     self.attach(link, Ok((stream, address)));
                 }
                 Some(Err(error)) if error.kind() == io::ErrorKind::ConnectionAborted => {}
@@ -426,7 +464,7 @@ impl Links {
         // The caller may have slept since it last gave the time, and the deadline counts from here.
         self.now = self.now.max(Instant::now());
         let handshake = Handshake::client(self.identity.client_config(key, self.options.protocol));
-        let link = self.add(Link::new(handshake, server, false, &self.options, self.now));
+        let link = self.add(Link::new(handshake, server, false, self.now));
         let attempt = server.map_or(0, |server| self.peers.dialled(server, link, self.now));
         match address.parse() {
             Ok(address) => self.attach(link, socket::connect(address)),
@@ -461,7 +499,7 @@ impl Links {
         let attached = socket.and_then(|(mut stream, address)| {
             socket::tune(&stream, self.options.dead_timeout)?;
             self.registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
-            Ok((stream, address))
+            Ok((Arc::new(stream), address))
         });
         match (attached, self.table.get_mut(link)) {
             (Ok(socket), Some(state)) => state.socket = Some(socket),

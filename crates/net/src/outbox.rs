@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use bytes::{Buf, Bytes};
 
-use crate::record::{Content, HEADER_BYTES, MAX_CONTENT_BYTES, MAX_SEALED_BYTES, Session};
+use crate::record::{Content, HEADER_BYTES, MAX_CONTENT_BYTES, MAX_SEALED_BYTES, Sealer};
 use crate::{Error, LENGTH_BYTES};
 
 /// A shorter tail is copied, so that it does not hold on to a larger buffer.
@@ -57,11 +57,11 @@ impl Outbox {
         }
     }
 
-    /// Writes a turn's share: only records if there is no session yet. Returns false if the socket is full.
+    /// Writes a turn's share: only records if there is no sealer yet. Returns false if the socket is full.
     pub(crate) fn flush(
         &mut self,
         socket: &mut impl Write,
-        session: Option<&mut Session>,
+        sealer: Option<&mut Sealer>,
         scratch: &mut [u8],
         now: Instant,
     ) -> Result<bool, Error> {
@@ -74,11 +74,11 @@ impl Outbox {
             }
             self.sealed = Vec::new();
         }
-        let Some(session) = session else { return Ok(true) };
+        let Some(sealer) = sealer else { return Ok(true) };
         for _ in 0..FLUSH_WRITES {
             let mut filled = 0;
             while self.unsealed_bytes > 0 && scratch.len() - filled >= MAX_SEALED_BYTES {
-                filled += self.seal_next(session, &mut scratch[filled..])?;
+                filled += self.seal_next(sealer, &mut scratch[filled..])?;
             }
             if filled == 0 {
                 self.copied.shrink_to(KEPT_BYTES);
@@ -100,12 +100,12 @@ impl Outbox {
         self.trailing_bytes += bytes.len();
     }
 
-    fn seal_next(&mut self, session: &mut Session, out: &mut [u8]) -> Result<usize, Error> {
+    fn seal_next(&mut self, sealer: &mut Sealer, out: &mut [u8]) -> Result<usize, Error> {
         if let Some((0, tail)) = self.shared.front()
             && tail.len() >= MIN_DIRECT_BYTES
         {
             let length = tail.len().min(MAX_CONTENT_BYTES);
-            let written = session.seal(Content::From(&tail[..length]), out)?;
+            let written = sealer.seal(Content::From(&tail[..length]), out)?;
             self.consume(length);
             return Ok(written);
         }
@@ -122,7 +122,7 @@ impl Outbox {
             length += taken;
             self.consume(taken);
         }
-        session.seal(Content::InPlace(length), out)
+        sealer.seal(Content::InPlace(length), out)
     }
 
     /// Drops the next `bytes`, which are all copied or all of one tail.

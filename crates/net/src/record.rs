@@ -4,6 +4,9 @@
 //! it shakes hands and derives the keys, and records are sealed and opened here, straight from one buffer into the
 //! next. The other end may be any TLS library, and the tests run against rustls's own records.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use rustls::client::ClientConnectionData;
 use rustls::kernel::KernelConnection;
@@ -15,7 +18,7 @@ use crate::Error;
 pub(crate) const HEADER_BYTES: usize = 5;
 pub(crate) const MAX_CONTENT_BYTES: usize = 16384;
 const TAG_BYTES: usize = 16;
-/// The most that one call of [`Session::seal`] writes: a full record, and a change of key.
+/// The most that one call of [`Sealer::seal`] writes: a full record, and a change of key.
 pub(crate) const MAX_SEALED_BYTES: usize = MAX_CONTENT_BYTES + KEY_UPDATE.len() + 2 * (HEADER_BYTES + 1 + TAG_BYTES);
 
 const ALERT: u8 = 21;
@@ -39,7 +42,7 @@ pub(crate) fn whole_record(bytes: &[u8]) -> Result<Option<usize>, Error> {
     Ok(Some(HEADER_BYTES + body_bytes).filter(|&length| length <= bytes.len()))
 }
 
-/// The room that [`Session::open`] needs for a record of this length.
+/// The room that [`Opener::open`] needs for a record of this length.
 pub(crate) fn opened_bytes(record_bytes: usize) -> usize {
     record_bytes.saturating_sub(HEADER_BYTES + TAG_BYTES)
 }
@@ -109,33 +112,56 @@ pub(crate) enum Content<'a> {
     InPlace(usize),
 }
 
-/// The keys of a link that is up.
-pub(crate) struct Session {
-    schedule: Schedule,
+/// The keys of a link that is up. Each half may be on a thread of its own.
+pub(crate) struct Session(pub Sealer, pub Opener);
+
+/// What the halves have in common, which they need only for a change of key.
+struct Updates {
+    schedule: Mutex<Schedule>,
+    requested: AtomicBool,
+}
+
+impl Updates {
+    fn schedule(&self) -> MutexGuard<'_, Schedule> {
+        self.schedule.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+pub(crate) struct Sealer {
     sending: Direction,
+    updates: Arc<Updates>,
+}
+
+pub(crate) struct Opener {
     receiving: Direction,
-    update_requested: bool,
+    updates: Arc<Updates>,
 }
 
 impl Session {
     pub(crate) fn new(secrets: ExtractedSecrets, schedule: Schedule) -> Result<Self, Error> {
         let (sending, receiving) = (Direction::new(secrets.tx)?, Direction::new(secrets.rx)?);
-        Ok(Self { schedule, sending, receiving, update_requested: false })
+        let updates = Arc::new(Updates { schedule: Mutex::new(schedule), requested: AtomicBool::new(false) });
+        Ok(Self(Sealer { sending, updates: updates.clone() }, Opener { receiving, updates }))
     }
+}
 
+impl Sealer {
     /// Writes a record at the start of `out`, which has [`MAX_SEALED_BYTES`], and returns the bytes written.
     pub(crate) fn seal(&mut self, content: Content, out: &mut [u8]) -> Result<usize, Error> {
         let mut written = self.sending.seal(APPLICATION_DATA, content, out)?;
-        if self.sending.sequence >= RECORDS_PER_KEY || std::mem::take(&mut self.update_requested) {
+        if self.sending.sequence >= RECORDS_PER_KEY || self.updates.requested.load(Ordering::Relaxed) {
+            self.updates.requested.store(false, Ordering::Relaxed);
             written += self.sending.seal(HANDSHAKE, Content::From(&KEY_UPDATE), &mut out[written..])?;
-            self.sending = Direction::new(match &mut self.schedule {
+            self.sending = Direction::new(match &mut *self.updates.schedule() {
                 Schedule::Client(schedule) => schedule.update_tx_secret()?,
                 Schedule::Server(schedule) => schedule.update_tx_secret()?,
             })?;
         }
         Ok(written)
     }
+}
 
+impl Opener {
     /// Opens a whole record into `out`, which has [`opened_bytes`], and returns how much of it is application data.
     pub(crate) fn open(&mut self, record: &[u8], out: &mut [u8]) -> Result<usize, Error> {
         let (header, body) = record.split_at(HEADER_BYTES);
@@ -147,8 +173,8 @@ impl Session {
         match (out[length], &out[..length]) {
             (APPLICATION_DATA, _) => Ok(length),
             (HANDSHAKE, &[24, 0, 0, 1, requested @ (0 | 1)]) => {
-                self.update_requested |= requested == 1;
-                self.receiving = Direction::new(match &mut self.schedule {
+                self.updates.requested.fetch_or(requested == 1, Ordering::Relaxed);
+                self.receiving = Direction::new(match &mut *self.updates.schedule() {
                     Schedule::Client(schedule) => schedule.update_rx_secret()?,
                     Schedule::Server(schedule) => schedule.update_rx_secret()?,
                 })?;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use mio::{Events, Poll};
 use stonework_map::{Endpoint, NodeKey, PublicKey, ServerId};
 
-use crate::{Connection, Dropped, Error, Event, LinkId, Links, Options, tls};
+use crate::{Connection, Dropped, Error, Event, LinkId, Links, Options, Scratch, tls};
 
 const PROTOCOL: &str = "test/1";
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -121,6 +121,51 @@ fn frames_of_every_size_arrive_in_order_under_the_senders_key() {
     assert!(frames(&pair.at_caller) == sent);
     assert_eq!(pair.accepted().1, key(1).public());
     assert_eq!(pair.send(b"x", pattern(1 << 20)), Err(Dropped::TooLong));
+}
+
+#[test]
+fn links_whose_inlets_are_filled_on_another_thread_deliver_every_frame_in_order_and_then_end() {
+    let (mut pair, sent) = (Pair::new(), SIZES.map(pattern));
+    let dialled = [(); 3].map(|()| pair.caller.connect(&pair.endpoint.address, &pair.endpoint.key));
+    pair.run_until(|pair| pair.at_server.len() == dialled.len());
+    let up = |event: Event| if let Event::Up { link, .. } = event { Some(link) } else { None };
+    let accepted: Vec<_> = pair.at_server.drain(..).filter_map(up).collect();
+    for link in dialled {
+        sent.iter().for_each(|frame| pair.caller.send(link, &[], frame.clone()).unwrap());
+    }
+    let (mut borrowers, mut inspected) = (Vec::new(), Vec::new());
+    let mut lend = |pair: &mut Pair| {
+        // Each loan lasts a turn, in which the poll may report more input.
+        for (link, borrower) in borrowers.drain(..) {
+            let (inlet, frames): (_, Vec<Bytes>) = std::thread::JoinHandle::join(borrower).unwrap();
+            pair.server.give_back(link, inlet);
+            inspected.extend(frames);
+        }
+        accepted.iter().for_each(|&link| pair.server.offer_loan(link));
+        while let Some((link, mut inlet)) = pair.server.poll_loan() {
+            let fill = move || {
+                let mut frames = Vec::new();
+                inlet.fill(&mut Scratch::default(), 8192, |frame| frames.push(frame));
+                (inlet, frames)
+            };
+            borrowers.push((link, std::thread::spawn(fill)));
+        }
+    };
+    pair.run_until(|pair| {
+        lend(pair);
+        frames(&pair.at_caller).len() == dialled.len() * sent.len()
+    });
+    pair.caller.close_all();
+    pair.run_until(|pair| {
+        lend(pair);
+        pair.server.count() == 0
+    });
+
+    for link in accepted {
+        let own = pair.at_server.extract_if(.., |event| matches!(event, Event::Frame { link: on, .. } if *on == link));
+        assert!(frames(&own.collect::<Vec<_>>()) == sent);
+    }
+    assert!(!inspected.is_empty() && inspected.iter().all(|frame| frame.len() >= 8192 && sent.contains(frame)));
 }
 
 #[test]

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 use stonework_map::PublicKey;
 use stonework_net::{LinkId, Links};
+use stonework_protocol::member::Checked;
 use stonework_protocol::storage::Sequence;
 use stonework_protocol::wire::Ask;
 
@@ -72,6 +73,8 @@ struct Account {
     /// The answers in the link's queue, as last seen.
     answer_bytes: usize,
     tenant: Rc<Tenant>,
+    /// A porter's proofs for the Prepares that the link has yet to deliver.
+    checked: VecDeque<Checked>,
     /// It is at its limit.
     paused: bool,
     watched: bool,
@@ -127,7 +130,8 @@ impl Callers {
         let own = self.by_key.entry(key).or_default();
         let sibling = own.front().and_then(|sibling| self.accounts.get(sibling));
         let tenant = sibling.map_or_else(Rc::default, |account| account.tenant.clone());
-        let account = Account { key, request_bytes: 0, answer_bytes: 0, tenant, paused: false, watched: false };
+        let (checked, paused, watched) = Default::default();
+        let account = Account { key, request_bytes: 0, answer_bytes: 0, tenant, checked, paused, watched };
         self.accounts.insert(link, account);
         own.push_back(link);
         if own.len() > self.limits.links_per_key {
@@ -169,6 +173,17 @@ impl Callers {
         if own.is_empty() {
             self.by_key.remove(&account.key);
         }
+    }
+
+    pub(crate) fn keep_checked(&mut self, link: LinkId, checked: VecDeque<Checked>) {
+        if let Some(account) = self.accounts.get_mut(&link) {
+            account.checked = checked;
+        }
+    }
+
+    /// The proof for these pieces, if a porter has made one.
+    pub(crate) fn take_checked(&mut self, link: LinkId, pieces: &[u8]) -> Option<Checked> {
+        self.accounts.get_mut(&link)?.checked.pop_front_if(|checked| checked.is_of(pieces))
     }
 
     /// Charges for a request that has arrived. [`start`](Self::start) must follow, now or later.

@@ -96,6 +96,7 @@ impl Config {
             ("limits.strangers", limits.strangers as u64),
             ("limits.stranger_seconds", limits.stranger_seconds.into()),
             ("limits.unread_seconds", limits.unread_seconds.into()),
+            ("limits.threads", limits.threads as u64),
         ];
         match positive.iter().find(|(_, value)| *value == 0) {
             Some((name, _)) => refuse(format!("`{name}` is 0"), "raise it, or leave it out for the default"),
@@ -186,6 +187,8 @@ pub struct Limits {
     pub stranger_seconds: u32,
     /// A link that reads none of its answers for this long is closed.
     pub unread_seconds: u32,
+    /// The most threads that serve. All but the first only take in large writes, when several links send them at once.
+    pub threads: usize,
 }
 
 impl Default for Limits {
@@ -197,6 +200,7 @@ impl Default for Limits {
             strangers: 512,
             stranger_seconds: 5,
             unread_seconds: 10,
+            threads: 4,
         }
     }
 }

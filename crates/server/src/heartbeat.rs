@@ -1,6 +1,7 @@
 //! The thread that talks to the manager.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
@@ -30,7 +31,7 @@ pub(crate) struct Heartbeat {
 }
 
 impl Heartbeat {
-    pub(crate) fn start(manager: ManagerClient, waker: Waker) -> io::Result<Self> {
+    pub(crate) fn start(manager: ManagerClient, waker: Arc<Waker>) -> io::Result<Self> {
         let (beat_sender, beats) = sync_channel(1);
         let (reports, report_receiver) = sync_channel(1);
         let mut caller = Caller { manager: manager.with_timeout(CALL_TIMEOUT), trouble: None, pause: MIN_PAUSE };

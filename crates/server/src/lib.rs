@@ -1,7 +1,7 @@
 //! A server: drives the protocol's [`Member`](stonework_protocol::member::Member) over the network and the store.
 //!
 //! One thread owns the member, the store and every link. A second one talks to the manager, so that nothing waits
-//! for it. This crate decides who is served and how fast, and never what an answer says.
+//! for it, and a few `porters` take in large writes while there are many. This crate decides who is served and how fast, and never what an answer says.
 
 mod callers;
 mod config;
@@ -9,6 +9,7 @@ mod evidence;
 mod heartbeat;
 mod orders;
 mod parking;
+mod porters;
 pub mod relay;
 mod service;
 
@@ -28,6 +29,7 @@ use stonework_store::{Fault, OpenError, Store};
 
 use crate::evidence::Evidence;
 use crate::heartbeat::Heartbeat;
+use crate::porters::Porters;
 use crate::service::{Ending, Service};
 
 const WAKER: Token = Token(0);
@@ -89,6 +91,7 @@ struct Node {
     advertised: String,
     poll: Poll,
     links: Links,
+    porters: Porters,
     heartbeat: Heartbeat,
     evidence: Evidence,
 }
@@ -108,9 +111,12 @@ impl Server {
         let address = links.listen(config.listen).map_err(|cause| Error::Listen { address: config.listen, cause })?;
         let advertised = config.advertise.clone().unwrap_or_else(|| address.to_string());
         let manager = ManagerClient::new(key.clone(), config.manager.clone());
-        let heartbeat = Heartbeat::start(manager, Waker::new(poll.registry(), WAKER)?)?;
+        let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let porters = Porters::new(config.limits.threads.min(cores) - 1, waker.clone());
+        let heartbeat = Heartbeat::start(manager, waker)?;
         tracing::info!("listening on {address} with the key {}", key.public());
-        let node = Node { config, key, advertised, poll, links, heartbeat, evidence: Evidence::default() };
+        let node = Node { config, key, advertised, poll, links, porters, heartbeat, evidence: Evidence::default() };
         Ok(Self { node, store, address })
     }
 

@@ -7,13 +7,14 @@ use rustc_hash::FxHashMap;
 use stonework_map::{ExtentId, MAX_BLOCKS_IN_EXTENT};
 use stonework_net::LinkId;
 use stonework_protocol::Run;
-use stonework_protocol::member::Caller;
+use stonework_protocol::member::{Caller, Checked};
 use stonework_protocol::wire::{Ask, Request};
 
 /// A request, and what its link was charged for it.
 pub(crate) struct Job {
     pub(crate) caller: Caller,
     pub(crate) request: Request,
+    pub(crate) checked: Option<Checked>,
     pub(crate) cost_bytes: usize,
 }
 
@@ -88,7 +89,7 @@ mod tests {
         let run = Run { first: ExtentId { volume: VolumeId(1), index }.block(0), count: 1 };
         let (id, ask) = (RequestId { task, step: 0 }, Ask::Read { run, with_pieces: true });
         let request = Request { id, group: GroupId(1), epoch: Epoch(1), grant: None, ask };
-        Job { caller: Caller { key: PublicKey([0; 32]), link }, request, cost_bytes: 0 }
+        Job { caller: Caller { key: PublicKey([0; 32]), link }, request, checked: None, cost_bytes: 0 }
     }
 
     #[test]

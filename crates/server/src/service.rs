@@ -10,9 +10,9 @@ use mio::unix::SourceFd;
 use mio::{Events, Interest};
 use stonework_map::PublicKey;
 use stonework_net::{Error as LinkError, Event, LinkId};
-use stonework_protocol::member::{Caller, Member, Output};
+use stonework_protocol::member::{Caller, Checked, Member, Output};
 use stonework_protocol::storage::Storage;
-use stonework_protocol::wire::{Message, Request, Response};
+use stonework_protocol::wire::{Ask, Message, Request, Response};
 use stonework_protocol::{Accusation, Clock, Culprit, Offence};
 use stonework_store::{Fault, Store};
 
@@ -20,6 +20,7 @@ use crate::callers::{Callers, cost_bytes};
 use crate::heartbeat::Beat;
 use crate::orders::Obedience;
 use crate::parking::{Job, Parking};
+use crate::porters::{LARGE_BYTES, Load};
 use crate::{Node, STORE, WAKER, relay};
 
 /// How often it looks for a shutdown, a vanished disk, and callers who have outstayed their welcome.
@@ -117,9 +118,15 @@ impl<'a> Service<'a> {
                 self.spend(link, 0);
             }
         }
+        while let Some(Load { link, inlet, checked, .. }) = self.node.porters.poll() {
+            self.callers.keep_checked(link, checked);
+            self.node.links.give_back(link, inlet);
+        }
         while let Some(event) = self.node.links.poll_event(self.now) {
+            self.lend_inlets();
             self.handle_link_event(event);
         }
+        self.lend_inlets();
         let beat = std::mem::take(&mut self.woken).then(|| self.node.heartbeat.poll()).flatten();
         let answered = beat.map(|Beat(answer)| {
             answer.map(|checked| self.obedience.obey(checked, &mut self.member, self.clock)).is_some()
@@ -137,6 +144,12 @@ impl<'a> Service<'a> {
             self.node.heartbeat.report(self.obedience.report(&mut self.member, &self.node.advertised, accusations));
         }
         if self.chores_at <= self.now { self.do_chores() } else { Ok(()) }
+    }
+
+    fn lend_inlets(&mut self) {
+        while let Some((link, inlet)) = self.node.links.poll_loan() {
+            self.node.porters.lend(link, inlet).unwrap_or_else(|inlet| self.node.links.give_back(link, inlet));
+        }
     }
 
     fn handle_link_event(&mut self, event: Event) {
@@ -181,9 +194,10 @@ impl<'a> Service<'a> {
         let Ok(request) = Request::decode(frame) else { return self.reject_garbage(link) };
         let cost_bytes = cost_bytes(&request.ask, frame_bytes);
         self.callers.charge(link, cost_bytes, &mut self.node.links);
-        let job = Job { caller: Caller { key, link: link.0 }, request, cost_bytes };
         // A stranger will be refused, and must not make the disk read.
         let is_stranger = self.callers.is_stranger(link, || self.member.knows(&key));
+        let checked = if frame_bytes >= LARGE_BYTES && !is_stranger { self.note_large(link, &request) } else { None };
+        let job = Job { caller: Caller { key, link: link.0 }, request, checked, cost_bytes };
         let store = self.member.storage();
         let prefetch = |run, with_pieces, token| is_stranger || store.prefetch(run, with_pieces, token);
         if let Some(job) = self.parking.admit(job, prefetch) {
@@ -192,9 +206,22 @@ impl<'a> Service<'a> {
         self.spend(link, cost_bytes);
     }
 
+    /// More large writes are likely to follow one, so the porters are made ready. Returns their proof for this one.
+    fn note_large(&mut self, link: LinkId, request: &Request) -> Option<Checked> {
+        let Ask::Prepare { version, pieces } = &request.ask else { return None };
+        let (checked, volume) = (self.callers.take_checked(link, pieces), version.first.extent.volume);
+        if self.node.porters.are_allowed() {
+            self.node.links.offer_loan(link);
+            if let Some(shape) = self.member.shape(request.group, volume) {
+                self.node.porters.learn(request.group, volume, shape);
+            }
+        }
+        checked
+    }
+
     fn start(&mut self, job: Job) {
         self.callers.start(LinkId(job.caller.link), job.cost_bytes);
-        self.member.handle_request(job.caller, job.request, self.clock);
+        self.member.handle_checked_request(job.caller, job.request, job.checked, self.clock);
     }
 
     /// Puts the time since the last piece of work down to a link.

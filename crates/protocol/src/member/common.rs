@@ -8,6 +8,7 @@ use stonework_map::{
 };
 use stonework_seal::Layout;
 
+use super::checked::Checked;
 use super::holdings::Holdings;
 use super::notes::{self, Key};
 use super::outbox::Outbox;
@@ -47,6 +48,8 @@ pub(super) struct Common<S> {
     pub discard_from: Option<ExtentId>,
     /// The latest change to a group's or a volume's note, but for peers' notices. Every answer rests on it.
     pub last_note: Sequence,
+    /// What came with the request in hand.
+    pub checked: Option<Checked>,
     /// Background repair waits until then.
     pub throttled_until: Duration,
     pub outputs: Outbox<Output>,

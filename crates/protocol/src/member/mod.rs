@@ -4,6 +4,7 @@
 //! has a `place`, where it takes a term (`greeting`), compares itself with its peers (`survey`), catches up (`mend`,
 //! `finishing`), rebuilds pieces (`pull`), makes sources spare (`handover`) and drops abandoned writes (`sweep`).
 
+mod checked;
 mod common;
 mod door;
 mod finishing;
@@ -27,6 +28,7 @@ mod sweep;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use checked::{Checked, Shape};
 use common::{Common, Echo, OWN_LINK};
 use holdings::Holdings;
 use notes::{GroupNote, Key, Notes};
@@ -35,7 +37,7 @@ use place::{Place, seat_of};
 pub use settings::Settings;
 pub use status::{Counters, GroupStatus, Standing};
 use stonework_map::{
-    Endpoint, ExtentId, Grant, GrantId, Group, GroupId, NodeKey, PublicKey, ServerId, Verified, Volume,
+    Endpoint, ExtentId, Grant, GrantId, Group, GroupId, NodeKey, PublicKey, ServerId, Verified, Volume, VolumeId,
 };
 
 use crate::storage::Storage;
@@ -110,6 +112,7 @@ impl<S: Storage> Member<S> {
             volumes_by_group: BTreeSet::new(),
             discard_from: Some(ExtentId::default()),
             last_note: 0,
+            checked: None,
             throttled_until: Time::ZERO,
             outputs: Outbox::new(),
             echoes: Outbox::new(),
@@ -152,6 +155,18 @@ impl<S: Storage> Member<S> {
     pub fn handle_request(&mut self, caller: Caller, request: Request, clock: Clock) {
         self.common.clock = clock;
         self.dispatch(caller, request);
+    }
+
+    /// Takes a request. A Prepare's pieces are not checked again if `checked` proves just what the member would.
+    pub fn handle_checked_request(&mut self, caller: Caller, request: Request, checked: Option<Checked>, clock: Clock) {
+        self.common.checked = checked;
+        self.handle_request(caller, request, clock);
+        self.common.checked = None;
+    }
+
+    /// The shape of its pieces of a volume in a group, if it has a seat there.
+    pub fn shape(&self, group: GroupId, volume: VolumeId) -> Option<Shape> {
+        Some(self.places.get(&group)?.shape(self.common.volumes.get(&volume)?))
     }
 
     /// Takes a response from a peer whose key the network has checked.

@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 use stonework_map::{ExtentId, Volume};
 use stonework_seal::Inconsistent;
 
+use super::checked::Shape;
 use super::common::{Common, ReplyTo};
 use super::place::Place;
 use super::promise::MARK_STAMP;
@@ -60,6 +61,10 @@ impl Place {
         is_caught_up && common.holdings.newly_lost.is_empty()
     }
 
+    pub fn shape(&self, volume: &Volume) -> Shape {
+        Shape { code: self.code(), block_len: volume.block_len(), position: self.position }
+    }
+
     pub fn prepare<S: Storage>(
         &mut self,
         common: &mut Common<S>,
@@ -73,7 +78,7 @@ impl Place {
         let is_trim = pieces.is_empty() && version.versions().all(|(_, version)| version.is_empty());
         if !is_trim {
             fits_a_message(run.count.into(), volume)?;
-            let check = self.code().check(volume.block_len(), self.position, &version.digests, pieces);
+            let check = self.shape(volume).check_unless(common.checked.as_ref(), &version.digests, pieces);
             check.map_err(|reason| match reason {
                 Inconsistent::Hash => Offence::JunkHash,
                 _ => Offence::InconsistentWrite,

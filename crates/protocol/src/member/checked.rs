@@ -1,0 +1,72 @@
+//! The check of a writer's pieces. It needs nothing of the member but a [`Shape`], so any thread may make it.
+
+use bytes::Bytes;
+use stonework_map::{Code, Position};
+use stonework_seal::{Inconsistent, SealDigest};
+
+/// What a server's pieces of one volume in one group must look like.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
+    pub(super) code: Code,
+    pub(super) block_len: usize,
+    pub(super) position: Position,
+}
+
+/// Pieces that are consistent with their digests, in some shape. Only [`Shape::check`] makes one.
+#[derive(Debug)]
+pub struct Checked {
+    shape: Shape,
+    digests: Vec<SealDigest>,
+    pieces: Bytes,
+}
+
+impl Shape {
+    /// Checks a Prepare's pieces, ahead of the member.
+    pub fn check(self, digests: Vec<SealDigest>, pieces: Bytes) -> Result<Checked, Inconsistent> {
+        self.check_unless(None, &digests, &pieces)?;
+        Ok(Checked { shape: self, digests, pieces })
+    }
+
+    /// Checks the pieces, unless `checked` is of the very same pieces and digests, in this shape.
+    pub(super) fn check_unless(
+        self,
+        checked: Option<&Checked>,
+        digests: &[SealDigest],
+        pieces: &[u8],
+    ) -> Result<(), Inconsistent> {
+        if checked.is_some_and(|checked| checked.shape == self && checked.is_of(pieces) && checked.digests == digests) {
+            return Ok(());
+        }
+        self.code.check(self.block_len, self.position, digests, pieces)
+    }
+}
+
+impl Checked {
+    /// Whether these are its pieces. It keeps them alive and unchanged, so the same memory means the same bytes.
+    pub fn is_of(&self, pieces: &[u8]) -> bool {
+        std::ptr::eq(&*self.pieces, pieces)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_check_speaks_only_for_its_own_pieces_digests_and_shape() {
+        let shape = Shape { code: Code::ALL[0], block_len: 4096, position: 1 };
+        let blocks: Vec<u8> = (0..8192_u32).map(|index| (index % 251) as u8).collect();
+        let sealed = shape.code.seal(shape.block_len, &blocks);
+        let (digests, pieces) = (sealed.digests, Bytes::from(sealed.pieces[1].clone()));
+        let checked = shape.check(digests.clone(), pieces.clone()).unwrap();
+        let passes = |shape: Shape, digests, pieces| shape.check_unless(Some(&checked), digests, pieces).is_ok();
+
+        assert!(passes(shape, &digests, &pieces));
+        assert!(!passes(Shape { position: 2, ..shape }, &digests, &pieces));
+        let swapped = [digests[1], digests[0]];
+        assert!(!passes(shape, &swapped, &pieces));
+        assert!(!passes(shape, &digests, &sealed.pieces[2]));
+        assert!(!passes(shape, &digests, &pieces[..pieces.len() / 2]));
+        assert!(shape.check(digests.clone(), sealed.pieces[2].clone().into()).is_err());
+    }
+}
