@@ -58,7 +58,7 @@ pub struct Arguments {
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=64))]
     links: u16,
     /// Writes in flight on each link
-    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=48))]
+    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..=48))]
     depth: u16,
     /// How long it is measured, in seconds
     #[arg(long, default_value = "10", value_parser = seconds)]
