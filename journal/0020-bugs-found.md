@@ -42,8 +42,10 @@ The stories are in `lab/sim/tests/stories`. Each but the last two and that of th
   `a_member_takes_back_its_tags_for_a_pending_piece_that_rots`.
 - **A leaver took a version's m-th piece with it** (1 of a million). It alone had committed a higher version, and so given up
   its piece of the one before, which had no slack. Nobody asked a source what it had committed, and reads stalled for good.
-  A member that cannot fill a hole now asks, and finishes the answer. A sweep that comes first can still lose the block.
-  `a_version_that_only_the_leaver_has_committed_is_finished_if_the_one_before_needed_its_piece`.
+  A member that cannot fill a hole now asks, and finishes the answer. A sweep that came first could still lose the block,
+  so nothing is swept while a group has a source.
+  `a_version_that_only_the_leaver_has_committed_is_finished_if_the_one_before_needed_its_piece`,
+  `no_sweep_drops_a_version_that_a_source_may_have_committed`.
 - **A source served the pieces of an earlier seat** (1 of 150,000), having missed the epoch in which it held the new one.
   `a_source_for_a_seat_that_it_never_heard_of_serves_no_piece_of_its_old_one`.
 - **So did a member**, when the piece was one that a lost record had named (1 of 80,000): nothing but the store knew of it.

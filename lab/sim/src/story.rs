@@ -263,6 +263,11 @@ impl Group {
     /// Gives a seat to `newcomer`, waits until the group is whole, and drops the source.
     pub fn replace(&mut self, position: Position, newcomer: u32) {
         self.seat(position, newcomer);
+        self.drop_sources();
+    }
+
+    /// Lets the sources go, if every member is whole.
+    pub fn drop_sources(&mut self) {
         self.world.manage();
     }
 

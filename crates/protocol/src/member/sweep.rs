@@ -103,6 +103,8 @@ impl Place {
     /// Drops what may go. The rest is committed if it can be, and otherwise waits for a later sweep.
     fn conclude<S: Storage>(&mut self, common: &mut Common<S>, task: u64, batch: &Batch) {
         let all_have_answered = batch.answered() == self.others();
+        // A source may have committed the version, and so given up a piece that the one before cannot do without.
+        let may_drop = all_have_answered && self.group.sources.is_empty();
         for (slot, &(block, version)) in batch.versions.iter().enumerate() {
             let Some(volume) = common.volume_of(block.extent, self.group.id).cloned() else { continue };
             let reports: Vec<_> =
@@ -112,7 +114,7 @@ impl Place {
             let Some(pending) = pending.filter(|pending| pending.sweep == Some(task)) else { continue };
             (pending.since, pending.sweep) = (common.clock.now, None);
             let mut committers = reports.iter().filter(|(_, opened)| opened.version == version).peekable();
-            if all_have_answered && committers.peek().is_none() {
+            if may_drop && committers.peek().is_none() {
                 common.holdings.sweep(block, version);
             }
             committers.for_each(|(member, opened)| _ = self.finish(common, block, opened, *member));

@@ -45,9 +45,13 @@ fn a_source_that_returns_to_its_seat_brings_back_no_version_that_the_others_have
     let mut group = Group::new("4+2");
     let old = group.write();
     group.start_write().commit_only_at([1]).crash();
+    // Its old disk has not heard that the group has let it go.
     group.seat(1, 6);
+    let source = group.snapshot(1);
+    group.drop_sources();
     group.wait(20 * SECOND);
     assert_eq!(group.counters(0).swept_versions, 1);
+    group.swap_disk(1, Some(source));
     // A liar would have only to second it, and the others would follow it to a version that has no pieces.
     group.seat(1, 1);
     assert_eq!(group.committed(1), group.committed(0));

@@ -152,3 +152,20 @@ fn the_piece_that_a_lost_record_named_does_not_follow_a_server_to_another_seat()
     group.replace(1, 0);
     assert_eq!(group.pieces(0), 1);
 }
+
+#[test]
+fn no_sweep_drops_a_version_that_a_source_may_have_committed() {
+    let mut group = Group::new("4+2");
+    group.lose(|message| message.server.0 == 1 && matches!(message.kind, Kind::Prepare | Kind::Vouch));
+    group.lose(|message| message.kind == Kind::Fetch);
+    group.write();
+    let new = group.start_write().commit_only_at([0]).crash();
+    group.wait(2 * SECOND);
+    // The members cannot reach the leaver until their sweeps have had their turn.
+    group.silence(0);
+    group.begin_move(0, 6);
+    group.wait(40 * SECOND);
+    group.compromise(5);
+    group.heal();
+    assert_eq!(group.read(), new);
+}
