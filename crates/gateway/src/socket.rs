@@ -22,6 +22,11 @@ impl Stream {
         // These fail only on a socket that is already dead, which the first read finds out.
         let _ = stream.set_nodelay(true);
         let _ = SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER));
+        // Nothing on the host itself can be congested, and pacing, where it is the system's default, costs a timer
+        // for each packet. Any process may choose Reno.
+        if stream.peer_addr().is_ok_and(|peer| peer.ip().is_loopback()) {
+            let _ = SockRef::from(&stream).set_tcp_congestion(b"reno");
+        }
         Self::Tcp(stream)
     }
 }

@@ -22,6 +22,9 @@ use crate::socket::{Socket, Stream};
 
 pub(crate) const WAKER: Token = Token(0);
 
+/// A request may only seem to come alone, because the replies to the others are still on their way out.
+const CROWDED_REQUESTS: u8 = 16;
+
 /// What every worker reads.
 pub(crate) struct Common {
     pub exports: Arc<Exports>,
@@ -52,6 +55,8 @@ pub(crate) struct Worker {
     errands: FxHashMap<RequestId, Errand>,
     /// The large requests of its own sessions that are in progress, here or elsewhere.
     large: usize,
+    /// How many more large requests must come alone before it carries one out itself again.
+    crowded_for: u8,
     /// The sessions that take part in this turn. The others cost nothing.
     active: Vec<Token>,
     timers: BTreeSet<(Instant, Token)>,
@@ -80,6 +85,7 @@ impl Worker {
             last_token: WAKER,
             errands,
             large,
+            crowded_for: 0,
             active,
             timers,
         })
@@ -173,7 +179,9 @@ impl Worker {
                 let errand = Errand { worker: self.index, session: token, job, load_bytes };
                 if load_bytes > 0 {
                     // A large request that comes alone would gain nothing by a hand-over.
-                    let carrier = if self.large == 0 { self.index } else { least_busy(&self.doors, self.index) };
+                    self.crowded_for =
+                        if self.large > 0 { CROWDED_REQUESTS } else { self.crowded_for.saturating_sub(1) };
+                    let carrier = if self.crowded_for == 0 { self.index } else { least_busy(&self.doors, self.index) };
                     self.large += 1;
                     self.doors[carrier].load_bytes.fetch_add(load_bytes, Ordering::Relaxed);
                     if carrier != self.index {
