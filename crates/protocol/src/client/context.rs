@@ -1,6 +1,6 @@
 //! What an operation sees of the client that runs it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use rand::Rng;
 use rand_chacha::ChaCha20Rng;
@@ -11,7 +11,7 @@ use super::roster::{Peer, Roster, SHUN_LIAR};
 use super::{CallId, Event, Failure, Outcome};
 use crate::finish::Finish;
 use crate::wire::{Answer, Ask, Papers, Refusal, Request, RequestId};
-use crate::{Accusation, Clock, Culprit, Offence, Positions, Secret, Time};
+use crate::{Accusation, Clock, Culprit, Offence, Positions, Secret};
 
 /// The step of a Show that no operation waits for.
 pub(super) const INTRODUCTION: u32 = u32::MAX;
@@ -46,8 +46,6 @@ pub(super) struct Shared {
     pub events: VecDeque<Event>,
     pub rng: ChaCha20Rng,
     pub last_stamp: u64,
-    /// Calls that are to be advanced at a certain time, sooner than their timers would.
-    pub alarms: BTreeSet<(Time, CallId)>,
 }
 
 impl Shared {
@@ -158,11 +156,6 @@ impl Context<'_> {
 
     pub fn accuse(&mut self, member: Position, offence: Offence) {
         self.shared.accuse(self.server(member), offence, self.clock);
-    }
-
-    /// Has the call advanced at `time`, if it has not ended by then.
-    pub fn set_alarm(&mut self, time: Time) {
-        self.shared.alarms.insert((time, self.call));
     }
 
     pub fn fresh_secret(&mut self) -> Secret {

@@ -101,7 +101,6 @@ impl Client {
                 events: VecDeque::new(),
                 rng,
                 last_stamp: 0,
-                alarms: Default::default(),
             },
         }
     }
@@ -298,12 +297,6 @@ impl Client {
         let mut news = std::mem::take(&mut self.news);
         news.drain(..).for_each(|call| self.advance_call(call, clock));
         self.news = news;
-        while let Some(&(due, call)) = self.shared.alarms.first()
-            && (due <= clock.now || !self.tasks.contains_key(&call))
-        {
-            self.shared.alarms.pop_first();
-            self.advance_call(call, clock);
-        }
         if self.next_timer.is_some_and(|due| due <= clock.now) {
             self.tasks.retain(|_, task| !task.has_ended || task.next_timer > clock.now);
             self.calls_where(|task| task.next_timer <= clock.now).into_iter().for_each(|call| self.retry(call, clock));
@@ -380,8 +373,7 @@ impl Client {
 
     /// When to call [`Client::advance`] if nothing else happens.
     pub fn poll_timeout(&self) -> Option<Time> {
-        let due = self.shared.alarms.first().map(|&(due, _)| due).into_iter().chain(self.next_timer).min();
-        if self.moved.is_empty() { due.filter(|_| !self.tasks.is_empty()) } else { Some(Time::ZERO) }
+        if self.moved.is_empty() { self.next_timer.filter(|_| !self.tasks.is_empty()) } else { Some(Time::ZERO) }
     }
 
     /// The next request to send. It may be dropped if the server is away or its queue is full.

@@ -12,34 +12,13 @@ use super::pursuit::Pursuits;
 use super::reports::{Ballot, Reports, Vote};
 use super::{Failure, Outcome};
 use crate::wire::{Answer, Ask};
-use crate::{BlockSet, Offence, Positions, Run, Time, Version};
+use crate::{BlockSet, Offence, Positions, Run, Version};
 
 /// How long a member that cannot answer reads is asked last.
 const SHUN_UNREADY: Duration = Duration::from_millis(200);
 
 /// Blocks are checked and decoded this many bytes at a time, which stay in the cache meanwhile.
 const BATCH_BYTES: usize = 128 << 10;
-
-/// How a read keeps a member that stalls from holding it up.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Cover {
-    /// It asks m+f, and goes on with the first m.
-    Spare,
-    /// It asks m+f, and gives the last f a moment, since with their fragments nothing needs hashing.
-    AwaitedSpare,
-    /// It asks m, and the rest if the last f of those are late.
-    Hedge,
-}
-
-impl Cover {
-    fn for_bytes(bytes: usize) -> Self {
-        if bytes < LARGE_BYTES { SMALL_COVER } else { LARGE_COVER }
-    }
-}
-
-const LARGE_BYTES: usize = 256 << 10;
-const SMALL_COVER: Cover = Cover::Spare;
-const LARGE_COVER: Cover = Cover::Spare;
 
 type Offers<'a> = SmallVec<[Offer<'a>; 10]>;
 
@@ -93,10 +72,6 @@ pub(super) struct Read {
     awaited: Positions,
     /// The round of the latest Read sent. A Read's step is its round.
     round: u32,
-    cover: Cover,
-    started: Time,
-    /// When the last f of those asked count as late.
-    late_at: Option<Time>,
     has_news: bool,
     is_impatient: bool,
     pursuits: Option<Box<Pursuits>>,
@@ -112,9 +87,6 @@ impl Read {
             asked: Positions::default(),
             awaited: Positions::default(),
             round: 0,
-            cover: Cover::for_bytes(block_len * count),
-            started: context.clock.now,
-            late_at: None,
             has_news: false,
             is_impatient: false,
             pursuits: None,
@@ -131,17 +103,6 @@ impl Read {
 
     fn ask_the_rest(&mut self, context: &mut Context) {
         self.ask(context, context.everyone() - self.asked);
-    }
-
-    /// Whether the last f answers have taken half as long again as the others, all of which are in.
-    fn is_late(&mut self, context: &mut Context) -> bool {
-        let now = context.clock.now;
-        let late_at = *self.late_at.get_or_insert_with(|| {
-            let late_at = now + now.saturating_sub(self.started) / 2;
-            context.set_alarm(late_at);
-            late_at
-        });
-        late_at <= now
     }
 
     /// Delivers every open block for which m first reports agree, and come with consistent fragments.
@@ -258,8 +219,7 @@ impl Operation for Read {
         if !self.asked.is_empty() {
             (self.ballot, self.asked, self.pursuits) = (Ballot::new(code.width()), Positions::default(), None);
         }
-        let spares = if self.cover == Cover::Hedge { 0 } else { code.faults() };
-        let best = context.shared.roster.best(context.group, code.data() + spares, context.clock.now);
+        let best = context.shared.roster.best(context.group, code.data() + code.faults(), context.clock.now);
         self.ask(context, best);
     }
 
@@ -313,14 +273,7 @@ impl Operation for Read {
 
     fn advance(&mut self, context: &mut Context) -> Option<Result<Outcome, Failure>> {
         if self.harvest.open_count > 0 {
-            let (answers, code) = (self.ballot.answered.len(), context.code());
-            if answers < code.data() {
-                if self.cover == Cover::Hedge && answers >= code.data() - code.faults() && self.is_late(context) {
-                    self.ask_the_rest(context);
-                }
-                return None;
-            }
-            if self.cover == Cover::AwaitedSpare && answers < code.data() + code.faults() && !self.is_late(context) {
+            if self.ballot.answered.len() < context.code().data() {
                 return None;
             }
             if std::mem::take(&mut self.has_news) {
