@@ -13,7 +13,7 @@ options; they are not the product's speed.
 | one thread owns each volume, and needs no lock | not built: one volume could never use more than a core |
 | each block belongs to one thread | not built: most small requests would be handed over, and waking an idle core costs 30 µs |
 | a lock for each block | not built: 256 locks for a 1 MiB write, to be taken in order |
-| a claim on a run, in a queue for each extent | chosen: one claim for each task, granted whole and in order, so no deadlock and no starving. Whole-block writes share, and so do reads ([0020](0020-bugs-found.md)) |
+| a claim on a run, in a queue for each extent | chosen: one claim for each task, granted whole and in order, so no deadlock and no starving. Whole-block writes share. So did reads, for a while ([0026](0026-the-write-back.md)) |
 
 Patches that queue for one block on one thread share one read and one write. Sequential 512 B writes at depth 32 ran at
 11,900 a second, next to 6,800 for random 4 KiB writes over four connections a few seconds earlier.

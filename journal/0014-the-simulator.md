@@ -26,7 +26,7 @@ client's write may take effect before it was sent, and no promise says otherwise
 
 **A limit of the design.** A holder's write-back is a write that nobody asked for. A read-only client can see a deposed
 host's unacknowledged write, and then the old value again. The history is first checked whole; if it fails, such reads alone are
-set aside, and the run is counted. With f liars, a run does not roll a disk back during a move either: the newcomer and the old
+set aside, and the run is counted. (Since [0026](0026-the-write-back.md) that is fixed, and a violation.) With f liars, a run does not roll a disk back during a move either: the newcomer and the old
 disk could catch up from each other.
 
 **A million seeds**, at 88e5cf1: 950,000 at 4+2 and 50,000 at 8+4, in 10 minutes on 16 threads of a busy machine. No wrong

@@ -32,8 +32,11 @@ The stories are in `lab/sim/tests/stories`. Each but the last two and that of th
 - **A member said that it was whole before what it had rebuilt was synced** (1 of 20,000), and the source was dropped on its
   word. `a_member_is_not_whole_until_what_it_rebuilt_is_durable`.
 - **A block changed under its exclusive holder** (1 of 60,000). One read was writing an unsettled block back when a dead
-  write surfaced, and a second read, which took no lock, returned that. Reads and probes now share the lock.
-  `a_holder_is_not_shown_a_dead_write_that_its_own_write_back_undoes`.
+  write surfaced, and a second read, which took no lock, returned that. Reads and probes then shared the lock, until
+  the next fix made that needless. `a_holder_is_not_shown_a_dead_write_that_its_own_write_back_undoes`.
+- **A read-only client saw A, B, A across a takeover** (34 of 950,000, at first excused as a limit): the write-back of A undid
+  a dead write B that had just been read. Write-backs are now conditional ([0026](0026-the-write-back.md)).
+  `a_write_back_gives_way_to_a_dead_write_that_a_reader_has_seen`, `a_reader_is_not_shown_a_dead_write_that_a_write_back_will_undo`.
 - **A write never ended** (2 of about 240,000) when its holders were replaced by servers whose clocks were days behind: they
   refused its stamp, it could not restamp, and too few held it for a Vouch. A stamp that more than f hold is now accepted.
   `a_write_ends_though_its_holders_give_way_to_servers_whose_clocks_are_days_behind`.
@@ -68,6 +71,9 @@ The test suite's random seeds passed with all of these in place. Each but the la
 - **A write could stall for good in a new epoch.** Two members refused its stamp and had to pull it, the other four had
   swept it, and with only four tags there was no Commit whose refusal would say so. It now prepares at all again. One of
   120,000 further seeds found it.
+- **A dead write could surface under the next holder during a move**, since the source was one holder more than m unflagged
+  reports allow ([0026](0026-the-write-back.md)). `a_write_that_a_source_helps_to_hold_does_not_surface_under_the_next_holder`,
+  in `takeover.rs`.
 - **A liar could keep a restarted server from ever catching up**, with full pages of empty extents, sent before the
   slowest correct page. A round now waits up to 2 s to outvote a page that only f members make short.
 - **A liar could answer one Read for ever**, each time with a new candidate: 296 rounds of fetches in one read.

@@ -148,6 +148,7 @@ impl World {
             1 => {
                 for (&server, snapshot) in few.iter().zip(snapshots) {
                     self.forget(server, snapshot, faults);
+                    self.order_check(faults);
                     if !self.run_until(self.plan.unit * 200, |world| world.is_healthy(faults)) {
                         break;
                     }

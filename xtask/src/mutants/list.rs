@@ -177,7 +177,14 @@ const OF_WRITE_BACKS: &[Mutant] = &[
             (PROMISE, "«record.committed.version.rank.generation > generation»", "false"),
         ],
     ),
-    mutant("holder_heeds_contests", 0, &[(PURSUIT, "!is_contested || «context.is_exclusive()»", "false")]),
+    mutant(
+        "holder_heeds_contests",
+        0,
+        &[
+            (PURSUIT, "!is_contested || «context.is_exclusive()»", "false"),
+            (READ, "&& !«context.is_exclusive()» {", "false"),
+        ],
+    ),
     mutant("no_relearned_promises", 0, &[(PROMISE, "promises.get(«code.faults()»)", "usize::MAX")]),
     mutant("patch_skips_write_back", 0, &[(TASK, "if «!unsettled.is_empty()»", "false")]),
 ];
