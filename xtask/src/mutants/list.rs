@@ -157,7 +157,7 @@ const OF_WRITES: &[Mutant] = &[
     mutant("renews_only_voided_tags", 12, &[(FINISH, "if «voided.is_empty()»", "true")]),
     mutant("sweep_leaves_no_mark", 212, &[(HOLDINGS, "«self.mark_unsettled(block, version)»;", "()")]),
     mutant("tags_do_not_cancel_sweep", 409, &[(HOLDINGS, "pending.sweep) = (now, «None»)", "pending.sweep")]),
-    mutant("sweep_ignores_commits", 110, &[(SWEEP, "all_have_answered && «committers.peek().is_none()»", "true")]),
+    mutant("sweep_ignores_commits", 110, &[(SWEEP, "may_drop && «committers.peek().is_none()»", "true")]),
     mutant("probe_ignores_flags", 409, &[(THIN, "«(vote.settled - doubled).len() >= code.data()»", "true")]),
     mutant("patch_takes_no_lock", 28, &[(TASK, "Some((single(block), «Mode::Exclusive»))", "Mode::Shared")]),
 ];
