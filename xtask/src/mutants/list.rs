@@ -138,7 +138,7 @@ const OF_A_BLOCK: &[Mutant] = &[
     ),
     mutant("answers_outlive_disks", 161, &[(TERM, "«believes.of(other) > starts(other).of(other)»", "false")]),
     mutant("no_fence", 66, &[(DOOR, "volume.deleted || «volume.fence(grant.access) > grant.generation»", "false")]),
-    mutant("no_settle", 70, &[(READ, "if «is_inherited» &&", "false")]),
+    mutant("no_settle", 53, &[(READ, "if «is_inherited» &&", "false")]),
 ];
 
 /// The rules of durability, sweeps, stamps and the disk layer.
@@ -158,20 +158,20 @@ const OF_WRITES: &[Mutant] = &[
     mutant("sweep_leaves_no_mark", 212, &[(HOLDINGS, "«self.mark_unsettled(block, version)»;", "()")]),
     mutant("tags_do_not_cancel_sweep", 409, &[(HOLDINGS, "pending.sweep) = (now, «None»)", "pending.sweep")]),
     mutant("sweep_ignores_commits", 110, &[(SWEEP, "may_drop && «committers.peek().is_none()»", "true")]),
-    mutant("probe_ignores_flags", 409, &[(THIN, "«(vote.settled - doubled).len() >= code.data()»", "true")]),
+    mutant("probe_ignores_flags", 5, &[(THIN, "«(vote.settled - doubled).len() >= code.data()»", "true")]),
     mutant("patch_takes_no_lock", 28, &[(TASK, "Some((single(block), «Mode::Exclusive»))", "Mode::Shared")]),
 ];
 
 /// The rules that keep a write-back from undoing what a reader has seen.
 const OF_WRITE_BACKS: &[Mutant] = &[
-    mutant("write_back_has_no_condition", 0, &[(WRITE_BACK, "if «report.committed.version > self.base»", "false")]),
-    mutant("vote_ignores_contests", 0, &[(READ, "if «vote.is_contested» &&", "false")]),
-    mutant("reports_ignore_contests", 0, &[(PURSUIT, "is_contested = «report.contested» ||", "false")]),
-    mutant("fetch_ignores_contests", 0, &[(PURSUIT, "counts(context, «found.contested»)", "false")]),
-    mutant("commit_ignores_contests", 0, &[(PURSUIT, "counts(context, «*contested»)", "false")]),
+    mutant("write_back_has_no_condition", 53, &[(WRITE_BACK, "if «report.committed.version > self.base»", "false")]),
+    mutant("vote_ignores_contests", 386, &[(READ, "if «vote.is_contested» &&", "false")]),
+    mutant("reports_ignore_contests", 386, &[(PURSUIT, "is_contested = «report.contested» ||", "false")]),
+    mutant("fetch_ignores_contests", 386, &[(PURSUIT, "counts(context, «found.contested»)", "false")]),
+    mutant("commit_ignores_contests", 386, &[(PURSUIT, "counts(context, «*contested»)", "false")]),
     mutant(
         "later_generations_count",
-        0,
+        984,
         &[
             (PURSUIT, "«report.committed.version.rank.generation > version.rank.generation»", "false"),
             (PROMISE, "«record.committed.version.rank.generation > generation»", "false"),
@@ -179,14 +179,14 @@ const OF_WRITE_BACKS: &[Mutant] = &[
     ),
     mutant(
         "holder_heeds_contests",
-        0,
+        53,
         &[
             (PURSUIT, "!is_contested || «context.is_exclusive()»", "false"),
             (READ, "&& !«context.is_exclusive()» {", "false"),
         ],
     ),
-    mutant("no_relearned_promises", 0, &[(PROMISE, "promises.get(«code.faults()»)", "usize::MAX")]),
-    mutant("patch_skips_write_back", 0, &[(TASK, "if «!unsettled.is_empty()»", "false")]),
+    mutant("no_relearned_promises", 589, &[(PROMISE, "promises.get(«code.faults()»)", "usize::MAX")]),
+    mutant("patch_skips_write_back", 80, &[(TASK, "if «!unsettled.is_empty()»", "false")]),
 ];
 
 /// The rules of old disks, empty disks, rot and membership.
@@ -200,7 +200,7 @@ const OF_RECOVERY: &[Mutant] = &[
             (SURVEY, "agreeing >= «code.data()»", "code.data() - 1"),
         ],
     ),
-    mutant("no_relearned_flags", 118, &[(MEND, "if «!is_behind» ||", "true")]),
+    mutant("no_relearned_flags", 5, &[(MEND, "if «!is_behind» ||", "true")]),
     mutant(
         "no_relearned_fences",
         66,
