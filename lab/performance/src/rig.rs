@@ -62,7 +62,7 @@ impl<'a> Rig<'a> {
         if self.arguments.quick { 128 } else { 2048 }
     }
 
-    /// For a comparison: two systems share the disk, and under load a store takes several times what is live.
+    /// Where two systems share the disk, each gets half: under load a store takes several times what is live.
     pub fn halved(&self, shape: Shape) -> Shape {
         Shape { data_mib: self.data_mib() / 2, ..shape }
     }

@@ -39,7 +39,7 @@ pub(crate) struct Shape {
 /// It is run through its own command, since the baseline and the crash-only build do not speak this build's protocols.
 pub(crate) struct Stonework {
     pub cluster: Cluster,
-    shape: Shape,
+    pub shape: Shape,
 }
 
 impl Stonework {

@@ -29,7 +29,10 @@ const ROLES: [Role; 3] = [Role::Manager, Role::Server, Role::Gateway];
 
 pub(crate) fn space(rig: &mut Rig) -> Result<()> {
     for (code, kib, _) in LAYOUTS {
-        let stonework = Stonework::start(rig, "ours", &Shape { code, ..rig.one_volume(kib * KIB) })?;
+        let shape = Shape { code, ..rig.one_volume(kib * KIB) };
+        // The wide code is slower, and has no target that the stores' fixed size could tip.
+        let shape = if code == "4+2" { shape } else { rig.halved(shape) };
+        let stonework = Stonework::start(rig, "ours", &shape)?;
         let mut generator = stonework.connect()?;
         // Writes of less than a block would measure the block size, and not the store.
         let scattered = if kib == 4 { Pattern::Overwrite } else { Pattern::Randwrite };
@@ -52,7 +55,7 @@ fn write_and_settle(
     passes: u64,
 ) -> Result<serde_json::Value> {
     let (directory, servers) = (stonework.cluster.directory(), stonework.cluster.servers());
-    let data_bytes = f64::from(rig.data_mib()) * f64::from(MIB);
+    let data_bytes = f64::from(stonework.shape.data_mib) * f64::from(MIB);
     let space = || servers.iter().flat_map(|server| &server.data_dir).map(|path| disk_bytes(path)).sum::<u64>() as f64;
     let before = Traffic::now(directory)?;
     let run = generator.run(load.until(Until::Passes(passes)))?;
