@@ -21,7 +21,7 @@ enum Task {
     },
     /// Check formatting, clippy's lints and the documentation's links
     Lint,
-    /// Measure every target, and make the tables and plots of docs/PERFORMANCE.md. It takes about 20 minutes
+    /// Measure every target, and make the tables and plots of docs/PERFORMANCE.md. It takes about 25 minutes
     #[command(disable_help_flag = true)]
     Bench {
         /// For `stonework-lab performance`; see --help

@@ -8,6 +8,7 @@ mod generator;
 pub mod intake;
 mod ledger;
 mod load;
+#[cfg(feature = "liars")]
 pub mod measure;
 mod report;
 mod worker;

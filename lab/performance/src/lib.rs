@@ -50,7 +50,7 @@ pub struct Arguments {
     /// The `stonework` command of the baseline commit. Without it, its row is left as it is
     #[arg(long, value_name = "BINARY")]
     baseline: Option<PathBuf>,
-    /// The folder that holds `stonework` and `stonework-lab` of the crash-only build
+    /// The folder that holds `stonework` and `stonework-intake` of the crash-only build
     #[arg(long, value_name = "FOLDER")]
     crash_only: Option<PathBuf>,
     /// Be the process that measures this row

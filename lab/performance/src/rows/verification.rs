@@ -13,6 +13,8 @@ use crate::rig::{Load, Rig};
 use crate::subject::{KIB, Shape, Stonework};
 use crate::table::{Table, Target, cost, gain, milliseconds, pair};
 
+const INTAKE: &str = "stonework-intake";
+
 /// Random requests of one block each, flat out.
 pub(crate) fn end_to_end(rig: &mut Rig, block_bytes: u32) -> Result<()> {
     let shape = rig.halved(rig.one_volume(block_bytes));
@@ -22,18 +24,14 @@ pub(crate) fn end_to_end(rig: &mut Rig, block_bytes: u32) -> Result<()> {
 }
 
 pub(crate) fn intake(rig: &mut Rig) -> Result<()> {
-    let sides = [("ours", rig.lab.clone()), ("theirs", rig.crash_only("stonework-lab")?)];
-    let options = format!(
-        "intake --json --working-set {}M --warm-up {} --duration {} --dir",
-        rig.data_mib().min(1024),
-        rig.time(2.0).as_secs_f64(),
-        rig.time(3.0).as_secs_f64()
-    );
-    for (side, lab) in sides.iter().cycle().take(2 * rig.runs()) {
+    let sides = [("ours", rig.lab.with_file_name(INTAKE)), ("theirs", rig.crash_only(INTAKE)?)];
+    let options =
+        format!("--json --warm-up {} --duration {} --dir", rig.time(2.0).as_secs_f64(), rig.time(3.0).as_secs_f64());
+    for (side, feeder) in sides.iter().cycle().take(2 * rig.runs()) {
         // Each run has a new cluster, since the last one's server would still be giving its space back.
-        let shape = Shape { binary: lab.with_file_name("stonework"), in_memory: true, ..rig.one_volume(64 * KIB) };
+        let shape = Shape { binary: feeder.with_file_name("stonework"), in_memory: true, ..rig.one_volume(64 * KIB) };
         let stonework = Stonework::start(rig, side, &shape)?;
-        let report = output_of(Command::new(lab).args(options.split(' ')).arg(stonework.cluster.directory()))?;
+        let report = output_of(Command::new(feeder).args(options.split(' ')).arg(stonework.cluster.directory()))?;
         let report: Value = serde_json::from_str(&report)?;
         eprintln!("{side:<24}{report}");
         rig.add(&format!("intake {side}"), report)?;
