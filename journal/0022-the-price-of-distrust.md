@@ -42,7 +42,7 @@ its CPU. Against one round we reach **0.48** and **0.72**, for 2.2 and 1.8 times
 lost in the noise, and a write takes 1.5 to 1.6 times as long as one round. An earlier set of three runs, on a busier
 machine, gave 0.46 and 0.96 against one round, with 2.2 and 1.8 times the CPU.
 
-**What it shows.** The shape of the protocol costs more than the cryptography: twelve requests and two syncs at each
+**What it shows.** The shape of the protocol costs more than the cryptography: twelve requests in all, and two syncs at each
 server, against five requests and one sync. Of the 75 µs between us and the bound at 4 KiB, 45 remain with CRCs. We keep
 the shape. The second round is what lets a reader finish or ignore a liar's write, and the sixth server is why a stalling
 one costs no timeout.
