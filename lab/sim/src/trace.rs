@@ -63,7 +63,7 @@ pub fn request(request: &Request) -> String {
         Ask::Scan { from, until, .. } => format!("Scan {from}..{until}"),
         Ask::Void { notice, blocks } => format!("Void {} {}", term(notice.term), list(blocks, block)),
         Ask::Survey { notice, .. } => format!("Survey {}", term(notice.term)),
-        Ask::List { notice, extent } => format!("List {} extent {}", term(notice.term), extent.index),
+        Ask::List { notice, extent, .. } => format!("List {} extent {}", term(notice.term), extent.index),
     };
     format!("{} e{} {ask}", id(request.id), request.epoch)
 }

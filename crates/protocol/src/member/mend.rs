@@ -11,17 +11,20 @@ use stonework_map::{BlockId, ExtentId, MAX_BLOCKS_IN_EXTENT, Position, Volume};
 use super::common::Common;
 use super::place::Place;
 use super::promise;
+use super::strips::Strips;
 use crate::storage::Storage;
 use crate::wire::{Ask, Listing, RequestId};
-use crate::{BlockSet, Offence, Opened, Positions, Version};
+use crate::{BlockSet, Offence, Opened, Version};
 
 /// The most mends at a time in one group: for the survey, and in all, counting those that clients wait for.
 const MOST_IN_BACKGROUND: usize = 2;
 const MOST_RUNNING: usize = 16;
 /// A mend that is stuck this long goes to the back of the queue.
 const MOST_TICKS: u32 = 30;
-/// A mend's cost to the throttle for each block, which is about what one member lists of it.
-const LISTED_BYTES: usize = 80;
+/// A mend's cost to the throttle: a little for each block, whose record every member must read, and for each that is
+/// listed about what one member sends of it.
+const LOOKED_UP_BYTES: usize = 16;
+const LISTED_BYTES: usize = 64;
 
 /// A listing that is in order and inside its volume.
 struct View {
@@ -57,6 +60,7 @@ impl View {
 
 struct Mend {
     task: u64,
+    strips: Strips,
     /// The blocks that are not known to be up to date.
     open: BlockSet,
     /// Each peer's first listing, and its latest. The first sets the bar, so that busy writers cannot keep raising it.
@@ -134,31 +138,46 @@ impl Place {
         let task = common.new_task(self.group.id);
         self.mends.queued.remove(&extent);
         let (views, to_hand_over) = (BTreeMap::new(), self.versions_to_hand_over(common, extent));
-        let mend = Mend { task, open: BlockSet::ALL, views, to_hand_over, has_news: false, ticks: 0 };
+        let blocks = common.volume_of(extent, self.group.id).map_or(0, |volume| volume.blocks_in(extent.index));
+        let strips = Strips::new(&mut common.holdings, extent, blocks);
+        let mend = Mend { task, strips, open: BlockSet::ALL, views, to_hand_over, has_news: false, ticks: 0 };
         self.mends.running.insert(extent, mend);
-        self.ask_for_listings(common, extent, task, self.others());
+        self.ask_for_listings(common, extent);
     }
 
-    fn ask_for_listings<S: Storage>(&self, common: &mut Common<S>, extent: ExtentId, task: u64, members: Positions) {
-        if let Some(notice) = self.greeting.notice() {
-            self.ask(common, members, RequestId { task, step: 0 }, &Ask::List { notice, extent });
+    fn ask_for_listings<S: Storage>(&self, common: &mut Common<S>, extent: ExtentId) {
+        if let (Some(notice), Some(mend)) = (self.greeting.notice(), self.mends.running.get(&extent)) {
+            let list = Ask::List { notice, extent, known: mend.strips.digests.clone() };
+            self.ask(common, self.others(), RequestId { task: mend.task, step: 0 }, &list);
         }
     }
 
-    pub fn take_listing<S: Storage>(&mut self, common: &mut Common<S>, from: Position, task: u64, listing: Listing) {
+    pub fn take_listing<S: Storage>(
+        &mut self,
+        common: &mut Common<S>,
+        from: Position,
+        task: u64,
+        mut listing: Listing,
+    ) {
+        let peers = self.others().len();
         let Some((&extent, mend)) = self.mends.running.iter_mut().find(|(_, mend)| mend.task == task) else { return };
         if let Some(volume) = &listing.volume
             && (volume.claim().id != extent.volume || common.learn_signed_volume(volume).is_err())
         {
             return self.accuse(common, from, Offence::Forgery);
         }
+        let listed_bytes = listing.committed.len() * LISTED_BYTES;
+        mend.strips.restore(&mut listing);
         let volume = common.volumes.get(&extent.volume).filter(|volume| volume.group_of(extent.index) == self.group.id);
         let Some(view) = View::new(listing, volume.map_or(0, |volume| volume.blocks_in(extent.index))) else {
             return self.accuse(common, from, Offence::Malformed);
         };
         match mend.views.get_mut(&from) {
             Some((_, latest)) => *latest = Some(view),
-            None => _ = mend.views.insert(from, (view, None)),
+            None => {
+                common.spend(listed_bytes / peers);
+                mend.views.insert(from, (view, None));
+            }
         }
         mend.has_news = true;
     }
@@ -169,15 +188,11 @@ impl Place {
             mend.ticks += 1;
             mend.has_news = true;
             if mend.ticks.is_multiple_of(3) {
-                again.push((extent, mend.task, mend.ticks >= MOST_TICKS));
+                again.push((extent, mend.ticks >= MOST_TICKS));
             }
         }
-        for (extent, task, is_stuck) in again {
-            if is_stuck {
-                self.mends.restart(extent)
-            } else {
-                self.ask_for_listings(common, extent, task, self.others())
-            }
+        for (extent, is_stuck) in again {
+            if is_stuck { self.mends.restart(extent) } else { self.ask_for_listings(common, extent) }
         }
     }
 
@@ -204,7 +219,7 @@ impl Place {
         {
             if self.mends.queued.contains(&extent) {
                 let blocks = common.volume_of(extent, self.group.id).map_or(0, |volume| volume.blocks_in(extent.index));
-                common.spend(usize::from(blocks) * LISTED_BYTES);
+                common.spend(usize::from(blocks) * LOOKED_UP_BYTES);
                 self.begin_mend(common, extent);
             }
         }
@@ -237,7 +252,7 @@ impl Place {
     ) -> bool {
         let (index, quorum) = (block.index, self.code().data());
         let latest: SmallVec<[_; 12]> =
-            mend.latest().filter_map(|(member, view)| Some((member, *view.committed(index)?))).collect();
+            mend.latest().filter_map(|(member, view)| Some((member, view.committed(index)?))).collect();
         let own = self.follow(common, volume, block, &latest);
         let is_below = |view: &&View| view.committed(index).is_some_and(|committed| committed.version <= own);
         if mend.first(index).filter(is_below).count() < quorum {
@@ -279,12 +294,12 @@ impl Place {
         common: &mut Common<S>,
         volume: &Volume,
         block: BlockId,
-        reports: &[(Position, Opened)],
+        reports: &[(Position, &Opened)],
     ) -> Version {
         let (record, faults) = (common.holdings.record_or_blank(block), self.code().faults());
         let mut highest = &record.committed;
-        for (_, opened) in reports {
-            if opened.version > highest.version && reports.iter().filter(|(_, other)| other == opened).count() > faults
+        for &(_, opened) in reports {
+            if opened.version > highest.version && reports.iter().filter(|(_, other)| *other == opened).count() > faults
             {
                 highest = opened;
             }

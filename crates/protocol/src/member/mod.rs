@@ -2,7 +2,7 @@
 //!
 //! A request comes in at the `door`, and is answered by `serve` or `peers` from the `holdings`. In each group the server
 //! has a `place`, where it takes a term (`greeting`), compares itself with its peers (`survey`), catches up (`mend`,
-//! `finishing`), rebuilds pieces (`pull`), makes sources spare (`handover`) and drops abandoned writes (`sweep`).
+//! `strips`, `finishing`), rebuilds pieces (`pull`), makes sources spare (`handover`) and drops abandoned writes (`sweep`).
 
 mod checked;
 mod common;
@@ -23,6 +23,7 @@ mod pull;
 mod serve;
 mod settings;
 mod status;
+mod strips;
 mod survey;
 mod sweep;
 

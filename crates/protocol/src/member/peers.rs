@@ -8,6 +8,7 @@ use super::holdings::blocks_of;
 use super::pager::Pager;
 use super::place::Place;
 use super::serve::{Denial, Served};
+use super::strips::abridge;
 use crate::storage::Storage;
 use crate::wire::{Answer, Listing, PAGE_ENTRIES, Refusal, SurveyKey};
 use crate::{BlockSet, Offence, Opened, Positions, Version};
@@ -75,7 +76,13 @@ impl Place {
         Ok(())
     }
 
-    pub fn list<S: Storage>(&mut self, common: &mut Common<S>, to: ReplyTo, extent: ExtentId) -> Served {
+    pub fn list<S: Storage>(
+        &mut self,
+        common: &mut Common<S>,
+        to: ReplyTo,
+        extent: ExtentId,
+        known: &[[u8; 32]],
+    ) -> Served {
         let blocks = common.volume_of(extent, self.group.id).map_or(0, |volume| volume.blocks_in(extent.index));
         let volume = common.volumes.get(&extent.volume).filter(|volume| volume.groups.contains(&self.group.id));
         let volume = volume.map(|volume| volume.signed().clone());
@@ -91,7 +98,9 @@ impl Place {
             }
         }
         let lost = self.unknown(common, extent);
-        common.reply(to, Answer::Listed(Box::new(Listing { volume, lost, committed, unsettled })));
+        let mut listing = Listing { volume, lost, alike: 0, committed, unsettled };
+        abridge(&mut listing, known);
+        common.reply(to, Answer::Listed(Box::new(listing)));
         Ok(())
     }
 }

@@ -108,7 +108,7 @@ impl Place {
         for (slot, &(block, version)) in batch.versions.iter().enumerate() {
             let Some(volume) = common.volume_of(block.extent, self.group.id).cloned() else { continue };
             let reports: Vec<_> =
-                batch.answers.iter().filter_map(|(member, all)| Some((*member, all[slot]?))).collect();
+                batch.answers.iter().filter_map(|(member, all)| Some((*member, all[slot].as_ref()?))).collect();
             self.follow(common, &volume, block, &reports);
             let pending = common.holdings.pending.get_mut(&(block, version));
             let Some(pending) = pending.filter(|pending| pending.sweep == Some(task)) else { continue };

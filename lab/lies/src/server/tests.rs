@@ -64,8 +64,13 @@ fn exchanges(stamp: u8) -> Vec<(&'static str, Ask, Answer)> {
     let reports = vec![Report { committed: opened, unsettled: false, contested: false, piece_bytes }];
     let found = vec![Found { piece_bytes: Some(piece_bytes), reached: true, contested: false }];
     let entries = vec![SurveyEntry::Extent { extent, digest: Some([stamp; 32]), unsettled: false }];
-    let listing =
-        Listing { volume: None, lost: BlockSet::default(), committed: vec![(0, opened)], unsettled: Vec::new() };
+    let listing = Listing {
+        volume: None,
+        lost: BlockSet::default(),
+        alike: 0,
+        committed: vec![(0, opened)],
+        unsettled: Vec::new(),
+    };
     let read = Ask::Read { run: Run { first: BLOCK, count: 1 }, with_pieces: true };
     let fetch = Ask::Fetch { extent, wanted: vec![(0, opened.version)] };
     let voided = Answer::Voided { yours: notice, mine: Some(notice), committed: vec![Some(opened)] };
@@ -86,7 +91,7 @@ fn exchanges(stamp: u8) -> Vec<(&'static str, Ask, Answer)> {
         ),
         ("void", Ask::Void { notice, blocks: vec![BLOCK] }, voided),
         ("survey", Ask::Survey { notice, from: SurveyKey::default() }, Answer::Surveyed { entries }),
-        ("list", Ask::List { notice, extent }, Answer::Listed(Box::new(listing))),
+        ("list", Ask::List { notice, extent, known: Vec::new() }, Answer::Listed(Box::new(listing))),
     ]
 }
 

@@ -104,7 +104,7 @@ impl World {
             0..3 => Ask::Vouch { version, secret },
             3 => Ask::Void { notice, blocks: vec![block; dice.pick(&[0, 1, 2, 300])] },
             4 => Ask::Survey { notice, from: SurveyKey::default() },
-            5 => Ask::List { notice, extent: block.extent },
+            5 => Ask::List { notice, extent: block.extent, known: vec![[0; 32]; dice.pick(&[0, 1, 65])] },
             6 => Ask::Read { run: Run { first: block, count: dice.pick(&[0, 1, u16::MAX]) }, with_pieces: true },
             7 => {
                 Ask::Fetch { extent: block.extent, wanted: version.versions().map(|it| (block.index, it.1)).collect() }

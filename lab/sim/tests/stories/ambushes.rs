@@ -178,7 +178,7 @@ fn a_flag_taken_over_from_a_liar_ends_with_the_generation() {
             }
             Ask::List { .. } => {
                 let (lost, unsettled) = (BlockSet::default(), vec![(block.index, Version::HIGHEST)]);
-                Answer::Listed(Box::new(Listing { volume: None, lost, committed: Vec::new(), unsettled }))
+                Answer::Listed(Box::new(Listing { volume: None, lost, alike: 0, committed: Vec::new(), unsettled }))
             }
             _ => return Vec::new(),
         };
