@@ -107,3 +107,6 @@ The tests are in `crates/store/src/log/tests`, and each failed before its fix.
 - **Any short write through io_uring was taken for a full disk**, and so tried again for ever. A thread now writes on
   until it learns the cause. This one was only read, and has no test that is sure to meet it; the end-to-end test
   `a_server_whose_writes_fail_opens_its_store_again_and_catches_up` can.
+- **The lab's own NBD client waited for ever on a gateway whose machine had lost its power**, if all its requests were
+  already sent. Found on separate machines ([0023](0023-on-separate-machines.md)). It now sends keepalives. Test:
+  `a_connection_that_only_waits_still_probes_its_host`.

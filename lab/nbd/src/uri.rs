@@ -87,3 +87,17 @@ impl fmt::Display for Uri {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_connection_that_only_waits_still_probes_its_host() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let uri: Uri = format!("nbd://{}/disk", listener.local_addr().unwrap()).parse().unwrap();
+        let socket = uri.connect(Duration::from_secs(60)).unwrap();
+        assert!(socket.keepalive().unwrap());
+        assert_eq!(socket.tcp_keepalive_time().unwrap(), PROBE_EVERY);
+    }
+}
