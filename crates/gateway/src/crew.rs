@@ -21,6 +21,10 @@ pub(crate) const LARGE_BYTES: u64 = 256 << 10;
 /// What a connection counts for beside large requests, so that those go first to workers with no clients to delay.
 const CONNECTION_LOAD_BYTES: u64 = 4 << 20;
 
+/// So many connections get a worker each. After that they share, until each worker has its fill.
+const FIRST_WORKERS: usize = 4;
+const CONNECTIONS_FOR_EACH_WORKER: usize = 8;
+
 /// Whose request it is.
 pub(crate) struct Errand {
     pub worker: usize,
@@ -104,9 +108,10 @@ impl Crew {
         self.doors.iter().map(Door::connections).sum()
     }
 
-    /// Ties go to the first, so that workers which are not needed never dial a server.
+    /// Workers that are not needed never dial a server, and those that are send fuller frames.
     pub fn hand_over(&self, stream: Stream) {
-        if let Some(door) = self.doors.iter().min_by_key(|door| door.connections()) {
+        let needed = FIRST_WORKERS.max(1 + self.connections() / CONNECTIONS_FOR_EACH_WORKER);
+        if let Some(door) = self.doors.iter().take(needed).min_by_key(|door| door.connections()) {
             door.connections.fetch_add(1, Ordering::Relaxed);
             door.send(Order::Serve(stream));
         }

@@ -25,6 +25,8 @@ use crate::{Node, STORE, WAKER, relay};
 
 /// How often it looks for a shutdown, a vanished disk, and callers who have outstayed their welcome.
 const CHORES_EVERY: Duration = Duration::from_millis(200);
+/// The longest that a read waits for a server whose disk has a queue. Being woken costs more than serving a request.
+const NAP: Duration = Duration::from_micros(200);
 const EVENTS_PER_TURN: usize = 1024;
 
 /// Why the loop ended.
@@ -96,6 +98,9 @@ impl<'a> Service<'a> {
         let due = [member_due, self.node.links.poll_timeout()].into_iter().flatten().fold(self.chores_at, Instant::min);
         let timeout = due.saturating_duration_since(Instant::now());
         let timeout = self.member.storage().poll_timeout().map_or(timeout, |store| store.min(timeout));
+        if !timeout.is_zero() {
+            self.member.storage().nap(NAP.min(timeout));
+        }
         match self.node.poll.poll(events, Some(timeout)) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => {}

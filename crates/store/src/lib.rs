@@ -56,6 +56,12 @@ impl Store {
         self.log.poll()
     }
 
+    /// If changes are already queuing behind a sync, sleeps until that ends, but no longer than `most`. Further changes
+    /// could not go out any sooner, so a loop that naps first is not woken for each of them.
+    pub fn nap(&mut self, most: Duration) {
+        self.log.nap(most);
+    }
+
     /// How soon to call `poll` and `flush` if the file descriptor stays quiet.
     pub fn poll_timeout(&self) -> Option<Duration> {
         self.log.poll_timeout()

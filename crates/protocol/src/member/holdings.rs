@@ -3,6 +3,7 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use smallvec::SmallVec;
 use stonework_map::{BlockId, ExtentId, MAX_BLOCKS_IN_EXTENT, PublicKey, VolumeId};
@@ -17,6 +18,9 @@ const OVERHEAD_BYTES: u64 = 256;
 /// Blocks that share a slot wait for each other's syncs, which costs only time.
 const TOUCHED_SLOTS: usize = 1 << 13;
 
+const EXPIRED_FOR_EACH_RETIRED: usize = 2;
+const EXPIRED_IN_A_SLICE: usize = 128;
+
 /// A version above the committed one.
 pub(super) struct Pending {
     /// Whose quota it counts against; nobody's, if it is from before this start.
@@ -28,11 +32,30 @@ pub(super) struct Pending {
     pub sweep: Option<u64>,
 }
 
+/// The latest changes to a block.
+#[derive(Clone, Copy, Default)]
+struct Touched {
+    /// To its record, or to the piece of its committed version.
+    committed: Sequence,
+    /// To anything.
+    any: Sequence,
+}
+
 /// One volume's retired versions, oldest first.
 #[derive(Default)]
 struct Recents {
     queue: VecDeque<(Time, BlockId, Version, u32)>,
     bytes: u64,
+}
+
+impl Recents {
+    /// Takes the oldest, if it was retired before `cutoff` or they do not all fit in `limit`.
+    fn pop(&mut self, cutoff: Time, limit: u64) -> Option<(BlockId, Version)> {
+        let is_over = self.bytes > limit;
+        let (_, block, version, bytes) = self.queue.pop_front_if(|(retired, ..)| is_over || *retired < cutoff)?;
+        self.bytes -= u64::from(bytes) + OVERHEAD_BYTES;
+        Some((block, version))
+    }
 }
 
 pub(super) struct Holdings<S> {
@@ -41,14 +64,15 @@ pub(super) struct Holdings<S> {
     charges: BTreeMap<(VolumeId, Option<PublicKey>), u64>,
     recents: BTreeMap<VolumeId, Recents>,
     recent_bytes_limit: u64,
+    retention: Duration,
     /// Every extent in which a record was ever set.
     pub extents: BTreeMap<ExtentId, Option<Summary>>,
     /// Blocks whose records the store lost, until they have been caught up on.
     pub lost: BTreeMap<ExtentId, BlockSet>,
     /// Extents in which `lost` has grown or a pending piece is gone, for the member to act on.
     pub newly_lost: Vec<ExtentId>,
-    /// By a hash of the block: the latest change to it.
-    touched: Vec<Sequence>,
+    /// By a hash of the block.
+    touched: Vec<Touched>,
     pub counters: Counters,
 }
 
@@ -73,10 +97,11 @@ impl<S: Storage> Holdings<S> {
             charges: BTreeMap::new(),
             recents: BTreeMap::new(),
             recent_bytes_limit: settings.recent_bytes,
+            retention: settings.retention,
             extents: extents.into_iter().collect(),
             lost: BTreeMap::new(),
             newly_lost: Vec::new(),
-            touched: vec![0; TOUCHED_SLOTS],
+            touched: vec![Touched::default(); TOUCHED_SLOTS],
             counters: Counters::default(),
         };
         for piece in holdings.storage.loose_pieces() {
@@ -117,7 +142,7 @@ impl<S: Storage> Holdings<S> {
             self.newly_lost.push(extent);
             self.invalidate(extent);
             // A recent version may now be above the committed one, and must not expire if it is prepared again.
-            self.expire_recents_of(extent.volume, Time::MAX, 0);
+            self.drop_recents_of(extent.volume);
         }
     }
 
@@ -159,11 +184,18 @@ impl<S: Storage> Holdings<S> {
 
     /// The latest change that an answer about the run may rest on.
     pub fn last_change(&self, run: Run) -> Sequence {
-        run.blocks().map(|block| self.touched[slot(block)]).max().unwrap_or(0)
+        run.blocks().map(|block| self.touched[slot(block)].any).max().unwrap_or(0)
     }
 
-    fn touch(&mut self, block: BlockId) {
-        self.touched[slot(block)] = self.storage.written();
+    /// The same for an answer that speaks of committed versions alone. Pending ones only make it say less: a flag that
+    /// a crash takes back has cost a write at worst.
+    pub fn last_commit(&self, run: Run) -> Sequence {
+        run.blocks().map(|block| self.touched[slot(block)].committed).max().unwrap_or(0)
+    }
+
+    fn touch(&mut self, block: BlockId, is_committed: bool) {
+        let (touched, written) = (&mut self.touched[slot(block)], self.storage.written());
+        *touched = Touched { committed: if is_committed { written } else { touched.committed }, any: written };
     }
 
     /// Comes before any change to the extent's records, so that no crash leaves a false summary.
@@ -177,7 +209,7 @@ impl<S: Storage> Holdings<S> {
     fn set_record(&mut self, block: BlockId, committed: &Opened, swept: Option<Version>) {
         self.invalidate(block.extent);
         self.storage.set_record(block, committed, swept.as_ref().filter(|&&swept| swept > committed.version));
-        self.touch(block);
+        self.touch(block, true);
     }
 
     /// The highest version that the block holds or has swept, if that is above its committed one.
@@ -242,7 +274,7 @@ impl<S: Storage> Holdings<S> {
             return self.renew(block, &version, now);
         }
         self.storage.put_piece(block, &version, piece);
-        self.touch(block);
+        self.touch(block, version == record.committed.version);
     }
 
     /// False if it was pending already.
@@ -299,31 +331,31 @@ impl<S: Storage> Holdings<S> {
         let recents = self.recents.entry(block.extent.volume).or_default();
         recents.queue.push_back((now, block, version, bytes));
         recents.bytes += u64::from(bytes) + OVERHEAD_BYTES;
-        if recents.bytes > self.recent_bytes_limit {
-            self.expire_recents_of(block.extent.volume, Time::ZERO, self.recent_bytes_limit);
-        }
-    }
-
-    /// Drops the versions that were retired before `cutoff`, and then the oldest until the rest fit in `limit`.
-    fn expire_recents_of(&mut self, volume: VolumeId, cutoff: Time, limit: u64) {
-        let Some(recents) = self.recents.get_mut(&volume) else { return };
-        while let Some(&(retired, block, version, bytes)) = recents.queue.front()
-            && (retired < cutoff || recents.bytes > limit)
-        {
-            recents.queue.pop_front();
-            recents.bytes -= u64::from(bytes) + OVERHEAD_BYTES;
+        // Under load the old ones go as the new ones come. A tick's worth at once would hold up every client.
+        let (cutoff, limit) = (now.saturating_sub(self.retention), self.recent_bytes_limit);
+        let mut spare = EXPIRED_FOR_EACH_RETIRED;
+        while let Some((block, version)) = recents.pop(if spare > 0 { cutoff } else { Time::ZERO }, limit) {
             self.storage.remove_piece(block, &version);
-        }
-        if recents.queue.is_empty() {
-            self.recents.remove(&volume);
+            spare = spare.saturating_sub(1);
         }
     }
 
-    /// Drops the versions that were retired before `cutoff`.
-    pub fn expire_recents(&mut self, cutoff: Time) {
-        for volume in self.recents.keys().copied().collect::<Vec<_>>() {
-            self.expire_recents_of(volume, cutoff, u64::MAX);
-        }
+    fn drop_recents_of(&mut self, volume: VolumeId) {
+        let recents = self.recents.remove(&volume).unwrap_or_default();
+        recents.queue.into_iter().for_each(|(_, block, version, _)| self.storage.remove_piece(block, &version));
+    }
+
+    /// Drops a slice of the versions whose time is up, and says whether there may be more.
+    pub fn expire_recents(&mut self, now: Time) -> bool {
+        let (cutoff, mut left) = (now.saturating_sub(self.retention), EXPIRED_IN_A_SLICE);
+        self.recents.retain(|_, recents| {
+            for (block, version) in std::iter::from_fn(|| recents.pop(cutoff, u64::MAX)).take(left) {
+                self.storage.remove_piece(block, &version);
+                left -= 1;
+            }
+            !recents.queue.is_empty()
+        });
+        left == 0
     }
 
     pub fn has_recents(&self) -> bool {
@@ -359,7 +391,7 @@ impl<S: Storage> Holdings<S> {
         for (block, version) in self.pending.range(all).map(|(key, _)| *key).collect::<Vec<_>>() {
             self.forget(block, version);
         }
-        self.expire_recents_of(extent.volume, Time::MAX, 0);
+        self.drop_recents_of(extent.volume);
         self.lost.remove(&extent);
         if self.extents.contains_key(&extent) {
             self.invalidate(extent);

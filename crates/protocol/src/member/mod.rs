@@ -86,6 +86,8 @@ pub struct Member<S> {
     check: u64,
     next_tick: Time,
     ticks: u32,
+    /// Recent versions may be due to go.
+    is_expiring: bool,
     /// The group that worked last, so that they take turns.
     last_worked: GroupId,
 }
@@ -130,6 +132,7 @@ impl<S: Storage> Member<S> {
             check: 0,
             next_tick,
             ticks: 0,
+            is_expiring: false,
             last_worked: GroupId::default(),
         };
         volumes
@@ -277,6 +280,7 @@ impl<S: Storage> Member<S> {
         if self.next_tick <= clock.now {
             self.tick();
         }
+        self.is_expiring = self.is_expiring && self.common.holdings.expire_recents(clock.now);
         let (is_throttled, last) = (self.common.is_throttled(), self.last_worked);
         let has_work = |place: &Place| place.is_stirred || !is_throttled && place.has_backlog();
         let later = self.places.range(last..).filter(|(group, _)| **group != last);
@@ -330,7 +334,7 @@ impl<S: Storage> Member<S> {
     fn tick(&mut self) {
         let (now, settings) = (self.common.clock.now, &self.common.settings);
         (self.next_tick, self.ticks) = (now + settings.tick, self.ticks.wrapping_add(1));
-        self.common.holdings.expire_recents(now.saturating_sub(settings.retention));
+        self.is_expiring = true;
         let mut released = Vec::new();
         for place in self.places.values_mut().filter(|place| place.is_busy() || place.next_comparison() <= now) {
             place.tick(&mut self.common);
@@ -383,7 +387,7 @@ impl<S: Storage> Member<S> {
     /// When to call [`Member::advance`] if nothing else happens.
     pub fn poll_timeout(&self) -> Option<Time> {
         let (common, holdings) = (&self.common, &self.common.holdings);
-        if common.discard_from.is_some() || common.echoes.is_ready(holdings.storage.durable()) {
+        if self.is_expiring || common.discard_from.is_some() || common.echoes.is_ready(holdings.storage.durable()) {
             return Some(common.clock.now);
         }
         let for_place = |place: &Place| match () {

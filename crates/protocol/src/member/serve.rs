@@ -211,7 +211,7 @@ impl Place {
         let contests = |((block, version), record)| common.holdings.contests(block, &version, record);
         let contested = version.rank.generation < volume.generation && version.versions().zip(&records).any(contests);
         let answer = Answer::Committed { starts: self.greeting.starts(), contested };
-        common.reply_after(common.holdings.last_change(version.run()), to, answer);
+        common.reply_after(common.holdings.last_commit(version.run()), to, answer);
         Ok(())
     }
 
@@ -267,7 +267,7 @@ impl Place {
             });
         }
         let answer = Answer::Reports { starts: self.greeting.starts(), reports, pieces: pieces.into() };
-        common.reply_after(common.holdings.last_change(run), to, answer);
+        common.reply_after(common.holdings.last_commit(run), to, answer);
         Ok(())
     }
 

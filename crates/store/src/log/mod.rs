@@ -252,6 +252,13 @@ impl Log {
         self.disk.start();
     }
 
+    pub fn nap(&mut self, most: Duration) {
+        let journal = self.disk.stream(Kind::Journal);
+        if !journal.writes.is_empty() && !journal.gathering.is_empty() {
+            self.disk.queue.nap(most);
+        }
+    }
+
     pub fn poll(&mut self) -> Result<(), Fault> {
         self.advance(Instant::now())
     }

@@ -5,6 +5,7 @@ use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd};
 
@@ -79,6 +80,8 @@ pub(crate) trait Queue: AsRawFd + Send {
     fn pop(&mut self) -> Option<Done>;
     /// Sleeps until a task ends, or for a moment.
     fn wait(&mut self);
+    /// Sleeps until a transfer ends, but no longer than `most`; or not at all.
+    fn nap(&mut self, _most: Duration) {}
 }
 
 enum Transfers {
@@ -138,6 +141,12 @@ impl Queue for SystemQueue {
             }
         }
         self.finished.try_recv().ok()
+    }
+
+    fn nap(&mut self, most: Duration) {
+        if let Transfers::Ring(ring) = &mut self.transfers {
+            ring.nap(most);
+        }
     }
 
     fn wait(&mut self) {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::os::fd::RawFd;
 use std::sync::Arc;
+use std::time::Duration;
 
 use io_uring::{IoUring, Probe, opcode, types};
 
@@ -70,6 +71,13 @@ impl Ring {
     }
 
     /// A transfer that has ended, as it was pushed, and how many bytes it moved.
+    /// Sleeps until a transfer ends, or for `most`.
+    pub fn nap(&mut self, most: Duration) {
+        let most = types::Timespec::from(most);
+        // Whatever cuts it short, the caller only looks for work a little sooner.
+        _ = self.ring.submitter().submit_with_args(1, &types::SubmitArgs::new().timespec(&most));
+    }
+
     pub fn pop(&mut self) -> Option<(Order, io::Result<usize>)> {
         let completion = self.ring.completion().next()?;
         let slot = completion.user_data() as usize;
