@@ -69,6 +69,11 @@ pub trait Storage {
     /// Stores a piece, which may have no bytes, before or after its version is committed.
     fn put_piece(&mut self, block: BlockId, version: &Version, piece: &[u8]);
 
+    /// As `put_piece`, but a store with a cache may keep the memory, and so spare a copy.
+    fn give_piece(&mut self, block: BlockId, version: &Version, piece: Box<[u8]>) {
+        self.put_piece(block, version, &piece);
+    }
+
     /// Appends a piece to `out`. If it is missing or damaged, leaves `out` as it was and returns false.
     fn read_piece(&mut self, block: BlockId, version: &Version, out: &mut Vec<u8>) -> bool;
 

@@ -131,6 +131,10 @@ impl Storage for Store {
         self.log.put_piece(block, version, piece);
     }
 
+    fn give_piece(&mut self, block: BlockId, version: &Version, piece: Box<[u8]>) {
+        self.log.give_piece(block, version, piece);
+    }
+
     fn read_piece(&mut self, block: BlockId, version: &Version, out: &mut Vec<u8>) -> bool {
         self.log.read_piece(block, version, out)
     }

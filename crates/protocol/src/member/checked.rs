@@ -1,6 +1,7 @@
 //! The check of a writer's pieces. It needs nothing of the member but a [`Shape`], so any thread may make it.
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use stonework_map::{Code, Position};
 use stonework_seal::{Inconsistent, SealDigest};
 
@@ -12,32 +13,43 @@ pub struct Shape {
     pub(super) position: Position,
 }
 
+/// The piece to keep of each block, ready for a store's cache.
+type Kept = SmallVec<[Box<[u8]>; 4]>;
+
 /// Pieces that are consistent with their digests, in some shape. Only [`Shape::check`] makes one.
 #[derive(Debug)]
 pub struct Checked {
     shape: Shape,
     digests: Vec<SealDigest>,
     pieces: Bytes,
+    kept: Kept,
 }
 
 impl Shape {
-    /// Checks a Prepare's pieces, ahead of the member.
+    /// Checks a Prepare's pieces and cuts them, ahead of the member.
     pub fn check(self, digests: Vec<SealDigest>, pieces: Bytes) -> Result<Checked, Inconsistent> {
-        self.check_unless(None, &digests, &pieces)?;
-        Ok(Checked { shape: self, digests, pieces })
+        let kept = self.check_and_cut(None, &digests, &pieces)?;
+        Ok(Checked { shape: self, digests, pieces, kept })
     }
 
-    /// Checks the pieces, unless `checked` is of the very same pieces and digests, in this shape.
-    pub(super) fn check_unless(
+    /// The pieces to keep, if all are consistent. There is no work left if `checked` is of the very same pieces and
+    /// digests, in this shape.
+    pub(super) fn check_and_cut(
         self,
-        checked: Option<&Checked>,
+        checked: Option<Checked>,
         digests: &[SealDigest],
         pieces: &[u8],
-    ) -> Result<(), Inconsistent> {
-        if checked.is_some_and(|checked| checked.shape == self && checked.is_of(pieces) && checked.digests == digests) {
-            return Ok(());
+    ) -> Result<Kept, Inconsistent> {
+        if let Some(checked) = checked
+            && checked.shape == self
+            && checked.is_of(pieces)
+            && checked.digests == digests
+        {
+            return Ok(checked.kept);
         }
-        self.code.check(self.block_len, self.position, digests, pieces)
+        self.code.check(self.block_len, self.position, digests, pieces)?;
+        let whole_len = pieces.len().checked_div(digests.len()).ok_or(Inconsistent::Length)?;
+        Ok(pieces.chunks(whole_len).map(|whole| self.code.cut(self.position, whole, |piece| piece.into())).collect())
     }
 }
 
@@ -58,8 +70,8 @@ mod tests {
         let blocks: Vec<u8> = (0..8192_u32).map(|index| (index % 251) as u8).collect();
         let sealed = shape.code.seal(shape.block_len, &blocks);
         let (digests, pieces) = (sealed.digests, Bytes::from(sealed.pieces[1].clone()));
-        let checked = shape.check(digests.clone(), pieces.clone()).unwrap();
-        let passes = |shape: Shape, digests, pieces| shape.check_unless(Some(&checked), digests, pieces).is_ok();
+        let checked = || Some(shape.check(digests.clone(), pieces.clone()).unwrap());
+        let passes = |shape: Shape, digests, pieces| shape.check_and_cut(checked(), digests, pieces).is_ok();
 
         assert!(passes(shape, &digests, &pieces));
         assert!(!passes(Shape { position: 2, ..shape }, &digests, &pieces));

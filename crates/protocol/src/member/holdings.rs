@@ -256,24 +256,25 @@ impl<S: Storage> Holdings<S> {
         &mut self,
         block: BlockId,
         version: Version,
-        piece: &[u8],
+        piece: Box<[u8]>,
         record: &BlockRecord,
         payer: Option<PublicKey>,
         now: Time,
     ) {
+        let bytes = piece.len() as u32;
         if version < record.committed.version {
-            self.storage.put_piece(block, &version, piece);
-            return self.retire(block, version, piece.len() as u32, now);
+            self.storage.give_piece(block, &version, piece);
+            return self.retire(block, version, bytes, now);
         }
         if version == record.committed.version {
             if record.held {
                 return;
             }
             self.invalidate(block.extent);
-        } else if !self.add_pending(block, version, piece.len() as u32, payer, now) {
+        } else if !self.add_pending(block, version, bytes, payer, now) {
             return self.renew(block, &version, now);
         }
-        self.storage.put_piece(block, &version, piece);
+        self.storage.give_piece(block, &version, piece);
         self.touch(block, version == record.committed.version);
     }
 

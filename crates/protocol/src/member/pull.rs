@@ -278,9 +278,9 @@ impl Place {
             let (block, version) = (pull.extent.block(pull.wanted[slot].0), pull.wanted[slot].1);
             let record = holdings.record_or_blank(block);
             if !holdings.can_vouch(block, &version, &record) {
-                holdings.store(block, version, &piece, &record, payer, common.clock.now);
                 holdings.counters.rebuilt_pieces += 1;
                 holdings.counters.rebuilt_bytes += piece.len() as u64;
+                holdings.store(block, version, piece.into(), &record, payer, common.clock.now);
             }
             pull.is_done[slot] = true;
         }

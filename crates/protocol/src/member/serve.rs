@@ -1,7 +1,7 @@
 //! The answers to Prepare, Vouch, Commit, Read, Fetch and Scan. The caller's right to ask has been checked.
 
 use bytes::Bytes;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use stonework_map::{ExtentId, Volume};
 use stonework_seal::Inconsistent;
 
@@ -76,14 +76,16 @@ impl Place {
         let (run, settings) = (version.run(), &common.settings);
         let (quota, stamp_limit) = (settings.quota_bytes, settings.stamp_limit.as_nanos() as u64);
         let is_trim = pieces.is_empty() && version.versions().all(|(_, version)| version.is_empty());
-        if !is_trim {
+        let kept = if is_trim {
+            smallvec![Box::default(); run.count.into()]
+        } else {
             fits_a_message(run.count.into(), volume)?;
-            let check = self.shape(volume).check_unless(common.checked.as_ref(), &version.digests, pieces);
+            let check = self.shape(volume).check_and_cut(common.checked.take(), &version.digests, pieces);
             check.map_err(|reason| match reason {
                 Inconsistent::Hash => Offence::JunkHash,
                 _ => Offence::InconsistentWrite,
-            })?;
-        }
+            })?
+        };
         let records = records(common, run);
         let highest = highest_rank(&records);
         let report = self.may_report(common, run).then_some(highest);
@@ -108,12 +110,9 @@ impl Place {
         if lacking && !has_room {
             return Err(Refusal::Full.into());
         }
-        let whole_len = pieces.len() / usize::from(run.count);
-        for (slot, ((block, version), record)) in version.versions().zip(&records).enumerate() {
+        for (((block, version), record), piece) in version.versions().zip(&records).zip(kept) {
             if has_room || version >= record.committed.version {
-                self.code().cut(self.position, &pieces[slot * whole_len..][..whole_len], |piece| {
-                    holdings.store(block, version, piece, record, Some(to.caller.key), common.clock.now)
-                });
+                holdings.store(block, version, piece, record, Some(to.caller.key), common.clock.now);
             }
         }
         self.give_tags(common, to, version, report);

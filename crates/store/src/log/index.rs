@@ -89,9 +89,9 @@ impl Index {
     }
 
     /// `bytes` are for the cache.
-    pub fn put_piece(&mut self, disk: &mut Disk, name: Name, place: Place, bytes: &[u8]) {
+    pub fn put_piece(&mut self, disk: &mut Disk, name: Name, place: Place, bytes: Box<[u8]>) {
         let caching = !bytes.is_empty() && (name.loose.is_none() || self.pages.cache.has_room_for_loose());
-        let piece = Piece { place, cached: caching.then(|| bytes.into()) };
+        let piece = Piece { place, cached: caching.then_some(bytes) };
         disk.ledger.hold(place);
         if let Some(version) = name.loose {
             self.remove_loose(disk, name.block, &version);

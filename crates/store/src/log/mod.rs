@@ -184,7 +184,11 @@ impl Storage for Log {
     }
 
     fn put_piece(&mut self, block: BlockId, version: &Version, piece: &[u8]) {
-        let place = self.journal.add_piece(&mut self.disk, piece);
+        self.give_piece(block, version, piece.into());
+    }
+
+    fn give_piece(&mut self, block: BlockId, version: &Version, piece: Box<[u8]>) {
+        let place = self.journal.add_piece(&mut self.disk, &piece);
         self.add(&Entry::Piece(block, *version, place));
         let name = self.index.name(&mut self.disk, block, version);
         self.index.put_piece(&mut self.disk, name, place, piece);

@@ -174,7 +174,7 @@ impl Log {
             match entry {
                 Entry::Piece(block, version, place) => {
                     let name = index.name(disk, block, &version);
-                    index.put_piece(disk, name, place, &[]);
+                    index.put_piece(disk, name, place, Box::default());
                     if in_doubt {
                         index.verify(disk, name, &Fetched::default());
                     }
