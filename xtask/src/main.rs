@@ -63,6 +63,7 @@ fn cargo(arguments: &str) -> Command {
 }
 
 fn lint() -> Result<()> {
+    packages::install_missing_linters()?;
     run(&mut cargo("fmt --all --check"))?;
     run(&mut cargo("clippy --workspace --all-targets -- -D warnings"))?;
     run(&mut cargo("clippy --package stonework --features crash-only -- -D warnings"))?;

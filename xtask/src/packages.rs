@@ -4,13 +4,14 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 
-const PROGRAMS: [(&str, &str); 8] = [
+const PROGRAMS: [(&str, &str); 9] = [
     ("fio", "fio"),
     ("go", "golang-go"),
     ("nbdcopy", "libnbd-bin"),
     ("nbdinfo", "libnbd-bin"),
     ("nbdkit", "nbdkit"),
     ("openssl", "openssl"),
+    ("prlimit", "util-linux"),
     ("qemu-img", "qemu-utils"),
     ("qemu-io", "qemu-utils"),
 ];
@@ -27,6 +28,17 @@ const PEERS: [(&str, &str); 6] = [
 
 pub fn install_missing() -> Result<()> {
     install(&PROGRAMS)
+}
+
+/// A minimal Rust toolchain has neither rustfmt nor clippy.
+pub fn install_missing_linters() -> Result<()> {
+    for (command, component) in [("fmt --version", "rustfmt"), ("clippy --version", "clippy")] {
+        if !crate::cargo(command).output().is_ok_and(|output| output.status.success()) {
+            crate::run(Command::new("rustup").args(["component", "add", component]))
+                .with_context(|| format!("{component} is needed, and could not be installed"))?;
+        }
+    }
+    Ok(())
 }
 
 pub fn install_missing_peers() -> Result<()> {

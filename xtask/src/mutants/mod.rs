@@ -133,7 +133,9 @@ fn build() -> Result<PathBuf> {
     }
     let mut cargo = crate::cargo("build --quiet --release --package stonework-lab-sim --bin mutant");
     cargo.arg("--manifest-path").arg(home.join("tree/Cargo.toml")).arg("--target-dir").arg(home.join("target"));
-    crate::run(cargo.env("RUSTFLAGS", "--allow warnings").env("CARGO_PROFILE_RELEASE_LTO", "off"))?;
+    // The hunt is short, so the product's slow build would cost more than it saves.
+    cargo.env("CARGO_PROFILE_RELEASE_LTO", "off").env("CARGO_PROFILE_RELEASE_CODEGEN_UNITS", "16");
+    crate::run(cargo.env("CARGO_PROFILE_RELEASE_DEBUG", "false").env("RUSTFLAGS", "--allow warnings"))?;
     Ok(home.join("target/release/mutant"))
 }
 
