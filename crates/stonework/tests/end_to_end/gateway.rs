@@ -1,8 +1,7 @@
-//! The gateway's sockets, locks and limits.
+//! The gateway's locks and limits.
 
 use std::io::Write;
 use std::net::TcpStream;
-use std::os::unix::net::UnixStream;
 use std::sync::Barrier;
 use std::time::Duration;
 
@@ -11,14 +10,7 @@ use stonework_dev::{Signal, VOLUME};
 use stonework_map::Access;
 use stonework_nbd::{Probe, wire};
 
-use crate::harness::{MIB, Region, Run, TestCluster, connect, eventually, tool};
-
-/// Restarts the gateway with these lines of TOML in its configuration.
-fn configure(cluster: &TestCluster, lines: &str) {
-    cluster.stop("gateway-0").unwrap();
-    cluster.gateways()[0].configure(|table| table.extend(lines.parse::<toml::Table>().unwrap())).unwrap();
-    cluster.start(&["gateway-0"]).unwrap();
-}
+use crate::harness::{MIB, Region, TestCluster, connect, eventually};
 
 /// A connection on which requests can be sent without waiting for their replies.
 fn raw(cluster: &TestCluster, volume: &str) -> TcpStream {
@@ -40,7 +32,7 @@ fn signal_half(cluster: &TestCluster, signal: Signal) {
 fn racing_writes_to_parts_of_one_block_all_stay() {
     const CONNECTIONS: u64 = 8;
     let cluster = TestCluster::up("--servers 6");
-    configure(&cluster, "workers = 3");
+    cluster.restart_gateway_with("workers = 3");
     let start = Barrier::new(CONNECTIONS as usize);
     std::thread::scope(|scope| {
         for sector in 0..CONNECTIONS {
@@ -63,7 +55,7 @@ fn racing_writes_to_parts_of_one_block_all_stay() {
 #[test]
 fn a_write_to_part_of_a_block_never_undoes_a_write_of_the_whole() {
     let cluster = TestCluster::up("--servers 6");
-    configure(&cluster, "workers = 2");
+    cluster.restart_gateway_with("workers = 2");
     let (mut whole, mut part) = (cluster.disk(), cluster.disk());
     std::thread::scope(|scope| {
         let writer = scope.spawn(|| {
@@ -81,7 +73,7 @@ fn a_write_to_part_of_a_block_never_undoes_a_write_of_the_whole() {
 #[test]
 fn the_writes_of_a_closed_connection_land_before_those_of_the_next() {
     let cluster = TestCluster::up("--servers 6");
-    configure(&cluster, "workers = 2");
+    cluster.restart_gateway_with("workers = 2");
     cluster.disk().write(0, &[1; 4096]).unwrap();
     signal_half(&cluster, Signal::STOP);
     // Twice the window, so that the last is not even stamped until the servers are back; and each too small to be
@@ -109,7 +101,7 @@ fn the_writes_of_a_closed_connection_land_before_those_of_the_next() {
 #[test]
 fn clients_that_never_read_take_bounded_memory_and_hold_up_no_other_volume() {
     let cluster = TestCluster::up("--servers 6");
-    configure(&cluster, "workers = 1\nmemory_bytes = 33554432");
+    cluster.restart_gateway_with("workers = 1\nmemory_bytes = 33554432");
     let mut admin = cluster.admin().unwrap();
     let code = cluster.settings().code;
     admin.create_volume(VolumeSpec { name: "other".into(), size_bytes: 64 * MIB, block_bytes: 4096, code }).unwrap();
@@ -132,65 +124,4 @@ fn clients_that_never_read_take_bounded_memory_and_hold_up_no_other_volume() {
     assert!(peak_kib < 300 << 10, "the gateway took {peak_kib} KiB");
     drop(hogs);
     region.check(&mut cluster.disk());
-}
-
-#[test]
-fn a_unix_socket_is_served_and_replaced_only_when_stale() {
-    let cluster = TestCluster::up("--servers 6");
-    let path = cluster.path("nbd.sock");
-    configure(&cluster, &format!("unix_socket = {path:?}"));
-    let open = || UnixStream::connect(&path).and_then(|stream| Probe::open(stream, ""));
-    eventually("the socket answers", || open().is_ok());
-    open().unwrap().write(1, b"over a socket").unwrap();
-
-    let twin = cluster.gateways()[0].config.with_file_name("twin.toml");
-    let mut table: toml::Table = std::fs::read_to_string(&cluster.gateways()[0].config).unwrap().parse().unwrap();
-    table.remove("listen");
-    std::fs::write(&twin, table.to_string()).unwrap();
-    cluster.command("gateway --config").arg(&twin).fails_with("choose another `unix_socket`");
-    open().unwrap().write(0, b"!").unwrap();
-
-    cluster.kill("gateway-0").unwrap();
-    cluster.start(&["gateway-0"]).unwrap();
-    eventually("the socket answers again", || open().is_ok());
-    assert_eq!(open().unwrap().read(0, 14).unwrap(), b"!over a socket");
-    cluster.stop("gateway-0").unwrap();
-    assert!(!path.exists());
-}
-
-#[test]
-fn tls_admits_only_clients_with_a_certificate() {
-    let cluster = TestCluster::up("--servers 6 --size 16M");
-    let (keys, strangers) = (cluster.path("keys"), cluster.path("strangers"));
-    [&keys, &strangers].into_iter().try_for_each(std::fs::create_dir).unwrap();
-    for name in ["ca", "server", "client"] {
-        let mut openssl = tool("openssl");
-        openssl.current_dir(&keys).args("req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes".split(' '));
-        openssl.args(format!("-subj /CN={name} -keyout {name}-key.pem -out {name}-cert.pem").split(' '));
-        if name != "ca" {
-            openssl.args("-CA ca-cert.pem -CAkey ca-key.pem -addext basicConstraints=CA:FALSE".split(' '));
-            openssl.args(["-addext", "subjectAltName=IP:127.0.0.1"]);
-        }
-        openssl.succeeds();
-    }
-    std::fs::copy(keys.join("ca-cert.pem"), strangers.join("ca-cert.pem")).unwrap();
-    let [certificate, key, ca] = ["server-cert.pem", "server-key.pem", "ca-cert.pem"].map(|name| keys.join(name));
-    configure(
-        &cluster,
-        &format!("[tls]\ncertificate_file = {certificate:?}\nkey_file = {key:?}\nclient_ca_file = {ca:?}"),
-    );
-
-    let image = |directory: &std::path::Path| {
-        let credentials = format!("tls-creds-x509,id=tls,endpoint=client,dir={}", directory.display());
-        let options = format!("driver=nbd,host=127.0.0.1,port={},export={VOLUME},tls-creds=tls", cluster.port.first);
-        let mut qemu = tool("qemu-io");
-        qemu.args(["--object", &credentials, "--image-opts", &options]);
-        qemu
-    };
-    image(&keys).args(["-c", "write -P 7 512 9M", "-c", "read -P 7 512 9M", "-c", "read -P 0 0 512"]).succeeds();
-    image(&strangers).args(["-c", "read 0 512"]).fails_with("can't open");
-    assert_eq!(
-        connect(cluster.nbd(), VOLUME).err().map(|error| error.kind()),
-        Some(std::io::ErrorKind::PermissionDenied)
-    );
 }

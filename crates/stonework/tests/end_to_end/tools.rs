@@ -1,13 +1,14 @@
 //! The gateway, as the tools that guests and operators use see it.
 
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 
 use serde_json::{Value, json};
 
-use crate::harness::{MIB, Region, Run, TestCluster, eventually, tool};
+use crate::harness::{MIB, Region, Run, TestCluster, connect, eventually, tool};
 
 fn fio(uri: &str, job: &str) {
     let mut fio = tool("fio");
@@ -137,30 +138,32 @@ fn a_request_may_be_32_mib_long_and_begin_at_any_sector() {
     region.check(&mut disk);
 }
 
-fn restart_gateway_with(cluster: &TestCluster, lines: &str) {
-    cluster.stop("gateway-0").unwrap();
-    cluster.gateways()[0].configure(|table| table.extend(lines.parse::<toml::Table>().unwrap())).unwrap();
-    cluster.dev("start").succeeds();
-}
-
 fn eventually_serves(uri: &str) {
     eventually("the gateway serves", || nbdinfo("--size", uri).output().unwrap().status.success());
 }
 
 #[test]
-fn a_gateway_serves_on_a_unix_socket_even_after_a_crash_left_it_behind() {
+fn a_unix_socket_is_served_and_replaced_only_when_stale() {
     let cluster = TestCluster::up("--size 64M");
     let socket = cluster.path("nbd.sock");
-    restart_gateway_with(&cluster, &format!("listen = []\nunix_socket = {socket:?}"));
+    cluster.restart_gateway_with(&format!("listen = []\nunix_socket = {socket:?}"));
     let uri = format!("nbd+unix:///vol0?socket={}", socket.display());
     eventually_serves(&uri);
     fio(&uri, "--rw=randwrite --bsrange=512-64k --size=8M --iodepth=8");
     assert!(std::net::TcpStream::connect(cluster.nbd()).is_err(), "it was told not to use TCP");
 
+    let twin = cluster.gateways()[0].config.with_file_name("twin.toml");
+    fs::copy(&cluster.gateways()[0].config, &twin).unwrap();
+    cluster.command("gateway --config").arg(&twin).fails_with("choose another `unix_socket`");
+    qemu_io(&format!("nbd+unix:///?socket={}", socket.display()), &["write -P 7 9M 13"]).succeeds();
+
     cluster.kill("gateway-0").unwrap();
     cluster.dev("start").succeeds();
     eventually_serves(&uri);
     fio(&uri, "--rw=randwrite --bsrange=512-64k --size=8M --iodepth=8 --verify_only");
+    qemu_io(&uri, &["read -P 7 9M 13"]).succeeds();
+    cluster.stop("gateway-0").unwrap();
+    assert!(!socket.exists());
 }
 
 /// Makes an authority and two certificates from it, under the names that libnbd and QEMU look for.
@@ -186,18 +189,22 @@ fn a_gateway_with_tls_serves_only_clients_that_its_authority_vouches_for() {
     fs::copy(ours.join("ca-cert.pem"), theirs.join("ca-cert.pem")).unwrap();
     let [certificate, key, authority] = ["server-cert.pem", "server-key.pem", "ca-cert.pem"].map(|it| ours.join(it));
     let tls = format!("[tls]\ncertificate_file = {certificate:?}\nkey_file = {key:?}\nclient_ca_file = {authority:?}");
-    restart_gateway_with(&cluster, &tls);
+    cluster.restart_gateway_with(&tls);
     let uri = |folder: &Path| format!("nbds://{}/vol0?tls-certificates={}", cluster.nbd(), folder.display());
     eventually_serves(&uri(&ours));
 
     let image = cluster.path("image");
     sparse_image(&image, 64 * MIB);
     tool("nbdcopy").arg(&image).arg(uri(&ours)).succeeds();
-    let credentials = format!("tls-creds-x509,id=tls,endpoint=client,dir={}", ours.display());
+    let credentials = |folder: &Path| format!("tls-creds-x509,id=tls,endpoint=client,dir={}", folder.display());
     let file = format!("driver=file,filename={}", image.display());
     let disk = format!("driver=nbd,host=127.0.0.1,port={},export=vol0,tls-creds=tls", cluster.port.first);
-    tool("qemu-img").args(["compare", "--object", &credentials, "--image-opts", &file, &disk]).succeeds();
+    tool("qemu-img").args(["compare", "--object", &credentials(&ours), "--image-opts", &file, &disk]).succeeds();
 
     nbdinfo("--size", &cluster.uri()).fails_with("TLS");
+    assert_eq!(connect(cluster.nbd(), "vol0").err().map(|error| error.kind()), Some(ErrorKind::PermissionDenied));
     nbdinfo("--size", &uri(&theirs)).fails_with("nbdinfo");
+    ["client-cert.pem", "client-key.pem"].into_iter().try_for_each(|it| fs::remove_file(theirs.join(it))).unwrap();
+    let anonymous = credentials(&theirs);
+    tool("qemu-io").args(["--object", &anonymous, "--image-opts", &disk, "-c", "read 0 512"]).fails_with("can't open");
 }

@@ -101,6 +101,13 @@ impl TestCluster {
         command
     }
 
+    /// Restarts the first gateway with these lines of TOML in its configuration.
+    pub fn restart_gateway_with(&self, lines: &str) {
+        self.stop("gateway-0").unwrap();
+        self.gateways()[0].configure(|table| table.extend(lines.parse::<toml::Table>().unwrap())).unwrap();
+        self.start(&["gateway-0"]).unwrap();
+    }
+
     /// The first gateway's NBD address.
     pub fn nbd(&self) -> SocketAddr {
         ([127, 0, 0, 1], self.port.first).into()
