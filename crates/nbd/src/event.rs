@@ -109,7 +109,7 @@ pub enum Command {
     },
 }
 
-/// The right to reply to one request, once.
+/// The right to reply to one request, once. Any change may have asked for FUA, so it must be durable by then.
 #[derive(Debug, PartialEq, Eq)]
 #[must_use = "the client waits for a reply"]
 pub struct Ticket {
@@ -118,13 +118,6 @@ pub struct Ticket {
     pub(crate) cookie: u64,
     pub(crate) offset: u64,
     pub(crate) length_bytes: u32,
-}
-
-impl Ticket {
-    /// Whether the change must be durable before the reply (FUA).
-    pub fn must_be_durable(&self) -> bool {
-        self.flags & crate::wire::CMD_FLAG_FUA != 0
-    }
 }
 
 /// A stretch of an export that is all data or all hole.

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
@@ -10,6 +10,11 @@ use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 /// Room for every host to come back at once. The kernel may cap it.
 const BACKLOG: i32 = 8192;
+
+/// `TCP_RTO_MAX_MS`, from Linux 6.15 on.
+const MAX_RETRANSMISSION_OPTION: libc::c_int = 44;
+/// The least that the kernel accepts.
+const MAX_RETRANSMISSION_MS: libc::c_int = 1000;
 
 /// Lets the process open as many descriptors as its hard limit allows, and returns that number.
 pub fn raise_descriptor_limit() -> io::Result<u64> {
@@ -38,7 +43,25 @@ pub(crate) fn tune(stream: &impl AsFd, dead_timeout: Duration) -> io::Result<()>
     let keepalive = TcpKeepalive::new().with_time(second.max(dead_timeout / 2));
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_keepalive(&keepalive.with_interval(second.max(dead_timeout / 6)))?;
+    cap_retransmission_timeout(stream);
     socket.set_tcp_user_timeout(Some(dead_timeout))
+}
+
+/// TCP doubles its pause after each loss, so a link would stay silent for up to as long again as a partition lasted.
+/// An older kernel refuses the option, and there only the dead timeout bounds the silence.
+fn cap_retransmission_timeout(stream: &impl AsFd) {
+    let (descriptor, value) = (stream.as_fd().as_raw_fd(), MAX_RETRANSMISSION_MS);
+    let length_bytes = size_of_val(&value) as libc::socklen_t;
+    // SAFETY: the descriptor is borrowed for the call, and the pointer and the length are those of `value`.
+    unsafe {
+        libc::setsockopt(
+            descriptor,
+            libc::IPPROTO_TCP,
+            MAX_RETRANSMISSION_OPTION,
+            (&raw const value).cast(),
+            length_bytes,
+        )
+    };
 }
 
 pub(crate) fn no_address(name: &str) -> io::Error {

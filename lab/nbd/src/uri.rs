@@ -29,11 +29,6 @@ impl Uri {
         &self.export
     }
 
-    /// Another export of the same server.
-    pub fn with_export(&self, export: &str) -> Self {
-        Self { place: self.place.clone(), export: export.into() }
-    }
-
     pub(crate) fn connect(&self, timeout: Duration) -> io::Result<Socket> {
         let socket = match &self.place {
             Place::Tcp(host) => {
