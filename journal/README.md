@@ -1,0 +1,35 @@
+# The journal
+
+One entry for each key decision: the problem, the options with their numbers, and the guesses that were wrong. An entry
+tells what was true when it was written; [`docs/`](../docs) tells what is true now.
+
+| entry | what it is about |
+|---|---|
+| [0001](0001-the-job-and-the-target.md) | The job, the one number that measures it, and the target |
+| [0002](0002-the-protocol.md) | The protocol: two rounds to write and one to read, among lying servers and clients |
+| [0003](0003-the-code-and-the-fingerprint.md) | One field for the erasure code and the fingerprint |
+| [0004](0004-hashing-in-lanes.md) | Hashing in vector lanes, and the shape of a fragment's hash |
+| [0005](0005-the-liars.md) | Lying servers and clients, with no code in the product that lies |
+| [0006](0006-the-store.md) | The store: an existing engine, or our own |
+| [0007](0007-collection-and-space.md) | Collection, and counting every byte on disk |
+| [0008](0008-links-and-the-servers-loop.md) | Links, and the server's loop |
+| [0009](0009-placement.md) | Placing groups on servers |
+| [0010](0010-the-baseline.md) | The first version that worked, against which the later ones are measured |
+| [0011](0011-the-manager.md) | The manager: what it signs, and how it tells a fleet |
+| [0012](0012-the-disk-layer-and-the-gateway.md) | From whole blocks to a guest's sectors: the disk layer and the gateway |
+| [0013](0013-the-dev-cluster.md) | The dev cluster's addresses and pids |
+| [0014](0014-the-simulator.md) | The simulator of the code that ships |
+| [0015](0015-teeth.md) | Mutants: would the simulator notice a broken protocol? |
+| [0016](0016-checking-histories.md) | Checking what clients saw, by times and bytes alone |
+| [0017](0017-torture.md) | Torture: mixing faults so that a failure means something |
+| [0018](0018-runs-of-blocks.md) | One secret and one tag for a run of blocks |
+| [0019](0019-catching-up.md) | How a server finds what it missed |
+| [0020](0020-bugs-found.md) | Every bug that a fault test found, with its fix and its test |
+| [0021](0021-slices-of-the-seal.md) | Whole seals on disk, or coded slices of them |
+| [0022](0022-the-price-of-distrust.md) | The price of distrust, against a crash-only build |
+| [0023](0023-on-separate-machines.md) | Power cuts and partitions on separate machines, and what faults cost |
+| 0024 | Bulk I/O |
+| 0025 | Reading from m+f members, or from m |
+| [0026](0026-the-write-back.md) | The write-back after a takeover |
+| 0027 | The last check of the promises |
+| 0028 | Small requests |
