@@ -1,6 +1,6 @@
 //! Measures Stonework against its targets and its peers, and makes the tables and plots of docs/PERFORMANCE.md.
 //!
-//! Each [`rows::Row`] is measured by a process of its own, which saves a [`record::Record`] after every run. The
+//! Each `Row` is measured by a process of its own, which saves a `Record` after every run. The
 //! document is drawn from the records alone.
 
 mod document;
