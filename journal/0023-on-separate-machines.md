@@ -40,7 +40,10 @@ cut, so `load` failed and `check` found nothing. With its disks synced by hand a
 - `lie-client hoard` failed 4 times in 6 under load: no server refused it. It must hold a whole quota within the 15 s after
   which its writes are swept, and on the idle cluster it took 11 to 16 s, and passed 4 times in 4. So we take it that under
   load the sweeps outran it. On a slow network, give the servers a smaller `quota_bytes`.
-- After a partition of 8 s, writes stood for 13 s, which is when TCP's backing off would next send. Not fixed.
+- After a partition of 8 s, writes stood for 13 s, which is when TCP's backing off would next send. Links now cap
+  that pause at a second (`TCP_RTO_MAX_MS`). With the loopback device of a network namespace down for 8 s, the slowest
+  write took 13.3 s before and 8.9 s after, in one run each. A kernel older than 6.15 has no such option, and stalls as
+  before. Redialling sooner would help there too, but would also cut links that are merely slow; it was not built.
 - A server whose clock is over a day behind names honest gateways for far stamps. At 8+4, with two such servers and two
   that invented versions, the other servers named the gateways too, probably because they had restamped onto a liar's
   floor. No answer was wrong.

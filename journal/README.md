@@ -28,8 +28,8 @@ tells what was true when it was written; [`docs/`](../docs) tells what is true n
 | [0021](0021-slices-of-the-seal.md) | Whole seals on disk, or coded slices of them |
 | [0022](0022-the-price-of-distrust.md) | The price of distrust, against a crash-only build |
 | [0023](0023-on-separate-machines.md) | Power cuts and partitions on separate machines, and what faults cost |
-| 0024 | Bulk I/O |
-| 0025 | Reading from m+f members, or from m |
+| [0024](0024-large-requests.md) | Large requests, and what one server can take in |
+| [0025](0025-whom-a-read-asks.md) | Whom a read asks: m+f members, or m |
 | [0026](0026-the-write-back.md) | The write-back after a takeover |
 | 0027 | The last check of the promises |
 | 0028 | Small requests |
