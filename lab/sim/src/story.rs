@@ -100,6 +100,11 @@ impl Group {
         Host(host)
     }
 
+    /// Gives a client the manager's newest records.
+    pub fn renew_pass(&mut self, host: Host) {
+        self.world.renew_pass(host.0);
+    }
+
     /// Sets a client's wall clock this many seconds off.
     pub fn skew(&mut self, host: Host, seconds: i64) {
         self.world.hosts[host.0].skew_ns = seconds * 1_000_000_000;

@@ -30,18 +30,29 @@ pub(super) struct WriteBack {
     above: Positions,
     is_impatient: bool,
     level: Option<Level>,
+    /// Until it is over, nothing is prepared.
+    roll_call: Option<RollCall>,
 }
+
+/// Sources make a block look unsettled, and the record that names them may be out of date. A promise flags the block for
+/// good, so none is asked for while too few members are there to finish: a newer record may yet let m answer the read.
+struct RollCall {
+    doubled: Positions,
+    present: Positions,
+}
+
+const ROLL_CALL_STEP: u32 = Level::FIRST_STEP - 1;
 
 /// A Read's step names the start in which its member promised, since a report from another disk confirms nothing.
 fn step_in(start: u32) -> u32 {
-    1 + start % (Level::FIRST_STEP - 1)
+    1 + start % (ROLL_CALL_STEP - 1)
 }
 
 impl WriteBack {
     pub fn new(context: &mut Context, run: Run, base: Version, data: &Bytes) -> Self {
         let rank = Rank { generation: context.grant.generation, stamp: Rank::WRITE_BACK_STAMP };
         let data = (base.digest != SealDigest::EMPTY).then_some(&data[..]);
-        let none = Positions::default();
+        let (none, doubled) = (Positions::default(), context.doubled());
         Self {
             run,
             base,
@@ -54,7 +65,12 @@ impl WriteBack {
             above: none,
             is_impatient: false,
             level: None,
+            roll_call: (!doubled.is_empty()).then_some(RollCall { doubled, present: none }),
         }
+    }
+
+    fn call_roll(&self, context: &mut Context, members: Positions) {
+        context.send_to(members, ROLL_CALL_STEP, &Ask::Read { run: self.run, with_pieces: false });
     }
 
     fn take_report(&mut self, from: Position, step: u32, starts: &Starts, report: &Report) {
@@ -89,11 +105,19 @@ impl Operation for WriteBack {
     fn begin(&mut self, context: &mut Context) {
         [self.promised, self.asked, self.confirmed, self.above] = [Positions::default(); 4];
         self.level = None;
-        self.write.begin(context);
+        match self.roll_call {
+            Some(_) => self.call_roll(context, context.everyone()),
+            None => self.write.begin(context),
+        }
     }
 
     fn take(&mut self, context: &mut Context, from: Position, step: u32, answer: Answer) {
+        if let Some(roll_call) = &mut self.roll_call {
+            roll_call.present.insert(from);
+            return;
+        }
         match (step, answer) {
+            (ROLL_CALL_STEP, _) => {}
             (0, answer) => {
                 if let Answer::Tags { term, .. } = &answer {
                     self.steps[usize::from(from)] = step_in(term.start);
@@ -115,6 +139,9 @@ impl Operation for WriteBack {
     }
 
     fn repeat(&mut self, context: &mut Context, members: Positions) {
+        if let Some(roll_call) = &self.roll_call {
+            return self.call_roll(context, members - roll_call.present);
+        }
         if self.is_shown {
             return self.write.repeat(context, members);
         }
@@ -128,6 +155,16 @@ impl Operation for WriteBack {
     }
 
     fn advance(&mut self, context: &mut Context) -> Option<Result<Outcome, Failure>> {
+        if let Some(RollCall { doubled, present }) = self.roll_call {
+            if !(doubled - context.doubled()).is_empty() {
+                return Some(Ok(Outcome::Overtaken));
+            }
+            if present.len() >= context.code().data() + context.code().faults() {
+                self.roll_call = None;
+                self.write.begin(context);
+            }
+            return None;
+        }
         if !self.is_shown {
             if self.write.is_starved(context) {
                 return Some(Err(Failure::Full));

@@ -184,3 +184,19 @@ fn a_write_that_a_source_helps_to_hold_does_not_surface_under_the_next_holder() 
     assert_eq!(group.read_as(holder), old);
     assert!(group.count(Mark::Settled) > 0);
 }
+
+#[test]
+fn a_holder_that_hears_late_of_a_source_going_still_reads_from_m_members() {
+    let mut group = Group::new("4+2");
+    group.write();
+    group.seat(0, 6);
+    let holder = group.attach(Access::Exclusive);
+    group.drop_sources();
+    group.silence(4);
+    group.silence(5);
+    group.begin_read(holder);
+    group.wait(3 * SECOND);
+    assert!(group.is_waiting(holder), "by its record, the newcomer's word does not count");
+    group.renew_pass(holder);
+    group.end(holder).unwrap();
+}
