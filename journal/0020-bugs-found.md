@@ -18,6 +18,13 @@ One entry for each: what went wrong, what found it, the fix, and the test that k
   reading the two side by side, and confirmed on real processes by adding it to `lie-client mixed-blocks`. The check now
   takes one whole piece for every digest. Tests: that mode, and
   `a_run_is_refused_for_one_bad_block_or_a_wrong_length_or_a_trim_among_its_writes`.
+- **A library client that had not heard of the end of a move could not read from m members.** Torture failed three times
+  at its end, with 2f servers killed. An exclusive holder does not count a position that has a source, so by its
+  old record even an unwritten block was unsettled. It began a write-back, which needs m+f, and whose promise flagged the
+  block at the m that were left; the newer record, which it fetches when a call is overdue, came too late. While its
+  record names a source, a write-back now first waits for m+f members to answer, and gives way to a new read if a source
+  goes meanwhile. That costs a round, during moves only.
+  `a_holder_that_hears_late_of_a_source_going_still_reads_from_m_members`.
 
 ## From the simulator
 
