@@ -21,6 +21,9 @@ use clap::{Parser, Subcommand};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// Longer than the lulls in a guest's load. In a VM, touching fresh memory can stop a thread for milliseconds.
+const KEEP_FREED_MEMORY_MS: std::ffi::c_long = 15_000;
+
 /// Virtual disks that stay right when disks rot and servers lie.
 ///
 /// To try it on this machine: stonework dev up
@@ -72,6 +75,8 @@ fn run(command: Command) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
+    // SAFETY: it takes two numbers, and no other thread is running yet.
+    unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, KEEP_FREED_MEMORY_MS) };
     match run(Arguments::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
