@@ -18,6 +18,7 @@ mod exports;
 mod listener;
 mod session;
 mod socket;
+mod vigil;
 mod watcher;
 mod worker;
 

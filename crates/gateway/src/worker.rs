@@ -19,6 +19,7 @@ use crate::crew::{Door, Errand, LARGE_BYTES, Order, least_busy};
 use crate::exports::Exports;
 use crate::session::{Session, complain};
 use crate::socket::{Socket, Stream};
+use crate::vigil::Vigil;
 
 pub(crate) const WAKER: Token = Token(0);
 
@@ -92,16 +93,13 @@ impl Worker {
     }
 
     pub fn run(mut self) {
-        let mut events = mio::Events::with_capacity(1024);
+        let (mut events, mut vigil) = (mio::Events::with_capacity(1024), Vigil::new());
         loop {
             let due = self.timers.first().map(|&(due, _)| due).into_iter().chain(self.network.poll_timeout()).min();
-            match self.poll.poll(&mut events, due.map(|due| due.saturating_duration_since(Instant::now()))) {
-                Err(error) if error.kind() != io::ErrorKind::Interrupted => {
-                    return tracing::error!("cannot wait for the network: {error}");
-                }
-                _ => {}
-            }
-            let now = Instant::now();
+            let now = match vigil.wait(&mut self.poll, &mut events, due, self.errands.len()) {
+                Ok(now) => now,
+                Err(error) => return tracing::error!("cannot wait for the network: {error}"),
+            };
             for event in &events {
                 if event.token() == WAKER {
                     if !self.take_orders(now) {

@@ -1,6 +1,7 @@
 //! What a server's groups have in common: its store, its keys, the volumes' records and the way out.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use stonework_map::{
@@ -54,7 +55,7 @@ pub(super) struct Common<S> {
     pub throttled_until: Duration,
     pub outputs: Outbox<Output>,
     pub echoes: Outbox<Echo>,
-    pub pair_keys: BTreeMap<PublicKey, PairKeys>,
+    pub pair_keys: BTreeMap<PublicKey, Arc<PairKeys>>,
     pub next_task: u32,
 }
 
@@ -65,8 +66,8 @@ impl<S: Storage> Common<S> {
         u64::from(group.0) << 32 | u64::from(self.next_task)
     }
 
-    pub fn pair_keys(&mut self, peer: &PublicKey) -> PairKeys {
-        self.pair_keys.entry(*peer).or_insert_with(|| PairKeys::new(&self.key, peer)).clone()
+    pub fn pair_keys(&mut self, peer: &PublicKey) -> Arc<PairKeys> {
+        self.pair_keys.entry(*peer).or_insert_with(|| Arc::new(PairKeys::new(&self.key, peer))).clone()
     }
 
     pub fn set_note(&mut self, key: &Key, value: &impl borsh::BorshSerialize) {

@@ -32,13 +32,15 @@ pub(super) struct Pending {
     pub sweep: Option<u64>,
 }
 
-/// The latest changes to a block.
+/// The latest changes to a block, and the latest interest in it.
 #[derive(Clone, Copy, Default)]
 struct Touched {
     /// To its record, or to the piece of its committed version.
     committed: Sequence,
     /// To anything.
     any: Sequence,
+    /// The block that was read last, and until when that reader may come back for an older version.
+    watched: (BlockId, Time),
 }
 
 /// One volume's retired versions, oldest first.
@@ -195,7 +197,12 @@ impl<S: Storage> Holdings<S> {
 
     fn touch(&mut self, block: BlockId, is_committed: bool) {
         let (touched, written) = (&mut self.touched[slot(block)], self.storage.written());
-        *touched = Touched { committed: if is_committed { written } else { touched.committed }, any: written };
+        (touched.committed, touched.any) = (if is_committed { written } else { touched.committed }, written);
+    }
+
+    /// A reader has asked for the block, and may come back for a version that is retired meanwhile.
+    pub fn watch(&mut self, block: BlockId, now: Time) {
+        self.touched[slot(block)].watched = (block, now + self.retention);
     }
 
     /// Comes before any change to the extent's records, so that no crash leaves a false summary.
@@ -329,6 +336,11 @@ impl<S: Storage> Holdings<S> {
     }
 
     fn retire(&mut self, block: BlockId, version: Version, bytes: u32, now: Time) {
+        // Most blocks are overwritten with no reader in sight, and keeping their versions would only crowd the caches.
+        let (watched, until) = self.touched[slot(block)].watched;
+        if watched != block || until <= now {
+            return self.storage.remove_piece(block, &version);
+        }
         let recents = self.recents.entry(block.extent.volume).or_default();
         recents.queue.push_back((now, block, version, bytes));
         recents.bytes += u64::from(bytes) + OVERHEAD_BYTES;

@@ -1,6 +1,7 @@
 //! A server's place in one group: its seat, its term, and its work there.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use stonework_map::{Code, ExtentId, Group, Position, PublicKey, Seat, ServerId, Verified, Volume};
 
@@ -29,7 +30,7 @@ pub(super) struct Place {
     pub group: Verified<Group>,
     pub position: Position,
     /// For tags, with each member.
-    pub keys: Vec<PairKeys>,
+    pub keys: Vec<Arc<PairKeys>>,
     pub is_newcomer: bool,
     pub greeting: Greeting,
     pub progress: Progress,

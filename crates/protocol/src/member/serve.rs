@@ -252,6 +252,7 @@ impl Place {
         let holdings = &mut common.holdings;
         let has_pending = holdings.has_pending_in(run.extent());
         for block in run.blocks() {
+            holdings.watch(block, common.clock.now);
             let record = holdings.record(block).ok_or(Refusal::NotNow)?;
             let (version, before) = (record.committed.version, pieces.len());
             if with_pieces && !version.is_empty() && !holdings.storage.read_piece(block, &version, &mut pieces) {
@@ -305,6 +306,7 @@ pub(super) fn fetch<S: Storage>(
     let (mut found, mut pieces, mut rests_on) = (Vec::with_capacity(wanted.len()), Vec::new(), 0);
     let holdings = &mut common.holdings;
     for (block, version) in wanted.iter().map(|(index, version)| (extent.block(*index), version)) {
+        holdings.watch(block, common.clock.now);
         let (record, before) = (holdings.record(block), pieces.len());
         let committed = record.as_ref().map(|record| record.committed.version);
         let is_held = version.is_empty() && committed == Some(*version)

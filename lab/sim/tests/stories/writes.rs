@@ -70,9 +70,20 @@ fn a_reader_finishes_the_write_of_a_dead_writer() {
 }
 
 #[test]
+fn a_commit_collects_the_older_versions_at_once_if_nobody_is_reading() {
+    let mut group = Group::new("4+2");
+    group.write();
+    group.start_write().commit_only_at([]).crash();
+    group.write();
+    group.wait(SECOND / 10);
+    assert!((0..6).all(|server| group.pieces(server) == 1));
+}
+
+#[test]
 fn a_commit_collects_the_older_versions() {
     let mut group = Group::new("4+2");
     group.write();
+    group.read();
     group.start_write().commit_only_at([]).crash();
     group.write();
     group.wait(SECOND / 10);
