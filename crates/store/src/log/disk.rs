@@ -18,7 +18,7 @@ const OPEN_FILES: usize = 256;
 const JOURNAL_WRITES_IN_FLIGHT: usize = 4;
 /// Background writes are few and small, since a frame may have to queue behind them in the device.
 const BACKGROUND_WRITES_IN_FLIGHT: usize = 2;
-const BACKGROUND_WRITE_BYTES: usize = WRITE_BYTES / 2;
+const BACKGROUND_WRITE_BYTES: usize = WRITE_BYTES / 4;
 const BACKGROUND_BACKLOG_BYTES: usize = 4 << 20;
 
 pub(super) struct Disk {
@@ -130,7 +130,11 @@ impl Disk {
     /// Hands the queue every write that may go.
     pub fn start(&mut self) {
         for kind in Kind::ALL {
-            let window = if kind == Kind::Journal { JOURNAL_WRITES_IN_FLIGHT } else { BACKGROUND_WRITES_IN_FLIGHT };
+            let window = match kind {
+                Kind::Journal => JOURNAL_WRITES_IN_FLIGHT,
+                _ if self.space.has_small_frames() && self.has_room_to_spare() => 1,
+                _ => BACKGROUND_WRITES_IN_FLIGHT,
+            };
             for index in 0..self.stream(kind).writes.len().min(window) {
                 self.start_write(kind, index);
             }

@@ -16,7 +16,7 @@ use super::stream::Active;
 pub(super) const BALLAST: &str = "ballast";
 /// A frame this large takes so long to write that a sync into fresh space adds little, and zeroing would cost more.
 const ZEROING_PAYS_BELOW_BYTES: u64 = 128 << 10;
-const ZEROING_CHUNK_BYTES: usize = 512 << 10;
+const ZEROING_CHUNK_BYTES: usize = 256 << 10;
 const RECYCLED_BYTES: u64 = 2 << 30;
 
 /// What a new segment's file starts as. A sync is quickest into space that is already allocated and written.
@@ -83,6 +83,11 @@ impl Space {
         !self.unmade.contains_key(&segment)
     }
 
+    /// Whether the journal is taking small frames, whose writers would notice a queue in the device.
+    pub fn has_small_frames(&self) -> bool {
+        (1..ZEROING_PAYS_BELOW_BYTES).contains(&self.frame_bytes)
+    }
+
     pub fn was_refused(&self) -> bool {
         self.refused
     }
@@ -113,6 +118,11 @@ impl Disk {
 
     pub fn is_full(&self) -> bool {
         self.space.refused || self.room_bytes() < self.reserve_bytes()
+    }
+
+    /// Whether space may be spent on short waits.
+    pub fn has_room_to_spare(&self) -> bool {
+        !self.is_tight() && self.room_bytes() / 64 > self.space.tuning.segment_bytes.into()
     }
 
     pub fn is_tight(&self) -> bool {
@@ -204,15 +214,18 @@ impl Disk {
         self.measure();
     }
 
+    fn take_recycled(&mut self) -> Option<(u32, Source)> {
+        let (old, bytes) = self.space.recycled.pop()?;
+        self.space.recycled_bytes -= u64::from(bytes);
+        Some((bytes, Source::Recycled(old)))
+    }
+
     fn order_spare(&mut self, needed_now: bool) {
-        let (bytes, source) = if let Some((old, bytes)) = self.space.recycled.pop() {
-            self.space.recycled_bytes -= u64::from(bytes);
-            (bytes, Source::Recycled(old))
-        } else {
+        let (bytes, source) = self.take_recycled().unwrap_or_else(|| {
             let bytes = self.segment_bytes(self.space.burst_bytes);
             let zeroing_pays = !needed_now && self.space.frame_bytes < ZEROING_PAYS_BELOW_BYTES;
             (bytes, if zeroing_pays { Source::Zeroed(bytes) } else { Source::Allocated(bytes) })
-        };
+        });
         let spare = self.order(Kind::Journal, bytes, source);
         self.space.spares.push_back(spare);
     }
@@ -237,7 +250,12 @@ impl Disk {
         }
         self.stream_mut(kind).active = match kind {
             Kind::Journal => self.space.spares.pop_front(),
-            _ => Some(self.order(kind, self.segment_bytes(u64::MAX), Source::Empty)),
+            // Removing one file and making another would stall the device twice: to discard, and to allocate.
+            _ => {
+                let recycled = self.has_room_to_spare().then(|| self.take_recycled()).flatten();
+                let (bytes, source) = recycled.unwrap_or((self.segment_bytes(u64::MAX), Source::Empty));
+                Some(self.order(kind, bytes, source))
+            }
         };
     }
 
@@ -265,6 +283,12 @@ impl Disk {
         let kept_bytes = if everything { 0 } else { self.space.tuning.small_segment_bytes };
         if self.stream(Kind::Journal).active.is_some_and(|active| active.capacity_bytes > kept_bytes) {
             self.end_segment(Kind::Journal);
+        }
+        for kind in [Kind::Packed, Kind::Index] {
+            let is_oversized = |at: Position| self.ledger.account(at.segment).file_bytes > at.offset;
+            if self.stream(kind).active.is_some_and(|active| is_oversized(active.position)) {
+                self.end_segment(kind);
+            }
         }
         for spare in std::mem::take(&mut self.space.spares) {
             if spare.capacity_bytes <= kept_bytes || self.space.unmade.contains_key(&spare.position.segment) {
