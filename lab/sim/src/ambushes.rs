@@ -284,7 +284,7 @@ impl World {
 
     fn lose_record(&mut self, server: ServerId, block: BlockId, faults: &mut Faults) {
         self.note_loss(server, faults);
-        (self.ledger.has_lost_data, self.ledger.has_rotted) = (true, true);
+        self.ledger.has_lost_data = true;
         self.server(server).disk().into_iter().for_each(|disk| disk.rot_record(block));
         self.scrub(server);
         self.pause();

@@ -34,6 +34,12 @@ impl Image {
         self.records.get(&block).map_or(Some(Version::UNWRITTEN), |slot| slot.ok().map(|(opened, _)| opened.version))
     }
 
+    /// The versions of the block that it holds or has swept, other than the committed one.
+    pub fn marks(&self, block: BlockId) -> impl Iterator<Item = Version> {
+        let swept = self.records.get(&block).and_then(|slot| slot.ok()?.1);
+        self.loose().filter(move |piece| piece.block == block).map(|piece| piece.version).chain(swept)
+    }
+
     fn holds(&self, block: BlockId, version: &Version) -> bool {
         self.pieces.contains_key(&(block, *version))
     }
@@ -86,6 +92,8 @@ pub struct Disk {
     /// Damage that no read or scrub has met yet.
     rotten_pieces: BTreeSet<PieceKey>,
     rotten_records: BTreeSet<BlockId>,
+    /// The pieces that records named when they were lost, in this start.
+    orphans: BTreeSet<PieceKey>,
     found: VecDeque<Damage>,
     pub(crate) full: bool,
 }
@@ -103,6 +111,7 @@ impl Disk {
             removed: Vec::new(),
             rotten_pieces: BTreeSet::new(),
             rotten_records: BTreeSet::new(),
+            orphans: BTreeSet::new(),
             found: VecDeque::new(),
             full: false,
         }
@@ -140,6 +149,7 @@ impl Disk {
         self.bring_back(|| dice.chance(returning));
         (self.written, self.durable) = (0, 0);
         self.found.clear();
+        self.orphans.clear();
         let lost = self.shown.records.iter().filter(|(_, slot)| slot.is_err());
         self.rotten_records.extend(lost.map(|(block, _)| *block));
         torn
@@ -181,6 +191,11 @@ impl Disk {
         !(self.rotten_pieces.is_empty() && self.rotten_records.is_empty() && self.found.is_empty())
     }
 
+    /// Nobody knows which piece a lost record named, so that one may stay until the next start.
+    pub(crate) fn is_orphan(&self, piece: &LoosePiece) -> bool {
+        self.orphans.contains(&(piece.block, piece.version))
+    }
+
     fn meet_piece(&mut self, key: PieceKey) {
         if self.rotten_pieces.remove(&key) && self.shown.pieces.contains_key(&key) {
             self.apply(Change::Piece(key, None));
@@ -190,6 +205,7 @@ impl Disk {
 
     fn meet_record(&mut self, block: BlockId) {
         if self.rotten_records.remove(&block) {
+            self.orphans.extend(self.shown.committed(block).map(|version| (block, version)));
             self.apply(Change::Record(block, Err(Lost)));
             self.found.push_back(Damage::Records(block.extent, BlockSet::from_iter([block.index])));
         }

@@ -212,7 +212,7 @@ impl World {
     fn rot(&mut self, server: ServerId) {
         self.note(|_| format!("the disk of server {server} rots"));
         self.marks.note(Mark::Rot);
-        (self.ledger.has_lost_data, self.ledger.has_rotted) = (true, true);
+        self.ledger.has_lost_data = true;
         if let Some(disk) = self.servers[server.0 as usize].disk() {
             disk.rot(&self.plan.blocks, &mut self.dice);
         }

@@ -95,9 +95,9 @@ impl Host {
         self.calls.len()
     }
 
-    /// When the oldest of its open calls began.
-    pub fn oldest_call(&self) -> Option<u64> {
-        self.calls.values().map(|open| open.invoked).min()
+    /// When the oldest of its open calls on the block began.
+    pub fn oldest_call(&self, block: BlockId) -> Option<u64> {
+        self.calls.values().filter(|open| open.call.blocks.contains(&block)).map(|open| open.invoked).min()
     }
 
     /// The blocks of each open call, or `None` for one that is no read.

@@ -123,16 +123,23 @@ impl World {
     /// whose newest committed version differs from a write-back that a later holder has left behind.
     fn waits_for_holder(&mut self) -> bool {
         let mut contested = self.plan.blocks.clone();
-        contested.retain(|&block| {
-            let members = self.correct_members().into_iter();
-            let newest = members.filter_map(|server| self.holding(server, block).0).max().unwrap_or(Version::UNWRITTEN);
-            self.lore.versions(block).any(|it| {
-                it.rank.is_write_back() && it.rank.generation > newest.rank.generation && it.digest != newest.digest
-            })
-        });
+        contested.retain(|&block| self.is_contested(block));
         let is_excused =
             |read: Option<&[BlockId]>| read.is_some_and(|read| read.iter().any(|it| contested.contains(it)));
         self.hosts.iter().all(|host| host.open_reads().all(|it| host.access != Access::Exclusive && is_excused(it)))
+    }
+
+    /// Whether a holder did send such a write-back, and fewer than m correct members are free of its promise.
+    fn is_contested(&mut self, block: BlockId) -> bool {
+        let mut free = self.correct_members();
+        let newest = free.iter().filter_map(|&server| self.holding(server, block).0).max();
+        let newest = newest.unwrap_or(Version::UNWRITTEN);
+        let would_undo = |it: &Version| it.rank.generation > newest.rank.generation && it.digest != newest.digest;
+        let was_sent = self.lore.versions(block).any(|it| it.rank.is_write_back() && would_undo(&it));
+        // A mark that stands for more than one write-back has the highest stamp.
+        let is_promise = |it: Version| (it.rank.is_write_back() || it.rank.stamp == u64::MAX) && would_undo(&it);
+        free.retain(|&server| self.server(server).disk().is_none_or(|disk| !disk.shown().marks(block).any(is_promise)));
+        was_sent && free.len() < self.plan.code.data()
     }
 
     /// A holder reads every block; or, if the volume is shared, somebody writes them.

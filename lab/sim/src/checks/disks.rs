@@ -77,9 +77,8 @@ impl World {
     /// Why some correct member still holds a version that is not committed.
     pub fn why_not_swept(&mut self) -> Option<String> {
         self.correct_members().into_iter().find_map(|server| {
-            // Nobody knows which piece a lost record named, so that one stays until the next start.
-            let (may_be_orphan, image) = (self.ledger.has_rotted, self.server(server).disk()?.shown());
-            let loose = image.loose().find(|it| !may_be_orphan || Some(it.version) > image.committed(it.block))?;
+            let disk = self.server(server).disk()?;
+            let loose = disk.shown().loose().find(|piece| !disk.is_orphan(piece))?;
             Some(format!("server {server} still holds {}", crate::trace::version(&loose.version)))
         })
     }

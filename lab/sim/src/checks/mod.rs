@@ -100,7 +100,6 @@ pub struct Ledger {
     pub lies: BTreeSet<u64>,
     pub accusations: BTreeSet<Accusation>,
     pub has_lost_data: bool,
-    pub has_rotted: bool,
     pub has_filled_disks: bool,
 }
 

@@ -8,7 +8,6 @@ use stonework_seal::Layout;
 
 use crate::checks::Deed;
 use crate::contents;
-use crate::hosts::Host;
 use crate::manager::{lying_writer_key, sign};
 use crate::network::Node;
 use crate::plan::{BLOCK_BYTES, VOLUME};
@@ -89,7 +88,7 @@ impl World {
         // Without the right to write, it explains nothing that anybody reads.
         if grant.access.may_write() && rank.generation <= grant.generation {
             // A low stamp can put it before a write that has ended, which a read that is still open may yet show.
-            let oldest_call = self.hosts.iter().filter_map(Host::oldest_call).min();
+            let oldest_call = self.hosts.iter().filter_map(|host| host.oldest_call(block)).min();
             let (invoked, action) =
                 (oldest_call.unwrap_or(self.ledger.tick()), Action::Attempt(Value::Written(number)));
             let (halves, host) = (0..2, usize::MAX);
