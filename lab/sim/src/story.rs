@@ -260,9 +260,14 @@ impl Group {
 
     /// Restarts a server on a copy of an old disk, or on an empty one.
     pub fn swap_disk(&mut self, server: u32, snapshot: Option<Disk>) {
+        self.swap_disk_untold(server, snapshot);
+        self.world.schedule(Duration::ZERO, Event::Group(ServerId(server), self.world.manager.group().clone()));
+    }
+
+    /// The same, but the manager does not tell it of the group.
+    pub fn swap_disk_untold(&mut self, server: u32, snapshot: Option<Disk>) {
         self.world.swap_disk(ServerId(server), snapshot);
         self.world.start_server(ServerId(server));
-        self.world.schedule(Duration::ZERO, Event::Group(ServerId(server), self.world.manager.group().clone()));
     }
 
     /// Gives a seat to `newcomer`, waits until the group is whole, and drops the source.

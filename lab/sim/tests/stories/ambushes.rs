@@ -51,7 +51,7 @@ fn a_source_that_returns_to_its_seat_brings_back_no_version_that_the_others_have
     group.drop_sources();
     group.wait(20 * SECOND);
     assert_eq!(group.counters(0).swept_versions, 1);
-    group.swap_disk(1, Some(source));
+    group.swap_disk_untold(1, Some(source));
     // A liar would have only to second it, and the others would follow it to a version that has no pieces.
     group.seat(1, 1);
     assert_eq!(group.committed(1), group.committed(0));
