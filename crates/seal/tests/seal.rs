@@ -360,9 +360,19 @@ fn spoil(stored: &Stored, may_spoil_slice: bool, random: &mut ChaCha8Rng) -> (Po
 
 #[test]
 fn a_run_is_recovered_among_hostile_offers_and_no_honest_one_is_blamed() {
+    recover_among_hostile_offers(true);
+}
+
+#[test]
+fn more_than_2f_false_slices_may_stop_a_read_but_neither_spoil_it_nor_get_an_honest_offer_blamed() {
+    recover_among_hostile_offers(false);
+}
+
+fn recover_among_hostile_offers(is_within_bound: bool) {
     let mut random = ChaCha8Rng::seed_from_u64(15);
     for layout in layouts() {
         let (code, block_len) = (layout.code(), layout.block_len());
+        let may_spoil_slice = |nth: usize| nth < 2 * code.faults() || !is_within_bound && nth.is_multiple_of(2);
         let blocks = random_bytes(random.random(), 21 * block_len);
         let stored: Vec<_> = blocks.chunks(block_len).map(|block| Stored::honest(layout, block)).collect();
         let mut served = Vec::new();
@@ -370,7 +380,7 @@ fn a_run_is_recovered_among_hostile_offers_and_no_honest_one_is_blamed() {
             let mut pieces: Vec<_> = (0..).zip(stored.pieces.clone()).map(|piece| (true, piece)).collect();
             pieces.shuffle(&mut random);
             pieces.truncate(code.data() - 1 + index % 3);
-            pieces.extend((0..2 * index).map(|nth| (false, spoil(stored, nth < 2 * code.faults(), &mut random))));
+            pieces.extend((0..2 * index).map(|nth| (false, spoil(stored, may_spoil_slice(nth), &mut random))));
             pieces.shuffle(&mut random);
             served.push(pieces);
         }
@@ -383,7 +393,8 @@ fn a_run_is_recovered_among_hostile_offers_and_no_honest_one_is_blamed() {
         let verdicts = code.recover(block_len, &wanted, &mut output);
         for (index, (verdict, piece)) in code.rebuild(block_len, 5, &wanted).into_iter().enumerate() {
             let Verdict { recovered, false_offers } = verdicts[index];
-            assert_eq!((verdict, recovered), (verdicts[index], index % 3 != 0));
+            assert_eq!(verdict, verdicts[index]);
+            assert!(recovered == (index % 3 != 0) || !is_within_bound && !recovered);
             let range = index * block_len..(index + 1) * block_len;
             assert!(!recovered || output[range.clone()] == blocks[range]);
             assert_eq!(piece, if recovered { &stored[index].pieces[5][..] } else { &[] });
