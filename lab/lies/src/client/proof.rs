@@ -101,8 +101,9 @@ fn prove_on(
     ensure!(!report.answers.is_empty(), "no server answered the liar, so nothing was tested");
     ensure!(
         mode != Mode::Hoard || report.over_quota > 2 * group.code.faults(),
-        "only {} servers stopped the hoarder in {HOARD_PATIENCE:?}",
-        report.over_quota
+        "only {} servers stopped the hoarder in {HOARD_PATIENCE:?}; it heard {:?}",
+        report.over_quota,
+        report.answers
     );
 
     let mut witness = Witness::join(target, &format!("witness-{mode}"), volume)?;
