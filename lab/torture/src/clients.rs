@@ -135,9 +135,9 @@ impl Clients {
     fn sweep(&mut self, nodes: &Nodes, command: Command, span_bytes: u64) -> Result<()> {
         let plan = Plan::Sweep { command, span_bytes };
         let sessions = vec![
-            self.over_nbd(nodes, GATEWAYS[0], SHARED, plan)?,
-            self.over_nbd(nodes, self.holder, ROAMING, plan)?,
-            self.over_nbd(nodes, GATEWAYS[1], WIDE, plan)?,
+            self.over_nbd(nodes, GATEWAYS[0], SHARED, plan.clone())?,
+            self.over_nbd(nodes, self.holder, ROAMING, plan.clone())?,
+            self.over_nbd(nodes, GATEWAYS[1], WIDE, plan.clone())?,
             self.over_library(PRIVATE, &self.private.clone(), plan),
         ];
         Self::await_sweeps(nodes, sessions)
@@ -154,14 +154,20 @@ impl Clients {
         self.read_everything_without_writing(nodes)
     }
 
-    /// Needs only m servers of each group. The heir of a dead holder may need m+f, to write an unsettled block back,
-    /// so its volume is read by an onlooker.
+    /// Needs only m servers of each group. The heir of a dead holder may need m+f, to write back a block that was in
+    /// flight at that death, so it leaves those to an onlooker, and reads all the others.
     pub(crate) fn read_everything_without_writing(&mut self, nodes: &Nodes) -> Result<()> {
         nodes.note("read everything, without writing");
         let plan = Plan::Sweep { command: Command::Read, span_bytes: VOLUME_BYTES };
-        let mut sessions = vec![self.over_nbd(nodes, GATEWAYS[0], SHARED, plan)?];
+        let mut sessions = vec![self.over_nbd(nodes, GATEWAYS[0], SHARED, plan.clone())?];
+        for ((name, volume), heir) in self.onlookers.clone().into_iter().zip([self.holder, GATEWAYS[1]]) {
+            let in_doubt = self.recorder.blocks_in_doubt(name);
+            nodes.note(&format!("  {heir} leaves out {} blocks of {name}", in_doubt.len()));
+            let plan = Plan::read_blocks(VOLUME_BYTES, volume.block_bytes(), |block| !in_doubt.contains(&block));
+            sessions.push(self.over_nbd(nodes, heir, name, plan)?);
+        }
         for (name, volume) in self.onlookers.clone().into_iter().chain([(PRIVATE, self.private.clone())]) {
-            sessions.push(self.over_library(name, &volume, plan));
+            sessions.push(self.over_library(name, &volume, plan.clone()));
         }
         Self::await_sweeps(nodes, sessions)
     }

@@ -18,12 +18,29 @@ const SWEEP_BYTES: u64 = 1 << 20;
 const CATCH_UP: Duration = Duration::from_millis(50);
 
 /// What a client does.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) enum Plan {
     /// Skewed reads, writes and trims until it is stopped, at up to `rate` calls a second.
     Mixed { seed: u64, rate: u32, depth: usize, span_bytes: u64 },
     /// Reads or writes the first `span_bytes` once.
     Sweep { command: Command, span_bytes: u64 },
+    /// Makes each of these calls once.
+    Listed(Vec<Request>),
+}
+
+impl Plan {
+    /// Reads every block of the first `span_bytes` that `is_wanted`.
+    pub(crate) fn read_blocks(span_bytes: u64, block_bytes: u32, is_wanted: impl Fn(u64) -> bool) -> Self {
+        let mut reads: Vec<Request> = Vec::new();
+        for block in (0..span_bytes / u64::from(block_bytes)).filter(|&block| is_wanted(block)) {
+            let offset = block * u64::from(block_bytes);
+            match reads.last_mut().filter(|_| !offset.is_multiple_of(SWEEP_BYTES)) {
+                Some(last) if last.offset + u64::from(last.length) == offset => last.length += block_bytes,
+                _ => reads.push(Request { command: Command::Read, offset, length: block_bytes }),
+            }
+        }
+        Self::Listed(reads)
+    }
 }
 
 pub(crate) struct Workload {
@@ -52,7 +69,7 @@ impl Workload {
     }
 
     pub(crate) fn lost(&mut self, request: Request) {
-        if matches!(self.plan, Plan::Sweep { .. }) {
+        if !matches!(self.plan, Plan::Mixed { .. }) {
             self.retries.push(request);
         }
     }
@@ -60,6 +77,7 @@ impl Workload {
     /// `None` when the plan has no more calls.
     pub(crate) fn next(&mut self, geometry: Geometry) -> Option<Request> {
         match self.plan {
+            Plan::Listed(ref mut requests) => self.retries.pop().or_else(|| requests.pop()),
             Plan::Sweep { command, span_bytes } => self.retries.pop().or_else(|| {
                 let offset = self.swept_bytes;
                 self.swept_bytes = (offset + SWEEP_BYTES).min(span_bytes).min(geometry.size_bytes);
