@@ -18,3 +18,15 @@ store. Each cell is the median and then the range.
 
 The baseline's p99.9 for 4 KiB writes at 4 × 32 was 154 to 173 ms, against 11 ms with the log store. CPU is that of the
 gateway and the servers.
+
+**Since then.** `1ec4030`, after the first round of work on speed, in turn with the baseline on the same kind of machine
+(another time, when the baseline was a little quicker). Medians of three, with the worst in brackets.
+
+| load | baseline IOPS | `1ec4030` | ratio | I/Os per CPU-second, ratio |
+|---|---|---|---|---|
+| 4 KiB random write, depth 1 | 585 (579) | 595 (589) | 1.0 | 1.5 |
+| 4 KiB random write, 4 × 32 | 12,184 (11,841) | 37,908 (37,855) | 3.1 | 4.0 |
+| 4 KiB random read, depth 1 | 2,840 (2,669) | 4,954 (4,519) | 1.7 | 1.7 |
+| 4 KiB random read, 4 × 32 | 59,932 (54,308) | 141,862 (125,005) | 2.4 | 2.7 |
+| 1 MiB write, depth 16 | 166 (153) | 827 (789) | 5.0 | 3.7 |
+| 1 MiB read, depth 16 | 392 (381) | 2,469 (2,440) | 6.3 | 3.1 |
