@@ -91,6 +91,9 @@ The test suite's random seeds passed with all of these in place. Each but the la
 - **A writer that left one member out of its Prepares kept it from being whole**, and so held up every move.
 - **A liar's list of start numbers could be a megabyte long**, and a read copies it for each candidate of each block. It is
   now bounded when decoded (`term.rs`).
+- **A report made while there was a source settled a block once the source had gone**, if the holder heard of that in
+  mid-read, and a dead write then surfaced under it. A call now discounts every position that has had a source since it
+  began. `reports_made_while_there_was_a_source_do_not_settle_a_block_once_it_has_gone`, in `takeover.rs`.
 
 ## From a hostile reading of the store
 

@@ -67,6 +67,8 @@ pub(super) struct Context<'a> {
     pub shown: &'a mut [u32; MAX_WIDTH],
     /// For each member, how many of this call's requests it has yet to answer.
     pub outstanding: &'a mut [u16; MAX_WIDTH],
+    /// Those that have been [`doubled`](Context::doubled) at any time in this call: a report does not get better with age.
+    pub ever_doubled: Positions,
     pub shared: &'a mut Shared,
 }
 

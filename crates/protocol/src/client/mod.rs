@@ -53,6 +53,8 @@ struct Task {
     outstanding: [u16; MAX_WIDTH],
     /// Those that were asked again at once since the last timer. Doing that only once leaves a liar no game.
     nudged: Positions,
+    /// See [`Context::ever_doubled`].
+    ever_doubled: Positions,
     started: Time,
     pause: Duration,
     next_timer: Time,
@@ -142,6 +144,7 @@ impl Client {
             operation: None,
             outstanding: [0; MAX_WIDTH],
             nudged: Positions::default(),
+            ever_doubled: Positions::default(),
             started: clock.now,
             pause,
             next_timer: clock.now + pause,
@@ -368,7 +371,11 @@ impl Client {
         let OpenVolume { volume, grant, shown, .. } = self.volumes.get_mut(&task.volume)?;
         let (group, shown) = (self.groups.get(&task.group)?, shown.entry(task.group).or_default());
         let (outstanding, shared) = (&mut task.outstanding, &mut self.shared);
-        Some(act(&mut task.operation, &mut Context { call, clock, volume, grant, group, shown, outstanding, shared }))
+        let ever_doubled = task.ever_doubled;
+        let mut context = Context { call, clock, volume, grant, group, shown, outstanding, ever_doubled, shared };
+        context.ever_doubled = ever_doubled | context.doubled();
+        task.ever_doubled = context.ever_doubled;
+        Some(act(&mut task.operation, &mut context))
     }
 
     /// When to call [`Client::advance`] if nothing else happens.

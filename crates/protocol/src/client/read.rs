@@ -58,8 +58,8 @@ impl Harvest {
         self.open_count -= 1;
         self.rounds = self.rounds.max(rounds);
         let is_inherited = context.is_exclusive() && version.rank.generation < context.grant.generation;
-        if is_inherited && (settled - context.doubled()).len() < context.code().data() {
-            self.doubtful.insert(slot, (version, settled - context.doubled()));
+        if is_inherited && (settled - context.ever_doubled).len() < context.code().data() {
+            self.doubtful.insert(slot, (version, settled - context.ever_doubled));
         }
     }
 }
@@ -189,7 +189,7 @@ impl Read {
         if self.harvest.doubtful.is_empty() {
             return false;
         }
-        let (ballot, quorum, doubled) = (&self.ballot, context.code().data(), context.doubled());
+        let (ballot, quorum, doubled) = (&self.ballot, context.code().data(), context.ever_doubled);
         self.harvest.doubtful.retain(|&slot, (version, settled)| {
             for (member, reports) in ballot.iter() {
                 let report = reports.report(slot.into());

@@ -53,7 +53,7 @@ impl Operation for Probe {
             return None;
         }
         let may_wait = answered != context.everyone() && !self.is_impatient;
-        let (mut used, doubled) = (BlockSet::default(), context.doubled());
+        let (mut used, doubled) = (BlockSet::default(), context.ever_doubled);
         for (slot, index) in self.run.indices().enumerate() {
             // The m must agree on the version too: a trim that only some have committed may yet be passed over.
             let vote = self.ballot.winner(slot, code.data());
@@ -143,7 +143,7 @@ impl Operation for Scan {
     fn advance(&mut self, context: &mut Context) -> Option<Result<Outcome, Failure>> {
         let (code, believed) = (context.code(), self.believed());
         let may_wait = self.answered != context.everyone() && !self.is_impatient;
-        let counted = believed - context.doubled();
+        let counted = believed - context.ever_doubled;
         if counted.len() < code.data() && believed.len() >= code.data() && !may_wait {
             return Some(Ok(self.every_extent(context)));
         }

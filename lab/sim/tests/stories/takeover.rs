@@ -150,10 +150,8 @@ fn only_an_exclusive_holder_may_write_back() {
     assert_eq!(answer, Answer::Refused(Refusal::Invalid));
 }
 
-#[test]
-fn a_write_that_a_source_helps_to_hold_does_not_surface_under_the_next_holder() {
-    let mut group = Group::new("4+2");
-    let old = group.write();
+/// A dead holder's write, held by a source, members 4 and 5, and a liar.
+fn write_that_a_source_helps_to_hold(group: &mut Group) -> stonework_protocol::RunVersion {
     let (dead, _) = group.lying_write(group.rank_in(1), Flaws { skipped: Positions(0b11_1110), ..Flaws::default() });
     group.seat(0, 6);
     for server in [4, 5] {
@@ -171,6 +169,38 @@ fn a_write_that_a_source_helps_to_hold_does_not_surface_under_the_next_holder() 
         Ask::Fetch { .. } => vec![(request.id, fetched.clone())],
         _ => Vec::new(),
     });
+    dead
+}
+
+#[test]
+fn reports_made_while_there_was_a_source_do_not_settle_a_block_once_it_has_gone() {
+    let mut group = Group::new("4+2");
+    let old = group.write();
+    let dead = write_that_a_source_helps_to_hold(&mut group);
+    let holder = group.attach(Access::Exclusive);
+    group.delay(5 * SECOND, |message| message.kind == Kind::Read && !message.is_request);
+    group.lose(|message| message.kind == Kind::Read && [4, 5].contains(&message.server.0));
+    group.begin_read(holder);
+    group.wait(SECOND / 10);
+    let (reader, members) = (group.visitor(Access::ReadOnly), [1, 2, 4, 5, 6]);
+    for server in members {
+        group.try_to_ask(&reader, server, group.vouch(&dead));
+        group.wait(SECOND / 2);
+    }
+    group.drop_sources();
+    group.renew_pass(holder);
+    group.wait(3 * SECOND);
+    group.heal();
+    group.end(holder).unwrap();
+    members.into_iter().for_each(|server| _ = group.commit_as(&reader, &dead, server));
+    assert_eq!(group.read_as(holder), old);
+}
+
+#[test]
+fn a_write_that_a_source_helps_to_hold_does_not_surface_under_the_next_holder() {
+    let mut group = Group::new("4+2");
+    let old = group.write();
+    let dead = write_that_a_source_helps_to_hold(&mut group);
     let holder = group.attach(Access::Exclusive);
     group.delay(SECOND / 10, |message| message.kind == Kind::Read && [4, 5].contains(&message.server.0));
     assert_eq!(group.read_as(holder), old);
