@@ -60,6 +60,10 @@ The stories are in `lab/sim/tests/stories`. Each but the last two and that of th
   `a_source_for_a_seat_that_it_never_heard_of_serves_no_piece_of_its_old_one`.
 - **So did a member**, when the piece was one that a lost record had named (1 of 80,000): nothing but the store knew of it.
   `the_piece_that_a_lost_record_named_does_not_follow_a_server_to_another_seat`.
+- **A liar could make readers wait for a block that no write-back would change** (seed 10,506,159). A restarting member heard
+  of a promise from one correct peer and of another from the liar. That made f+1, and it took the spared digest from the
+  higher of the two, so it contested the true contents and passed that on. Now a digest is contested only if f+1 contest it.
+  `a_liar_that_seconds_one_promise_cannot_turn_it_against_the_contents_that_it_spares`, in `promise.rs`.
 
 ## From a hostile reading
 

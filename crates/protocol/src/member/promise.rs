@@ -45,7 +45,13 @@ pub(super) fn relearn(code: Code, marks: &[Version], own: &Version, latest: Gene
     promises.sort_unstable_by(|left, right| right.cmp(left));
     let Some(seconded) = promises.get(code.faults()) else { return Some(flag) };
     let is_spared = |digest: &SealDigest| promises.iter().filter(|it| it.digest != *digest).count() <= code.faults();
-    let spared = promises.iter().map(|it| it.digest).find(is_spared).unwrap_or(SealDigest::HIGHEST);
+    let mut all_spared = promises.iter().map(|it| it.digest).filter(|it| *it != SealDigest::HIGHEST && is_spared(it));
+    let spared = all_spared.next().unwrap_or(SealDigest::HIGHEST);
+    // An open write-back has f+1 correct promises here, which spare no digest but its own. If two are spared there is
+    // none, and the one chosen might be the liar's.
+    if all_spared.any(|other| other != spared) {
+        return Some(flag);
+    }
     Some(merge(Some(flag), promise(seconded.rank.generation.min(latest), spared), own))
 }
 
@@ -119,6 +125,14 @@ mod tests {
         for lie in [Version::HIGHEST, version(2, 0, 2), version(2, MARK_STAMP, 2), version(2, 9, 2)] {
             assert_eq!(relearned(&[version(1, 6, 2), lie]), [false, false]);
             assert_eq!(relearned(&[version(2, 0, 1), version(2, 0, 1), lie]), [false, true]);
+        }
+    }
+
+    #[test]
+    fn a_liar_that_seconds_one_promise_cannot_turn_it_against_the_contents_that_it_spares() {
+        for lie in [Version::HIGHEST, version(2, 0, 2), version(2, MARK_STAMP, 2), version(3, 0, 9)] {
+            let mark = relearn("4+2".parse().unwrap(), &[version(2, 0, 1), lie], &version(1, 5, 1), Generation(3));
+            assert!(!contested(mark.unwrap())[0], "{lie:?}");
         }
     }
 }
