@@ -24,7 +24,9 @@ One entry for each: what went wrong, what found it, the fix, and the test that k
   block at the m that were left; the newer record, which it fetches when a call is overdue, came too late. While its
   record names a source, a write-back now first waits for m+f members to answer, and gives way to a new read if a source
   goes meanwhile. That costs a round, during moves only.
-  `a_holder_that_hears_late_of_a_source_going_still_reads_from_m_members`.
+  `a_holder_that_hears_late_of_a_source_going_still_reads_from_m_members`. A review found the same stall if the newer record
+  came during the read just before the write-back, so such a read is now made again.
+  `a_holder_reads_from_m_members_whenever_in_its_read_it_hears_of_a_source_going`.
 
 ## From the simulator
 

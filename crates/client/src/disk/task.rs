@@ -234,6 +234,7 @@ impl Disks {
                 }
                 self.end_task(id, Ok(()));
             }
+            (_, Ok(Outcome::Overtaken)) => self.granted(id),
             (_, Ok(_)) => self.end_task(id, Ok(())),
             (_, Err(Failure::Full)) => self.end_task(id, Err(Error::Full)),
             (_, Err(Failure::Closed)) => self.end_task(id, Err(Error::Closed)),

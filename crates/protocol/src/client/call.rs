@@ -37,7 +37,7 @@ pub enum Outcome {
     /// Of a fence, a write, a write-back or a trim.
     Done,
     /// Of a write-back that will never take effect. The next read finds a later version, or has fewer sources to
-    /// allow for.
+    /// allow for. Also of an exclusive holder's read that was left in doubt while a source went: it must be made again.
     Overtaken,
     /// Of a read, with the number of rounds that it took. A block is `unsettled` (with the version read) if the grant
     /// is exclusive and a write by an earlier holder could still surface. The holder must then shut out its own calls

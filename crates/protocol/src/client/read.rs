@@ -292,6 +292,10 @@ impl Operation for Read {
             self.ask_the_rest(context);
             return None;
         }
+        // A write-back would no longer know of the source that has gone, and could flag the block for nothing.
+        if !self.harvest.doubtful.is_empty() && context.ever_doubled != context.doubled() {
+            return Some(Ok(Outcome::Overtaken));
+        }
         let Harvest { run, data, doubtful, rounds, .. } = &mut self.harvest;
         let block = |slot| run.extent().block(run.first.index + slot);
         let unsettled = doubtful.iter().map(|(slot, (version, _))| (block(slot), *version)).collect();
