@@ -31,5 +31,5 @@ tells what was true when it was written; [`docs/`](../docs) tells what is true n
 | [0024](0024-large-requests.md) | Large requests, and what one server can take in |
 | [0025](0025-whom-a-read-asks.md) | Whom a read asks: m+f members, or m |
 | [0026](0026-the-write-back.md) | The write-back after a takeover |
-| 0027 | The last check of the promises |
+| [0027](0027-the-last-check.md) | The last check of the promises |
 | [0028](0028-small-requests.md) | Small requests, and why the number is still missed |
