@@ -50,3 +50,8 @@ touching fresh memory on another thread; sockets on the store's io_uring.
 later, so with more to collect). And we first profiled beside
 builds and tests, on other cores but the same disk: syncs then stalled for up to 118 ms, and no tail could be told from the
 neighbours'.
+
+**The default block size stays 4 KiB.** On the main load with a liar, 4 KiB and 16 KiB blocks are nearly level: 3,085 and
+2,954 I/Os per CPU-second at 20,000 a second, and 27,180 and 22,198 a second flat out. 16 KiB held the bounds to a higher
+rate (4,046 against 3,222), which is within this machine's drift. 64 KiB blocks, where most writes must read first, held
+them at no rate and reached 10,627 flat out.
