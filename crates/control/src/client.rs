@@ -46,6 +46,10 @@ impl Error {
 /// With several managers, one that is slower than this to shake hands, or to answer, is passed over.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(3);
 const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
+/// One that was passed over is not asked for this long. Waiting for it again could outlast its heir's call for reports.
+const SHUN: Duration = Duration::from_secs(3);
+/// While standbys say that a leader is coming, the search may take this many timeouts.
+const MAX_TAKEOVERS: u32 = 8;
 
 /// Takes the one kind of reply that a call can have.
 macro_rules! reply {
@@ -68,21 +72,31 @@ pub struct ManagerClient {
     link: Option<Connection>,
     /// The address to try first, which is the last that worked.
     preferred: usize,
+    /// When each address last kept a call waiting in vain.
+    hung_at: Vec<Option<Instant>>,
 }
 
 impl Clone for ManagerClient {
     fn clone(&self) -> Self {
-        Self { key: self.key.clone(), manager: self.manager.clone(), link: None, ..*self }
+        Self {
+            key: self.key.clone(),
+            manager: self.manager.clone(),
+            link: None,
+            hung_at: self.hung_at.clone(),
+            ..*self
+        }
     }
 }
 
 impl ManagerClient {
     /// A client that shows `key`.
     pub fn new(key: NodeKey, manager: ManagerAddress) -> Self {
-        Self { key, manager, timeout: Duration::from_secs(15), link: None, preferred: 0 }
+        let hung_at = vec![None; manager.addresses.len()];
+        Self { key, manager, timeout: Duration::from_secs(15), link: None, preferred: 0, hung_at }
     }
 
-    /// Limits each attempt to connect, each wait for an answer, and the search for a leader. The default is 15 s.
+    /// Limits each attempt to connect, each wait for an answer, and the search for a leader after the last sign that
+    /// one is coming. The default is 15 s.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
     }
@@ -94,13 +108,19 @@ impl ManagerClient {
 
     fn call(&mut self, request: &Request, held: Duration) -> Result<Reply, Error> {
         let (frame, count, started) = (message::encode(request), self.manager.addresses.len(), Instant::now());
+        let mut promised_at = started;
         loop {
             let mut failure = self.unreachable(net::Error::Io(io::Error::other("no address is configured")));
             let mut is_hopeful = false;
             for _ in 0..count {
-                match self.ask(&frame, held) {
-                    Err(error) if error.refusal() == Some(RefusalKind::NotLeader) => {
-                        (failure, is_hopeful) = (error, true)
+                match self.ask_unless_shunned(&frame, held) {
+                    Err(Error::Refused(
+                        refusal @ Refusal { kind: RefusalKind::NotLeader | RefusalKind::Standby, .. },
+                    )) => {
+                        if refusal.kind == RefusalKind::Standby && count > 1 {
+                            promised_at = Instant::now();
+                        }
+                        (failure, is_hopeful) = (Refusal { kind: RefusalKind::NotLeader, ..refusal }.into(), true);
                     }
                     Err(Error::Unreachable { reason, .. }) if failure.refusal().is_none() => {
                         is_hopeful |= count > 1 && matches!(reason, net::Error::TimedOut);
@@ -111,12 +131,23 @@ impl ManagerClient {
                 }
                 (self.link, self.preferred) = (None, (self.preferred + 1) % count);
             }
-            if !is_hopeful || started.elapsed() >= self.timeout {
+            if !is_hopeful || promised_at.elapsed() >= self.timeout || started.elapsed() / MAX_TAKEOVERS >= self.timeout
+            {
                 return Err(failure);
             }
             let pause = started.elapsed().clamp(Duration::from_millis(50), Duration::from_secs(1));
             std::thread::sleep(pause.mul_f64(rand::random_range(0.5..1.0)));
         }
+    }
+
+    fn ask_unless_shunned(&mut self, frame: &[u8], held: Duration) -> Result<Reply, Error> {
+        if self.hung_at.len() > 1 && self.hung_at[self.preferred].is_some_and(|at| at.elapsed() < SHUN) {
+            return Err(self.unreachable(net::Error::TimedOut));
+        }
+        let answer = self.ask(frame, held);
+        let has_hung = matches!(answer, Err(Error::Unreachable { reason: net::Error::TimedOut, .. }));
+        self.hung_at[self.preferred] = has_hung.then(Instant::now);
+        answer
     }
 
     /// Asks the preferred manager.

@@ -23,10 +23,12 @@ pub enum RefusalKind {
     NoPlace,
     /// The manager cannot do it now.
     Unavailable,
-    /// This manager does not lead, and has done nothing. From a client: none of them was found to lead in time.
+    /// This manager cannot reach its database, and has done nothing. From a client: none was found to lead in time.
     NotLeader,
     /// The manager may have lost some of the node's attachments, and wants a reminder of each.
     Forgotten,
+    /// This manager has done nothing, but it reaches the database: another leads, or one of them soon will.
+    Standby,
 }
 
 /// Why the manager refuses, and what to do about it.

@@ -34,6 +34,7 @@ const MAX_LINGERING: usize = 256;
 /// A key that has this many links loses its oldest to a new one.
 const MAX_LINKS_PER_KEY: usize = 64;
 const MAX_LINKS_PER_ADMIN: usize = 1024;
+const STANDING_BY: &str = "another has the lead, or is yet to lose it";
 const BACKUP_PAGE_BYTES: usize = 1 << 20;
 
 /// Why the manager stopped, or could not start.
@@ -157,7 +158,7 @@ impl Service {
                 self.manager = Some(Manager::new(state, key, &self.admins, settings, rand::random(), Instant::now()));
                 self.why_it_waits.clear();
             }
-            Ok(None) => self.wait_for_lead("another has the lead, or is yet to lose it".into()),
+            Ok(None) => self.wait_for_lead(STANDING_BY.into()),
             Err(error) if error.is_passing() => self.wait_for_lead(error.to_string()),
             Err(error) => return Err(error),
         }
@@ -216,7 +217,8 @@ impl Service {
     fn admit(&mut self, link: LinkId, key: PublicKey, address: SocketAddr, now: Instant) {
         let Some(manager) = &self.manager else {
             let message = format!("no manager was found that leads; one waits: {}", self.why_it_waits);
-            return self.turn_away(link, Refusal::new(RefusalKind::NotLeader, message), now);
+            let kind = if self.why_it_waits == STANDING_BY { RefusalKind::Standby } else { RefusalKind::NotLeader };
+            return self.turn_away(link, Refusal::new(kind, message), now);
         };
         if manager.admit(&key).is_err() && key != self.key.public() {
             tracing::debug!(%address, %key, "a stranger has connected");
