@@ -8,7 +8,7 @@ use stonework_map::{DiskId, Group, ServerId, Signed, Volume};
 use stonework_protocol::Accusation;
 use stonework_protocol::member::{Counters, GroupStatus};
 
-use crate::{Exhibit, Mark, Recalled, RecordId};
+use crate::{Exhibit, Mark, Recalled, RecordId, Revocation};
 
 /// How far a server has read the records that concern it. A process starts with the default, and is sent them all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -70,7 +70,7 @@ pub struct Report {
     pub scrub: ScrubProgress,
     /// Those made since the last report. The manager reads [`MAX_ACCUSATIONS`](crate::message::MAX_ACCUSATIONS).
     pub accusations: Vec<Accusation>,
-    /// The highest mark that it has been given, and of its groups and its volumes the one last revised.
+    /// The highest mark that it has been given, and the newest each of its groups, volumes and revocations.
     pub newest: Vec<Exhibit>,
     /// Its answer to [`Orders::recall`].
     pub recalled: Option<Recalled>,
@@ -87,6 +87,8 @@ pub struct Orders {
     pub groups: Vec<Signed<Group>>,
     /// Records that changed, those of deleted volumes included.
     pub volumes: Vec<Signed<Volume>>,
+    /// Those that follow the newest in its report, to keep.
+    pub revocations: Vec<Signed<Revocation>>,
     /// For `Member::check`, when it is above the last one that this process passed on. It never falls.
     pub check: u64,
     /// A scrub to run now at full speed, unless this process has already begun the one of that number.

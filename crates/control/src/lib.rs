@@ -13,6 +13,7 @@ pub mod message;
 mod overview;
 mod recall;
 mod refusal;
+mod revocation;
 mod size;
 mod status;
 mod token;
@@ -28,6 +29,7 @@ pub use key_file::{KeyFileError, create_key, load_key, load_or_create_key, repla
 pub use overview::{GatewayLoad, Load, Overview, Pace};
 pub use recall::{Exhibit, Mark, Recalled, RecordId, Recovered, Reminder};
 pub use refusal::{Refusal, RefusalKind};
+pub use revocation::{Revocation, Revocations};
 pub use size::{BadSize, Size};
 pub use status::{Health, MoveView, ScrubView, ServerCounts, Space, Status, Suspect, Weight};
 pub use token::{BadToken, Invitation, Joined, Kind, Purpose, Token, TokenSecret};

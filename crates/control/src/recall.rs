@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use stonework_map::{Grant, Group, GroupId, Record, Signed, Volume, VolumeId};
 
-use crate::{AttachmentId, Role};
+use crate::{AttachmentId, Revocation, Role};
 
 /// The manager's word that its state has reached a revision. It shows changes that leave no other signed trace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -30,19 +30,21 @@ pub enum Exhibit {
     Mark(Signed<Mark>),
     Group(Signed<Group>),
     Volume(Signed<Volume>),
+    Revocation(Signed<Revocation>),
 }
 
-/// Names a record. Groups sort first, so that a volume never arrives before its groups.
+/// Names a record. Revocations are the most urgent, and a volume must never arrive before its groups.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
 pub enum RecordId {
+    Revocation(u64),
     Group(GroupId),
     Volume(VolumeId),
 }
 
 impl RecordId {
     /// Below that of any record.
-    pub const BEFORE_ALL: Self = Self::Group(GroupId(0));
+    pub const BEFORE_ALL: Self = Self::Revocation(0);
 }
 
 impl Exhibit {
@@ -50,6 +52,7 @@ impl Exhibit {
     pub fn id(&self) -> Option<RecordId> {
         match self {
             Self::Mark(_) => None,
+            Self::Revocation(revocation) => Some(RecordId::Revocation(revocation.claim().revision)),
             Self::Group(group) => Some(RecordId::Group(group.claim().id)),
             Self::Volume(volume) => Some(RecordId::Volume(volume.claim().id)),
         }

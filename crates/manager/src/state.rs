@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stonework_control::{AttachmentId, Purpose, Role};
+use stonework_control::{AttachmentId, Purpose, Revocation, Role};
 use stonework_map::{Access, DiskId, Grant, GrantId, Group, GroupId, PublicKey, ServerId, Signed, Volume, VolumeId};
 use stonework_protocol::member;
 
@@ -197,6 +197,8 @@ pub(crate) struct State {
     pub(crate) receipts: Table<u64, Receipt>,
     pub(crate) tokens: Table<String, TokenEntry>,
     pub(crate) retired_keys: Table<PublicKey, RetiredKey>,
+    /// The same for the servers to keep, by revision.
+    pub(crate) revocations: Table<u64, Signed<Revocation>>,
     /// The servers that have not shown all their records since a recovery began.
     pub(crate) unheard: Table<ServerId, ()>,
     /// Volumes that a recovery has found before one of their groups.
@@ -244,6 +246,7 @@ impl State {
             leaps: Table::load(b'l', rows)?,
             tokens: Table::load(b't', rows)?,
             retired_keys: Table::load(b'r', rows)?,
+            revocations: Table::load(b'x', rows)?,
         })
     }
 
@@ -258,6 +261,7 @@ impl State {
         self.receipts.take_changes(&mut changes);
         self.tokens.take_changes(&mut changes);
         self.retired_keys.take_changes(&mut changes);
+        self.revocations.take_changes(&mut changes);
         self.unheard.take_changes(&mut changes);
         self.orphans.take_changes(&mut changes);
         self.leaps.take_changes(&mut changes);

@@ -1,6 +1,7 @@
 //! The thread that talks to the manager.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
@@ -8,6 +9,8 @@ use std::time::{Duration, Instant};
 use mio::Waker;
 use stonework_control::{Error, ManagerClient, Orders, Report};
 use stonework_map::{Group, PublicKey, Record, Signed, Verified, Volume};
+
+use crate::revocations::RevocationFile;
 
 /// The manager sets the pace by holding its answer; this only keeps one that does not from costing a core.
 const MIN_PAUSE: Duration = Duration::from_millis(10);
@@ -31,11 +34,13 @@ pub(crate) struct Heartbeat {
 }
 
 impl Heartbeat {
-    pub(crate) fn start(manager: ManagerClient, waker: Arc<Waker>) -> io::Result<Self> {
+    pub(crate) fn start(manager: ManagerClient, data_dir: PathBuf, waker: Arc<Waker>) -> io::Result<Self> {
         let (beat_sender, beats) = sync_channel(1);
         let (reports, report_receiver) = sync_channel(1);
-        let mut caller = Caller { manager: manager.with_timeout(CALL_TIMEOUT), trouble: None, pause: MIN_PAUSE };
         std::thread::Builder::new().name("heartbeat".into()).spawn(move || {
+            let revocations = RevocationFile::load(&data_dir, &manager.manager_key());
+            let mut caller =
+                Caller { manager: manager.with_timeout(CALL_TIMEOUT), revocations, trouble: None, pause: MIN_PAUSE };
             let mut answer = None;
             while beat_sender.send(Beat(answer)).is_ok() && waker.wake().is_ok() {
                 let Ok(report) = report_receiver.recv() else { return };
@@ -57,15 +62,17 @@ impl Heartbeat {
 
 struct Caller {
     manager: ManagerClient,
+    revocations: RevocationFile,
     /// What was last logged of a manager that cannot be reached.
     trouble: Option<String>,
     pause: Duration,
 }
 
 impl Caller {
-    fn call(&mut self, report: Report) -> Option<Checked> {
+    fn call(&mut self, mut report: Report) -> Option<Checked> {
         let started = Instant::now();
-        match self.manager.heartbeat(report).and_then(|orders| check(orders, &self.manager.manager_key())) {
+        self.revocations.show_in(&mut report);
+        match self.manager.heartbeat(report).and_then(|orders| self.check(orders)) {
             Ok(checked) => {
                 if self.trouble.take().is_some() {
                     tracing::info!("the manager answers again");
@@ -86,11 +93,13 @@ impl Caller {
             }
         }
     }
-}
 
-fn check(mut orders: Orders, manager: &PublicKey) -> Result<Checked, Error> {
-    let (groups, volumes) = (verify_all(&mut orders.groups, manager)?, verify_all(&mut orders.volumes, manager)?);
-    Ok(Checked { orders, groups, volumes })
+    fn check(&mut self, mut orders: Orders) -> Result<Checked, Error> {
+        let manager = &self.manager.manager_key();
+        self.revocations.keep(verify_all(&mut orders.revocations, manager)?);
+        let (groups, volumes) = (verify_all(&mut orders.groups, manager)?, verify_all(&mut orders.volumes, manager)?);
+        Ok(Checked { orders, groups, volumes })
+    }
 }
 
 fn verify_all<T: Record>(records: &mut Vec<Signed<T>>, manager: &PublicKey) -> Result<Vec<Verified<T>>, Error> {

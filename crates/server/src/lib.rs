@@ -16,6 +16,7 @@ mod parking;
 mod porters;
 mod pressure;
 pub mod relay;
+mod revocations;
 mod service;
 
 use std::io;
@@ -141,7 +142,7 @@ impl Server {
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let porters = Porters::new(config.limits.threads.min(cores) - 1, waker.clone());
-        let heartbeat = Heartbeat::start(manager, waker)?;
+        let heartbeat = Heartbeat::start(manager, config.data_dir.clone(), waker)?;
         tracing::info!(%address, key = %key.public(), "listening on {address} with the key {}", key.public());
         let evidence = Evidence::default();
         let node = Node { config, key, advertised, poll, links, porters, heartbeat, evidence, meter, _metrics };

@@ -116,5 +116,5 @@ fn show(recovered: &Recovered) {
     for name in &recovered.unheard_servers {
         say!("{name} has not shown its records, and will when it is back");
     }
-    say!("if any node or admin was revoked or removed after the back-up, do that again now");
+    say!("revoked keys stay revoked; but if any node or admin was only removed after the back-up, remove it again");
 }

@@ -11,8 +11,8 @@ use crate::OpenError;
 /// notes and pieces too, and a test pins the store's bytes to it.
 const FORMAT_PREFIX: &str = "format-";
 pub(crate) const FORMAT: &str = "log-2";
-const OWN_PREFIXES: [&str; 8] =
-    [FORMAT_PREFIX, "catalog-", "journal-", "index-", "packed-", "ballast", "owner-", "lost+found"];
+const OWN_PREFIXES: [&str; 9] =
+    [FORMAT_PREFIX, "catalog-", "journal-", "index-", "packed-", "ballast", "owner-", "revocations", "lost+found"];
 
 /// Holds the lock. It is on the directory itself, so that deleting a file cannot let a second process in.
 pub(crate) struct Directory {

@@ -84,22 +84,32 @@ impl Manager {
     pub(super) fn screen(&mut self, link: Link, key: PublicKey, request: Request) -> Option<Request> {
         let verdict = match &request {
             Request::Heartbeat(report) => {
-                self.examine(report.newest.iter().take(3));
+                self.examine(report.newest.iter().take(4));
                 if let (Some(&Principal::Server(server)), Some(page)) = (self.principals.get(&key), &report.recalled) {
                     self.take_recalled(server, page);
                 }
                 Ok(())
             }
-            _ if !needs_certainty(&request) || signs_nothing(&request) && !self.state.meta.is_recovering => Ok(()),
-            _ if !self.is_sure && !self.state.meta.is_recovering && self.now < self.deaf_until => {
+            _ if self.now < self.deaf_until && self.waits_for_servers(&request) => {
                 self.hold(link, self.deaf_until, Held::Early(key, request));
                 return None;
             }
+            _ if !needs_certainty(&request) || signs_nothing(&request) && !self.state.meta.is_recovering => Ok(()),
             Request::Node(request) => self.check_remembered(&key, request).and_then(|()| self.check_may_sign()),
             _ => self.check_may_sign(),
         };
         let verdict = verdict.and_then(|()| self.check_volume_is_vouched_for(&request));
         verdict.map_err(|refusal| self.responses.push((link, Err(refusal)))).ok().map(|()| request)
+    }
+
+    /// Even a request that needs no server gives them their time, since they may know that its key is revoked.
+    fn waits_for_servers(&self, request: &Request) -> bool {
+        match request {
+            Request::Admin(AdminRequest::Resume { force }) | Request::Once(_, AdminRequest::Resume { force }) => {
+                *force && !self.may_sign()
+            }
+            _ => needs_certainty(request) && !self.is_sure && !self.state.meta.is_recovering,
+        }
     }
 
     /// Whether the server has shown this process that it holds nothing newer.

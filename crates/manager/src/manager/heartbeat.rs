@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use stonework_control::message::{Reply, Response};
-use stonework_control::{Orders, RecordId, Refusal, RefusalKind, Report, ScrubProgress, Usage};
+use stonework_control::{Exhibit, Orders, RecordId, Refusal, RefusalKind, Report, ScrubProgress, Usage};
 use stonework_map::{DiskId, Group, GroupId, ServerId};
 use stonework_protocol::member::{Counters, GroupStatus, Standing};
 
@@ -46,6 +46,8 @@ pub(super) struct Presence {
     pub(super) orders_changed: bool,
     /// The last record that it has shown in a recovery.
     pub(super) recall: RecordId,
+    /// The revision of the newest revocation that it keeps.
+    revoked_through: u64,
     /// The last check that it was told to make.
     pub(super) check: u64,
     /// The check that it was given when it came up. It may have been cut off and missed writes without knowing.
@@ -72,6 +74,7 @@ impl Presence {
             feed: None,
             orders_changed: true,
             recall: RecordId::BEFORE_ALL,
+            revoked_through: 0,
             check: 0,
             check_on_return: 0,
             groups: BTreeMap::new(),
@@ -138,6 +141,7 @@ impl Manager {
         let presence = self.presence(server);
         (presence.usage, presence.counters, presence.scrub) = (report.usage, report.counters, report.scrub);
         presence.reported_at = Some(now);
+        presence.revoked_through = newest_revocation(&report.newest);
         let resumed = presence.feed.as_mut().is_some_and(|feed| feed.resume(report.cursor));
         let earlier_link = presence.link.replace(link);
         presence.orders_changed |= earlier_link != Some(link);
@@ -226,6 +230,7 @@ impl Manager {
 
     pub(super) fn orders(&mut self, server: ServerId, link: Link) -> Response {
         let (mark, recall) = (self.mark(), self.recall(server));
+        let revocations = self.revocations_after(self.servers.get(&server).map_or(0, |it| it.revoked_through));
         let superseded =
             || Refusal::new(RefusalKind::Unavailable, "this server was removed, or has reported on another connection");
         let presence = self.servers.get_mut(&server).filter(|presence| presence.link == Some(link));
@@ -237,6 +242,7 @@ impl Manager {
             cursor,
             groups: Vec::new(),
             volumes: Vec::new(),
+            revocations,
             check: presence.check,
             scrub: (self.state.servers[&server].scrubbed.0 < meta.scrub).then_some(meta.scrub),
             rebuild_bytes_per_second: meta.rebuild_bytes_per_second,
@@ -296,6 +302,11 @@ impl Manager {
     pub(super) fn presence(&mut self, server: ServerId) -> &mut Presence {
         self.servers.get_mut(&server).expect("every registered server has a presence")
     }
+}
+
+fn newest_revocation(exhibits: &[Exhibit]) -> u64 {
+    let revision = |exhibit: &Exhibit| if let Exhibit::Revocation(it) = exhibit { it.claim().revision } else { 0 };
+    exhibits.iter().map(revision).max().unwrap_or(0)
 }
 
 fn check_address(address: &str) -> Result<(), Refusal> {

@@ -9,7 +9,7 @@ use stonework_map::{PublicKey, ServerId};
 
 use super::placement::members;
 use super::{Manager, Principal, names};
-use crate::state::{Intent, RetiredKey};
+use crate::state::Intent;
 
 impl Manager {
     /// Whether the key may do anything.
@@ -66,12 +66,6 @@ impl Manager {
         }
     }
 
-    pub(super) fn retire(&mut self, key: PublicKey, name: &str, server: Option<ServerId>) {
-        self.principals.remove(&key);
-        self.suspects.forget_accuser(&key);
-        self.state.retired_keys.insert(key, RetiredKey { name: name.into(), server });
-    }
-
     /// `who` is a name, or the key of an admin that only the configuration lists.
     pub(super) fn revoke_key(&mut self, admin: PublicKey, who: &str, force: bool) -> Response {
         let key = who.parse::<PublicKey>().ok().filter(|key| self.principals.contains_key(key));
@@ -103,7 +97,7 @@ impl Manager {
     }
 
     /// Replacing it may take hours, or wait for an heir. Until then its seats go to a key that nobody has.
-    fn revoke_server(&mut self, server: ServerId, force: bool) -> Result<(), Refusal> {
+    pub(super) fn revoke_server(&mut self, server: ServerId, force: bool) -> Result<(), Refusal> {
         if self.is_revoked(server) {
             return Ok(());
         }

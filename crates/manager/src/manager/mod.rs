@@ -16,6 +16,7 @@ mod placement;
 mod receipts;
 mod recovery;
 mod reminders;
+mod revocations;
 mod status;
 mod suspects;
 #[cfg(test)]
@@ -107,6 +108,8 @@ pub(crate) struct Manager {
     /// Whether enough servers have reported to show that the state is not an old copy.
     is_sure: bool,
     mark: Option<Signed<Mark>>,
+    /// Whether anyone may still be registered under a key whose revocation was relearned.
+    may_have_outlaws: bool,
 
     held: HashMap<Link, (Instant, Held)>,
     deadlines: BTreeSet<(Instant, Link)>,
@@ -136,9 +139,9 @@ impl Manager {
     ) -> Self {
         let servers = state.servers.iter().map(|(&id, server)| (server.key, Principal::Server(id)));
         let nodes = state.nodes.iter().map(|(name, node)| (node.key, Principal::of_node(name, node.role)));
-        let admins = admins.iter().filter(|key| !state.retired_keys.contains_key(key));
+        let everyone = admins.iter().map(|&key| (key, Principal::Admin)).chain(servers).chain(nodes);
         let mut manager = Self {
-            principals: admins.map(|&key| (key, Principal::Admin)).chain(servers).chain(nodes).collect(),
+            principals: everyone.filter(|(key, _)| !state.retired_keys.contains_key(key)).collect(),
             volume_names: BTreeMap::new(),
             tenants: state.groups.keys().map(|&id| (id, Tenants::default())).collect(),
             volume_attachments: BTreeMap::new(),
@@ -151,6 +154,7 @@ impl Manager {
             last_feed: seed >> 1,
             is_sure: state.groups.is_empty(),
             mark: None,
+            may_have_outlaws: true,
             held: HashMap::new(),
             deadlines: BTreeSet::new(),
             responses: Vec::new(),
@@ -242,6 +246,7 @@ impl Manager {
             self.tick_at = now + TICK;
             self.notice_silence();
             self.forget_absent_visitors();
+            self.expel_outlaws();
             self.loads.advance(now);
             self.plan_at = Some(now);
         }

@@ -36,6 +36,9 @@ impl Manager {
             Exhibit::Volume(volume) if self.is_newer_volume(volume.claim()) => {
                 self.believe(volume, volume.claim().revision).then(|| self.adopt_volume(volume.clone())).is_some()
             }
+            Exhibit::Revocation(it) if !self.state.revocations.contains_key(&it.claim().revision) => {
+                self.believe(it, it.claim().revision).then(|| self.adopt_revocation(it)).is_some()
+            }
             _ => true,
         })
     }
@@ -207,6 +210,7 @@ impl Manager {
         tracing::warn!(force, "the manager resumes");
         self.state.meta.is_recovering = false;
         self.become_sure();
+        self.expel_outlaws();
         Ok(Reply::Recovered(self.recovered()))
     }
 

@@ -163,3 +163,22 @@ fn a_restore_overwrites_nothing_and_refuses_a_damaged_back_up() {
     std::fs::write(cluster.path("backup"), bytes).unwrap();
     manager(&cluster, "restore").fails_with("is damaged");
 }
+
+#[test]
+fn keys_that_were_revoked_after_the_back_up_stay_revoked_though_every_server_has_restarted() {
+    let cluster = TestCluster::up(FLAGS);
+    let stolen = cluster.add_client("stolen").unwrap();
+    cluster.command("volume create v --size 4M").succeeds();
+    cluster.command("volume attach v --node stolen").succeeds();
+    manager(&cluster, "backup").succeeds();
+    cluster.command("revoke stolen").succeeds();
+    cluster.wait_ok();
+
+    cluster.down().unwrap();
+    lose_the_manager(&cluster);
+    manager(&cluster, "restore").succeeds();
+    cluster.start(&["manager", "server-0", "server-1", "server-2", "server-3", "server-4", "server-5"]).unwrap();
+    cluster.command("manager resume").succeeds();
+    assert_eq!(stolen.client().unwrap().open("v").unwrap_err().refusal(), Some(RefusalKind::Unauthorised));
+    assert!(show(&cluster, "v").attachments.is_empty());
+}

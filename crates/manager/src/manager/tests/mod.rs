@@ -5,5 +5,6 @@ mod membership;
 mod overview;
 mod placement;
 mod recovery;
+mod revocations;
 mod status;
 mod world;

@@ -8,12 +8,12 @@ use stonework_map::{Access, Group, NodeKey, ServerId, Signed, Volume};
 
 use super::world::{GIB, GRACE, SECOND, World, key, manager_key};
 
-fn resume(world: &mut World, force: bool) -> Response {
+pub fn resume(world: &mut World, force: bool) -> Response {
     world.run(5 * SECOND);
     world.admin(AdminRequest::Resume { force })
 }
 
-fn open(world: &mut World, node: &str) -> Result<SignedOpened, RefusalKind> {
+pub fn open(world: &mut World, node: &str) -> Result<SignedOpened, RefusalKind> {
     match world.node(node, NodeRequest::Open { volume: "v".into() }) {
         Ok(Reply::Opened(opened)) => Ok(*opened),
         other => Err(other.unwrap_err().kind),
@@ -26,7 +26,7 @@ fn remind(world: &mut World, node: &str, opened: &SignedOpened) -> Response {
     world.node(node, NodeRequest::Remind(Box::new(reminder)))
 }
 
-fn change_key(world: &mut World, name: &str, new: &str) -> Response {
+pub fn change_key(world: &mut World, name: &str, new: &str) -> Response {
     let (name, secret) = (name.to_owned(), TokenSecret([1; 16]));
     let token = Invitation { name: name.clone(), purpose: Purpose::NewKey, hash: secret.hash(), lifetime_seconds: 60 };
     world.admin(AdminRequest::Invite(token)).unwrap();
@@ -38,12 +38,12 @@ fn grow(world: &mut World) {
     world.run(3 * SECOND);
 }
 
-fn pause_servers(world: &mut World, paused: bool) {
+pub fn pause_servers(world: &mut World, paused: bool) {
     world.servers.iter_mut().for_each(|server| server.paused = paused);
 }
 
 /// Plays `since`, and then recovers from a copy that was made before it.
-fn forget<T>(world: &mut World, since: impl FnOnce(&mut World) -> T) -> T {
+pub fn forget<T>(world: &mut World, since: impl FnOnce(&mut World) -> T) -> T {
     let copy = world.copy_rows();
     let outcome = since(world);
     world.run(3 * SECOND);
@@ -54,12 +54,12 @@ fn forget<T>(world: &mut World, since: impl FnOnce(&mut World) -> T) -> T {
     outcome
 }
 
-fn is_fenced(world: &World, opened: &SignedOpened) -> bool {
+pub fn is_fenced(world: &World, opened: &SignedOpened) -> bool {
     let grant = opened.grant.claim();
     world.volume().fence(grant.access) > grant.generation
 }
 
-fn is_recovering(world: &World) -> bool {
+pub fn is_recovering(world: &World) -> bool {
     world.manager.state.meta.is_recovering
 }
 

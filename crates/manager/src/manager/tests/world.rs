@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request, Response};
 use stonework_control::{
-    Cursor, Exhibit, Orders, Recalled, Report, Role, ScrubProgress, ServerView, Status, Usage, VolumeSpec,
+    Cursor, Exhibit, Orders, Recalled, Report, Revocations, Role, ScrubProgress, ServerView, Status, Usage, VolumeSpec,
 };
 use stonework_map::{
     Access, DiskId, Epoch, Group, GroupId, NodeKey, PublicKey, Record, ServerId, Signed, Volume, VolumeId,
@@ -50,6 +50,7 @@ pub struct Server {
     pub orders: Orders,
     signed_groups: BTreeMap<GroupId, Signed<Group>>,
     signed_volumes: BTreeMap<VolumeId, Signed<Volume>>,
+    revocations: Revocations,
     pub records_received: usize,
     link: Option<Link>,
     waiting: bool,
@@ -65,7 +66,7 @@ impl Server {
             GroupStatus { group: group.id, epoch: group.epoch, standing, checked, progress_permille: 500 }
         });
         let number = self.orders.scrub.unwrap_or(0);
-        Report {
+        let mut report = Report {
             cursor: self.orders.cursor,
             address: format!("host-{id}:{}", self.port),
             disk: DiskId(id.0.into()),
@@ -77,7 +78,9 @@ impl Server {
             recalled: (self.orders.recall)
                 .map(|after| Recalled::page(after, self.signed_groups.values(), self.signed_volumes.values())),
             ..Report::default()
-        }
+        };
+        self.revocations.show_in(&mut report);
+        report
     }
 
     fn newest(&self, id: ServerId) -> Vec<Exhibit> {
@@ -92,6 +95,7 @@ impl Server {
 
     fn obey(&mut self, mut orders: Orders, now: Instant) {
         self.records_received += orders.groups.len() + orders.volumes.len();
+        orders.revocations.drain(..).for_each(|it| self.revocations.insert(it.verified_before().unwrap()));
         orders.mark = orders.mark.or(self.orders.mark.take());
         orders
             .groups
