@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::net::TcpStream;
@@ -12,9 +12,11 @@ use crate::handshake::Handshake;
 use crate::inlet::{self, Inlet, Scratch};
 use crate::outbox::Outbox;
 use crate::record::{Sealer, Session};
-use crate::{Error, LinkId, Options};
+use crate::{Error, LinkId, Options, socket};
 
 const HANDSHAKE_READ_BYTES: usize = 4 << 10;
+/// The kernel's shortest delay of an acknowledgement.
+const PAUSE: Duration = Duration::from_millis(40);
 
 enum Phase {
     Shaking(Box<Handshake>),
@@ -40,6 +42,7 @@ pub(crate) struct Link {
     pub(crate) paused: bool,
     pub(crate) made_at: Instant,
     pub(crate) used_at: Instant,
+    written_at: Instant,
     pub(crate) outbox: Outbox,
     phase: Phase,
     /// Bytes that the handshake has read, but not used.
@@ -68,6 +71,7 @@ impl Link {
             paused: false,
             made_at: now,
             used_at: now,
+            written_at: now,
             outbox: Outbox::default(),
             phase: Phase::Shaking(Box::new(handshake)),
             unopened: Vec::new(),
@@ -155,6 +159,10 @@ impl Link {
     pub(crate) fn flush(&mut self, scratch: &mut Scratch, now: Instant) -> Result<(), Error> {
         self.in_dirty = false;
         let Some((stream, _)) = &self.socket else { return Ok(()) };
+        let pause = now.saturating_duration_since(std::mem::replace(&mut self.written_at, now));
+        if pause >= PAUSE && !self.accepted {
+            socket::delay_acknowledgements(&**stream);
+        }
         let sealer = if let Phase::Up(_, sealer) = &mut self.phase { Some(&mut **sealer) } else { None };
         self.writable = self.outbox.flush(&mut &**stream, sealer, &mut scratch.0, now)?;
         Ok(())

@@ -51,6 +51,12 @@ pub(crate) fn tune(stream: &impl AsFd, probe_after: Duration, dead_timeout: Dura
     socket.set_tcp_user_timeout(Some(dead_timeout))
 }
 
+/// The answer to what is about to be written is likely to be followed by another request, which can acknowledge it. The
+/// kernel finds that out by itself on a busy link, but forgets it in a pause, and then spends a packet on it.
+pub(crate) fn delay_acknowledgements(stream: &impl AsFd) {
+    let _ = SockRef::from(stream).set_tcp_quickack(false);
+}
+
 /// TCP doubles its pause after each loss, so a link would stay silent for up to as long again as a partition lasted.
 /// An older kernel refuses the option, and there only the dead timeout bounds the silence.
 fn cap_retransmission_timeout(stream: &impl AsFd) {
