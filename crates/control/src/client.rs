@@ -271,6 +271,11 @@ impl ManagerClient {
         reply!(self.admin(AdminRequest::CreateVolume(spec)), Volume)
     }
 
+    /// The same, in the groups of the volumes that are attached to `node`, as far as the servers' fill allows.
+    pub fn create_volume_near(&mut self, spec: VolumeSpec, node: &str) -> Result<VolumeView, Error> {
+        reply!(self.admin(AdminRequest::CreateVolumeNear { spec, node: node.into() }), Volume)
+    }
+
     /// Every volume, by name.
     pub fn list_volumes(&mut self) -> Result<Vec<VolumeView>, Error> {
         all_pages(|last: Option<&VolumeView>| {

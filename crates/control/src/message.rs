@@ -93,6 +93,7 @@ pub enum AdminRequest {
     Overview,
     Resume { force: bool },
     Rename { old: String, new: String, domain: Option<String> },
+    CreateVolumeNear { spec: VolumeSpec, node: String },
 }
 
 /// What the manager answers, if it does not refuse.

@@ -36,6 +36,9 @@ enum Command {
         /// From 4K to 64K. Larger blocks take less space, and make small writes dearer
         #[arg(long, value_name = "SIZE", default_value = "4K")]
         block_size: Size,
+        /// The gateway or library client that is to use it. In a fleet it then shares the servers of that node's volumes
+        #[arg(long, value_name = "NODE")]
+        near: Option<String>,
         #[command(flatten)]
         limits: limits::Arguments,
     },
@@ -120,9 +123,13 @@ enum Mode {
 pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
     let mut manager = admin.connect()?;
     match command {
-        Command::Create { name, size, code, block_size, limits } => {
+        Command::Create { name, size, code, block_size, near, limits } => {
             let block_bytes = block_size.0.try_into().ok().context("a block size is 4K, 8K, 16K, 32K or 64K")?;
-            let volume = manager.create_volume(VolumeSpec { name, size_bytes: size.0, block_bytes, code })?;
+            let spec = VolumeSpec { name, size_bytes: size.0, block_bytes, code };
+            let volume = match near {
+                Some(node) => manager.create_volume_near(spec, &node)?,
+                None => manager.create_volume(spec)?,
+            };
             let volume = limits.apply(&mut manager, volume)?;
             admin.print(&volume, |volume| say!("created {}: {}", volume.name, shape(volume)))
         }

@@ -157,13 +157,15 @@ impl Manager {
         let free = census.open.iter().filter(|server| census.arriving[server] < self.settings.moves_per_server);
         let Some(fewest) = free.map(|server| seats[server]).min() else { return false };
         let mut donors: Vec<_> = seats.iter().filter(|&(_, &count)| count >= fewest + 2).map(|(&id, _)| id).collect();
-        // The donor and the heir both end a seat short, so the fullest gives, and gives its heaviest group.
+        // The donor and the heir both end a seat short, so the fullest gives. It gives its most ordinary group, since an
+        // heir of many donors' heaviest would end far above the mean.
         let bytes = |server| self.state.seats_of(server).map(|group| self.tenants[&group.id].bytes).sum::<u128>();
         donors.sort_by_cached_key(|&server| Reverse((seats[&server], bytes(server))));
         donors.into_iter().any(|donor| {
             let groups = self.state.seats_of(donor).filter(|group| group.code == code).map(|group| group.id);
             let mut groups: Vec<_> = groups.collect();
-            groups.sort_by_key(|group| Reverse(self.tenants[group].bytes));
+            let mean = groups.iter().map(|group| self.tenants[group].bytes).sum::<u128>() / groups.len().max(1) as u128;
+            groups.sort_by_key(|group| self.tenants[group].bytes.abs_diff(mean));
             groups.into_iter().any(|group| self.try_move(group, donor, Cause::Rebalance, census).is_ok())
         })
     }

@@ -292,7 +292,8 @@ impl Manager {
 
     fn obey(&mut self, admin: PublicKey, request: AdminRequest) -> Response {
         match request {
-            AdminRequest::CreateVolume(spec) => self.create_volume(spec),
+            AdminRequest::CreateVolume(spec) => self.create_volume(spec, None),
+            AdminRequest::CreateVolumeNear { spec, node } => self.create_volume(spec, Some(&node)),
             AdminRequest::ListVolumes { after } => Ok(self.list_volumes(after)),
             AdminRequest::ShowVolume { name } => Ok(Reply::Volume(self.volume_view(self.find_volume(&name)?))),
             AdminRequest::ResizeVolume { name, size_bytes } => self.resize_volume(&name, size_bytes),
@@ -341,7 +342,8 @@ impl Manager {
 
     fn is_early(&self, request: &Request) -> bool {
         let (Request::Admin(request) | Request::Once(_, request)) = request else { return false };
-        matches!(request, AdminRequest::CreateVolume(_) | AdminRequest::Status { .. }) && self.expects_servers()
+        let places = matches!(request, AdminRequest::CreateVolume(_) | AdminRequest::CreateVolumeNear { .. });
+        (places || matches!(request, AdminRequest::Status { .. })) && self.expects_servers()
     }
 
     /// Whether a server that has been up before may only be on its way back to a manager that has just started.

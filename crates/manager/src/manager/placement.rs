@@ -4,6 +4,7 @@
 //! each server's groups and peers stay bounded however large the fleet is. Nothing here depends on the usage that
 //! servers report, so a liar cannot draw data to itself.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::RangeInclusive;
@@ -16,9 +17,10 @@ use super::recovery::UNNAMED;
 use super::{Manager, Tenants, names};
 use crate::state::{Fence, GroupEntry, Intent, next};
 
-/// No group is founded on a server that has this many seats under one code. So many newcomers share the rebuilding of a
-/// dead server, and one seat more or less is under a tenth of a server's fill.
+/// No group is founded on a server that has this many seats under one code. One more or less is under a tenth of its fill.
 pub(super) const SEATS_PER_SERVER: usize = 12;
+/// The same in a fleet. Each of a dead server's seats has an heir of its own, and it takes so many to rebuild in an hour.
+pub(super) const FLEET_SEATS_PER_SERVER: usize = 24;
 
 /// The lengths of a volume's list of groups. The shortest is for small volumes, which may yet grow.
 const MIN_GROUPS: usize = 4;
@@ -31,6 +33,10 @@ const FLEET_GROUPS: RangeInclusive<u64> = 2..=64;
 const FLEET_GROUP_BYTES: u64 = 128 << 30;
 /// Up to this many servers, a host would have links to nearly all of them anyway.
 const SMALL_CLUSTER: usize = 32;
+/// A volume is cut finer while it would put more than one part in this many of a server's fill in a group.
+const FINEST_PARTS: u128 = 48;
+/// A volume goes where its host's others are only while the servers' fills are within this many percent of the mean.
+const LEEWAY_PERCENT: u128 = 7;
 
 /// A server's seats under one code.
 #[derive(Clone, Copy, Default)]
@@ -51,35 +57,74 @@ pub(super) fn lot(group: GroupId, server: ServerId) -> u64 {
     hasher.finish()
 }
 
+/// What the servers hold and what the volume has of them so far, by their numbers.
+struct Shares {
+    fills: Vec<u128>,
+    uses: Vec<usize>,
+    mean_bytes: u128,
+}
+
 impl Manager {
-    /// The list of groups for a new volume, founding some if the pool has room.
-    pub(super) fn place_volume(&mut self, code: Code, size_bytes: u64) -> Result<Vec<GroupId>, Refusal> {
-        let mut seats = self.count_seats(code);
-        let mut chosen = Vec::new();
-        let mut uses = vec![0; self.state.meta.last_server as usize + 1];
-        for _ in 0..self.list_length(code, size_bytes) {
-            let founded = self.found_group(code, &mut seats);
-            let Some(group) = founded.or_else(|| self.lightest_group(code, &chosen, &uses)) else { break };
-            members(self.state.group(group)).for_each(|server| uses[server.0 as usize] += 1);
+    /// The groups of the volumes that are attached to a node, those with most of them first.
+    pub(super) fn groups_used_by(&self, node: &str) -> Result<Vec<GroupId>, Refusal> {
+        let attachments = &self.watchers.get(node).ok_or_else(|| names::not_found("node", node))?.attachments;
+        let volumes = attachments.iter().map(|id| self.state.volume(self.state.attachments[id].volume));
+        let mut counts = BTreeMap::<GroupId, usize>::new();
+        volumes.flat_map(|volume| &volume.groups).for_each(|&group| *counts.entry(group).or_default() += 1);
+        let mut groups: Vec<_> = counts.keys().copied().collect();
+        groups.sort_by_key(|group| Reverse(counts[group]));
+        Ok(groups)
+    }
+
+    /// The list of groups for a new volume, founding some if the pool has room. In a fleet those of its `home` go first,
+    /// since a host with few links puts more messages in each packet.
+    pub(super) fn place_volume(
+        &mut self,
+        code: Code,
+        size_bytes: u64,
+        home: Option<Vec<GroupId>>,
+    ) -> Result<Vec<GroupId>, Refusal> {
+        let servers = self.state.servers.values().filter(|server| server.intent == Intent::Keep).count().max(1);
+        let (home, most_seats) =
+            if servers > SMALL_CLUSTER { (home, FLEET_SEATS_PER_SERVER) } else { (None, SEATS_PER_SERVER) };
+        let (mut seats, mut shares, mut chosen) = (None, self.count_shares(servers), Vec::new());
+        for _ in 0..list_length(code, size_bytes, servers, home.is_none().then_some(shares.mean_bytes)) {
+            let near = home.as_ref().and_then(|home| self.group_near(home, code, &chosen, &shares));
+            let group = near
+                .or_else(|| {
+                    let seats = seats.get_or_insert_with(|| self.count_seats(code));
+                    self.found_group(code, seats, most_seats)
+                })
+                .or_else(|| self.lightest_group(code, &chosen, &shares));
+            let Some(group) = group else { break };
+            members(self.state.group(group)).for_each(|server| shares.uses[server.0 as usize] += 1);
             chosen.push(group);
         }
         if chosen.is_empty() { Err(self.no_place(code)) } else { Ok(chosen) }
     }
 
-    /// In a small cluster, a length that gives every server the same number of the volume's seats.
-    fn list_length(&self, code: Code, size_bytes: u64) -> usize {
-        let servers = self.state.servers.values().filter(|server| server.intent == Intent::Keep).count().max(1);
-        if servers > SMALL_CLUSTER {
-            // While there are few volumes, each is a large part of a group, and is cut finer so that servers fill alike.
-            let placed_bytes = self.tenants.values().map(|tenants| tenants.bytes).sum::<u128>();
-            let group_bytes = placed_bytes * code.width() as u128 / (servers * SEATS_PER_SERVER) as u128;
-            let fine = u128::from(size_bytes).div_ceil(group_bytes / 4 + 1).min(USUAL_GROUPS as u128) as u64;
-            let length = size_bytes.div_ceil(FLEET_GROUP_BYTES).max(fine).min(size_bytes.div_ceil(EXTENT_BYTES));
-            return length.clamp(*FLEET_GROUPS.start(), *FLEET_GROUPS.end()) as usize;
+    /// The first of a host's groups that has room, unless a server has fallen behind and needs the volume more.
+    fn group_near(&self, home: &[GroupId], code: Code, chosen: &[GroupId], shares: &Shares) -> Option<GroupId> {
+        let (mean_bytes, leeway_bytes) = (shares.mean_bytes, shares.mean_bytes * LEEWAY_PERCENT / 100);
+        let has_room = |group: &&Group| {
+            group.code == code
+                && !chosen.contains(&group.id)
+                && shares.fills_of(group).all(|fill| fill <= mean_bytes + leeway_bytes)
+                && self.can_write(group)
+        };
+        let at_home = home.iter().map(|&id| self.state.group(id)).find(has_room)?;
+        let is_behind = |server: &&ServerId| shares.fills[server.0 as usize] < mean_bytes - leeway_bytes;
+        let behind = self.servers.keys().filter(is_behind).filter(|server| shares.uses[server.0 as usize] == 0);
+        let needy = behind.flat_map(|&server| self.state.seats_of(server)).filter(has_room);
+        Some(needy.min_by_key(|group| shares.fills_of(group).sum::<u128>()).unwrap_or(at_home).id)
+    }
+
+    fn count_shares(&self, servers: usize) -> Shares {
+        let mut fills = vec![0; self.state.meta.last_server as usize + 1];
+        for (group, tenants) in self.state.all_groups().zip(self.tenants.values()) {
+            members(group).for_each(|server| fills[server.0 as usize] += tenants.bytes);
         }
-        let even = (USUAL_GROUPS..=MAX_GROUPS).find(|length| (length * code.width()).is_multiple_of(servers));
-        let extents = size_bytes.div_ceil(EXTENT_BYTES).clamp(MIN_GROUPS as u64, MAX_GROUPS as u64) as usize;
-        even.unwrap_or(USUAL_GROUPS).min(extents)
+        Shares { uses: vec![0; fills.len()], mean_bytes: fills.iter().sum::<u128>() / servers as u128, fills }
     }
 
     /// Every registered server's seats under `code`.
@@ -98,9 +143,9 @@ impl Manager {
         presence.is_up() && !presence.usage.full && entry.intent == Intent::Keep && !entry.domain.starts_with(UNNAMED)
     }
 
-    fn found_group(&mut self, code: Code, seats: &mut BTreeMap<ServerId, Seats>) -> Option<GroupId> {
+    fn found_group(&mut self, code: Code, seats: &mut BTreeMap<ServerId, Seats>, most: usize) -> Option<GroupId> {
         let id = GroupId(self.state.meta.last_group + 1);
-        let spare = seats.iter().filter(|&(&server, seats)| seats.all < SEATS_PER_SERVER && self.is_open(server));
+        let spare = seats.iter().filter(|&(&server, seats)| seats.all < most && self.is_open(server));
         let mut founders: Vec<_> = spare.map(|(&server, _)| server).collect();
         founders.sort_by_cached_key(|&server| (seats[&server].all, lot(id, server)));
         let mut domains = BTreeSet::new();
@@ -142,20 +187,15 @@ impl Manager {
     }
 
     /// Of the groups that can take writes, the one whose members the volume uses least so far, and then hold least.
-    fn lightest_group(&self, code: Code, chosen: &[GroupId], uses: &[usize]) -> Option<GroupId> {
+    fn lightest_group(&self, code: Code, chosen: &[GroupId], shares: &Shares) -> Option<GroupId> {
         let pool = self.state.all_groups().zip(self.tenants.values());
-        let mut fills = vec![0; uses.len()];
-        pool.clone().for_each(|(group, tenants)| members(group).for_each(|it| fills[it.0 as usize] += tenants.bytes));
         let pool = pool.filter(|(group, _)| group.code == code && !chosen.contains(&group.id));
-        let overlap = |group: &Group| members(group).map(|server| uses[server.0 as usize]).sum::<usize>();
+        let overlap = |group: &Group| members(group).map(|server| shares.uses[server.0 as usize]).sum::<usize>();
         // Its own bytes count more than its members' others, so that groups stay alike, and so the work of a move.
-        let burden = |group: &Group, bytes: u128| members(group).map(|it| fills[it.0 as usize] + bytes).sum::<u128>();
+        let burden = |group: &Group, bytes: u128| shares.fills_of(group).map(|fill| fill + bytes).sum::<u128>();
         let rank = |(group, tenants): (&Group, &Tenants)| (overlap(group), burden(group, tenants.bytes), group.id);
         let mut ranked: Vec<_> = pool.map(rank).collect();
-        let can_write = |id: GroupId| {
-            let able = members(self.state.group(id)).map(|server| &self.servers[&server]);
-            able.filter(|presence| presence.is_up() && !presence.usage.full).count() >= code.data() + code.faults()
-        };
+        let can_write = |id: GroupId| self.can_write(self.state.group(id));
         let best = ranked.iter().min()?.2;
         if can_write(best) {
             return Some(best);
@@ -163,6 +203,11 @@ impl Manager {
         ranked.sort_unstable();
         // A volume's list never changes, so a passing outage must not cut it short.
         ranked.iter().map(|&(_, _, id)| id).find(|&id| can_write(id)).or(Some(best))
+    }
+
+    fn can_write(&self, group: &Group) -> bool {
+        let able = members(group).map(|server| &self.servers[&server]).filter(|it| it.is_up() && !it.usage.full);
+        able.count() >= group.code.data() + group.code.faults()
     }
 
     fn no_place(&self, code: Code) -> Refusal {
@@ -179,6 +224,27 @@ impl Manager {
         let hint = if registered >= smallest.width() { format!("{add}, or use --code {smallest}") } else { add };
         Refusal::new(RefusalKind::NoPlace, format!("{needs}, and this cluster has {registered}")).hint(hint)
     }
+}
+
+impl Shares {
+    fn fills_of<'a>(&'a self, group: &'a Group) -> impl Iterator<Item = u128> + 'a {
+        members(group).map(|server| self.fills[server.0 as usize])
+    }
+}
+
+/// In a small cluster, a length that gives every server the same number of the volume's seats. In a fleet, `mean_bytes` is
+/// the servers' mean fill, unless the volume is to have as few groups as may be.
+fn list_length(code: Code, size_bytes: u64, servers: usize, mean_bytes: Option<u128>) -> usize {
+    if servers > SMALL_CLUSTER {
+        // While there are few volumes, each is a large part of a server, and is cut finer so that servers fill alike.
+        let parts = |mean_bytes: u128| u128::from(size_bytes).div_ceil(mean_bytes / FINEST_PARTS + 1);
+        let fine = mean_bytes.map_or(0, parts).min(USUAL_GROUPS as u128) as u64;
+        let length = size_bytes.div_ceil(FLEET_GROUP_BYTES).max(fine).min(size_bytes.div_ceil(EXTENT_BYTES));
+        return length.clamp(*FLEET_GROUPS.start(), *FLEET_GROUPS.end()) as usize;
+    }
+    let even = (USUAL_GROUPS..=MAX_GROUPS).find(|length| (length * code.width()).is_multiple_of(servers));
+    let extents = size_bytes.div_ceil(EXTENT_BYTES).clamp(MIN_GROUPS as u64, MAX_GROUPS as u64) as usize;
+    even.unwrap_or(USUAL_GROUPS).min(extents)
 }
 
 fn count_seat(seats: &mut BTreeMap<ServerId, Seats>, seat: &Seat, code: Code) {

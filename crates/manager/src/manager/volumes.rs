@@ -12,7 +12,7 @@ use crate::state::{Fence, VolumeEntry, next};
 const PAGE_ROWS: usize = 1024;
 
 impl Manager {
-    pub(super) fn create_volume(&mut self, spec: VolumeSpec) -> Response {
+    pub(super) fn create_volume(&mut self, spec: VolumeSpec, near: Option<&str>) -> Response {
         let VolumeSpec { name, size_bytes, block_bytes, code } = spec;
         names::check("volume", &name)?;
         if !block_bytes.is_power_of_two() || !(4096..=65536).contains(&block_bytes) {
@@ -24,7 +24,8 @@ impl Manager {
             let message = format!("a volume named {name} already exists");
             return Err(Refusal::new(RefusalKind::Exists, message).hint("choose another name, or delete that volume"));
         }
-        let groups = self.place_volume(code, size_bytes)?;
+        let home = near.map(|node| self.groups_used_by(node)).transpose()?;
+        let groups = self.place_volume(code, size_bytes, home)?;
         let id = VolumeId(next(&mut self.state.meta.last_volume));
         let first = Generation(1);
         let volume = Volume {

@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stonework_map::{Group, ServerId};
+use stonework_control::message::AdminRequest;
+use stonework_control::{RefusalKind, Role, VolumeSpec};
+use stonework_map::{Access, Code, Group, GroupId, ServerId};
 
-use super::world::{GIB, SECOND, World};
-use crate::manager::placement::{SEATS_PER_SERVER, members};
+use super::world::{GIB, SECOND, World, key};
+use crate::manager::placement::{FLEET_SEATS_PER_SERVER, SEATS_PER_SERVER, lot, members};
 
 /// The least and the most, as shares of the mean.
 fn spread(values: impl Iterator<Item = u128>) -> (f64, f64) {
@@ -62,15 +64,15 @@ fn a_fleet_fills_evenly_with_few_peers_and_one_percent_more_servers_move_one_per
     for (server, group) in world.manager.state.all_groups().flat_map(|it| -> Vec<(_, Vec<_>)> { pairs(it) }) {
         peers.entry(server).or_default().extend(group);
     }
-    assert!(peers.values().all(|peers| peers.len() <= 1 + 5 * SEATS_PER_SERVER));
+    assert!(peers.values().all(|peers| peers.len() <= 1 + 5 * FLEET_SEATS_PER_SERVER));
 
     world.run(3 * SECOND);
     let seats = world.seats().iter().sum::<u32>() as usize;
     (0..6).for_each(|rack| world.add_server(&format!("rack-{rack}")));
-    world.run(20 * SECOND);
+    world.run(40 * SECOND);
     let (least, most) = fill(&world);
     println!("{} of {seats} seats moved; fill: {least:.3} to {most:.3} of the mean", world.moves);
-    assert!(world.seats().iter().all(|&seats| seats + 1 >= SEATS_PER_SERVER as u32));
+    assert!(world.seats().iter().all(|&seats| seats + 1 >= FLEET_SEATS_PER_SERVER as u32));
     assert!(world.moves <= seats / 100);
     let manager = &world.manager;
     let bytes = |group: &Group| manager.tenants[&group.id].bytes;
@@ -96,4 +98,51 @@ fn in_a_fleet_a_volume_has_the_groups_that_its_size_calls_for_and_only_their_mem
         world.create("large", "4+2", 4096 * GIB).unwrap();
         assert_eq!(world.manager.state.volume(world.manager.volume_names["large"]).groups.len(), 32);
     }
+}
+
+/// Each host gets its next volume only when all have had as many, which gives placement the least to go by.
+fn fleet_of_hosts(servers: usize) -> (World, Vec<String>) {
+    let (mut world, hosts) = (World::in_racks(servers, 30), servers * 100 / 12);
+    let names: Vec<_> = (0..hosts).map(|host| format!("host-{host}")).collect();
+    for name in &names {
+        world.admin(AdminRequest::AddNode { name: name.clone(), key: key(name), role: Role::Client }).unwrap();
+    }
+    for index in 0..8 * hosts {
+        let (name, node) = (format!("v{index}"), names[index % hosts].clone());
+        let size_bytes = (10 << (lot(GroupId(index as u32), ServerId(0)) % 5)) * GIB;
+        let spec = VolumeSpec { name: name.clone(), size_bytes, block_bytes: 4096, code: Code::default() };
+        world.admin(AdminRequest::CreateVolumeNear { spec, node: node.clone() }).unwrap();
+        world.admin(AdminRequest::Attach { volume: name, node, access: Access::Exclusive, force: false }).unwrap();
+    }
+    (world, names)
+}
+
+#[test]
+fn volumes_made_near_their_hosts_leave_each_host_few_links_and_the_servers_evenly_filled() {
+    let (mut world, hosts) = fleet_of_hosts(150);
+    let manager = &world.manager;
+    let groups = |host: &String| manager.groups_used_by(host).unwrap().into_iter().map(|id| manager.state.group(id));
+    let links: usize = hosts.iter().map(|host| groups(host).flat_map(members).collect::<BTreeSet<_>>().len()).sum();
+    let (least, most) = fill(&world);
+    println!("{:.1} links for a host; fill: {least:.3} to {most:.3} of the mean", links as f64 / hosts.len() as f64);
+    assert!(links < 18 * hosts.len());
+    assert!(least > 0.9 && most < 1.1);
+
+    let spec = VolumeSpec { name: "v".into(), size_bytes: GIB, block_bytes: 4096, code: Code::default() };
+    let refusal = world.admin(AdminRequest::CreateVolumeNear { spec, node: "nobody".into() }).unwrap_err();
+    assert_eq!(refusal.kind, RefusalKind::NotFound);
+}
+
+#[test]
+fn in_a_fleet_each_seat_of_a_lost_server_has_an_heir_of_its_own() {
+    let (mut world, _) = fleet_of_hosts(60);
+    world.run(5 * SECOND);
+    let (before, lost) = (world.seats(), 7);
+    assert!(before[lost] + 1 >= FLEET_SEATS_PER_SERVER as u32);
+    world.kill(lost);
+    world.remove(lost, true).unwrap();
+    world.run(30 * SECOND);
+    let survivors = before[..lost].iter().chain(&before[lost + 1..]);
+    let heirs = survivors.zip(world.seats()).filter(|&(&before, after)| after > before).count();
+    assert_eq!(heirs, before[lost] as usize);
 }
