@@ -63,7 +63,7 @@ fn a_fleet_answers_rightly_through_a_stall_an_outage_and_a_lost_machine() {
 
 #[test]
 fn attaches_and_placement_are_measured() {
-    let fleet = Fleet::up("--servers 12 --clients 4");
+    let fleet = Fleet::up("--servers 12 --clients 4 --near 50");
     assert!(fleet.passes("attach --plan plan.toml --count 8").contains(r#""attaches":8"#));
     let pools: Value = serde_json::from_str(&fleet.passes("placement --plan plan.toml --codes 4+2")).unwrap();
     assert_eq!(pools[0]["groups"], 24);

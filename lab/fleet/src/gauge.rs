@@ -21,6 +21,8 @@ pub(crate) struct Reading {
     pub most_descriptors: u64,
     /// Of all of them.
     pub descriptors: u64,
+    /// The TCP segments that the machine sent.
+    pub packets: u64,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -35,6 +37,7 @@ pub(crate) struct Readings {
 pub(crate) struct Gauge {
     /// Idle, and all.
     machine_ticks: (u64, u64),
+    packets: u64,
     process_ticks: BTreeMap<u32, u64>,
 }
 
@@ -45,6 +48,13 @@ fn numbers(text: &str) -> Vec<u64> {
 fn machine_ticks() -> Option<(u64, u64)> {
     let fields = numbers(fs::read_to_string("/proc/stat").ok()?.lines().next()?);
     Some((fields.get(4)? + fields.get(5)?, fields.iter().take(9).sum()))
+}
+
+fn packets_sent() -> Option<u64> {
+    let text = fs::read_to_string("/proc/net/snmp").ok()?;
+    let mut lines = text.lines().filter(|line| line.starts_with("Tcp:"));
+    let column = lines.next()?.split_whitespace().position(|name| name == "OutSegs")?;
+    numbers(lines.next()?).get(column).copied()
 }
 
 /// Its time on the CPU, its resident bytes and its descriptors.
@@ -61,7 +71,7 @@ fn process_figures(pid: u32) -> Option<(u64, u64, u64)> {
 
 impl Gauge {
     pub fn new(pids: &[u32]) -> Self {
-        let mut gauge = Self { machine_ticks: (0, 0), process_ticks: BTreeMap::new() };
+        let mut gauge = Self { machine_ticks: (0, 0), packets: 0, process_ticks: BTreeMap::new() };
         gauge.read(pids);
         gauge
     }
@@ -71,7 +81,9 @@ impl Gauge {
         let (idle, all) = machine_ticks().unwrap_or_default();
         let (idle_before, all_before) = std::mem::replace(&mut self.machine_ticks, (idle, all));
         let busy = 1.0 - idle.saturating_sub(idle_before) as f64 / all.saturating_sub(all_before).max(1) as f64;
-        let mut reading = Reading { busy, ..Reading::default() };
+        let sent = packets_sent().unwrap_or_default();
+        let packets = sent.saturating_sub(std::mem::replace(&mut self.packets, sent));
+        let mut reading = Reading { busy, packets, ..Reading::default() };
         for &pid in pids {
             let Some((ticks, memory_bytes, descriptors)) = process_figures(pid) else { continue };
             let before = self.process_ticks.insert(pid, ticks).unwrap_or(0);

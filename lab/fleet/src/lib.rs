@@ -4,6 +4,7 @@
 //! anything on another machine: they meet at the first one's `rally`, to agree on a start and to hand in what they saw.
 
 mod client;
+mod echo;
 mod gauge;
 mod ledger;
 mod machine;

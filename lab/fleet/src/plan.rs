@@ -45,6 +45,10 @@ pub(crate) struct Plan {
     /// The volumes that each client has to itself. They are of 10 to 160 GiB
     #[arg(long, default_value_t = 8)]
     pub volumes_each: usize,
+    /// Make each client's volumes with `--near`. This many in a hundred are made near another, and have since moved
+    #[arg(long, value_name = "MOVED", value_parser = clap::value_parser!(u8).range(..=100))]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub near: Option<u8>,
     /// The code of all volumes
     #[arg(long, default_value = "4+2")]
     pub code: Code,
@@ -120,6 +124,11 @@ impl Plan {
         self.address(0, 1)
     }
 
+    /// On a machine of servers, the rally's port is free.
+    pub fn echo_address(&self, machine: usize) -> Result<SocketAddr> {
+        self.address(machine, 1)
+    }
+
     pub fn server_hosts(&self) -> usize {
         self.hosts.len() - 1 - self.load_hosts
     }
@@ -164,6 +173,13 @@ impl Plan {
     /// Of all ages and sizes.
     pub fn own_volumes(&self, client: usize) -> impl Iterator<Item = usize> + use<> {
         (client..self.clients * self.volumes_each).step_by(self.clients)
+    }
+
+    /// The client that a volume is made near and first attached to, if any.
+    pub fn birthplace(&self, volume: usize) -> Option<usize> {
+        let scramble = |number: usize| (number as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
+        let has_moved = scramble(volume) % 100 < self.near?.into();
+        Some((volume + if has_moved { scramble(volume / self.clients + 1) as u32 as usize } else { 0 }) % self.clients)
     }
 
     pub fn shared_volumes(&self) -> usize {

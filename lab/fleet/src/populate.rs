@@ -29,20 +29,27 @@ pub(crate) fn populate(plan: &Plan) -> Result<()> {
     wait_for("the servers to report", PATIENCE, || are_up(&mut admin) == Some(true))?;
     let start_s = lap();
 
+    for_each(plan, 0..plan.clients, |admin, client| {
+        admin.add_node(&client_name(client), plan.key(&client_name(client)).public(), Role::Client).map(drop)
+    })?;
     let volumes = plan.clients * plan.volumes_each;
-    let make = |admin: &mut ManagerClient, name, size_bytes| match create(admin, name, size_bytes, plan.code) {
-        Err(error) if error.refusal() != Some(RefusalKind::Exists) => Err(error),
-        _ => Ok(()),
+    let make = |admin: &mut ManagerClient, name: String, size_bytes, near: Option<usize>| {
+        let made = match near.map(client_name) {
+            None => create(admin, name, size_bytes, plan.code),
+            Some(node) => admin
+                .create_volume_near(spec(name.clone(), size_bytes, plan.code), &node)
+                .and_then(|_| admin.attach(&name, &node, Access::Exclusive, false)),
+        };
+        made.map(drop).or_else(|error| if error.refusal() == Some(RefusalKind::Exists) { Ok(()) } else { Err(error) })
     };
-    for_each(plan, 0..volumes, |admin, volume| make(admin, volume_name(volume), volume_bytes(volume)))?;
-    for_each(plan, 0..plan.shared_volumes(), |admin, volume| make(admin, shared_name(volume), volume_bytes(0)))?;
+    for_each(plan, 0..volumes, |admin, it| make(admin, volume_name(it), volume_bytes(it), plan.birthplace(it)))?;
+    for_each(plan, 0..plan.shared_volumes(), |admin, it| make(admin, shared_name(it), volume_bytes(0), None))?;
     let create_s = lap();
 
     for_each(plan, 0..plan.clients, |admin, client| {
         let name = client_name(client);
-        admin.add_node(&name, plan.key(&name).public(), Role::Client)?;
         for volume in plan.own_volumes(client) {
-            admin.attach(&volume_name(volume), &name, Access::Exclusive, false)?;
+            admin.attach(&volume_name(volume), &name, Access::Exclusive, true)?;
         }
         admin.attach(&plan.shared_volume(client), &name, Access::Shared, false).map(drop)
     })?;
@@ -69,7 +76,11 @@ pub(crate) fn create(
     size_bytes: u64,
     code: Code,
 ) -> Result<VolumeView, control::Error> {
-    admin.create_volume(VolumeSpec { name, size_bytes, block_bytes: BLOCK_BYTES as u32, code })
+    admin.create_volume(spec(name, size_bytes, code))
+}
+
+fn spec(name: String, size_bytes: u64, code: Code) -> VolumeSpec {
+    VolumeSpec { name, size_bytes, block_bytes: BLOCK_BYTES as u32, code }
 }
 
 fn for_each(

@@ -37,6 +37,9 @@ pub(crate) struct Use {
     pub most_descriptors: u64,
     /// Of all of them, at the end.
     pub descriptors: u64,
+    /// The TCP segments that they sent in a second. Machines that share a kernel each count those of all.
+    #[serde(default)]
+    pub packets: u64,
 }
 
 /// Rates are for each second.
@@ -47,6 +50,7 @@ pub(crate) struct Traffic {
     pub shed: u64,
     pub write_ms: Percentiles,
     pub read_ms: Percentiles,
+    pub echo_ms: Option<Percentiles>,
     /// At the end.
     pub pulse: Option<Pulse>,
 }
@@ -111,6 +115,7 @@ impl Use {
             most_memory_mb: peak(|it| it.most_memory_bytes) / 1_000_000,
             most_descriptors: peak(|it| it.most_descriptors),
             descriptors: machines.iter().map(|machine| machine.seconds[seconds.end - 1].descriptors).sum(),
+            packets: means(|it| it.packets as f64).sum::<f64>() as u64,
         }
     }
 }
@@ -121,7 +126,8 @@ impl Traffic {
         tally.seconds[seconds.clone()].iter().for_each(|second| sum.add(second));
         let [writes, reads, shed] = [sum.writes, sum.reads, sum.shed].map(|count| count.div_ceil(seconds.len() as u64));
         let (write_ms, read_ms) = (sum.write_latencies.percentiles(), sum.read_latencies.percentiles());
-        Self { writes, reads, shed, write_ms, read_ms, pulse: pulses[seconds.end - 1] }
+        let echo_ms = (sum.echo_latencies.count() > 0).then(|| sum.echo_latencies.percentiles());
+        Self { writes, reads, shed, write_ms, read_ms, echo_ms, pulse: pulses[seconds.end - 1] }
     }
 }
 
@@ -194,10 +200,11 @@ impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         writeln!(out, "times are in ms, as p50 / p99 / p99.9 / most\nopening, for one client: {}", self.storm_ms)?;
         for StepReport { name, offered, traffic, manager, servers, clients, .. } in &self.steps {
-            let Traffic { writes, reads, shed, write_ms, read_ms, pulse } = traffic;
+            let Traffic { writes, reads, shed, write_ms, read_ms, echo_ms, pulse } = traffic;
             write!(out, "{name}: of {offered} a second, {writes} writes ({write_ms}), {reads} reads ({read_ms}), ")?;
             let not_ok = pulse.map_or("?".into(), |pulse| pulse.groups_not_ok.to_string());
             writeln!(out, "{shed} shed; {not_ok} groups not ok at the end")?;
+            echo_ms.iter().try_for_each(|echo_ms| writeln!(out, "  a bare echo {echo_ms}"))?;
             writeln!(out, "  manager {manager}\n  servers {servers}\n  clients {clients}")?;
         }
         let Checks { checked_reads, wrong_answers, errors, unanswered, history, complaints, .. } = &self.checks;

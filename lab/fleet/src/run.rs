@@ -15,7 +15,7 @@ use crate::rally::{Account, Rally, Runner};
 use crate::report::{Pulse, Report};
 use crate::steps::{Fault, Start, sleep_until};
 use crate::worker::{self, Load};
-use crate::{Place, populate};
+use crate::{Place, echo, populate};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -57,6 +57,7 @@ fn play(machine: &Machine, Arguments { place, load, .. }: &Arguments) -> Result<
         command.spawn().map(Worker)
     };
     let mut workers = machine.plan.workers_on(machine.index).map(start_worker).collect::<Result<Vec<_>, _>>()?;
+    echo::serve(machine)?;
     let (runner, start) = Runner::join(machine.plan, &load.steps.text)?;
     let worker_pids: Vec<_> = workers.iter().map(|worker| worker.0.id()).collect();
     let pids = || machine.processes().iter().map(Process::pid).chain(worker_pids.iter().copied()).collect::<Vec<_>>();

@@ -68,6 +68,7 @@ pub(crate) struct Second {
     /// Of the calls that fell due in it, counted from then.
     pub read_latencies: Latencies,
     pub write_latencies: Latencies,
+    pub echo_latencies: Latencies,
     /// The calls that ended in it.
     pub reads: u64,
     pub writes: u64,
@@ -79,6 +80,7 @@ impl Second {
     pub fn add(&mut self, other: &Self) {
         self.read_latencies.add(&other.read_latencies);
         self.write_latencies.add(&other.write_latencies);
+        self.echo_latencies.add(&other.echo_latencies);
         self.reads += other.reads;
         self.writes += other.writes;
         self.shed += other.shed;

@@ -15,12 +15,12 @@ use stonework_lab_history::clock::Clock;
 use stonework_lab_history::{Action, NEVER, Record, SECTOR_BYTES, Value, pattern};
 
 use crate::client::Client;
-use crate::in_parallel;
 use crate::ledger::Ledger;
 use crate::plan::{BLOCK_BYTES, Plan, SKEW};
 use crate::rally::{Account, Runner};
 use crate::steps::{Start, Steps, sleep_until};
 use crate::tally::{Second, Tally};
+use crate::{echo, in_parallel};
 
 const SECTORS: u64 = BLOCK_BYTES / SECTOR_BYTES as u64;
 const WRITE_SHARE: f64 = 0.75;
@@ -293,6 +293,8 @@ pub(crate) fn run(Arguments { plan, index, load }: &Arguments) -> Result<()> {
     let depth = |share: &f64| ((share * plan.clients as f64 * f64::from(load.depth)).ceil() as u32).min(most_depth);
     let (depths, blocks) = (shares.iter().map(depth).collect(), Zipf::new(f64::from(1 << load.span_bits), SKEW)?);
     let mut worker = Worker { load, clients, depths, blocks, books, rng: rand::rng() };
+    let (its_plan, index, seconds) = (plan.clone(), *index, load.steps.seconds());
+    let echoes = std::thread::spawn(move || echo::time(&its_plan, index, start, seconds));
     if !shares.is_empty() {
         worker.follow_steps(start, &shares, plan.volumes_each)?;
     }
@@ -302,7 +304,9 @@ pub(crate) fn run(Arguments { plan, index, load }: &Arguments) -> Result<()> {
     worker.read_the_sample(deadline);
     let is_late = !worker.drain(0, deadline);
 
+    let echoes = echoes.join().unwrap_or_default();
     let mut books = lock(&worker.books);
+    books.tally.seconds.iter_mut().zip(echoes).for_each(|(second, echoes)| second.echo_latencies = echoes);
     books.tally.unanswered = (books.calls.len() as u64).max(is_late.into());
     for call in std::mem::take(&mut books.calls).into_values() {
         books.tally.complain(format!("no answer: volume {:#x}, {}", call.record.volume, call.record));
