@@ -19,7 +19,9 @@ const MOST_FOR_EACH_CALLER: usize = 16;
 const MOST_RUNNING: usize = 256;
 const MOST_TICKS: u32 = 12;
 /// The data that one pull rebuilds under a throttle, so that it holds up the clients of no server for long.
-const THROTTLED_BYTES: usize = 256 << 10;
+const THROTTLED_BYTES: usize = 64 << 10;
+/// More of those may run at a time, or a slow round trip would set the pace.
+const MOST_THROTTLED: usize = 16;
 /// Holes that could not be filled are tried again after this many ticks.
 const STUCK_TICKS: u32 = 10;
 
@@ -68,6 +70,8 @@ pub(super) struct Pulls {
     /// Since there were last no holes: the extents whose rebuilding has begun, and the most that have waited at once.
     begun: usize,
     most_waiting: usize,
+    /// The last pull for holes was begun under a throttle.
+    are_small: bool,
     ticks: u32,
 }
 
@@ -127,7 +131,8 @@ impl Pulls {
     }
 
     pub fn has_backlog(&self) -> bool {
-        !(self.wanting.is_empty() && self.current.1.is_empty()) && self.for_holes().count() < MOST_FOR_HOLES
+        let most = if self.are_small { MOST_THROTTLED } else { MOST_FOR_HOLES };
+        !(self.wanting.is_empty() && self.current.1.is_empty()) && self.for_holes().count() < most
     }
 
     pub fn has_room_for(&self, caller: &PublicKey) -> bool {
@@ -247,8 +252,10 @@ impl Place {
             holes.clear();
             return self.pulls.want_later(extent);
         }
-        let bytes = if common.settings.rebuild_bytes_per_second.is_some() { THROTTLED_BYTES } else { Run::MAX_BYTES };
+        let are_small = common.settings.rebuild_bytes_per_second.is_some();
+        let bytes = if are_small { THROTTLED_BYTES } else { Run::MAX_BYTES };
         let wanted: Vec<_> = holes.drain(..holes.len().min(bytes / block_len)).collect();
+        self.pulls.are_small = are_small;
         common.spend(wanted.len() * self.code().piece_len(block_len));
         self.pull(common, extent, wanted, None);
     }

@@ -34,7 +34,7 @@ impl Default for Settings {
             quota_bytes: 256 << 20,
             sweep_after: Duration::from_secs(15),
             compare_every: Duration::from_secs(120),
-            rebuild_bytes_per_second: Some(32 << 20),
+            rebuild_bytes_per_second: Some(64 << 20),
             stamp_limit: Duration::from_secs(24 * 60 * 60),
             remembered_grants: 1 << 17,
         }
