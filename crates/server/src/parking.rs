@@ -2,6 +2,7 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 use stonework_map::{ExtentId, MAX_BLOCKS_IN_EXTENT};
@@ -19,44 +20,97 @@ pub(crate) struct Job {
     pub(crate) cost_bytes: usize,
 }
 
-/// A link's requests for one extent keep their order, or a commit could overtake its prepare.
+/// A link's requests for the same blocks keep their order, or a commit could overtake its prepare.
 type Lane = (LinkId, ExtentId);
+
+/// A lane that has grown this long is a plain queue, so that a flood costs no search.
+const MOST_OVERTAKEN: usize = 32;
+
+/// The blocks of its extent that a request is about, and whether it only reads them.
+#[derive(Clone)]
+struct Reach {
+    blocks: Range<usize>,
+    only_reads: bool,
+}
+
+impl Reach {
+    fn of(ask: &Ask, need: Need) -> Self {
+        let (first, count) = need.run().map_or((0, u16::MAX), |run| (run.first.index, run.count));
+        let blocks = usize::from(first)..usize::from(first) + usize::from(count);
+        Self { blocks, only_reads: matches!(ask, Ask::Read { .. } | Ask::Fetch { .. } | Ask::List { .. }) }
+    }
+
+    fn conflicts_with(&self, other: &Self) -> bool {
+        !(self.only_reads && other.only_reads)
+            && self.blocks.start < other.blocks.end
+            && other.blocks.start < self.blocks.end
+    }
+}
+
+struct Parked {
+    job: Job,
+    reach: Reach,
+    /// Of its prefetch. One that is held back has none yet, since what is fetched stays at hand only for a turn.
+    token: Option<u64>,
+}
 
 /// Its size is bounded by the charges on links.
 #[derive(Default)]
 pub(crate) struct Parking {
-    /// Each job with the token that it waits for. Callers choose the extents, so the hash is a keyed one.
-    lanes: HashMap<Lane, VecDeque<(u64, Job)>>,
+    /// Callers choose the extents, so the hash is a keyed one.
+    lanes: HashMap<Lane, VecDeque<Parked>>,
     fetching: FxHashMap<u64, Lane>,
     tokens: u64,
+}
+
+/// Whether a request that comes after the first `ahead` of the lane must wait for one of them.
+fn is_held_back(lane: &VecDeque<Parked>, ahead: usize, reach: &Reach) -> bool {
+    ahead > MOST_OVERTAKEN || lane.range(..ahead).any(|parked| parked.reach.conflicts_with(reach))
 }
 
 impl Parking {
     /// Gives the job back if it can run now. `prefetch` is the store's.
     pub(crate) fn admit(&mut self, job: Job, prefetch: impl FnOnce(Need, u64) -> bool) -> Option<Job> {
         let Some(need) = needs(&job.request.ask) else { return Some(job) };
-        let lane = (LinkId(job.caller.link), need.extent());
-        self.tokens += 1;
-        if !prefetch(need, self.tokens) {
-            self.fetching.insert(self.tokens, lane);
-        } else if self.lanes.is_empty() || !self.lanes.contains_key(&lane) {
-            return Some(job);
+        let (lane, reach) = ((LinkId(job.caller.link), need.extent()), Reach::of(&job.request.ask, need));
+        let ahead = if self.lanes.is_empty() { None } else { self.lanes.get(&lane) };
+        let mut token = None;
+        if !ahead.is_some_and(|ahead| is_held_back(ahead, ahead.len(), &reach)) {
+            self.tokens += 1;
+            if prefetch(need, self.tokens) {
+                return Some(job);
+            }
+            self.fetching.insert(*token.insert(self.tokens), lane);
         }
-        self.lanes.entry(lane).or_default().push_back((self.tokens, job));
+        self.lanes.entry(lane).or_default().push_back(Parked { job, reach, token });
         None
     }
 
-    /// The jobs that the end of a prefetch sets free, in order.
-    pub(crate) fn release(&mut self, token: u64) -> Vec<Job> {
-        let Some(Entry::Occupied(mut lane)) = self.fetching.remove(&token).map(|lane| self.lanes.entry(lane)) else {
+    /// The jobs that the end of a prefetch sets free, in order. Those that it held back have their prefetch now.
+    pub(crate) fn release(&mut self, token: u64, mut prefetch: impl FnMut(Need, u64) -> bool) -> Vec<Job> {
+        let Some(Entry::Occupied(mut entry)) = self.fetching.remove(&token).map(|lane| self.lanes.entry(lane)) else {
             return Vec::new();
         };
-        let free = lane.get().iter().take_while(|(token, _)| !self.fetching.contains_key(token)).count();
-        let jobs = lane.get_mut().drain(..free).map(|(_, job)| job).collect();
-        if lane.get().is_empty() {
-            lane.remove();
+        let (key, mut free, mut at) = (*entry.key(), Vec::new(), 0);
+        let lane = entry.get_mut();
+        while at < lane.len() && at <= MOST_OVERTAKEN {
+            let mut is_free = lane[at].token == Some(token);
+            if lane[at].token.is_none() && !is_held_back(lane, at, &lane[at].reach) {
+                self.tokens += 1;
+                is_free = needs(&lane[at].job.request.ask).is_none_or(|need| prefetch(need, self.tokens));
+                if !is_free {
+                    self.fetching.insert(*lane[at].token.insert(self.tokens), key);
+                }
+            }
+            match is_free {
+                true => free.extend(lane.remove(at).map(|parked| parked.job)),
+                false => at += 1,
+            }
         }
-        jobs
+        if lane.is_empty() {
+            entry.remove();
+        }
+        free
     }
 }
 
@@ -106,32 +160,55 @@ pub(crate) fn needs(ask: &Ask) -> Option<Need<'_>> {
 mod tests {
     use stonework_map::{Epoch, GroupId, PublicKey, VolumeId};
     use stonework_protocol::wire::RequestId;
+    use stonework_protocol::{RunVersion, Secret};
 
     use super::*;
 
-    fn read(task: u64, link: u64, index: u32) -> Job {
-        let run = Run { first: ExtentId { volume: VolumeId(1), index }.block(0), count: 1 };
-        let (id, ask) = (RequestId { task, step: 0 }, Ask::Read { run, with_pieces: true });
-        let request = Request { id, group: GroupId(1), epoch: Epoch(1), grant: None, ask };
+    /// A read of `blocks`, or else a Vouch for them.
+    fn job(task: u64, link: u64, blocks: Range<u16>, is_read: bool) -> Job {
+        let first = ExtentId { volume: VolumeId(1), index: 0 }.block(blocks.start);
+        let Version { rank, digest, lock } = Version::UNWRITTEN;
+        let version = RunVersion { first, rank, lock, digests: blocks.map(|_| digest).collect() };
+        let ask = match is_read {
+            true => Ask::Read { run: version.run(), with_pieces: true },
+            false => Ask::Vouch { version, secret: Secret([0; 16]) },
+        };
+        let request = Request { id: RequestId { task, step: 0 }, group: GroupId(1), epoch: Epoch(1), grant: None, ask };
         Job { caller: Caller { key: PublicKey([0; 32]), link }, request, checked: None, cost_bytes: 0 }
     }
 
-    #[test]
-    fn a_request_waits_only_behind_those_of_its_own_link_and_extent() {
-        let mut parking = Parking::default();
-        let mut tokens = Vec::new();
-        let mut miss = |_: Need, token| {
-            tokens.push(token);
-            false
-        };
-        assert!(parking.admit(read(1, 7, 0), &mut miss).is_none());
-        assert!(parking.admit(read(2, 7, 0), |_, _| true).is_none());
-        assert!(parking.admit(read(3, 7, 0), &mut miss).is_none());
-        assert!(parking.admit(read(4, 8, 0), |_, _| true).is_some());
-        assert!(parking.admit(read(5, 7, 1), |_, _| true).is_some());
+    fn tasks(jobs: Vec<Job>) -> Vec<u64> {
+        jobs.iter().map(|job| job.request.id.task).collect()
+    }
 
-        assert!(parking.release(tokens[1]).is_empty());
-        assert!(parking.release(tokens[0]).iter().map(|job| job.request.id.task).eq([1, 2, 3]));
+    #[test]
+    fn a_request_waits_only_behind_those_of_its_own_link_that_it_conflicts_with() {
+        let mut parking = Parking::default();
+        let (hit, miss, unasked) = (|_: Need, _| true, |_: Need, _| false, |_: Need, _| unreachable!());
+        assert!(parking.admit(job(1, 7, 0..4, true), miss).is_none());
+        assert!(parking.admit(job(2, 7, 0..4, true), hit).is_some());
+        assert!(parking.admit(job(3, 7, 4..8, false), hit).is_some());
+        assert!(parking.admit(job(4, 8, 0..4, false), hit).is_some());
+        assert!(parking.admit(job(5, 7, 3..5, false), unasked).is_none());
+        assert!(parking.admit(job(6, 7, 4..5, true), unasked).is_none());
+
+        assert_eq!(tasks(parking.release(1, miss)), [1]);
+        assert_eq!(tasks(parking.release(parking.tokens, hit)), [5, 6]);
         assert!(parking.lanes.is_empty() && parking.fetching.is_empty());
+    }
+
+    #[test]
+    fn a_long_lane_empties_in_whatever_order_its_fetches_end() {
+        let (mut parking, mut served) = (Parking::default(), Vec::new());
+        for task in 0..500 {
+            let first = (task * 7 % 100) as u16;
+            assert!(parking.admit(job(task, 7, first..first + 3, task % 3 > 0), |_, _| false).is_none());
+        }
+        while let Some(&token) = parking.fetching.keys().next() {
+            served.extend(tasks(parking.release(token, |_, token| token % 2 == 0)));
+        }
+        assert!(served.len() == 500 && parking.lanes.is_empty());
+        // These all write the same blocks.
+        assert!(served.iter().filter(|&task| task % 300 == 0).is_sorted());
     }
 }

@@ -142,7 +142,8 @@ impl<'a> Service<'a> {
         self.worked_at = Instant::now();
         let serving_since = self.worked_at;
         while let Some(token) = self.member.storage().poll_prefetched() {
-            for job in self.parking.release(token) {
+            let store = self.member.storage();
+            for job in self.parking.release(token, |need, token| need.prefetch(store, token)) {
                 let link = LinkId(job.caller.link);
                 self.start(job);
                 self.spend(link, 0);

@@ -73,7 +73,8 @@ impl Store {
     }
 
     /// Whether the run's records, and if asked its committed pieces, are in memory. If not, they are fetched, and
-    /// `token` comes out of `poll_prefetched` exactly once; handle the request then, without asking again.
+    /// `token` comes out of `poll_prefetched` exactly once; handle the request then, before the next `poll` and without
+    /// asking again.
     ///
     /// This is only for speed, and `run` may be anything that a peer sent.
     pub fn prefetch(&mut self, run: Run, with_pieces: bool, token: u64) -> bool {

@@ -22,6 +22,8 @@ const JOURNAL_WRITES_IN_FLIGHT: usize = 4;
 /// Background writes are few and small, since a frame may have to queue behind them in the device.
 const BACKGROUND_WRITES_IN_FLIGHT: usize = 2;
 const BACKGROUND_WRITE_BYTES: usize = WRITE_BYTES / 4;
+/// Up to this much, they wait for a gap between the reads and the syncs that requests wait for.
+const YIELDING_BACKLOG_BYTES: usize = 1 << 20;
 const BACKGROUND_BACKLOG_BYTES: usize = 4 << 20;
 
 pub(super) struct Disk {
@@ -144,15 +146,20 @@ impl Disk {
 
     /// Hands the queue every write that may go.
     pub fn start(&mut self) {
+        let is_backgrounds_turn = self.is_backgrounds_turn();
         for kind in Kind::ALL {
             let window = match kind {
                 Kind::Journal => JOURNAL_WRITES_IN_FLIGHT,
+                _ if !is_backgrounds_turn && self.stream(kind).backlog_bytes < YIELDING_BACKLOG_BYTES => 0,
                 _ if self.space.has_small_frames() && self.has_room_to_spare() => 1,
                 _ => BACKGROUND_WRITES_IN_FLIGHT,
             };
             for index in 0..self.stream(kind).writes.len().min(window) {
                 self.start_write(kind, index);
             }
+        }
+        if is_backgrounds_turn {
+            self.start_background_reads();
         }
         self.queue.start();
     }
@@ -175,7 +182,7 @@ impl Disk {
     pub fn reap(&mut self) {
         while let Some(done) = self.queue.pop() {
             match done {
-                Done::Read { fetch, span, buffer } => self.reads.fill(fetch, span, buffer),
+                Done::Read { fetch, span, buffer } => self.handle_read(fetch, span, buffer),
                 Done::Written { stream, number, result } => {
                     let stage = if result.is_ok() { Stage::Durable } else { Stage::Refused };
                     self.stream_mut(stream).set_stage(number, stage);

@@ -159,9 +159,12 @@ impl Index {
             return;
         }
 
-        let adopted = self.pending.remove(&(block, new.version));
+        let mut adopted = self.pending.remove(&(block, new.version));
         self.pages.cache.loose_bytes -= adopted.as_ref().map_or(0, Piece::memory_bytes);
         let condemned = adopted.as_ref().is_some_and(|piece| disk.ledger.is_condemned(piece.place));
+        if !condemned && !self.pages.cache.admits_written(block) {
+            adopted.as_mut().and_then(|piece| piece.cached.take()).into_iter().for_each(|it| self.spares.keep(it));
+        }
         if let Some(displaced) = self.replace_committed_piece(disk, block, adopted) {
             self.loosen(disk, (block, old), displaced, old < new.version);
         }
@@ -172,7 +175,7 @@ impl Index {
     }
 
     fn loosen(&mut self, disk: &mut Disk, key: (BlockId, Version), mut piece: Piece, is_retired: bool) {
-        if !self.pages.cache.has_room_for_loose() {
+        if !self.pages.cache.has_room_for_retired() {
             piece.cached = None;
         }
         self.pages.cache.loose_bytes += piece.memory_bytes();

@@ -146,6 +146,7 @@ impl Log {
         // Before anything new comes in, so that what was fetched for a request is still there when it is handled.
         self.index.pages.trim(&self.disk);
         self.disk.space.is_resting &= self.pace.is_resting();
+        self.disk.reads.gentleness = plan::gentleness(&self.disk, &self.tuning).filter(|_| !self.pace.is_resting());
         self.disk.reads.at_hand.clear();
         self.disk.reap();
         self.take_fetched();

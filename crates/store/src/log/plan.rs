@@ -11,6 +11,9 @@ const NEGLIGIBLE_BYTES: u64 = 128 << 10;
 pub(super) const PAGE_COST_BYTES: u64 = 2048;
 /// Under load a pass gains this much faster than garbage is made.
 const LEAD: f64 = 1.5;
+/// For each such share by which garbage is over its threshold the volleys double, and past the last they have no limit.
+const LAGS_IN_A_THRESHOLD: u64 = 8;
+const MOST_GENTLE_LAG: u64 = 2;
 /// With manifests that list each page this often, it is less work to look at every page.
 const MOST_MENTIONS: u64 = 8;
 
@@ -59,6 +62,17 @@ pub(super) struct Plan {
 pub(super) fn is_behind(disk: &Disk, tuning: &Tuning, pool: Pool) -> bool {
     let garbage_bytes = disk.ledger.totals(pool).garbage_bytes();
     disk.is_full() || garbage_bytes > disk.room_bytes().min(2 * Urge::Lazy.threshold_bytes(pool, disk, tuning))
+}
+
+/// While background work can afford to give way to requests: how many gentle volleys of reads it sends as one.
+pub(super) fn gentleness(disk: &Disk, tuning: &Tuning) -> Option<usize> {
+    let lag = |pool| {
+        let (totals, threshold_bytes) = (disk.ledger.totals(pool), Urge::Lazy.threshold_bytes(pool, disk, tuning));
+        let excess_bytes = totals.garbage_bytes().saturating_sub(totals.condemned_bytes + threshold_bytes);
+        if is_behind(disk, tuning, pool) { u64::MAX } else { excess_bytes * LAGS_IN_A_THRESHOLD / threshold_bytes }
+    };
+    let lag = lag(Pool::Pieces).max(lag(Pool::Pages));
+    (lag <= MOST_GENTLE_LAG && !disk.is_tight()).then(|| 1 << lag)
 }
 
 /// Whether so much waits to be given up that a checkpoint should be made for it.

@@ -6,12 +6,13 @@ use stonework_protocol::{Run, Version};
 
 use super::Log;
 use super::format::Place;
-use super::format::page::{PAGE_BLOCKS, PageKey};
-use super::index::Name;
+use super::format::page::{PAGE_BLOCKS, PageKey, Piece};
 use super::reads::{Fetched, Reader};
 
 /// More than the pieces of any request that a server answers.
 const MOST_BYTES: usize = 2 * Run::MAX_BYTES;
+/// One for each level, and as many again for what is evicted, overwritten or moved meanwhile.
+const MOST_FETCHES: u8 = 6;
 const MOST_WARMING: usize = 64;
 
 /// Which pieces a request reads.
@@ -22,9 +23,8 @@ pub(super) enum Pieces {
     Versions(Vec<(u16, Version)>),
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy)]
 enum Level {
-    Nothing,
     Chapter,
     Pages,
     Pieces,
@@ -38,8 +38,15 @@ pub(super) struct Want {
     pieces: Pieces,
     /// There is none if the member itself asks.
     token: Option<u64>,
-    /// What has been fetched.
+    /// What is being fetched, and how many fetches it has had.
     level: Level,
+    fetches: u8,
+}
+
+impl Want {
+    fn new(extent: ExtentId, pages: u16, pieces: Pieces, token: Option<u64>) -> Self {
+        Self { extent, pages, pieces, token, level: Level::Chapter, fetches: 0 }
+    }
 }
 
 /// The extents that the member itself has asked for, and whether each has come.
@@ -57,20 +64,14 @@ impl Log {
     pub fn prefetch(&mut self, run: Run, with_pieces: bool, token: u64) -> bool {
         let pages = blocks(run).fold(0, |pages, block| pages | page_bit(block.index));
         let pieces = if with_pieces { Pieces::Committed(run) } else { Pieces::None };
-        self.fetch_rest(Want { extent: run.extent(), pages, pieces, token: Some(token), level: Level::Nothing })
+        self.fetch_rest(Want::new(run.extent(), pages, pieces, Some(token)), Fetched::default())
     }
 
     pub fn prefetch_versions(&mut self, extent: ExtentId, wanted: &[(u16, Version)], token: u64) -> bool {
         let wanted = wanted.iter().filter(|(index, _)| usize::from(*index) < MAX_BLOCKS_IN_EXTENT);
         let wanted: Vec<_> = wanted.take(MAX_BLOCKS_IN_EXTENT).copied().collect();
         let pages = wanted.iter().fold(0, |pages, &(index, _)| pages | page_bit(index));
-        self.fetch_rest(Want {
-            extent,
-            pages,
-            pieces: Pieces::Versions(wanted),
-            token: Some(token),
-            level: Level::Nothing,
-        })
+        self.fetch_rest(Want::new(extent, pages, Pieces::Versions(wanted), Some(token)), Fetched::default())
     }
 
     /// Says yes once after a fetch, whatever has been evicted since, so that a tiny cache cannot stall the asker.
@@ -81,53 +82,57 @@ impl Log {
         if self.warming.len() >= MOST_WARMING {
             self.warming.retain(|_, has_come| !*has_come);
         }
-        let want = Want { extent, pages: u16::MAX, pieces: Pieces::None, token: None, level: Level::Nothing };
-        self.fetch_rest(want) || self.warming.insert(extent, false).is_some()
+        self.fetch_rest(Want::new(extent, u16::MAX, Pieces::None, None), Fetched::default())
+            || self.warming.insert(extent, false).is_some()
     }
 
-    /// Says whether all is in memory, and else starts on the next level.
-    fn fetch_rest(&mut self, mut want: Want) -> bool {
-        let (pages, disk, keys) = (&mut self.index.pages, &mut self.disk, || PageKey::among(want.extent, want.pages));
-        if want.level == Level::Nothing && disk.reads.is_saturated() {
+    /// Says whether all is in memory or among the `pieces` just fetched, and else starts on what is missing first.
+    fn fetch_rest(&mut self, mut want: Want, pieces: Fetched) -> bool {
+        let is_left_to_read = want.fetches == MOST_FETCHES || want.fetches == 0 && self.disk.reads.is_saturated();
+        let (level, places) = if is_left_to_read { (Level::Pieces, Vec::new()) } else { self.absent(&want) };
+        let is_here = |&place: &Place| self.disk.has_in_memory(place, &pieces);
+        if matches!(level, Level::Pieces) && places.iter().all(is_here) {
+            self.disk.reads.at_hand.push(pieces);
             return true;
         }
-        let (mut level, mut places) = (Level::Chapter, Vec::new());
-        if want.level < Level::Pages && !keys().all(|key| pages.cache.pages.contains_key(&key)) {
-            places.extend(pages.table.absent(want.extent));
-            if places.is_empty() {
-                (level, places) = (Level::Pages, keys().filter_map(|key| pages.absent(disk, key)).collect());
-            }
-        }
-        if places.is_empty() && want.level < Level::Pieces {
-            (level, places) = (Level::Pieces, self.uncached(&want).into_iter().map(|(_, place)| place).collect());
-        }
-        if places.is_empty() {
-            return true;
-        }
-        want.level = level;
+        (want.level, want.fetches) = (level, want.fetches + 1);
         self.disk.fetch(Reader::Request(Box::new(want)), places);
         false
     }
 
-    fn uncached(&mut self, want: &Want) -> Vec<(Name, Place)> {
+    /// The first level that is not all in memory, and what it lacks.
+    fn absent(&mut self, want: &Want) -> (Level, Vec<Place>) {
+        let (pages, disk, keys) = (&mut self.index.pages, &mut self.disk, || PageKey::among(want.extent, want.pages));
+        if !keys().all(|key| pages.cache.pages.contains_key(&key)) {
+            if let Some(chapter) = pages.table.absent(want.extent) {
+                return (Level::Chapter, vec![chapter]);
+            }
+            let places: Vec<_> = keys().filter_map(|key| pages.absent(disk, key)).collect();
+            if !places.is_empty() {
+                return (Level::Pages, places);
+            }
+        }
+        (Level::Pieces, self.uncached(want))
+    }
+
+    fn uncached(&mut self, want: &Want) -> Vec<Place> {
         let (index, disk, mut uncached, mut bytes) = (&mut self.index, &mut self.disk, Vec::new(), 0);
-        let mut add = |name, place: Place| {
+        let mut add = |piece: Option<&Piece>| {
+            let Some(&Piece { place, cached: None }) = piece else { return };
             bytes += place.length as usize;
-            uncached.extend((place.length > 0 && bytes <= MOST_BYTES).then_some((name, place)));
+            uncached.extend((place.length > 0 && bytes <= MOST_BYTES).then_some(place));
         };
         match &want.pieces {
             Pieces::None => {}
             Pieces::Committed(run) => {
                 for block in blocks(*run) {
-                    let slot = index.pages.cache.peek(block).filter(|slot| slot.piece.cached.is_none());
-                    slot.into_iter().for_each(|slot| add(Name { block, loose: None }, slot.piece.place));
+                    add(index.pages.cache.peek(block).map(|slot| &slot.piece));
                 }
             }
             Pieces::Versions(wanted) => {
                 for (at, version) in wanted {
                     let name = index.name(disk, want.extent.block(*at), version);
-                    let piece = index.piece(disk, name).filter(|piece| piece.cached.is_none());
-                    piece.into_iter().for_each(|piece| add(name, piece.place));
+                    add(index.piece(disk, name));
                 }
             }
         }
@@ -135,30 +140,27 @@ impl Log {
     }
 
     fn take_level(&mut self, want: Want, fetched: Fetched) {
-        let (pages, disk) = (&mut self.index.pages, &mut self.disk);
-        match (want.level, &want.pieces) {
-            (Level::Nothing | Level::Chapter, _) => _ = pages.chapter(disk, want.extent, &fetched),
-            (Level::Pages, _) => {
+        let (pages, disk, mut pieces) = (&mut self.index.pages, &mut self.disk, Fetched::default());
+        match want.level {
+            Level::Chapter => _ = pages.chapter(disk, want.extent, &fetched),
+            Level::Pages => {
                 for key in PageKey::among(want.extent, want.pages) {
-                    pages.load(disk, key, &fetched);
-                    if want.token.is_some() {
-                        pages.visit(disk, key);
+                    // A page or a chapter that was in memory when the others were asked for may have gone since.
+                    let is_ready = pages.table.absent(want.extent).is_none()
+                        && pages.absent(disk, key).is_none_or(|place| disk.has_in_memory(place, &fetched));
+                    if is_ready || want.fetches == MOST_FETCHES {
+                        pages.load(disk, key, &fetched);
+                        if want.token.is_some() {
+                            pages.visit(disk, key);
+                        }
                     }
                 }
             }
-            // A loose piece has no place in the cache once it has left it.
-            (Level::Pieces, Pieces::Versions(_)) => disk.reads.at_hand.push(fetched),
-            (Level::Pieces, _) => {
-                for (name, place) in self.uncached(&want) {
-                    // A piece that is damaged, or has moved, is left for the request's own read.
-                    if let Some(bytes) = fetched.get(place) {
-                        self.index.pages.cache.keep_piece(name.block, bytes);
-                    }
-                }
-            }
+            // The request's own read finds them, and any damage, and offers them to the cache.
+            Level::Pieces => pieces = fetched,
         }
         let (extent, token) = (want.extent, want.token);
-        if self.fetch_rest(want) {
+        if self.fetch_rest(want, pieces) {
             match token {
                 Some(token) => self.prefetched.push_back(token),
                 None => _ = self.warming.insert(extent, true),

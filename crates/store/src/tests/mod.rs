@@ -70,8 +70,8 @@ fn after_a_prefetch_a_run_is_read_from_memory() {
         turn(&mut store);
     }
     let read_bytes = store.usage().read_bytes;
-    assert!(store.prefetch(run, true, 3));
     assert!(run.blocks().all(|block| has_piece(&mut store, block, &committed.version)));
+    assert!(store.prefetch(run, true, 3));
     assert_eq!((store.usage().read_bytes, store.poll_prefetched()), (read_bytes, None));
 }
 

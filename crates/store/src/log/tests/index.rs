@@ -56,7 +56,7 @@ impl Rig {
 const ROOMY: Tuning = Tuning { segment_bytes: 512 << 10, tail_bytes: 4 << 20, ..TINY };
 
 /// A store at rest with `count` extents, of which every `stride`th block is written; and how to open it again.
-fn spread(count: usize, stride: usize, cache_bytes: u64) -> (FakeFiles, impl Fn() -> Rig) {
+pub(super) fn spread(count: usize, stride: usize, cache_bytes: u64) -> (FakeFiles, impl Fn() -> Rig) {
     let files = FakeFiles::new(0);
     let (options, shared) = (Options { cache_bytes, ..Options::default() }, files.clone());
     let open = move || Rig::try_open(&shared, &options, ROOMY, 0).unwrap();

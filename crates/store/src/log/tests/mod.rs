@@ -1,5 +1,6 @@
 //! The log on a fake disk, with tiny segments and a clock that the test moves.
 
+mod cold;
 mod crashes;
 mod fake;
 mod index;
