@@ -7,6 +7,7 @@ use stonework_map::{Access, BadRecord, Limits, NodeKey, PublicKey};
 use stonework_net::{self as net, Connection};
 use stonework_protocol::Accusation;
 
+use crate::dials::Dials;
 use crate::message::{self, AdminRequest, BadMessage, MAX_ACCUSATIONS, NodeRequest, Reply, Request, Response};
 use crate::{
     Attachments, Health, Invitation, Joined, ManagerAddress, NodeView, Opened, Orders, Overview, Purpose, Recovered,
@@ -46,8 +47,6 @@ impl Error {
 /// With several managers, one that is slower than this to shake hands, or to answer, is passed over.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(3);
 const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
-/// One that was passed over is not asked for this long. Waiting for it again could outlast its heir's call for reports.
-const SHUN: Duration = Duration::from_secs(3);
 /// While standbys say that a leader is coming, the search may take this many timeouts.
 const MAX_TAKEOVERS: u32 = 8;
 
@@ -72,27 +71,18 @@ pub struct ManagerClient {
     link: Option<Connection>,
     /// The address to try first, which is the last that worked.
     preferred: usize,
-    /// When each address last kept a call waiting in vain.
-    hung_at: Vec<Option<Instant>>,
 }
 
 impl Clone for ManagerClient {
     fn clone(&self) -> Self {
-        Self {
-            key: self.key.clone(),
-            manager: self.manager.clone(),
-            link: None,
-            hung_at: self.hung_at.clone(),
-            ..*self
-        }
+        Self { key: self.key.clone(), manager: self.manager.clone(), link: None, ..*self }
     }
 }
 
 impl ManagerClient {
     /// A client that shows `key`.
     pub fn new(key: NodeKey, manager: ManagerAddress) -> Self {
-        let hung_at = vec![None; manager.addresses.len()];
-        Self { key, manager, timeout: Duration::from_secs(15), link: None, preferred: 0, hung_at }
+        Self { key, manager, timeout: Duration::from_secs(15), link: None, preferred: 0 }
     }
 
     /// Limits each attempt to connect, each wait for an answer, and the search for a leader after the last sign that
@@ -108,12 +98,12 @@ impl ManagerClient {
 
     fn call(&mut self, request: &Request, held: Duration) -> Result<Reply, Error> {
         let (frame, count, started) = (message::encode(request), self.manager.addresses.len(), Instant::now());
-        let mut promised_at = started;
+        let (mut promised_at, mut dials) = (started, Dials::default());
         loop {
             let mut failure = self.unreachable(net::Error::Io(io::Error::other("no address is configured")));
             let mut is_hopeful = false;
             for _ in 0..count {
-                match self.ask_unless_shunned(&frame, held) {
+                match self.ask(&frame, held, &mut dials) {
                     Err(Error::Refused(
                         refusal @ Refusal { kind: RefusalKind::NotLeader | RefusalKind::Standby, .. },
                     )) => {
@@ -140,18 +130,8 @@ impl ManagerClient {
         }
     }
 
-    fn ask_unless_shunned(&mut self, frame: &[u8], held: Duration) -> Result<Reply, Error> {
-        if self.hung_at.len() > 1 && self.hung_at[self.preferred].is_some_and(|at| at.elapsed() < SHUN) {
-            return Err(self.unreachable(net::Error::TimedOut));
-        }
-        let answer = self.ask(frame, held);
-        let has_hung = matches!(answer, Err(Error::Unreachable { reason: net::Error::TimedOut, .. }));
-        self.hung_at[self.preferred] = has_hung.then(Instant::now);
-        answer
-    }
-
     /// Asks the preferred manager.
-    fn ask(&mut self, frame: &[u8], held: Duration) -> Result<Reply, Error> {
+    fn ask(&mut self, frame: &[u8], held: Duration, dials: &mut Dials) -> Result<Reply, Error> {
         let is_alone = self.manager.addresses.len() == 1;
         let within = |patience| if is_alone { self.timeout } else { self.timeout.min(patience) };
         let (handshake, patience) = (within(HANDSHAKE_PATIENCE), within(ANSWER_PATIENCE).saturating_add(held));
@@ -163,9 +143,10 @@ impl ManagerClient {
                 Err(_) => {}
             }
         }
-        let address = &self.manager.addresses[self.preferred];
-        let mut link = Connection::connect(address, &self.key, &self.manager.key, message::PROTOCOL, handshake)
-            .map_err(|reason| self.unreachable(reason))?;
+        let (address, key, peer) = (self.manager.addresses[self.preferred].clone(), self.key.clone(), self.manager.key);
+        let connect = move || Connection::connect(&address, &key, &peer, message::PROTOCOL, handshake);
+        let link = if is_alone { connect() } else { dials.dial(self.preferred, connect) };
+        let mut link = link.map_err(|reason| self.unreachable(reason))?;
         let answer = exchange(&mut link, frame, patience).map_err(|reason| self.unreachable(reason))?;
         self.answered(link, &answer)
     }

@@ -6,6 +6,7 @@
 mod attachment;
 mod client;
 mod config;
+mod dials;
 mod file;
 mod heartbeat;
 mod key_file;

@@ -1,8 +1,7 @@
 //! The search for a leader, among managers that only play their part.
 
-use std::net::TcpListener;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::net::{TcpListener, TcpStream};
+use std::sync::mpsc;
 use std::time::Duration;
 
 use stonework_control::message::{self, PROTOCOL, Reply, Response};
@@ -16,19 +15,19 @@ fn key() -> NodeKey {
     NodeKey::from_seed([1; 32])
 }
 
+fn serve(stream: TcpStream, answer: impl FnOnce() -> Response) {
+    let _ = Connection::accept(stream, tls::server_config(&key(), PROTOCOL), TIMEOUT).and_then(|mut link| {
+        link.receive(message::MAX_REQUEST_BYTES)?;
+        link.send(&message::encode(&answer()))
+    });
+}
+
 /// `answer` is told how many have called before.
 fn manager(answer: impl Fn(usize) -> Response + Send + 'static) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     std::thread::spawn(move || {
-        for (number, stream) in listener.incoming().enumerate() {
-            let _ = Connection::accept(stream.unwrap(), tls::server_config(&key(), PROTOCOL), TIMEOUT).and_then(
-                |mut link| {
-                    link.receive(message::MAX_REQUEST_BYTES)?;
-                    link.send(&message::encode(&answer(number)))
-                },
-            );
-        }
+        listener.incoming().enumerate().for_each(|(number, stream)| serve(stream.unwrap(), || answer(number)))
     });
     address
 }
@@ -37,9 +36,12 @@ fn refuse(kind: RefusalKind) -> Response {
     Err(Refusal::new(kind, "it waits"))
 }
 
+fn client(addresses: Vec<String>) -> ManagerClient {
+    ManagerClient::new(NodeKey::from_seed([2; 32]), ManagerAddress { addresses, key: key().public() })
+}
+
 fn call(addresses: Vec<String>) -> Result<(), Option<RefusalKind>> {
-    let client = ManagerClient::new(NodeKey::from_seed([2; 32]), ManagerAddress { addresses, key: key().public() });
-    client.with_timeout(TIMEOUT).set_rebuild_rate(None).map_err(|error| error.refusal())
+    client(addresses).with_timeout(TIMEOUT).set_rebuild_rate(None).map_err(|error| error.refusal())
 }
 
 #[test]
@@ -57,10 +59,16 @@ fn a_call_ends_when_no_leader_ever_comes() {
 }
 
 #[test]
-fn a_manager_that_hangs_is_left_alone_while_another_takes_over() {
-    let (hung, calls) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(AtomicUsize::new(0)));
-    let (address, counter) = (hung.local_addr().unwrap().to_string(), calls.clone());
-    std::thread::spawn(move || hung.incoming().inspect(|_| _ = counter.fetch_add(1, SeqCst)).collect::<Vec<_>>());
-    let heir = manager(|number| if number < 1 { refuse(RefusalKind::Standby) } else { Ok(Reply::Done) });
-    assert_eq!((call(vec![address, heir]), calls.load(SeqCst)), (Ok(()), 1));
+fn a_manager_that_is_slow_to_shake_hands_is_waited_for_while_the_others_are_asked() {
+    // The leader takes its one call only once the standby has been asked twice.
+    let (asked, twice) = mpsc::channel();
+    let standby = manager(move |_| asked.send(()).map_or(Ok(Reply::Done), |()| refuse(RefusalKind::Standby)));
+    let leader = TcpListener::bind("127.0.0.1:0").unwrap();
+    let addresses = vec![leader.local_addr().unwrap().to_string(), standby];
+    std::thread::spawn(move || {
+        twice.iter().nth(1);
+        serve(leader.accept().unwrap().0, || Ok(Reply::Number(7)));
+        twice.iter().count()
+    });
+    assert_eq!(client(addresses).start_check().unwrap(), 7);
 }
