@@ -55,4 +55,4 @@ a part of a volume's traffic, and an uneven one.
 
 The gateway's budget of 1 GiB counts requests, but one in flight is also held as pieces and as sealed records. Each volume
 had a window of its own on each thread, so all of that could be in flight at once. Now a thread with 16 MiB in flight gives
-each volume only 512 KiB. Expect up to twice `memory_bytes`. The servers stayed under 660 MB, their caches included.
+each volume only 512 KiB. That was still twice `memory_bytes`, until [0055](0055-known-defects.md). The servers stayed under 660 MB, their caches included.

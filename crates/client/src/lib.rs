@@ -29,6 +29,7 @@
 //! - [`network`] drives that over TLS, inside the caller's event loop.
 //! - [`Runtime`], [`Node`] and [`Volume`] give that loop a thread, and get passes from the manager.
 
+mod backlog;
 pub mod disk;
 mod keeper;
 pub mod network;

@@ -12,6 +12,7 @@ use stonework_net::{self as net, LinkId, Links, Options};
 use stonework_protocol::wire::{self, MAX_MESSAGE_BYTES, Message, PROTOCOL_NAME, Response};
 use stonework_protocol::{Accusation, Clock, Culprit, Offence};
 
+use crate::backlog::Backlog;
 use crate::disk::{Attachment, Counters, Disks, Event, Request, RequestId};
 use crate::witness::Witness;
 
@@ -33,6 +34,7 @@ const LONGEST_WAIT: Duration = Duration::from_micros(100);
 pub struct Network {
     disks: Disks,
     links: Links,
+    backlog: Backlog,
     witness: Witness,
     origin: Instant,
     /// The servers that `disks` believes to be out of reach.
@@ -63,6 +65,7 @@ impl Network {
         Ok(Self {
             disks: Disks::new(witness.manager().manager_key(), rand::random(), waker),
             links: Links::new(registry, key, Options::new(PROTOCOL_NAME, MAX_MESSAGE_BYTES))?,
+            backlog: Backlog::default(),
             witness,
             origin: *ORIGIN,
             down: BTreeSet::new(),
@@ -138,14 +141,17 @@ impl Network {
         let now = self.take_input();
         self.routes.clear();
         while let Some((server, request)) = self.disks.poll_request() {
-            self.send(server, request);
+            self.send(server, request, now);
         }
         self.links.flush(now);
     }
 
     /// The protocol asks again for whatever is dropped.
-    fn send(&mut self, server: ServerId, request: wire::Request) {
-        let reach = || self.links.reach(self.disks.endpoint(server).filter(|_| !self.avoided.contains(&server))?);
+    fn send(&mut self, server: ServerId, request: wire::Request, now: Instant) {
+        let reach = || {
+            let link = self.links.reach(self.disks.endpoint(server).filter(|_| !self.avoided.contains(&server))?)?;
+            self.backlog.has_room(&self.links, link, now).then_some(link)
+        };
         if let Some(link) = *self.routes.entry(server).or_insert_with(reach) {
             self.head.clear();
             let tail = request.encode(&mut self.head);

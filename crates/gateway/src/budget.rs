@@ -1,7 +1,7 @@
 //! How much of its clients' requests and replies a gateway holds.
 //!
 //! A connection takes its next request only while it, its volume and the gateway are all under their limits, so each
-//! limit can be passed by one request for each connection. A stalled volume can fill a quarter of the whole, and even
+//! limit can be passed by one request for each worker. A stalled volume can fill a quarter of the whole, and even
 //! when several have filled it all, every other volume keeps a reserve.
 
 use std::sync::Arc;

@@ -17,6 +17,14 @@ const NBD_PORT: u16 = 10809;
 /// More would mean more links to every server, for hosts whose cores belong to their guests.
 const MOST_WORKERS_BY_DEFAULT: usize = 8;
 
+/// The memory that is not for requests: what the allocator keeps ready and connections read into, and what a worker
+/// has in flight as pieces and records or queued for servers that have stalled.
+const PROCESS_BYTES: u64 = 384 << 20;
+const WORKER_BYTES: u64 = 96 << 20;
+/// A request takes up to this many times what it is charged, in buffers that are partly used or not yet given back.
+const REQUEST_MARKUP: u64 = 2;
+const LEAST_REQUEST_BYTES: u64 = 16 << 20;
+
 /// A gateway's TOML file. Paths are relative to it.
 ///
 /// ```toml
@@ -45,10 +53,10 @@ pub struct Config {
     pub unix_socket: Option<PathBuf>,
     /// Where to serve Prometheus's metrics, to whoever asks. By default, nowhere.
     pub metrics: Option<SocketAddr>,
-    /// The threads that serve. By default, one for each core up to 8. One without connections costs nothing.
+    /// The threads that serve. By default, one for each core up to 8, as far as `memory_bytes` allows. One without connections costs nothing.
     pub workers: Option<usize>,
-    /// The requests and replies held at once, beyond which clients are made to wait. By default, 1 GiB. The process may
-    /// take twice that.
+    /// The memory that the process keeps within, by making clients wait: 2 GiB by default, and 512 MiB at least. It allows
+    /// for 256 connections. A volume is never kept from having one request in hand, of up to 32 MiB, even beyond it.
     #[serde(default = "default_memory_bytes")]
     pub memory_bytes: u64,
     /// Connections beyond this many are closed at once. By default, 4,096.
@@ -89,7 +97,7 @@ fn addresses<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Vec<So
 }
 
 fn default_memory_bytes() -> u64 {
-    1 << 30
+    2 << 30
 }
 
 fn default_max_connections() -> usize {
@@ -132,8 +140,8 @@ impl Config {
     pub(crate) fn check(&self) -> Result<(), Error> {
         let complaint = if !(1..=64).contains(&self.worker_count()) {
             "`workers` must be from 1 to 64, since a server takes only so many links from one node"
-        } else if self.memory_bytes < 16 << 20 {
-            "`memory_bytes` must be at least 16 MiB (16777216)"
+        } else if self.request_bytes() < LEAST_REQUEST_BYTES {
+            "`memory_bytes` must be at least 512 MiB (536870912), and 96 MiB more for each worker after the first"
         } else if self.max_connections == 0 {
             "`max_connections` must be at least 1"
         } else if self.tls.as_ref().is_some_and(|tls| tls.client_ca_file.is_some() && !tls.require) {
@@ -151,7 +159,14 @@ impl Config {
 
     pub(crate) fn worker_count(&self) -> usize {
         let cores = || std::thread::available_parallelism().map_or(1, usize::from);
-        self.workers.unwrap_or_else(|| cores().min(MOST_WORKERS_BY_DEFAULT))
+        let affordable = (self.memory_bytes.saturating_sub(PROCESS_BYTES) / 2 / WORKER_BYTES)
+            .clamp(1, MOST_WORKERS_BY_DEFAULT as u64);
+        self.workers.unwrap_or_else(|| cores().min(affordable as usize))
+    }
+
+    /// The requests and replies that may be held at once.
+    pub(crate) fn request_bytes(&self) -> u64 {
+        self.memory_bytes.saturating_sub(PROCESS_BYTES + self.worker_count() as u64 * WORKER_BYTES) / REQUEST_MARKUP
     }
 
     pub(crate) fn tls_policy(&self) -> TlsPolicy {

@@ -49,8 +49,8 @@ pub(crate) struct Exports {
 }
 
 impl Exports {
-    pub fn new(memory_bytes: u64) -> Self {
-        Self { table: Mutex::default(), budget: Budget::new(memory_bytes), closed: AtomicBool::new(false) }
+    pub fn new(request_bytes: u64) -> Self {
+        Self { table: Mutex::default(), budget: Budget::new(request_bytes), closed: AtomicBool::new(false) }
     }
 
     pub fn make(&self, name: String, attachment: Attachment) -> Arc<Export> {

@@ -48,7 +48,7 @@ pub fn run(config: Config, shutdown: Arc<AtomicBool>) -> Result<(), Error> {
     let listener = Listener::bind(&config)?;
 
     let manager = ManagerClient::new(key.clone(), config.manager.clone());
-    let exports = Arc::new(Exports::new(config.memory_bytes));
+    let exports = Arc::new(Exports::new(config.request_bytes()));
     let common = Arc::new(Common { exports: exports.clone(), tls, tls_policy: config.tls_policy() });
     let courier = Courier::start()?;
     let crew = Crew::start(config.worker_count(), &key, &common, || courier.witness(&manager))?;

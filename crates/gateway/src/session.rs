@@ -184,7 +184,8 @@ impl Session {
     }
 
     fn held_bytes(&self) -> u64 {
-        self.request_bytes + if self.is_connected() { self.nbd.output_bytes() as u64 } else { 0 }
+        let buffered_bytes = self.nbd.output_bytes() as u64 + u64::from(self.nbd.arriving_bytes());
+        self.request_bytes + if self.is_connected() { buffered_bytes } else { 0 }
     }
 
     fn is_full(&self) -> bool {
@@ -193,7 +194,8 @@ impl Session {
 
     /// Whether to take another request now. If not, it arranges to be asked again.
     fn has_room(&mut self, now: Instant) -> io::Result<bool> {
-        let Some(export) = &self.export else { return Ok(true) };
+        // A write is charged for in full from its header on, and then must be let finish.
+        let Some(export) = self.export.as_ref().filter(|_| self.nbd.arriving_bytes() == 0) else { return Ok(true) };
         self.behind_orphans = self.behind_orphans && export.orphans.load(Ordering::SeqCst) > 0;
         self.was_full = self.is_full();
         if self.was_full {

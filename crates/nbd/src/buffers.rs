@@ -7,6 +7,8 @@ use bytes::{Buf, Bytes, BytesMut};
 
 /// Payloads up to this size cost less to copy than to give a slice of their own.
 const COPY_BELOW_BYTES: usize = 1024;
+/// The buffer of a longer payload goes with it, or a connection that falls idle would keep it.
+const KEPT_PAYLOAD_BYTES: usize = 1 << 20;
 const SLICES_PER_WRITE: usize = 128;
 
 /// What has arrived and is not yet parsed.
@@ -77,7 +79,11 @@ impl Input {
         self.peek(length)?;
         self.filled -= length;
         self.wanted = 0;
-        Some(self.buffer.split_to(length).freeze())
+        let payload = self.buffer.split_to(length).freeze();
+        if length > KEPT_PAYLOAD_BYTES {
+            self.grow(self.filled);
+        }
+        Some(payload)
     }
 
     /// Drops the next `length` bytes without ever holding them all.

@@ -55,6 +55,11 @@ impl Connection {
         !self.ended && self.input.surplus() < chunk_bytes && self.output.len() < BACKLOG_CHUNKS * chunk_bytes
     }
 
+    /// The length of a write whose header has been polled and whose data is still on its way, or 0.
+    pub fn arriving_bytes(&self) -> u32 {
+        if let Phase::Transmission(transmission) = &self.phase { transmission.arriving_bytes() } else { 0 }
+    }
+
     /// Reads once from `source`, straight into the buffer that payloads are cut from, and returns what it returned.
     pub fn read_from(&mut self, source: &mut impl Read) -> io::Result<usize> {
         self.input.read_from(source, self.chunk_bytes())

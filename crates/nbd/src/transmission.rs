@@ -28,6 +28,10 @@ impl Transmission {
         Self { export, structured, reports_status, arriving: None }
     }
 
+    pub fn arriving_bytes(&self) -> u32 {
+        if let Some((ticket, Ok(()))) = &self.arriving { ticket.length_bytes } else { 0 }
+    }
+
     pub fn step(&mut self, input: &mut Input, output: &mut Output) -> Result<Step, Violation> {
         let (ticket, verdict) = match self.arriving.take() {
             Some(write) => write,

@@ -1,6 +1,6 @@
 //! The gateway's locks and limits.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::sync::Barrier;
 use std::time::Duration;
@@ -101,7 +101,8 @@ fn the_writes_of_a_closed_connection_land_before_those_of_the_next() {
 #[test]
 fn clients_that_never_read_take_bounded_memory_and_hold_up_no_other_volume() {
     let cluster = TestCluster::up("--servers 6");
-    cluster.restart_gateway_with("workers = 1\nmemory_bytes = 33554432");
+    // That leaves 32 MiB for requests.
+    cluster.restart_gateway_with(&format!("workers = 1\nmemory_bytes = {}", 544 * MIB));
     let mut admin = cluster.admin().unwrap();
     let code = cluster.settings().code;
     admin.create_volume(VolumeSpec { name: "other".into(), size_bytes: 64 * MIB, block_bytes: 4096, code }).unwrap();
@@ -118,10 +119,29 @@ fn clients_that_never_read_take_bounded_memory_and_hold_up_no_other_volume() {
     let mut other = connect(cluster.nbd(), "other").unwrap();
     Region::filled(&mut other, 0..32 * MIB).check(&mut other);
 
-    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.gateways()[0].pid().unwrap())).unwrap();
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-    let peak_kib: u64 = peak.trim_end_matches("kB").trim().parse().unwrap();
+    let peak_kib = peak_kib(&cluster);
     assert!(peak_kib < 300 << 10, "the gateway took {peak_kib} KiB");
     drop(hogs);
     region.check(&mut cluster.disk());
+}
+
+fn peak_kib(cluster: &TestCluster) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.gateways()[0].pid().unwrap())).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    peak.trim_end_matches("kB").trim().parse().unwrap()
+}
+
+#[test]
+fn many_large_writes_at_once_stay_within_the_gateways_memory() {
+    const MEMORY_BYTES: u64 = 512 * MIB;
+    let cluster = TestCluster::up("--servers 6 --size 64M");
+    cluster.restart_gateway_with(&format!("memory_bytes = {MEMORY_BYTES}"));
+    let write = [request(wire::CMD_WRITE, 0, 16 * MIB as u32), vec![1; 16 * MIB as usize]].concat();
+    std::thread::scope(|scope| {
+        for mut stream in [(); 40].map(|()| raw(&cluster, VOLUME)) {
+            let write = &write;
+            scope.spawn(move || stream.write_all(write).and_then(|()| stream.read_exact(&mut [0; 16])).unwrap());
+        }
+    });
+    assert!(peak_kib(&cluster) < MEMORY_BYTES >> 10, "the gateway took {} KiB", peak_kib(&cluster));
 }
