@@ -134,24 +134,36 @@ fn skip_slot(coder: &mut Coder, input: &mut &[u8]) -> Option<(u8, Place)> {
 #[derive(Default)]
 pub(crate) struct Cursor {
     edition: u64,
-    taken_slots: usize,
-    taken_bytes: usize,
-    coder: Coder,
+    taken: Taken,
+    /// Just before the slot that it last skipped to. A request goes through its run several times.
+    mark: Taken,
     last: Slot,
+}
+
+#[derive(Clone, Default)]
+struct Taken {
+    slots: usize,
+    bytes: usize,
+    coder: Coder,
 }
 
 impl Cursor {
     fn seek(&mut self, page: &Page, at: usize) -> &mut Slot {
-        if self.edition != page.edition || at + 1 < self.taken_slots {
-            *self = Self { edition: page.edition, ..Self::default() };
+        if self.edition != page.edition || at < self.mark.slots {
+            (self.edition, self.taken, self.mark) = (page.edition, Taken::default(), Taken::default());
+        } else if at + 1 < self.taken.slots {
+            self.taken = self.mark.clone();
         }
-        let mut input = &page.packed[self.taken_bytes..];
-        if self.taken_slots <= at {
-            (self.taken_slots..at).for_each(|_| _ = skip_slot(&mut self.coder, &mut input).expect(CHECKED));
-            self.last.take(&mut self.coder, &mut input).expect(CHECKED);
-            self.taken_slots = at + 1;
+        let Taken { slots, bytes, coder } = &mut self.taken;
+        let mut input = &page.packed[*bytes..];
+        if *slots <= at {
+            (*slots..at).for_each(|_| _ = skip_slot(coder, &mut input).expect(CHECKED));
+            if *slots < at {
+                self.mark = Taken { slots: at, bytes: page.packed.len() - input.len(), coder: coder.clone() };
+            }
+            self.last.take(coder, &mut input).expect(CHECKED);
+            (*slots, *bytes) = (at + 1, page.packed.len() - input.len());
         }
-        self.taken_bytes = page.packed.len() - input.len();
         &mut self.last
     }
 }
