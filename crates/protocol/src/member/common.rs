@@ -14,6 +14,7 @@ use super::checked::Checked;
 use super::holdings::Holdings;
 use super::notes::{self, Key};
 use super::outbox::Outbox;
+use super::summing::Summing;
 use super::{Caller, Output, Settings};
 use crate::storage::{Sequence, Storage};
 use crate::tag::PairKeys;
@@ -56,6 +57,7 @@ pub(super) struct Common<S> {
     pub checked: Option<Checked>,
     /// Background repair waits until then.
     pub throttled_until: Duration,
+    pub summing: Summing,
     pub outputs: Outbox<Output>,
     pub echoes: Outbox<Echo>,
     pub pair_keys: BTreeMap<PublicKey, Arc<PairKeys>>,

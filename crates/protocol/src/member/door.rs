@@ -77,7 +77,7 @@ impl<S: Storage> Member<S> {
                 }
                 match request.ask {
                     Ask::Void { blocks, .. } => place.void(common, to, from, &blocks),
-                    Ask::Survey { from: key, .. } => place.survey(to, from, key),
+                    Ask::Survey { from: key, .. } => place.survey(common, to, from, key),
                     Ask::List { extent, known, .. } => place.list(common, to, extent, &known),
                     _ => Ok(()),
                 }

@@ -252,7 +252,9 @@ impl Place {
         }
         while self.mends.has_backlog()
             && !common.is_throttled()
-            && let Some(extent) = self.mends.queue.pop_front()
+            && let Some(extent) = self.mends.queue.pop_front_if(|extent| {
+                !self.mends.queued.contains(extent) || common.holdings.storage.is_at_hand(*extent)
+            })
         {
             if self.mends.queued.contains(&extent) {
                 let blocks = common.volume_of(extent, self.group.id).map_or(0, |volume| volume.blocks_in(extent.index));

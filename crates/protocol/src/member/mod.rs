@@ -26,6 +26,7 @@ mod serve;
 mod settings;
 mod status;
 mod strips;
+mod summing;
 mod survey;
 mod sweep;
 
@@ -122,6 +123,7 @@ impl<S: Storage> Member<S> {
             last_note: 0,
             checked: None,
             throttled_until: Time::ZERO,
+            summing: Default::default(),
             outputs: Outbox::new(),
             echoes: Outbox::new(),
             pair_keys: BTreeMap::new(),

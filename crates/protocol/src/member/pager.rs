@@ -60,7 +60,8 @@ impl Pager {
             self.entries.push(SurveyEntry::Extent { extent, digest: summary.map(|summary| summary.digest), unsettled });
             self.with_holes.extend(summary.filter(|summary| summary.has_holes).map(|_| extent));
             if is_changed {
-                return;
+                let blocks = common.holdings.storage.occupied(extent).len();
+                return common.summing.charge(blocks, &common.settings, common.clock.now);
             }
         }
     }

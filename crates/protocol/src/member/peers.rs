@@ -62,14 +62,19 @@ impl Place {
         Ok(())
     }
 
-    pub fn survey(&mut self, to: ReplyTo, from: Position, key: SurveyKey) -> Served {
+    pub fn survey<S: Storage>(&mut self, common: &Common<S>, to: ReplyTo, from: Position, key: SurveyKey) -> Served {
         if self.is_newcomer {
             return Err(Refusal::NotNow.into());
         }
         // A question that is repeated while its page is being made must not start the page over.
         match self.pagers.get_mut(&from).filter(|(asked, _)| asked.id == to.id) {
             Some((asked, _)) => *asked = to,
-            None => _ = self.pagers.insert(from, (to, Pager::new(key))),
+            None => {
+                self.pagers.insert(from, (to, Pager::new(key)));
+                if common.summing.is_costly {
+                    self.comparison.join(key, common.clock.now);
+                }
+            }
         }
         self.is_stirred = true;
         Ok(())

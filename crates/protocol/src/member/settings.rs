@@ -17,6 +17,8 @@ pub struct Settings {
     pub sweep_after: Duration,
     /// The pause between comparisons with peers, when nothing calls for one. It grows with a server's extents beyond 100,000.
     pub compare_every: Duration,
+    /// How long routine comparisons wait for each block that is summed up afresh. That itself takes about a tenth as long.
+    pub rest_for_each_block: Duration,
     /// The throttle on rebuilding in the background; `None` for no limit.
     pub rebuild_bytes_per_second: Option<u64>,
     /// How far a stamp may be ahead of this server's clock.
@@ -34,6 +36,7 @@ impl Default for Settings {
             quota_bytes: 256 << 20,
             sweep_after: Duration::from_secs(15),
             compare_every: Duration::from_secs(120),
+            rest_for_each_block: Duration::from_micros(3),
             rebuild_bytes_per_second: Some(64 << 20),
             stamp_limit: Duration::from_secs(24 * 60 * 60),
             remembered_grants: 1 << 17,

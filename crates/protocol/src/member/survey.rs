@@ -21,6 +21,8 @@ const MOST_BACKLOG: usize = 4096;
 const HURRIED_SHARE: u32 = 16;
 /// A pass lists every extent to every peer, so beyond this many the usual pause grows with them.
 const EXTENTS_FOR_A_PAUSE: f64 = 100_000.0;
+/// The longest rest, so that a peer that keeps this server summing cannot keep its own pass from ending.
+const MOST_REST_TICKS: u32 = 600;
 /// How long a round waits for a page that would outvote one which stops short.
 const SHORT_PAGE_TICKS: u32 = 20;
 
@@ -96,12 +98,23 @@ struct Verdict {
     is_shared: bool,
 }
 
+/// The wait before a round.
+struct Rest {
+    from: SurveyKey,
+    ticks: u32,
+}
+
 #[derive(Default)]
 pub(super) struct Comparison {
     round: Option<Round>,
+    /// Instead of a round, while a pass waits for the server to have rested.
+    rest: Option<Rest>,
     /// When the next pass begins, if none is running.
     pub due: Time,
     last_ended: Time,
+    /// From when on it begins the next pass as soon as a peer does.
+    joins_from: Time,
+    has_company: bool,
     /// A pass has ended in this epoch.
     has_passed: bool,
     /// The check numbers: asked for, taken by the running pass, by the last pass, and found whole after.
@@ -115,7 +128,7 @@ pub(super) struct Comparison {
 
 impl Comparison {
     pub fn is_running(&self) -> bool {
-        self.round.is_some()
+        self.round.is_some() || self.rest.is_some()
     }
 
     pub fn has_passed(&self) -> bool {
@@ -137,6 +150,15 @@ impl Comparison {
         self.due = self.due.min(self.last_ended + usual_pause / HURRIED_SHARE);
     }
 
+    /// A peer asks for the page from `key`. This member has to make it anyway, and it will have changed again later, so
+    /// if its own pass is to come there next, it goes along. Members that keep in step sum up each extent once for all.
+    pub fn join(&mut self, key: SurveyKey, now: Time) {
+        if !self.is_running() && self.has_passed && key == SurveyKey::default() && self.joins_from <= now {
+            (self.due, self.has_company) = (self.due.min(now), true);
+        }
+        self.has_company |= self.rest.as_ref().is_some_and(|rest| rest.from == key);
+    }
+
     pub fn confirm_check(&mut self) {
         self.checked = self.passed_check;
     }
@@ -148,7 +170,20 @@ impl Comparison {
 }
 
 impl Place {
-    fn begin_round<S: Storage>(&mut self, common: &mut Common<S>, from: SurveyKey) {
+    /// Begins the next round, unless it is a routine one and the server has summed up too much lately.
+    fn begin_round<S: Storage>(&mut self, common: &mut Common<S>, Rest { from, ticks }: Rest) {
+        let is_needed = self.owes_handover() || !self.progress.is_complete();
+        let (comparison, now) = (&mut self.comparison, common.clock.now);
+        let is_routine = comparison.has_passed && comparison.wanted_check == comparison.passed_check && !is_needed;
+        if !std::mem::take(&mut comparison.has_company) && is_routine && ticks < MOST_REST_TICKS {
+            if common.summing.is_in_debt(&common.settings, now) {
+                comparison.rest = Some(Rest { from, ticks });
+                return;
+            }
+            if ticks > 0 {
+                common.summing.take_turn(&common.settings, now);
+            }
+        }
         let task = common.new_task(self.group.id);
         self.comparison.round = Some(Round { task, from, own: Pager::new(from), pages: BTreeMap::new(), ticks: 0 });
         self.ask_for_pages(common);
@@ -162,6 +197,7 @@ impl Place {
     }
 
     pub fn tick_comparison<S: Storage>(&mut self, common: &mut Common<S>) {
+        self.comparison.rest.iter_mut().for_each(|rest| rest.ticks += 1);
         let Some(round) = &mut self.comparison.round else { return };
         round.ticks += 1;
         if round.ticks.is_multiple_of(4) {
@@ -195,6 +231,9 @@ impl Place {
 
     /// Begins a pass if one is due, and goes on to the next page if enough is known of this one.
     pub fn compare<S: Storage>(&mut self, common: &mut Common<S>) {
+        if let Some(rest) = self.comparison.rest.take() {
+            return self.begin_round(common, rest);
+        }
         let (now, comparison) = (common.clock.now, &mut self.comparison);
         let Some(round) = &mut comparison.round else {
             if comparison.due <= now {
@@ -204,7 +243,7 @@ impl Place {
                     self.greet_again(common);
                 }
                 self.handover.begin_pass();
-                self.begin_round(common, SurveyKey::default());
+                self.begin_round(common, Rest { from: SurveyKey::default(), ticks: 0 });
             }
             return;
         };
@@ -226,14 +265,14 @@ impl Place {
         }
         self.progress.advance_frontier(until);
         if let Some(next) = until {
-            return self.begin_round(common, next);
+            return self.begin_round(common, Rest { from: next, ticks: 0 });
         }
         let comparison = &mut self.comparison;
         (comparison.has_passed, comparison.passed_check, comparison.last_ended) = (true, comparison.running_check, now);
-        // The pause differs between members, so that they do not all ask at once.
+        // The pause differs between members, so that they do not all ask at once, unless they choose to.
         let size = (common.holdings.extent_count() as f64 / EXTENTS_FOR_A_PAUSE).max(1.0);
         let pause = common.settings.compare_every.mul_f64(size * (1.0 + f64::from(common.next_task % 64) / 256.0));
-        comparison.due = comparison.due.min(now + pause);
+        (comparison.due, comparison.joins_from) = (comparison.due.min(now + pause), now + pause / 2);
         self.is_stirred |= comparison.due <= now;
     }
 

@@ -150,9 +150,7 @@ impl Log {
                         && pages.absent(disk, key).is_none_or(|place| disk.has_in_memory(place, &fetched));
                     if is_ready || want.fetches == MOST_FETCHES {
                         pages.load(disk, key, &fetched);
-                        if want.token.is_some() {
-                            pages.visit(disk, key);
-                        }
+                        pages.visit(disk, key);
                     }
                 }
             }

@@ -1,9 +1,13 @@
 //! Old disks, empty disks and changes of membership.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
 use stonework_lab_sim::Mark;
-use stonework_lab_sim::story::{Access, Group, Kind};
+use stonework_lab_sim::story::{Access, Group, Kind, Node};
 use stonework_protocol::Run;
-use stonework_protocol::member::Standing;
+use stonework_protocol::member::{Settings, Standing};
 use stonework_protocol::wire::{Answer, Ask, Refusal};
 
 use crate::{DAY_SECONDS, SECOND};
@@ -186,4 +190,61 @@ fn a_record_that_is_lost_before_its_volume_is_known_is_mended() {
     let (reader, run) = (group.visitor(Access::ReadOnly), Run { first: group.block(), count: 1 });
     let answer = group.ask(&reader, 1, Ask::Read { run, with_pieces: false });
     assert!(matches!(answer, Answer::Reports { .. }), "it says that it is whole, but answers {answer:?}");
+}
+
+/// A group in which summing up the story's one block calls for half a minute's rest; and who has asked for pages.
+fn costly_to_compare() -> (Group, Rc<RefCell<BTreeSet<u32>>>) {
+    let settings = Settings { compare_every: 10 * SECOND, rest_for_each_block: 30 * SECOND, ..Settings::default() };
+    let (mut group, askers) = (Group::with_settings("4+2", settings), Rc::new(RefCell::new(BTreeSet::new())));
+    let noted = askers.clone();
+    group.lose(move |it| {
+        if let (Kind::Survey, true, Node::Server(asker)) = (it.kind, it.is_request, it.asker.node) {
+            noted.borrow_mut().insert(asker.0);
+        }
+        false
+    });
+    group.write();
+    group.wait_until_whole();
+    askers.take();
+    (group, askers)
+}
+
+#[test]
+fn after_costly_summing_routine_comparisons_rest_and_then_go_in_step() {
+    let (mut group, askers) = costly_to_compare();
+    group.wait(25 * SECOND);
+    assert!(askers.borrow().is_empty());
+    for _ in 0..3 {
+        assert!((0..10_000).any(|_| {
+            group.wait(SECOND / 200);
+            !askers.borrow().is_empty()
+        }));
+        group.wait(SECOND / 50);
+        assert_eq!(askers.take().len(), 6);
+    }
+}
+
+#[test]
+fn a_resting_server_still_fills_its_gaps_but_neither_a_restart_nor_a_check_waits() {
+    let (mut group, _) = costly_to_compare();
+    group.heal();
+    let miss_a_write = |group: &mut Group| {
+        group.silence(5);
+        group.write();
+        group.wait(5 * SECOND);
+        group.heal();
+        assert_ne!(group.committed(5), group.committed(0));
+    };
+    miss_a_write(&mut group);
+    group.restart(5);
+    group.wait(SECOND);
+    assert!(group.is_whole(5) && group.committed(5) == group.committed(0));
+
+    miss_a_write(&mut group);
+    group.wait_until_whole();
+    assert_eq!(group.committed(5), group.committed(0));
+
+    miss_a_write(&mut group);
+    group.wait(80 * SECOND);
+    assert_eq!(group.committed(5), group.committed(0));
 }

@@ -1,0 +1,36 @@
+//! What summing up changed extents has cost a server lately, whoever asked. Routine comparisons go by it.
+
+use std::time::Duration;
+
+use super::Settings;
+use crate::Time;
+
+/// A peer that asks for page after page could otherwise run up a debt that takes days to pay.
+const MOST_DEBT_TICKS: u32 = 600;
+
+#[derive(Default)]
+pub(super) struct Summing {
+    paid_off_at: Time,
+    /// Whether it has ever been enough to hold a comparison up.
+    pub is_costly: bool,
+}
+
+impl Summing {
+    pub fn charge(&mut self, blocks: usize, settings: &Settings, now: Time) {
+        self.add(settings.rest_for_each_block * blocks as u32, settings, now);
+        self.is_costly |= self.is_in_debt(settings, now);
+    }
+
+    /// A round's cost is known only afterwards, so one that has waited keeps the other groups' waiting for a moment.
+    pub fn take_turn(&mut self, settings: &Settings, now: Time) {
+        self.add(settings.tick * 2, settings, now);
+    }
+
+    fn add(&mut self, rest: Duration, settings: &Settings, now: Time) {
+        self.paid_off_at = (self.paid_off_at.max(now) + rest).min(now + settings.tick * MOST_DEBT_TICKS);
+    }
+
+    pub fn is_in_debt(&self, settings: &Settings, now: Time) -> bool {
+        self.paid_off_at > now + settings.tick
+    }
+}
