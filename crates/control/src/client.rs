@@ -10,9 +10,9 @@ use stonework_protocol::Accusation;
 use crate::dials::Dials;
 use crate::message::{self, AdminRequest, BadMessage, MAX_ACCUSATIONS, NodeRequest, Reply, Request, Response};
 use crate::{
-    Attachments, Health, Invitation, Joined, ManagerAddress, NodeView, Opened, Orders, Overview, Purpose, Recovered,
-    Refusal, RefusalKind, Reminder, Report, Role, ServerView, Serving, Status, Token, TokenSecret, Traffic, VolumeSpec,
-    VolumeView,
+    Attachments, Health, Invitation, Joined, ManagerAddress, NodeView, Opened, Orders, Overview, Placement, Purpose,
+    Recovered, Refusal, RefusalKind, Reminder, Report, Role, ServerView, Serving, Status, Token, TokenSecret, Traffic,
+    VolumeSpec, VolumeView,
 };
 
 /// Why a call failed.
@@ -252,9 +252,9 @@ impl ManagerClient {
         reply!(self.admin(AdminRequest::CreateVolume(spec)), Volume)
     }
 
-    /// The same, in the groups of the volumes that are attached to `node`, as far as the servers' fill allows.
-    pub fn create_volume_near(&mut self, spec: VolumeSpec, node: &str) -> Result<VolumeView, Error> {
-        reply!(self.admin(AdminRequest::CreateVolumeNear { spec, node: node.into() }), Volume)
+    /// The same, with a say in its groups.
+    pub fn place_volume(&mut self, spec: VolumeSpec, placement: Placement) -> Result<VolumeView, Error> {
+        reply!(self.admin(AdminRequest::PlaceVolume(spec, placement)), Volume)
     }
 
     /// Every volume, by name.
@@ -269,9 +269,9 @@ impl ManagerClient {
         reply!(self.admin(AdminRequest::ShowVolume { name: name.into() }), Volume)
     }
 
-    /// Grows a volume.
-    pub fn resize_volume(&mut self, name: &str, size_bytes: u64) -> Result<VolumeView, Error> {
-        reply!(self.admin(AdminRequest::ResizeVolume { name: name.into(), size_bytes }), Volume)
+    /// Grows a volume. If it is on only some of the servers, and they lack the room, that takes `force`.
+    pub fn resize_volume(&mut self, name: &str, size_bytes: u64, force: bool) -> Result<VolumeView, Error> {
+        reply!(self.admin(AdminRequest::ResizeVolume { name: name.into(), size_bytes, force }), Volume)
     }
 
     /// Replaces a volume's limits. Gateways obey at once, and library clients within two minutes.

@@ -17,6 +17,8 @@ pub struct Cursor {
     pub feed: u64,
     /// The last item of it that arrived.
     pub position: u64,
+    /// It has had every record up to this revision, so a later manager need not send it the deletions again.
+    pub heard_through: u64,
 }
 
 /// How full a server's disk is.

@@ -35,4 +35,4 @@ pub use size::{BadSize, Size};
 pub use status::{Health, MoveView, ScrubView, ServerCounts, Space, Status, Suspect, Weight};
 pub use token::{BadToken, Invitation, Joined, Kind, Purpose, Token, TokenSecret};
 pub use traffic::{Flow, Histogram, Traffic};
-pub use view::{AttachmentView, NodeView, Role, ServerState, ServerView, VolumeSpec, VolumeView};
+pub use view::{AttachmentView, NodeView, Placement, Role, ServerState, ServerView, VolumeSpec, VolumeView};

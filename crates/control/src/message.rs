@@ -7,8 +7,8 @@ use stonework_map::{Access, GrantId, Limits, PublicKey};
 use stonework_protocol::Accusation;
 
 use crate::{
-    AttachmentId, Attachments, Invitation, Joined, Kind, NodeView, Orders, Overview, Recovered, Refusal, Reminder,
-    Report, Role, ServerView, Serving, SignedOpened, Status, TokenSecret, Traffic, VolumeSpec, VolumeView,
+    AttachmentId, Attachments, Invitation, Joined, Kind, NodeView, Orders, Overview, Placement, Recovered, Refusal,
+    Reminder, Report, Role, ServerView, Serving, SignedOpened, Status, TokenSecret, Traffic, VolumeSpec, VolumeView,
 };
 
 /// Names the protocol in the handshake.
@@ -70,7 +70,7 @@ pub enum AdminRequest {
     CreateVolume(VolumeSpec),
     ListVolumes { after: Option<String> },
     ShowVolume { name: String },
-    ResizeVolume { name: String, size_bytes: u64 },
+    ResizeVolume { name: String, size_bytes: u64, force: bool },
     LimitVolume { name: String, limits: Limits },
     DeleteVolume { name: String, force: bool },
     Attach { volume: String, node: String, access: Access, force: bool },
@@ -93,7 +93,7 @@ pub enum AdminRequest {
     Overview,
     Resume { force: bool },
     Rename { old: String, new: String, domain: Option<String> },
-    CreateVolumeNear { spec: VolumeSpec, node: String },
+    PlaceVolume(VolumeSpec, Placement),
 }
 
 /// What the manager answers, if it does not refuse.

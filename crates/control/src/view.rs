@@ -19,6 +19,22 @@ pub struct VolumeSpec {
     pub code: Code,
 }
 
+/// What else bears on the choice of a new volume's groups, which it keeps for life.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Placement {
+    /// It goes in the groups of the volumes that are attached to this node, as far as the servers' fill allows.
+    pub near: Option<String>,
+    /// It gets as many groups as a volume of this size would, if that is larger than its own.
+    pub grow_to_bytes: u64,
+}
+
+impl Placement {
+    /// Near a node, with no plan to grow.
+    pub fn near(node: &str) -> Self {
+        Self { near: Some(node.into()), grow_to_bytes: 0 }
+    }
+}
+
 /// A volume.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct VolumeView {

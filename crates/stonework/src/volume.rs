@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
-use stonework_control::{AttachmentView, ManagerClient, NodeView, Role, Size, VolumeSpec, VolumeView};
+use stonework_control::{AttachmentView, ManagerClient, NodeView, Placement, Role, Size, VolumeSpec, VolumeView};
 use stonework_map::{Access, Code};
 
 use crate::admin::Admin;
@@ -39,6 +39,9 @@ enum Command {
         /// The gateway or library client that is to use it. In a fleet it then shares the servers of that node's volumes
         #[arg(long, value_name = "NODE")]
         near: Option<String>,
+        /// The size that it may reach. It keeps its servers for life, so in a fleet it gets enough of them for that
+        #[arg(long, value_name = "SIZE")]
+        grow_to: Option<Size>,
         #[command(flatten)]
         limits: limits::Arguments,
     },
@@ -56,6 +59,9 @@ enum Command {
         /// Its new size
         #[arg(long)]
         size: Size,
+        /// Even if the servers that it is on could not hold it, were it filled
+        #[arg(long)]
+        force: bool,
     },
     /// Change a volume's limits, even while it is in use. They hold for each node that it is attached to
     #[command(arg_required_else_help = true)]
@@ -123,13 +129,10 @@ enum Mode {
 pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
     let mut manager = admin.connect()?;
     match command {
-        Command::Create { name, size, code, block_size, near, limits } => {
+        Command::Create { name, size, code, block_size, near, grow_to, limits } => {
             let block_bytes = block_size.0.try_into().ok().context("a block size is 4K, 8K, 16K, 32K or 64K")?;
             let spec = VolumeSpec { name, size_bytes: size.0, block_bytes, code };
-            let volume = match near {
-                Some(node) => manager.create_volume_near(spec, &node)?,
-                None => manager.create_volume(spec)?,
-            };
+            let volume = manager.place_volume(spec, Placement { near, grow_to_bytes: grow_to.map_or(0, |it| it.0) })?;
             let volume = limits.apply(&mut manager, volume)?;
             admin.print(&volume, |volume| say!("created {}: {}", volume.name, shape(volume)))
         }
@@ -137,8 +140,8 @@ pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
             table(["NAME", "SIZE", "CODE", "BLOCK", "ATTACHED TO"], volumes.iter().map(row));
         }),
         Command::Show { name } => admin.print(&manager.show_volume(&name)?, show),
-        Command::Resize { name, size } => {
-            admin.print(&manager.resize_volume(&name, size.0)?, |_| say!("{name} is now {size}"))
+        Command::Resize { name, size, force } => {
+            admin.print(&manager.resize_volume(&name, size.0, force)?, |_| say!("{name} is now {size}"))
         }
         Command::Limit { name, limits } => {
             let volume = manager.show_volume(&name)?;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use serde_json::json;
 use stonework_client::{Access, Node, Runtime};
-use stonework_control::{self as control, Health, ManagerClient, RefusalKind, Role, VolumeSpec, VolumeView};
+use stonework_control::{self as control, Health, ManagerClient, Placement, RefusalKind, Role, VolumeSpec, VolumeView};
 use stonework_map::Code;
 
 use crate::in_parallel;
@@ -37,7 +37,7 @@ pub(crate) fn populate(plan: &Plan) -> Result<()> {
         let made = match near.map(client_name) {
             None => create(admin, name, size_bytes, plan.code),
             Some(node) => admin
-                .create_volume_near(spec(name.clone(), size_bytes, plan.code), &node)
+                .place_volume(spec(name.clone(), size_bytes, plan.code), Placement::near(&node))
                 .and_then(|_| admin.attach(&name, &node, Access::Exclusive, false)),
         };
         made.map(drop).or_else(|error| if error.refusal() == Some(RefusalKind::Exists) { Ok(()) } else { Err(error) })

@@ -1,7 +1,8 @@
 //! The records that one server has yet to hear of.
 //!
 //! A feed names records and holds none, so a record that changes many times is sent once, as it is by then. It lives
-//! only in memory: a cursor that is not one of its last two starts a new feed, of all that concerns the server.
+//! only in memory: a cursor that is not one of its last two starts a new feed, of all that concerns the server
+//! but the deletions that it has heard of.
 
 use std::collections::BTreeSet;
 
@@ -29,7 +30,7 @@ pub(super) struct Feed {
 
 impl Feed {
     pub(super) fn new(number: u64, items: BTreeSet<Item>) -> Self {
-        Self { cursor: Cursor { feed: number, position: 0 }, unsent: items, unconfirmed: Vec::new() }
+        Self { cursor: Cursor { feed: number, ..Cursor::default() }, unsent: items, unconfirmed: Vec::new() }
     }
 
     /// Takes the server's cursor. False if this feed cannot go on from there.
@@ -50,7 +51,8 @@ impl Feed {
         self.unsent.is_empty()
     }
 
-    pub(super) fn next_page(&mut self) -> (Cursor, &[Item]) {
+    /// `revision` is the newest that any record has.
+    pub(super) fn next_page(&mut self, revision: u64) -> (Cursor, &[Item]) {
         while let Some(&item) = self.unsent.first()
             && self.unconfirmed.len() < if matches!(item, Item::Group(_)) { PAGE_GROUPS } else { PAGE_ITEMS }
         {
@@ -58,6 +60,9 @@ impl Feed {
             self.unconfirmed.push(item);
         }
         self.cursor.position += 1;
+        if self.unsent.is_empty() {
+            self.cursor.heard_through = revision;
+        }
         (self.cursor, &self.unconfirmed)
     }
 }

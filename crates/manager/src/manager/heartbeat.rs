@@ -152,7 +152,8 @@ impl Manager {
             self.presence(server).orders_changed = true;
             self.plan_soon();
         }
-        let until = if resumed { self.next_answer(server) } else { self.start_feed(server) };
+        let until =
+            if resumed { self.next_answer(server) } else { self.start_feed(server, report.cursor.heard_through) };
         // Feeding the first to come would slow down the rest, and every attach waits for them.
         let is_gathering = !self.is_sure && !self.state.meta.is_recovering && now < self.deaf_until;
         self.hold(link, if is_gathering { now + IDLE_PACE } else { until }, Held::Heartbeat(server));
@@ -205,10 +206,14 @@ impl Manager {
     }
 
     /// Returns when to send its first page.
-    fn start_feed(&mut self, server: ServerId) -> Instant {
+    fn start_feed(&mut self, server: ServerId, heard_through: u64) -> Instant {
         let groups = self.state.servers[&server].groups_ever.iter().map(|&id| Item::Group(id));
-        let volumes = self.state.groups_of(server).flat_map(|group| &self.tenants[&group.id].volumes);
-        let items: BTreeSet<_> = groups.chain(volumes.map(|&id| Item::Volume(id))).collect();
+        // What it heard before a recovery was of another history, and a group that has changed may be new to it.
+        let meta = &self.state.meta;
+        let is_ours = !meta.is_recovering && (meta.resumed_at..=meta.last_revision).contains(&heard_through);
+        let heard_in = |group: &Group| if is_ours && group.revision <= heard_through { heard_through } else { 0 };
+        let volumes = self.state.groups_of(server).flat_map(|group| self.tenants[&group.id].items(heard_in(group)));
+        let items: BTreeSet<_> = groups.chain(volumes).collect();
         self.last_feed += 1;
         let feed = Feed::new(self.last_feed, items);
         let now = self.now;
@@ -235,7 +240,7 @@ impl Manager {
             || Refusal::new(RefusalKind::Unavailable, "this server was removed, or has reported on another connection");
         let presence = self.servers.get_mut(&server).filter(|presence| presence.link == Some(link));
         let presence = presence.ok_or_else(superseded)?;
-        let (cursor, page) = presence.feed.as_mut().ok_or_else(superseded)?.next_page();
+        let (cursor, page) = presence.feed.as_mut().ok_or_else(superseded)?.next_page(self.state.meta.last_revision);
         let meta = &self.state.meta;
         let mut orders = Orders {
             server,

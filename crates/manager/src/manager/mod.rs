@@ -26,13 +26,15 @@ mod volumes;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::ops::Bound;
 use std::time::{Duration, Instant};
 
 use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request, Response};
-use stonework_control::{AttachmentId, Mark, Refusal, RefusalKind, Role};
+use stonework_control::{AttachmentId, Mark, Placement, Refusal, RefusalKind, Role};
 use stonework_map::{Epoch, GroupId, NodeKey, PublicKey, ServerId, Signed, VolumeId};
 
 use self::attachments::Mode;
+use self::feed::Item;
 use self::heartbeat::{Presence, SILENCE};
 use self::overview::Loads;
 use self::suspects::Suspects;
@@ -80,10 +82,19 @@ enum Held {
 /// The volumes in one group.
 #[derive(Default)]
 struct Tenants {
-    /// The deleted ones too.
     volumes: BTreeSet<VolumeId>,
+    /// Those that have been deleted, by the revision that did it. They only grow in number, so little may go over them all.
+    deleted: BTreeMap<u64, VolumeId>,
     /// The group's share of their sizes.
     bytes: u128,
+}
+
+impl Tenants {
+    /// The records for a member that has had all those up to a revision.
+    fn items(&self, heard_through: u64) -> impl Iterator<Item = Item> {
+        let deleted = self.deleted.range((Bound::Excluded(heard_through), Bound::Unbounded)).map(|(_, id)| id);
+        self.volumes.iter().chain(deleted).map(|&id| Item::Volume(id))
+    }
 }
 
 pub(crate) struct Manager {
@@ -292,11 +303,11 @@ impl Manager {
 
     fn obey(&mut self, admin: PublicKey, request: AdminRequest) -> Response {
         match request {
-            AdminRequest::CreateVolume(spec) => self.create_volume(spec, None),
-            AdminRequest::CreateVolumeNear { spec, node } => self.create_volume(spec, Some(&node)),
+            AdminRequest::CreateVolume(spec) => self.create_volume(spec, Placement::default()),
+            AdminRequest::PlaceVolume(spec, placement) => self.create_volume(spec, placement),
             AdminRequest::ListVolumes { after } => Ok(self.list_volumes(after)),
             AdminRequest::ShowVolume { name } => Ok(Reply::Volume(self.volume_view(self.find_volume(&name)?))),
-            AdminRequest::ResizeVolume { name, size_bytes } => self.resize_volume(&name, size_bytes),
+            AdminRequest::ResizeVolume { name, size_bytes, force } => self.resize_volume(&name, size_bytes, force),
             AdminRequest::LimitVolume { name, limits } => self.limit_volume(&name, limits),
             AdminRequest::DeleteVolume { name, force } => self.delete_volume(&name, force),
             AdminRequest::Attach { volume, node, access, force } => {
@@ -342,7 +353,7 @@ impl Manager {
 
     fn is_early(&self, request: &Request) -> bool {
         let (Request::Admin(request) | Request::Once(_, request)) = request else { return false };
-        let places = matches!(request, AdminRequest::CreateVolume(_) | AdminRequest::CreateVolumeNear { .. });
+        let places = matches!(request, AdminRequest::CreateVolume(_) | AdminRequest::PlaceVolume(..));
         (places || matches!(request, AdminRequest::Status { .. })) && self.expects_servers()
     }
 

@@ -182,7 +182,7 @@ impl Manager {
     /// Tells a server all about a group that it has joined.
     pub(super) fn introduce(&mut self, server: ServerId, group: GroupId) {
         self.state.servers.edit(&server).groups_ever.insert(group);
-        let volumes: Vec<_> = self.tenants[&group].volumes.iter().map(|&id| Item::Volume(id)).collect();
+        let volumes: Vec<_> = self.tenants[&group].items(0).collect();
         self.tell(server, volumes.into_iter().chain([Item::Group(group)]));
     }
 

@@ -22,9 +22,7 @@ enum Subject {
 /// `None` for a request that it does no harm to obey again.
 fn subject(request: &AdminRequest) -> Option<Subject> {
     Some(match request {
-        AdminRequest::CreateVolume(spec) | AdminRequest::CreateVolumeNear { spec, .. } => {
-            Subject::Volume(spec.name.clone())
-        }
+        AdminRequest::CreateVolume(spec) | AdminRequest::PlaceVolume(spec, _) => Subject::Volume(spec.name.clone()),
         AdminRequest::ResizeVolume { name, .. }
         | AdminRequest::LimitVolume { name, .. }
         | AdminRequest::Attach { volume: name, .. }

@@ -42,7 +42,6 @@ impl Manager {
                 affected.entry(volume).and_modify(|worst| *worst = health.max(*worst)).or_insert(health);
             }
         }
-        affected.retain(|&volume, _| !self.state.volume(volume).deleted);
         let with = |health| affected.iter().filter(move |(_, worst)| **worst == health).map(|(volume, _)| volume);
         let listed = with(Health::Unavailable).chain(with(Health::Degraded)).take(LISTED);
         let groups_with = |wanted| healths.iter().filter(|(_, health)| *health == wanted).count();
@@ -193,7 +192,7 @@ impl Manager {
 
     fn space(&self) -> Space {
         let usages = || self.servers.values().filter(|presence| presence.is_up()).map(|presence| presence.usage);
-        let volumes = self.state.volumes.values().map(|entry| entry.record.claim()).filter(|volume| !volume.deleted);
+        let volumes = self.volume_names.values().map(|&id| self.state.volume(id));
         Space {
             used_bytes: usages().map(|usage| usage.used_bytes).fold(0, u64::saturating_add),
             free_bytes: usages().map(|usage| usage.free_bytes).fold(0, u64::saturating_add),

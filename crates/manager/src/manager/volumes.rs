@@ -1,10 +1,13 @@
 //! Creating, growing and deleting volumes.
 
+use std::collections::BTreeMap;
+
 use stonework_control::message::{Reply, Response};
-use stonework_control::{Refusal, RefusalKind, Size, VolumeSpec, VolumeView};
+use stonework_control::{Placement, Refusal, RefusalKind, Size, VolumeSpec, VolumeView};
 use stonework_map::{Generation, Limits, Signed, Volume, VolumeId};
 
 use super::feed::Item;
+use super::placement::members;
 use super::{Manager, names};
 use crate::state::{Fence, VolumeEntry, next};
 
@@ -12,7 +15,7 @@ use crate::state::{Fence, VolumeEntry, next};
 const PAGE_ROWS: usize = 1024;
 
 impl Manager {
-    pub(super) fn create_volume(&mut self, spec: VolumeSpec, near: Option<&str>) -> Response {
+    pub(super) fn create_volume(&mut self, spec: VolumeSpec, placement: Placement) -> Response {
         let VolumeSpec { name, size_bytes, block_bytes, code } = spec;
         names::check("volume", &name)?;
         if !block_bytes.is_power_of_two() || !(4096..=65536).contains(&block_bytes) {
@@ -24,8 +27,8 @@ impl Manager {
             let message = format!("a volume named {name} already exists");
             return Err(Refusal::new(RefusalKind::Exists, message).hint("choose another name, or delete that volume"));
         }
-        let home = near.map(|node| self.groups_used_by(node)).transpose()?;
-        let groups = self.place_volume(code, size_bytes, home)?;
+        let home = placement.near.map(|node| self.groups_used_by(&node)).transpose()?;
+        let groups = self.place_volume(code, size_bytes.max(placement.grow_to_bytes), home)?;
         let id = VolumeId(next(&mut self.state.meta.last_volume));
         let first = Generation(1);
         let volume = Volume {
@@ -45,7 +48,7 @@ impl Manager {
         Ok(Reply::Volume(self.volume_view(id)))
     }
 
-    pub(super) fn resize_volume(&mut self, name: &str, size_bytes: u64) -> Response {
+    pub(super) fn resize_volume(&mut self, name: &str, size_bytes: u64, force: bool) -> Response {
         let id = self.find_volume(name)?;
         let volume = self.state.volume(id);
         check_size(size_bytes, volume.block_bytes)?;
@@ -54,10 +57,38 @@ impl Manager {
             return Err(Refusal::new(RefusalKind::Invalid, message).hint("trim it to give space back"));
         }
         if size_bytes > volume.size_bytes {
+            if !force {
+                self.check_room_to_grow(name, volume, size_bytes)?;
+            }
             tracing::info!(volume = name, size_bytes, "resized a volume");
             self.revise_volume(id, |volume| volume.size_bytes = size_bytes);
         }
         Ok(Reply::Volume(self.volume_view(id)))
+    }
+
+    /// A volume that is on every server may promise more than there is, as any thin one may. One that is on a few would
+    /// fill those, and stop their other tenants' writes, while the rest have room.
+    fn check_room_to_grow(&self, name: &str, volume: &Volume, size_bytes: u64) -> Result<(), Refusal> {
+        let seat_bytes = (size_bytes - volume.size_bytes) / (volume.groups.len() * volume.code.data()) as u64;
+        let mut growth = BTreeMap::<_, u64>::new();
+        for server in volume.groups.iter().flat_map(|&group| members(self.state.group(group))) {
+            *growth.entry(server).or_default() += seat_bytes;
+        }
+        let is_narrow = self.servers.keys().any(|&server| self.is_open(server) && !growth.contains_key(&server));
+        let free_bytes = |server| self.servers[server].usage.free_bytes;
+        let short = growth.iter().find(|&(server, &bytes)| self.servers[server].is_up() && bytes > free_bytes(server));
+        let Some((server, &bytes)) = short.filter(|_| is_narrow) else { return Ok(()) };
+        let message = format!(
+            "{name} is on {} servers for life, and at {} it could take {} more of {}, which has {} free",
+            growth.len(),
+            Size(size_bytes),
+            Size(bytes.next_multiple_of(1 << 20)),
+            self.state.servers[server].name,
+            Size(free_bytes(server) >> 20 << 20),
+        );
+        Err(Refusal::new(RefusalKind::NoPlace, message).hint(
+            "copy it to a new volume of that size, which gets more servers; or use --force if it will stay mostly empty",
+        ))
     }
 
     pub(super) fn limit_volume(&mut self, name: &str, limits: Limits) -> Response {
@@ -136,7 +167,9 @@ impl Manager {
         let id = entry.record.claim().id;
         if let Some(VolumeEntry { name, record }) = self.state.volumes.get(&id) {
             for group in &record.claim().groups {
-                self.tenants.entry(*group).or_default().bytes -= share_bytes(record.claim());
+                let tenants = self.tenants.entry(*group).or_default();
+                tenants.bytes -= share_bytes(record.claim());
+                tenants.volumes.remove(&id);
             }
             if self.volume_names.get(name) == Some(&id) {
                 self.volume_names.remove(name);
@@ -151,7 +184,11 @@ impl Manager {
         let volume = self.state.volume(id);
         for group in &volume.groups {
             let tenants = self.tenants.entry(*group).or_default();
-            tenants.volumes.insert(id);
+            if volume.deleted {
+                tenants.deleted.insert(volume.revision, id);
+            } else {
+                tenants.volumes.insert(id);
+            }
             tenants.bytes += share_bytes(volume);
         }
         if !volume.deleted {

@@ -16,7 +16,7 @@ use stonework_server::{Config, Server};
 use tempfile::TempDir;
 
 pub const PATIENCE: Duration = Duration::from_secs(60);
-pub const CURSOR: Cursor = Cursor { feed: 1, position: 1 };
+pub const CURSOR: Cursor = Cursor { feed: 1, position: 1, heard_through: 0 };
 pub const VOLUME: VolumeId = VolumeId(1);
 const GROUP: GroupId = GroupId(1);
 

@@ -188,7 +188,7 @@ fn a_client_waits_for_a_gateway_that_waits_for_the_manager() {
         region.check(&mut client.join().unwrap());
     });
 
-    cluster.admin().unwrap().resize_volume(VOLUME, 128 * MIB).unwrap();
+    cluster.admin().unwrap().resize_volume(VOLUME, 128 * MIB, false).unwrap();
     eventually("the gateway has the new size", || cluster.disk().export().size_bytes == 128 * MIB);
     Region::filled(&mut cluster.disk(), 127 * MIB..128 * MIB).check(&mut cluster.disk());
 }

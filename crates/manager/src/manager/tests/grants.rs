@@ -78,7 +78,7 @@ fn a_restarted_gateway_deposes_its_earlier_self_which_cannot_refresh_its_way_bac
     assert_eq!(world.refresh("a", &first).unwrap_err(), RefusalKind::NotAttached);
     assert_eq!(world.refresh("b", &second).unwrap_err(), RefusalKind::NotAttached);
 
-    world.admin(AdminRequest::ResizeVolume { name: "v".into(), size_bytes: 8 * GIB }).unwrap();
+    world.admin(AdminRequest::ResizeVolume { name: "v".into(), size_bytes: 8 * GIB, force: false }).unwrap();
     let refreshed = world.refresh("a", &second).unwrap();
     assert_eq!((&refreshed.grant, refreshed.volume.claim().size_bytes), (&second.grant, 8 * GIB));
     assert!(world.is_good(&second) && refreshed.attachment.revision > second.attachment.revision);
@@ -185,7 +185,7 @@ fn bad_names_and_sizes_are_refused_with_a_hint() {
     {
         assert!(world.create(name, "4+2", size_bytes).unwrap_err().hint.is_some(), "{name} of {size_bytes}");
     }
-    assert!(world.admin(AdminRequest::ResizeVolume { name: "v".into(), size_bytes: GIB }).is_err());
+    assert!(world.admin(AdminRequest::ResizeVolume { name: "v".into(), size_bytes: GIB, force: false }).is_err());
     assert_eq!(
         world.create("w", "8+4", GIB).unwrap_err().to_string(),
         "code 8+4 needs 12 servers in different failure domains, and this cluster has 6\n\
@@ -217,4 +217,27 @@ fn a_standby_takes_over_once_however_often_it_asks_and_nobody_else_can() {
 
     world.open("b").unwrap();
     assert_eq!(world.take_over("b", &standby).unwrap_err(), RefusalKind::NotAttached);
+}
+
+#[test]
+fn a_new_manager_sends_a_server_only_the_deletions_that_it_has_missed() {
+    let mut world = World::with_volume(6);
+    let churn = |world: &mut World| {
+        let Ok(Reply::Volume(volume)) = world.create("brief", "4+2", GIB) else { panic!() };
+        world.admin(AdminRequest::DeleteVolume { name: volume.name, force: false }).unwrap();
+        volume.id
+    };
+    let old: Vec<_> = (0..100).map(|_| churn(&mut world)).collect();
+    world.run(3 * SECOND);
+    world.servers[0].paused = true;
+    world.create("w", "4+2", GIB).unwrap();
+    let (missed, before) = (churn(&mut world), world.servers[0].records_received);
+    world.kill(1);
+
+    world.restart_manager(SECOND);
+    world.servers[0].paused = false;
+    world.start(1);
+    world.run(5 * SECOND);
+    assert!(world.servers[0].volumes[&missed].deleted && world.servers[0].records_received - before < 20);
+    assert!(old.iter().chain([&missed]).all(|id| world.servers[1].volumes[id].deleted));
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stonework_control::message::AdminRequest;
-use stonework_control::{RefusalKind, Role, VolumeSpec};
+use stonework_control::{Placement, RefusalKind, Role, VolumeSpec};
 use stonework_map::{Access, Code, Group, GroupId, ServerId};
 
 use super::world::{GIB, SECOND, World, key};
@@ -111,7 +111,7 @@ fn fleet_of_hosts(servers: usize) -> (World, Vec<String>) {
         let (name, node) = (format!("v{index}"), names[index % hosts].clone());
         let size_bytes = (10 << (lot(GroupId(index as u32), ServerId(0)) % 5)) * GIB;
         let spec = VolumeSpec { name: name.clone(), size_bytes, block_bytes: 4096, code: Code::default() };
-        world.admin(AdminRequest::CreateVolumeNear { spec, node: node.clone() }).unwrap();
+        world.admin(AdminRequest::PlaceVolume(spec, Placement::near(&node))).unwrap();
         world.admin(AdminRequest::Attach { volume: name, node, access: Access::Exclusive, force: false }).unwrap();
     }
     (world, names)
@@ -129,7 +129,7 @@ fn volumes_made_near_their_hosts_leave_each_host_few_links_and_the_servers_evenl
     assert!(least > 0.9 && most < 1.1);
 
     let spec = VolumeSpec { name: "v".into(), size_bytes: GIB, block_bytes: 4096, code: Code::default() };
-    let refusal = world.admin(AdminRequest::CreateVolumeNear { spec, node: "nobody".into() }).unwrap_err();
+    let refusal = world.admin(AdminRequest::PlaceVolume(spec, Placement::near("nobody"))).unwrap_err();
     assert_eq!(refusal.kind, RefusalKind::NotFound);
 }
 
@@ -145,4 +145,22 @@ fn in_a_fleet_each_seat_of_a_lost_server_has_an_heir_of_its_own() {
     let survivors = before[..lost].iter().chain(&before[lost + 1..]);
     let heirs = survivors.zip(world.seats()).filter(|&(&before, after)| after > before).count();
     assert_eq!(heirs, before[lost] as usize);
+}
+
+#[test]
+fn a_volume_that_would_outgrow_its_few_servers_grows_only_by_force_or_if_that_was_planned() {
+    let mut world = World::in_racks(60, 30);
+    world.servers.iter_mut().for_each(|server| server.usage.free_bytes = 1024 * GIB);
+    (0..60).for_each(|index| drop(world.create(&format!("old-{index}"), "4+2", 500 * GIB).unwrap()));
+    world.create("v", "4+2", 10 * GIB).unwrap();
+    let spec = VolumeSpec { name: "planned".into(), size_bytes: 10 * GIB, block_bytes: 4096, code: Code::default() };
+    world.admin(AdminRequest::PlaceVolume(spec, Placement { near: None, grow_to_bytes: 10240 * GIB })).unwrap();
+    world.run(5 * SECOND);
+    let mut resize = |name: &str, gib, force| {
+        world.admin(AdminRequest::ResizeVolume { name: name.into(), size_bytes: gib * GIB, force }).map(drop)
+    };
+    assert_eq!(resize("v", 1024, false), Ok(()));
+    let refusal = resize("v", 10240, false).unwrap_err();
+    assert!(refusal.kind == RefusalKind::NoPlace && refusal.message.contains("on 12 servers"), "{refusal}");
+    assert_eq!((resize("planned", 10240, false), resize("v", 10240, true)), (Ok(()), Ok(())));
 }

@@ -34,7 +34,7 @@ pub fn change_key(world: &mut World, name: &str, new: &str) -> Response {
 }
 
 fn grow(world: &mut World) {
-    world.admin(AdminRequest::ResizeVolume { name: "v".into(), size_bytes: 8 * GIB }).unwrap();
+    world.admin(AdminRequest::ResizeVolume { name: "v".into(), size_bytes: 8 * GIB, force: false }).unwrap();
     world.run(3 * SECOND);
 }
 
@@ -118,7 +118,7 @@ fn what_no_server_heard_of_is_leapt_over() {
     world.servers.iter_mut().for_each(|server| server.paused = false);
     resume(&mut world, false).unwrap();
     // A revision that moves no fence must not use the leap up.
-    world.admin(AdminRequest::ResizeVolume { name: "v".into(), size_bytes: 8 * GIB }).unwrap();
+    world.admin(AdminRequest::ResizeVolume { name: "v".into(), size_bytes: 8 * GIB, force: false }).unwrap();
     let next = open(&mut world, "a").unwrap();
     assert!(next.volume.claim().revision > unheard.volume.claim().revision);
     assert!(next.grant.claim().generation > unheard.grant.claim().generation);
@@ -158,7 +158,7 @@ fn only_a_grant_that_is_still_good_brings_an_attachment_back_and_only_for_its_ho
 fn neither_a_forged_record_nor_an_old_one_starts_a_recovery() {
     let mut world = World::with_volume(6);
     let old = world.manager.state.volumes[&world.volume().id].record.clone();
-    world.admin(AdminRequest::ResizeVolume { name: "v".into(), size_bytes: 8 * GIB }).unwrap();
+    world.admin(AdminRequest::ResizeVolume { name: "v".into(), size_bytes: 8 * GIB, force: false }).unwrap();
     let forged = Volume { revision: u64::MAX, deleted: true, ..old.claim().clone() };
     for record in [old, Signed::new(forged, &NodeKey::from_seed([9; 32]))] {
         let report = Report { address: "host:1".into(), newest: vec![Exhibit::Volume(record)], ..Report::default() };
