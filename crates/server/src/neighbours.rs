@@ -17,6 +17,8 @@ const LOUD_WORK: usize = 1 << 20;
 /// There are neighbours if the requests have changed from one volume to another this often lately.
 const LEAST_SWITCHES: u32 = 8;
 const SWITCHES_HALVE_EVERY: u32 = 10;
+/// With fewer volumes, each is likely to wait for the server's answers before it sends more, so its pace is theirs.
+const MANY_VOLUMES: u32 = 6;
 /// The work of a request, and of each block, as the bytes that take as long.
 const STEP_WORK: usize = 1 << 10;
 
@@ -40,14 +42,16 @@ pub(crate) struct Neighbours {
     last: Option<Tenant>,
     switches: u32,
     loud: Option<Tenant>,
+    /// A bit for each volume of this period and of the last, which volumes may share.
+    seen: [u64; 2],
     /// The links on which it has been told in this period.
     told: Vec<LinkId>,
 }
 
 impl Neighbours {
     pub(crate) fn new(now: Instant) -> Self {
-        let (periods, leader, suspect, own_work, others_work, last, switches, loud, told) = Default::default();
-        Self { ends_at: now, periods, leader, suspect, own_work, others_work, last, switches, loud, told }
+        let (periods, leader, suspect, own_work, others_work, last, switches, loud, seen, told) = Default::default();
+        Self { ends_at: now, periods, leader, suspect, own_work, others_work, last, switches, loud, seen, told }
     }
 
     /// Counts a client's request. Returns its volume, if that is to be asked on this link to ease off.
@@ -70,10 +74,16 @@ impl Neighbours {
         is_news.then(|| self.told.push(link)).map(|()| volume)
     }
 
+    /// Whether the work comes from many volumes, of which none is loud.
+    pub(crate) fn are_many(&self) -> bool {
+        self.loud.is_none() && self.seen[1].count_ones() >= MANY_VOLUMES
+    }
+
     fn count(&mut self, tenant: Tenant, work: usize, now: Instant) {
         if now >= self.ends_at {
             self.end_period(now);
         }
+        self.seen[0] |= 1 << (tenant.volume.0 % 64);
         self.switches += u32::from(self.last.replace(tenant) != Some(tenant));
         *(if self.suspect == Some(tenant) { &mut self.own_work } else { &mut self.others_work }) += work;
         self.leader = Some(match self.leader {
@@ -96,6 +106,7 @@ impl Neighbours {
         // A busy moment must not be remembered for longer than a quiet one.
         self.switches = self.switches.min(2 * LEAST_SWITCHES);
         (self.ends_at, self.own_work, self.others_work) = (now + PERIOD, 0, 0);
+        self.seen = [0, if passed == 1 { self.seen[0] } else { 0 }];
         self.told.clear();
     }
 }
@@ -125,5 +136,14 @@ mod tests {
         assert_eq!(loud_after(neighbours, &[1 << 10, 9 << 20, 1 << 10]), Some(1));
         assert_eq!(loud_after(neighbours, &[1 << 10, 64 << 10]), Some(1), "it has only eased off");
         assert_eq!(loud_after(neighbours, &[0, 9 << 20]), None, "its neighbours have gone");
+    }
+
+    #[test]
+    fn volumes_are_many_only_while_none_dwarfs_the_rest() {
+        let neighbours = &mut Neighbours::new(Instant::now());
+        for (work, are_many) in [(&[1; 4][..], false), (&[1; 9], true), (&[1, 1, 1, 1, 1, 1, 9 << 20], false)] {
+            loud_after(neighbours, work);
+            assert_eq!(neighbours.are_many(), are_many);
+        }
     }
 }

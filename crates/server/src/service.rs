@@ -29,6 +29,8 @@ use crate::{Node, STORE, WAKER, relay};
 const CHORES_EVERY: Duration = Duration::from_millis(200);
 /// The longest that a read waits for a server whose disk has a queue. Being woken costs more than serving a request.
 const NAP: Duration = Duration::from_micros(600);
+/// The longest that a busy server with many volumes leaves its sockets alone, while it waits for a sync.
+const GATHERING: Duration = Duration::from_millis(1);
 /// Requests are gathered until they name this many blocks, so that the waits for their memory overlap.
 const BATCH_BLOCKS: usize = 32;
 const EVENTS_PER_TURN: usize = 1024;
@@ -58,6 +60,8 @@ pub(crate) struct Service<'a> {
     clock: Clock,
     /// When the last request of this turn was done with.
     worked_at: Instant,
+    /// When the sockets were last looked at.
+    listened_at: Instant,
     chores_at: Instant,
     /// The heartbeat may be waiting.
     woken: bool,
@@ -83,6 +87,7 @@ impl<'a> Service<'a> {
             now,
             clock,
             worked_at: now,
+            listened_at: now,
             chores_at: now,
             woken: true,
             head: Vec::new(),
@@ -111,11 +116,33 @@ impl<'a> Service<'a> {
         let due = [member_due, self.node.links.poll_timeout()].into_iter().flatten().fold(self.chores_at, Instant::min);
         let now = Instant::now();
         self.node.meter.count_turn(now - self.now);
-        let timeout = due.saturating_duration_since(now);
-        let timeout = self.member.storage().poll_timeout().map_or(timeout, |store| store.min(timeout));
-        if !timeout.is_zero() {
-            self.member.storage().nap(NAP.min(timeout));
+        let left = |store: &Store, until: Instant| {
+            let left = until.saturating_duration_since(now);
+            store.poll_timeout().map_or(left, |store| store.min(left))
+        };
+        let listen_at = due.min(self.listened_at + GATHERING);
+        let gathers = now < listen_at && self.pressure.is_steady() && self.neighbours.are_many();
+        let store = self.member.storage();
+        if gathers && store.is_syncing() {
+            // No new write could go out before the sync ends, so the store's background work has the time until then.
+            match left(store, listen_at) {
+                Duration::ZERO => {
+                    self.read_clocks();
+                    return Ok(());
+                }
+                most => store.nap(most),
+            }
+        } else if store.has_queue() && !left(store, due).is_zero() {
+            store.nap(NAP.min(left(store, due)));
         }
+        let timeout = left(store, due);
+        self.listen(events, timeout)?;
+        self.read_clocks();
+        self.listened_at = self.now;
+        Ok(())
+    }
+
+    fn listen(&mut self, events: &mut Events, timeout: Duration) -> io::Result<()> {
         // The end of a sync interrupts the wait, and only then rings the store's bell, which would cause an empty turn.
         let is_interruption = |error: &io::Error| error.kind() == io::ErrorKind::Interrupted;
         let polled = match self.node.poll.poll(events, Some(timeout)) {
@@ -129,9 +156,12 @@ impl<'a> Service<'a> {
         for event in events.iter() {
             self.woken |= !self.node.links.handle_event(event) && event.token() == WAKER;
         }
+        Ok(())
+    }
+
+    fn read_clocks(&mut self) {
         self.now = Instant::now();
         self.clock = read_clock(self.now - self.started_at);
-        Ok(())
     }
 
     fn turn(&mut self) -> Result<(), Ending> {

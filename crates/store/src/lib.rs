@@ -61,8 +61,17 @@ impl Store {
         self.log.is_deferring = true;
     }
 
-    /// If changes are already queuing behind a sync, sleeps until that ends, but no longer than `most`. Further changes
-    /// could not go out any sooner, so a loop that naps first is not woken for each of them.
+    /// Whether a sync is under way, and none has just ended.
+    pub fn is_syncing(&mut self) -> bool {
+        self.log.is_syncing()
+    }
+
+    /// Whether changes are queuing behind a sync. Further ones could not go out any sooner.
+    pub fn has_queue(&self) -> bool {
+        self.log.has_queue()
+    }
+
+    /// Sleeps until a transfer ends, but no longer than `most`; or not at all.
     pub fn nap(&mut self, most: Duration) {
         self.log.nap(most);
     }

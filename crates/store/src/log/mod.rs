@@ -62,6 +62,9 @@ use crate::{Fault, OpenError, Options, ScrubProgress, Usage};
 /// With this much waiting for the disk, `flush` waits too, which slows the loop to the disk's pace.
 const BACKLOG_BYTES: usize = 64 << 20;
 
+/// Background work that is put off asks again after this long, if nothing else makes a turn.
+const DEFERRAL: Duration = Duration::from_millis(1);
+
 /// A turn of the loop can take any number of writes, and background work gets one more round for each so much of them.
 const WRITTEN_FOR_A_ROUND_BYTES: u64 = 512 << 10;
 const MOST_FURTHER_ROUNDS: u64 = 16;
@@ -156,7 +159,7 @@ impl Log {
         let written_bytes =
             self.journal.total_bytes - std::mem::replace(&mut self.polled_at_bytes, self.journal.total_bytes);
         if std::mem::take(&mut self.is_deferring) && !self.disk.is_tight() {
-            self.wake_at = Some(now);
+            self.wake_at = Some(now + DEFERRAL);
             return Ok(());
         }
         let rounds = if self.disk.is_nearly_full() { u64::MAX } else { written_bytes / WRITTEN_FOR_A_ROUND_BYTES };
@@ -310,6 +313,8 @@ impl Storage for Log {
 /// What a loop drives it with, as told on [`Store`](crate::Store).
 impl Log {
     pub fn flush(&mut self) {
+        // A sync that has ended during a long turn would otherwise hold up its answers, and the next one, for another.
+        self.is_syncing();
         self.journal.flush(&mut self.disk);
         while self.is_outrunning_the_disk() && !self.is_stuck() {
             self.disk.wait();
@@ -318,11 +323,27 @@ impl Log {
         self.disk.start();
     }
 
-    pub fn nap(&mut self, most: Duration) {
-        let journal = self.disk.stream(Kind::Journal);
-        if !journal.writes.is_empty() && !journal.gathering.is_empty() {
-            self.disk.queue.nap(most);
+    pub fn is_syncing(&mut self) -> bool {
+        if self.disk.stream(Kind::Journal).writes.is_empty() {
+            return false;
         }
+        let before = self.journal.durable;
+        self.disk.reap();
+        self.journal.update_durable(&self.disk);
+        let has_ended = self.journal.durable > before;
+        if has_ended {
+            self.wake_at = Some(Instant::now());
+        }
+        !has_ended
+    }
+
+    pub fn has_queue(&self) -> bool {
+        let journal = self.disk.stream(Kind::Journal);
+        !journal.writes.is_empty() && !journal.gathering.is_empty()
+    }
+
+    pub fn nap(&mut self, most: Duration) {
+        self.disk.queue.nap(most);
     }
 
     pub fn poll(&mut self) -> Result<(), Fault> {
