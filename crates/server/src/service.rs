@@ -121,7 +121,8 @@ impl<'a> Service<'a> {
             store.poll_timeout().map_or(left, |store| store.min(left))
         };
         let listen_at = due.min(self.listened_at + GATHERING);
-        let gathers = now < listen_at && self.pressure.is_steady() && self.neighbours.are_many();
+        let may_rest = self.neighbours.are_many();
+        let gathers = may_rest && now < listen_at && self.pressure.is_steady();
         let store = self.member.storage();
         if gathers && store.is_syncing() {
             // No new write could go out before the sync ends, so the store's background work has the time until then.
@@ -132,7 +133,7 @@ impl<'a> Service<'a> {
                 }
                 most => store.nap(most),
             }
-        } else if store.has_queue() && !left(store, due).is_zero() {
+        } else if may_rest && store.has_queue() && !left(store, due).is_zero() {
             store.nap(NAP.min(left(store, due)));
         }
         let timeout = left(store, due);
