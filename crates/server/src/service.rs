@@ -13,7 +13,7 @@ use stonework_net::{Error as LinkError, Event, LinkId};
 use stonework_protocol::member::{Caller, Checked, Member, Output};
 use stonework_protocol::storage::Storage;
 use stonework_protocol::wire::{Answer, Ask, Message, Request, RequestId, Response};
-use stonework_protocol::{Accusation, Clock, Culprit, Offence};
+use stonework_protocol::{Accusation, Clock, Culprit, Offence, Run};
 use stonework_store::{Fault, Store};
 
 use crate::callers::{Callers, cost_bytes};
@@ -52,6 +52,8 @@ pub(crate) struct Service<'a> {
     /// Requests that have been decoded, each with whether its caller is a stranger, and the blocks that they name.
     batch: Vec<(Job, bool)>,
     batch_blocks: usize,
+    /// Their runs, each with whether its pieces are wanted.
+    batch_runs: Vec<(Run, bool)>,
     obedience: Obedience,
     /// The origin of the member's time.
     started_at: Instant,
@@ -82,6 +84,7 @@ impl<'a> Service<'a> {
             pressure: Pressure::new(now),
             batch: Vec::new(),
             batch_blocks: 0,
+            batch_runs: Vec::new(),
             obedience: Obedience::default(),
             started_at: now,
             now,
@@ -275,7 +278,7 @@ impl<'a> Service<'a> {
         let run = needs(&job.request.ask).and_then(Need::run);
         if let Some(run) = run {
             self.member.anticipate(run);
-            self.member.storage().anticipate_records(run);
+            self.batch_runs.push((run, matches!(job.request.ask, Ask::Read { with_pieces: true, .. })));
         }
         self.batch.push((job, is_stranger));
         self.batch_blocks += run.map_or(BATCH_BLOCKS, |run| usize::from(run.count).max(1));
@@ -285,6 +288,8 @@ impl<'a> Service<'a> {
     }
 
     fn serve_batch(&mut self) {
+        self.member.storage().anticipate_records(&self.batch_runs);
+        self.batch_runs.clear();
         let mut batch = std::mem::take(&mut self.batch);
         let (mut jobs, mut spent_bytes) = (batch.drain(..), 0);
         while let Some((job, is_stranger)) = jobs.next() {

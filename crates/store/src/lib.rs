@@ -90,12 +90,13 @@ impl Store {
         self.log.prefetch(run, with_pieces, token)
     }
 
-    /// Has the processor fetch the run's records, if they are in memory. `run` may be anything that a peer sent.
-    pub fn anticipate_records(&self, run: Run) {
-        self.log.anticipate_records(run);
+    /// Has the processor fetch the records of a batch of runs, if they are in memory, and the ends of their pieces where
+    /// the flag is set. A run may be anything that a peer sent.
+    pub fn anticipate_records(&self, runs: &[(Run, bool)]) {
+        self.log.anticipate_records(runs);
     }
 
-    /// The same for its committed pieces. It reads the records, so it is best called a little after they were anticipated.
+    /// The same for the whole of one run's committed pieces. It reads the records, so it is best called a little after they were anticipated.
     pub fn anticipate_pieces(&self, run: Run) {
         self.log.anticipate_pieces(run);
     }

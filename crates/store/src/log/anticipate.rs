@@ -20,7 +20,19 @@ impl Log {
         Some((&self.index.pages.cache.pages.get(&key)?.page, at..end))
     }
 
-    pub fn anticipate_records(&self, run: Run) {
+    /// Each step needs the address that the last has fetched. So all runs take one step, and their waits overlap.
+    pub fn anticipate_records(&self, runs: &[(Run, bool)]) {
+        runs.iter().for_each(|(run, _)| self.index.pages.cache.pages.anticipate(&PageKey::of(run.first).0));
+        runs.iter().for_each(|&(run, _)| self.anticipate_slots(run));
+        // Whole pieces would fill the processor's queue. Their ends are enough to have their addresses translated.
+        for &(run, _) in runs.iter().filter(|(_, with_pieces)| *with_pieces) {
+            for piece in self.first_pieces(run) {
+                [piece.first(), piece.last()].into_iter().flatten().for_each(prefetch);
+            }
+        }
+    }
+
+    fn anticipate_slots(&self, run: Run) {
         let Some((page, slots)) = self.first_slots(run, MOST_RECORDS) else { return };
         let mut is_packed = false;
         for at in slots {
@@ -34,8 +46,12 @@ impl Log {
         }
     }
 
+    fn first_pieces(&self, run: Run) -> impl Iterator<Item = &[u8]> {
+        let slots = self.first_slots(run, MOST_PIECES).into_iter();
+        slots.flat_map(|(page, slots)| slots.filter_map(|at| page.open_slot(at)?.piece.cached.as_deref()))
+    }
+
     pub fn anticipate_pieces(&self, run: Run) {
-        let Some((page, slots)) = self.first_slots(run, MOST_PIECES) else { return };
-        slots.filter_map(|at| page.open_slot(at)?.piece.cached.as_deref()).for_each(prefetch);
+        self.first_pieces(run).for_each(prefetch);
     }
 }

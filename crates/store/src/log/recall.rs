@@ -44,6 +44,15 @@ impl<K: Copy + Eq + Hash, V, const SHARDS: usize> Recall<K, V, SHARDS> {
         Some(self.last.get())
     }
 
+    /// Has the processor fetch the key's entry, without waiting for it as a look-up would.
+    #[inline]
+    pub fn anticipate(&self, key: &K) {
+        let shard = &self.shards[self.shard(key)];
+        if let Some(entry) = shard.numbers.get(key).and_then(|&number| shard.entries.get(number)) {
+            stonework_seal::prefetch(entry);
+        }
+    }
+
     #[inline]
     pub fn contains_key(&self, key: &K) -> bool {
         self.find(key).is_some()
