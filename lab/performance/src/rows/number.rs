@@ -19,7 +19,7 @@ const OVERWRITES: u64 = 3;
 const SEARCH_SECONDS: f64 = 2.0;
 const CONFIRM_SECONDS: f64 = 4.0;
 /// The shares of the search's result that are tried, until most runs at one keep within the bounds.
-const RETREATS: [f64; 5] = [1.0, 0.85, 0.7, 0.5, 0.3];
+const RETREATS: [f64; 8] = [1.0, 0.93, 0.86, 0.79, 0.7, 0.6, 0.5, 0.3];
 /// The server that lies, stalls or dies.
 pub(crate) const LIAR: &str = "server-0";
 
