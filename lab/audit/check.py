@@ -8,9 +8,11 @@ Marks say what was done, and so what must hold:
     moving VOLUME                             a takeover begins
     holder VOLUME HOST:PORT                   it has ended, and every other gateway is fenced
 
-    steady      no call fails or waits for 30 s, and every volume is both read and written
+    steady      no call fails, waits for 30 s or outlasts a phase of 5 s, and every volume is both read and written
     patient     calls may wait or lose their connection, but get no error
-    no-writes   no write of data is both begun and acknowledged
+    handover    nor here, except from a gateway that loses the volume
+    heir        as handover, and every volume is both read and written
+    no-writes   as patient, and no write of data is both begun and acknowledged
     no-answers  nor does a read return any data
     any         only the promises that always hold
 """
@@ -22,10 +24,11 @@ from collections import defaultdict
 from pathlib import Path
 from typing import NamedTuple
 
-from record import JUNK, marks
+from record import JUNK, ZEROS, marks
 from register import Access, first_unexplained
 
-LONGEST_STEADY_CALL_SECONDS = 30
+LONGEST_STEADY_CALL_SECONDS, LONG_PHASE_SECONDS = 30, 5
+EXPECTATIONS = "steady", "patient", "handover", "heir", "no-writes", "no-answers", "any"
 
 
 class Call(NamedTuple):
@@ -48,6 +51,14 @@ def latest(turns, moment):
 def is_fenced(call, turns):
     turn = latest(turns, call.start)
     return turn[1] == "holder" and turn[3] != call.gateway
+
+
+def is_deposed(call, turns):
+    """Was the volume on the move, or another gateway's, at any moment of the call?"""
+    return any(
+        turn[1] == "moving" or turn[1] == "holder" and turn[3] != call.gateway
+        for turn in [latest(turns, call.start), *(turn for turn in turns if call.start <= turn[0] <= call.end)]
+    )
 
 
 def orphaned_at(write, turns):
@@ -91,12 +102,22 @@ def check_units(calls, exclusive, turns):
 def check_blocks(calls, units_per_block):
     """A read that sees a write in one unit of a block must see nothing older in another that the write covered."""
     writes = {call.value: call for call in calls if call.kind == "write" and call.value}
+    zeroings = defaultdict(list)
+    for call in calls:
+        if call.kind == "write" and not call.value:
+            for index in range(call.first, call.first + call.count):
+                zeroings[index].append((call.start, call.end if call.outcome == "ok" else math.inf))
     for read in calls:
         if read.kind == "read" and read.outcome == "ok" and read.count > 1:
             blocks = defaultdict(list)
             for index, value in enumerate(read.value, read.first):
                 if value in writes:
                     blocks[index // units_per_block].append((index, writes[value]))
+            for index, value in enumerate(read.value, read.first):
+                for _, new in blocks.get(index // units_per_block, []) if value == ZEROS else []:
+                    zeroed = any(start <= read.end and end >= new.start for start, end in zeroings[index])
+                    if 0 <= index - new.first < new.count and not zeroed:
+                        yield "torn", f"unit {index}: {read} saw old zeros amid {new}"
             for block in blocks.values():
                 for new in {write for _, write in block}:
                     for index, old in block:
@@ -104,21 +125,25 @@ def check_blocks(calls, units_per_block):
                             yield "torn", f"unit {index}: {read} saw only a part of {new}"
 
 
-def check_phase(name, expectation, begin, end, calls, volumes):
+def check_phase(name, expectation, begin, end, calls, turns):
+    assert expectation in EXPECTATIONS, expectation
     ended = [call for call in calls if begin <= call.end < end]
     within = [call for call in ended if call.start >= begin and call.outcome == "ok"]
     errors = [call for call in ended if call.outcome.startswith("error")]
     lost = [call for call in ended if call.outcome == "lost"]
     slowest = max((min(call.end, end) - max(call.start, begin) for call in calls), default=0)
     print(
-        f"{name:34} {expectation:10} {len(within):8} ok {len(errors):5} errors {len(lost):5} lost   slowest {max(slowest, 0):5.2f} s"
+        f"{name:50} {expectation:10} {len(within):8} ok {len(errors):5} errors {len(lost):5} lost   slowest {max(slowest, 0):5.2f} s"
     )
-    if expectation in ("steady", "patient") and errors:
+    if expectation in ("handover", "heir"):
+        errors = [call for call in errors if not is_deposed(call, turns[call.volume])]
+    if expectation != "any" and errors:
         yield "error", f"{name}: {errors[0]}"
     if expectation == "steady":
-        if lost or slowest > LONGEST_STEADY_CALL_SECONDS:
+        if lost or slowest > LONGEST_STEADY_CALL_SECONDS or slowest == end - begin >= LONG_PHASE_SECONDS:
             yield "progress", f"{name}: {len(lost)} calls lost, and the slowest took {slowest:.1f} s"
-        for volume in volumes:
+    if expectation in ("steady", "heir"):
+        for volume in turns:
             if {call.kind for call in within if call.volume == volume} != {"read", "write"}:
                 yield "progress", f"{name}: {volume} was not both read and written"
     for call in within:
@@ -131,15 +156,17 @@ def violations(history):
     calls = [Call(*json.loads(line)) for file in Path(history).glob("calls-*") for line in open(file)]
     all_marks = marks(history)
     volumes = {mark[2]: mark[3:] for mark in all_marks if mark[1] == "volume"}
+    turns = {v: [mark for mark in all_marks if mark[1] in ("moving", "holder") and mark[2] == v] for v in volumes}
     phases = [mark for mark in all_marks if mark[1] == "phase"]
     for (begin, _, name, expectation), (end, *_) in zip(phases, phases[1:] + [[math.inf]]):
-        yield from check_phase(name, expectation, begin, end, calls, volumes)
+        yield from check_phase(name, expectation, begin, end, calls, turns)
     yield from (("progress", f"never answered: {call}") for call in calls if call.outcome == "open")
+    if not any(call.kind == "read" and call.outcome == "ok" and any(call.value) for call in calls):
+        yield "progress", "no read returned data, so nothing was checked"
     for volume, (unit, block, access) in volumes.items():
         own = [call for call in calls if call.volume == volume]
-        turns = [mark for mark in all_marks if mark[1] in ("moving", "holder") and mark[2] == volume]
         for kind, text in (
-            *check_units(own, access == "exclusive", turns),
+            *check_units(own, access == "exclusive", turns[volume]),
             *check_blocks(own, int(block) // int(unit)),
         ):
             yield kind, f"{volume}: {text}"

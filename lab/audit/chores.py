@@ -225,6 +225,35 @@ def images(c):
         c.heal()
 
 
+def luks(c):
+    """The same bytes go to a plain volume too, to show that the search would find them."""
+
+    def is_on_a_disk(byte):
+        files = (file for name in c.servers for file in c.disk(name).rglob("*") if file.is_file())
+        for file in files:
+            with suppress(FileNotFoundError):
+                if bytes([byte]) * 128 in file.read_bytes():
+                    return True
+        return False
+
+    with c.phase("LUKS", "steady"):
+        for volume in "secret", "open":
+            c.do("volume", "create", volume, "--size", "64M", "--code", c.code)
+            c.do("volume", "attach", volume, "--node", "g0")
+        key, uri = ["--object", "secret,id=key,data=sesame"], c.uri("g0", "secret")
+        c.run("qemu-img", "create", "-f", "luks", *key, "-o", "key-secret=key,iter-time=10", uri, "32M", check=True)
+        host, port = c.addresses["g0"].split(":")
+        image = f"driver=luks,key-secret=key,file.driver=nbd,file.host={host},file.port={port},file.export=secret"
+        disk = ["qemu-io", *key, "--image-opts", image, "-c"]
+        c.run(*disk, "write -P 0xa7 512 8M", check=True)
+        c.kill("s2")
+        c.expect(not c.run(*disk, "read -P 0xa7 512 8M").returncode, "LUKS reads back with a server down")
+        c.start("s2")
+        c.expect(not is_on_a_disk(0xA7), "no server holds what LUKS was given")
+        c.expect(c.qemu_io("g0", "open", "write -P 0xa7 512 8M") and is_on_a_disk(0xA7), "without LUKS, they do")
+        c.heal()
+
+
 def logins(c):
     def certify(name, *signer):
         subject = ["-subj", f"/CN={name}", "-addext", "subjectAltName=IP:127.0.0.1", *signer]

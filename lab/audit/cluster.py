@@ -106,10 +106,10 @@ class Cluster:
     def disk(self, name):
         return self.directory / name / "data"
 
-    def join(self, role, name):
+    def join(self, role, name, rack=None):
         address, metrics = self.addresses[name], self.metrics[name] = self.address(), self.address()
         if role == "server":
-            token = self.do("token", role, name, "--rack", f"rack-{name}")
+            token = self.do("token", role, name, "--rack", f"rack-{rack or name}")
             self.do(
                 "join", token, "--dir", name, "--data-dir", self.disk(name), "--address", address, "--metrics", metrics
             )
@@ -143,6 +143,11 @@ class Cluster:
             self.join("server", f"s{index}")
         self.join("gateway", "g0")
         self.join("gateway", "g1")
+        self.make_volumes()
+        self.commands["load"] = [sys.executable, record.__file__, "load", self.history, *self.uris()]
+        self.start("load")
+
+    def make_volumes(self):
         self.do("status", "--wait-ok", 60)
         for volume, (unit, block, access) in VOLUMES.items():
             self.do("volume", "create", volume, "--size", "32M", "--code", self.code, "--block-size", block)
@@ -151,9 +156,9 @@ class Cluster:
                 self.do("volume", "attach", volume, "--node", gateway, "--mode", access)
             self.holders[volume] = "g0"
         self.record("fill")
-        uris = [self.uri(gateway, volume) for volume in VOLUMES for gateway in ("g0", "g1")]
-        self.commands["load"] = [sys.executable, record.__file__, "load", self.history, *uris]
-        self.start("load")
+
+    def uris(self):
+        return [self.uri(gateway, volume) for volume in VOLUMES for gateway in ("g0", "g1")]
 
     def uri(self, gateway, volume):
         return f"nbd://{self.addresses[gateway]}/{volume}"

@@ -174,6 +174,24 @@ def reads_without_2f(c):
         c.settle()
 
 
+def pauses_amid_rebuilds(c):
+    with c.phase("paused amid a rebuild", "steady"):
+        c.do("volume", "create", "bulk", "--size", "768M", "--code", c.code)
+        c.do("volume", "attach", "bulk", "--node", "g1")
+        c.expect(c.qemu_io("g1", "bulk", "write -P 1 0 768M", seconds=120), "there is much to rebuild")
+        for name, delay in zip(c.servers, [0.3, 0.5, 0.7, 0.9]):
+            c.kill(name)
+            shutil.rmtree(c.disk(name))
+            c.start(name)
+            time.sleep(delay)
+            c.signal(SIGSTOP, name)
+            time.sleep(8)
+            c.signal(SIGCONT, name)
+            c.heal()
+        c.expect(not charges(c), f"nobody is charged: {charges(c)}")
+        c.do("volume", "delete", "bulk", "--force")
+
+
 def lie(c, name, mode):
     proxy = ["stonework-lab", "lie", "--key", f"{name}/servers/{name}.key", "--listen", c.addresses[name]]
     if f"{name}-proxy" not in c.processes:
@@ -255,6 +273,24 @@ def lies_beside_old_disks(c):
             c.heal()
 
 
+def lie_as_client(c, mode, *options):
+    result = c.run(
+        "stonework-lab",
+        "lie-client",
+        "--admin",
+        c.admin,
+        "--keys",
+        "keys",
+        "--code",
+        c.code,
+        "--seconds",
+        2,
+        mode,
+        *options,
+    )
+    c.expect(result.returncode == 0, f"{mode} {options} does no harm {result.stderr[-300:]}")
+
+
 def lying_clients(c):
     keys = c.directory / "keys"
     keys.mkdir()
@@ -262,21 +298,7 @@ def lying_clients(c):
         shutil.copy(c.directory / name / "servers" / f"{name}.key", keys)
     with c.phase("lying clients", "steady"):
         for mode, league in itertools.product(CLIENT_LIES, [[], ["--league"]]):
-            result = c.run(
-                "stonework-lab",
-                "lie-client",
-                "--admin",
-                c.admin,
-                "--keys",
-                keys,
-                "--code",
-                c.code,
-                "--seconds",
-                2,
-                mode,
-                *league,
-            )
-            c.expect(result.returncode == 0, f"{mode} {league} does no harm {result.stderr[-300:]}")
+            lie_as_client(c, mode, *league)
         c.heal()
 
 
@@ -286,7 +308,7 @@ def takeovers(c):
     for _, volume, fate in itertools.product(range(2), ["small", "large"], ["running", "paused", "killed", "standby"]):
         old = c.holders[volume]
         heir = "g1" if old == "g0" else "g0"
-        with c.phase(f"takeover: {fate}", "any", 1):
+        with c.phase(f"takeover: {fate}", "handover", 1):
             if fate == "paused":
                 c.signal(SIGSTOP, old)
             elif fate == "killed":
@@ -303,7 +325,7 @@ def takeovers(c):
             elif fate == "killed":
                 c.start(old)
             c.record("read-all")
-    with c.phase("after takeovers", "any"):
+    with c.phase("after takeovers", "handover"):
         for name in c.servers[: c.f]:
             lie(c, name, "honest")
         c.settle()

@@ -6,6 +6,7 @@ import shutil
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from signal import SIGCONT, SIGSTOP
 
 
@@ -47,15 +48,18 @@ def recover(c, name, volume_id, generation):
         )
         c.do("volume", "create", f"{name}-next", "--size", "8M", "--code", c.code)
         c.expect(c.ask("volume", "show", f"{name}-next")["id"] > volume_id, "no volume id is reused")
-    with c.phase("takeover after recovery", "any"):
+    with c.phase("takeover after recovery", "handover"):
         c.expect(take_over(c, "small") > generation, "no generation is reused")
         c.settle()
 
 
 def restore(c):
-    with c.phase("after a back-up", "any"):
+    with c.phase("after a back-up", "handover"):
+        c.do("join", c.do("token", "admin", "thief"), "--dir", "thief")
         c.do("manager", "backup", "backup", "--config", c.config("manager"))
         c.expect((c.directory / "backup").stat().st_mode & 0o077 == 0, "a back-up is private")
+        c.do("volume", "list", admin="thief/admin.toml")
+        c.do("revoke", "thief")
         marks = move_on(c, "later", "s50")
         c.kill("manager")
         c.expect_refusal("restoring over a database", "manager", "restore", "backup", "--config", c.config("manager"))
@@ -67,12 +71,13 @@ def restore(c):
         c.expect_refusal("a damaged back-up", "manager", "restore", "damaged", "--config", c.config("manager"))
         c.do("manager", "restore", "backup", "--config", c.config("manager"))
     recover(c, "later", *marks)
+    c.expect_refusal("an admin who was revoked after the back-up", "volume", "list", admin="thief/admin.toml")
     recovered = next(server["name"] for server in c.ask("server", "list") if server["name"].startswith("recovered"))
     c.do("manager", "rename", recovered, "s50", "--domain", "rack-s50")
 
 
 def old_copy(c):
-    with c.phase("after a copy", "any"):
+    with c.phase("after a copy", "handover"):
         c.stop("manager")
         shutil.copytree(c.disk("manager"), c.directory / "copy")
         c.start("manager")
@@ -122,10 +127,17 @@ def move_to_etcd(c):
 
 
 def leader(c, managers):
-    for name in itertools.islice(itertools.cycle(managers), 300):
-        if b"\nstonework_manager_leads 1" in urllib.request.urlopen(f"http://{c.metrics[name]}/metrics").read():
-            return name
-        time.sleep(0.1)
+    for name in itertools.islice(itertools.cycle(managers), 6000):
+        with suppress(OSError):
+            if b"\nstonework_manager_leads 1" in urllib.request.urlopen(f"http://{c.metrics[name]}/metrics").read():
+                return name
+        time.sleep(0.005)
+
+
+def depose_each_leader_at_once(c, managers):
+    for _ in range(6):
+        c.kill(victim := leader(c, managers))
+        c.start(victim)
 
 
 def on_etcd(c):
@@ -138,41 +150,54 @@ def on_etcd(c):
             outcomes[name] = c.attempt("volume", "create", name, "--size", "4M", "--code", c.code)
             time.sleep(0.3)
 
-    def attach_works(despite):
+    def commands_go_on(before, excused=False):
+        now = len(outcomes)
+        c.expect_soon(lambda: len(outcomes) > now + 5, "other commands go on")
+        errors = [result.stderr for result in list(outcomes.values())[before:] if result.returncode]
+        c.expect(not errors or excused, f"and those that were under way succeed {errors}")
+
+    def attach_works(despite, spaced):
         began = time.monotonic()
         before = len(outcomes)
         generations.append(take_over(c, "large"))
         print(f"attach works {time.monotonic() - began:.1f} s after {despite}")
-        c.expect_soon(lambda: len(outcomes) > before + 5, "other commands go on")
-        errors = [result.stderr for result in list(outcomes.values())[before:] if result.returncode]
-        c.expect(not errors or "all" in despite, f"and those that were under way succeed {errors}")
+        if spaced:
+            commands_go_on(before, excused="all" in despite)
 
-    with c.phase("managers and etcd fail", "any"), ThreadPoolExecutor(2) as pool:
+    def fail_in_turn(spaced):
+        """Unless spaced, each fault follows the last at once, so that one command can span several failovers."""
+        for member in members:
+            c.kill(victim := leader(c, managers))
+            attach_works("the leader is killed", spaced)
+            c.start(victim)
+            time.sleep(2 * spaced)
+            c.signal(SIGSTOP, victim := leader(c, managers))
+            attach_works("the leader is paused", spaced)
+            c.signal(SIGCONT, victim)
+            attach_works("it wakes", spaced)
+            c.signal(SIGSTOP, member)
+            attach_works("a member of etcd is paused", spaced)
+            c.kill(member)
+            c.start(member)
+            time.sleep(3 * spaced)
+        commands_go_on(0)
+
+    with c.phase("managers and etcd fail", "handover"), ThreadPoolExecutor(2) as pool:
         pool.map(create_volumes, "ab")
         try:
-            for member in members:
-                c.kill(victim := leader(c, managers))
-                attach_works("the leader is killed")
-                c.start(victim)
-                time.sleep(2)
-                c.signal(SIGSTOP, victim := leader(c, managers))
-                attach_works("the leader is paused")
-                c.signal(SIGCONT, victim)
-                attach_works("it wakes")
-                c.signal(SIGSTOP, member)
-                attach_works("a member of etcd is paused")
-                c.kill(member)
-                c.start(member)
-                time.sleep(3)
+            fail_in_turn(spaced=False)
+            depose_each_leader_at_once(c, managers)
+            commands_go_on(0)
+            fail_in_turn(spaced=True)
             c.kill(*members[:2])
             c.expect_refusal("without etcd's majority no manager answers", "volume", "list")
             c.record("read-all")
             c.kill(members[2], *managers)
             c.start(*members, *managers)
-            attach_works("all managers and members restart")
+            attach_works("all managers and members restart", spaced=True)
         finally:
             busy = False
-    with c.phase("after etcd's faults", "any"):
+    with c.phase("after etcd's faults", "handover"):
         ids = {volume["name"]: volume["id"] for volume in c.ask("volume", "list")}
         confirmed = [name for name, result in outcomes.items() if result.returncode == 0]
         c.expect(
@@ -183,6 +208,18 @@ def on_etcd(c):
         c.expect(not any("already" in result.stderr for result in outcomes.values()), "no request acted twice")
         c.expect(generations == sorted(set(generations)), f"generations only rise: {len(generations)} takeovers")
         c.settle()
+
+
+def leaders_hand_over(c):
+    managers = [name for name in c.processes if name.startswith("manager")]
+    with c.phase("managers restarted one by one", "steady"):
+        for _ in managers:
+            c.stop(victim := leader(c, managers))
+            began = time.monotonic()
+            c.do("volume", "list")
+            c.expect((took := time.monotonic() - began) < 4, f"a stopped leader hands over at once ({took:.1f} s)")
+            c.start(victim)
+            c.heal()
 
 
 def only_the_key(c):

@@ -5,10 +5,12 @@ import asyncio
 import contextlib
 import io
 import itertools
+import json
 import math
 import random
 import struct
 import tempfile
+from pathlib import Path
 
 import check
 import nbd
@@ -125,8 +127,34 @@ async def record_on(fault, history):
             await asyncio.wait_for(asyncio.gather(*(guest.load(3, 1000, stop) for _ in range(2))), 6)
 
 
+def judge_written_histories():
+    """The rules for phases, and for zeros, each on the few calls that break it and on a twin that does not."""
+
+    def found(expectation, *calls):
+        marks = [[0, "volume", "v", UNIT, BLOCK, "exclusive"], [0, "holder", "v", "heir"]]
+        marks += [[10, "phase", "p", expectation], [20, "phase", "q", "any"]]
+        calls = [("heir", "write", 0, 1, 1, 2, "ok", 5), ("heir", "read", 0, 1, 3, 4, "ok", [5]), *calls]
+        with tempfile.TemporaryDirectory() as history, contextlib.redirect_stdout(io.StringIO()):
+            for file, lines in ("marks", marks), ("calls-0", [["v", *call] for call in calls]):
+                Path(history, file).write_text("".join(json.dumps(line) + "\n" for line in lines))
+            return {kind for kind, _ in check.violations(history)}
+
+    busy = ("heir", "write", 1, 1, 11, 12, "ok", 6), ("heir", "read", 1, 1, 13, 14, "ok", [6])
+    assert not found("steady", *busy) and not found("heir", *busy)
+    assert found("steady", busy[0]) == found("heir", busy[0]) == {"progress"}
+    assert found("steady", *busy, ("heir", "write", 2, 1, 9, 21, "ok", 7)) == {"progress"}
+    assert found("no-writes", *busy) == {"quorum"}
+    assert not found("handover", ("deposed", "write", 2, 1, 11, 12, "error 5", 7))
+    assert found("handover", ("heir", "write", 2, 1, 11, 12, "error 5", 7)) == {"error"}
+    half = ("heir", "write", 2, 2, 11, 14, "ok", 7), ("heir", "read", 2, 2, 12, 13, "ok", [7, 0])
+    assert found("any", *half) == {"torn"}
+    assert not found("any", *half, ("heir", "write", 3, 1, 11, 14, "ok", 0))
+    print("each rule for phases can fail")
+
+
 def main():
     compare_with_brute_force()
+    judge_written_histories()
     for fault, expected in FAULTS.items():
         with tempfile.TemporaryDirectory() as history:
             asyncio.run(record_on(fault, history))

@@ -5,14 +5,18 @@ import argparse
 import sys
 import traceback
 
+import bounds
 import check
 import chores
 import faults
 import managers
+import replacement
 from cluster import Cluster
 
 PARTS = {
     "disks": [faults.crashes, faults.no_quorum, faults.old_and_empty_disks, faults.rot, faults.reads_without_2f],
+    "bounds": [bounds.garbage, bounds.deaf_guests, bounds.hoarder],
+    "replacement": [faults.pauses_amid_rebuilds, replacement.racks, replacement.after_grace],
     "abuse": [
         faults.bad_requests,
         faults.garbage,
@@ -30,9 +34,16 @@ PARTS = {
         chores.attachments,
         chores.limits,
         chores.images,
+        chores.luks,
         chores.revocations,
     ],
-    "managers": [managers.restore, managers.old_copy, managers.on_etcd, managers.only_the_key],
+    "managers": [
+        managers.restore,
+        managers.old_copy,
+        managers.on_etcd,
+        managers.leaders_hand_over,
+        managers.only_the_key,
+    ],
     "must-fail": [faults.all_disks_rolled_back],
 }
 
@@ -45,7 +56,7 @@ def main():
     parser.add_argument("part", choices=PARTS)
     parser.add_argument("directory", help="made, and left with the history and every log")
     parser.add_argument("--code", default="4+2")
-    parser.add_argument("--port", type=int, default=18000, help="the first of 100")
+    parser.add_argument("--port", type=int, default=10000, help="the first of 100")
     parser.add_argument("--only", nargs="+", help="the names of stories")
     arguments = parser.parse_args()
     cluster = Cluster(arguments.directory, arguments.port, arguments.code)

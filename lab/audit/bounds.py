@@ -1,0 +1,75 @@
+"""Stories in which somebody tries to use up a node's memory or space."""
+
+import socket
+import struct
+import time
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import faults
+import nbd
+
+MIB = 1 << 20
+GATEWAY_MEMORY_MIB = 1024
+PEAK_MIB, GROWTH_MIB = 384, 32
+
+
+def peak_mib(c, name):
+    status = Path(f"/proc/{c.processes[name].pid}/status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) >> 10
+
+
+def garbage(c):
+    """Hundreds of the messages claim to be 4 GiB long.
+
+    A gateway grows by 200 MiB in one step under the plain load too, at no fixed time, so the first round is judged by
+    the total alone.
+    """
+    peaks = lambda: {name: peak_mib(c, name) for name in ("manager", "g0", "g1", "s2", "s3", "s4")}
+    faults.garbage(c)
+    before = peaks()
+    for _ in range(3):
+        faults.garbage(c)
+    growth = {name: peak - before[name] for name, peak in peaks().items()}
+    c.expect(max(peaks().values()) < PEAK_MIB, f"garbage takes little memory: {peaks()} MiB")
+    c.expect(max(growth.values()) < GROWTH_MIB, f"and more of it takes no more: {growth} MiB")
+
+
+def deaf_guest(address, volume, index):
+    """Asks for 2 GiB and reads none of it, or begins a write of 32 MiB and never ends it."""
+    link = socket.create_connection(address.split(":"), 5)
+    link.settimeout(0.05)
+    with suppress(OSError):
+        link.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", nbd.OPTION_EXPORT_NAME, len(volume)) + volume.encode())
+        request = lambda command, cookie: nbd.REQUEST.pack(nbd.REQUEST_MAGIC, 0, command, cookie, 0, 32 * MIB)
+        if index % 2:
+            link.sendall(b"".join(request(nbd.READ, cookie) for cookie in range(64)))
+        else:
+            link.sendall(request(nbd.WRITE, 0) + b"\1" * (31 * MIB))
+    return link
+
+
+def deaf_guests(c):
+    with c.phase("a gateway with little memory", "patient"):
+        c.stop("g0")
+        c.edit(c.config("g0"), "^listen", f"memory_bytes = {GATEWAY_MEMORY_MIB * MIB}\nlisten")
+        c.start("g0")
+        c.do("volume", "create", "deaf", "--size", "32M", "--code", c.code)
+        c.do("volume", "attach", "deaf", "--node", "g0")
+        c.expect(c.qemu_io("g0", "deaf", "write -P 1 0 32M"), "the volume is filled")
+        c.settle()
+    with ExitStack() as links:
+        with c.phase("guests that never read", "steady", 10):
+            for index in range(100):
+                links.enter_context(deaf_guest(c.addresses["g0"], "deaf", index))
+        peak = peak_mib(c, "g0")
+        c.expect(peak < GATEWAY_MEMORY_MIB, f"asked for 100 GiB, it takes {peak} of its {GATEWAY_MEMORY_MIB} MiB")
+    time.sleep(1)
+    c.expect(c.qemu_io("g0", "deaf", "read -P 1 0 32M"), "the volume works again once they have gone")
+
+
+def hoarder(c):
+    (c.directory / "keys").mkdir(exist_ok=True)
+    with c.phase("a hoarder", "steady"):
+        faults.lie_as_client(c, "hoard")
+        c.heal()
