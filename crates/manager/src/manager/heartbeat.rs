@@ -21,6 +21,7 @@ pub(super) const SILENCE: Duration = Duration::from_secs(4);
 const IDLE_PACE: Duration = Duration::from_secs(1);
 const BUSY_PACE: Duration = Duration::from_millis(250);
 const FASTEST_PACE: Duration = Duration::from_millis(10);
+const BURST_GAP: Duration = Duration::from_millis(250);
 
 /// Starting a feed, and signing anew all that names an address or a disk, are too dear to be done at a liar's pace.
 const FEED_PACE: Duration = Duration::from_millis(100);
@@ -230,7 +231,13 @@ impl Manager {
         let settled = self.state.servers[&server].scrubbed.0 == self.state.meta.scrub
             && self.state.seats_of(server).all(|group| presence.is_whole(group, presence.check));
         let eager = (self.now.duration_since(presence.stirred_at) / 4).clamp(FASTEST_PACE, BUSY_PACE);
-        self.now + if settled { IDLE_PACE } else { eager }
+        if settled { self.idle_answer() } else { self.now + eager }
+    }
+
+    /// Idle servers are answered in a few bursts, since waking for each costs more than answering it.
+    fn idle_answer(&self) -> Instant {
+        let due = self.now + IDLE_PACE + BURST_GAP / 4;
+        due - Duration::from_nanos((due.duration_since(self.started_at).as_nanos() % BURST_GAP.as_nanos()) as u64)
     }
 
     pub(super) fn orders(&mut self, server: ServerId, link: Link) -> Response {

@@ -73,6 +73,11 @@ impl Manager {
                     self.presence(server).blocked.get_or_insert(reason);
                 }
             }
+            if let Some(reason) =
+                self.why_still_a_source(server).filter(|_| self.state.servers[&server].intent != Intent::Keep)
+            {
+                self.presence(server).blocked.get_or_insert(reason);
+            }
         }
         // A server that has yet to report to this process would be passed over, and the moves then undone.
         if !self.expects_servers() {
@@ -80,6 +85,19 @@ impl Manager {
                 while self.rebalance(code, &mut census) {}
             }
         }
+    }
+
+    /// A source stays until every member is whole, so one that is down holds its departure up.
+    fn why_still_a_source(&self, leaver: ServerId) -> Option<String> {
+        let mut groups = self.state.groups_of(leaver).filter(|group| group.position_of(leaver).is_none());
+        let is_awaited = |server: &ServerId| {
+            !self.servers[server].is_up()
+                && self.state.servers[server].intent != Intent::Abandon
+                && !self.expects_servers()
+        };
+        let (group, absent) = groups.find_map(|group| Some((group.id, members(group).find(is_awaited)?)))?;
+        let name = &self.state.servers[&absent].name;
+        Some(format!("{name} in group {group} is down too: start it, or run `stonework server remove {name} --force`"))
     }
 
     /// Every member must say that it is whole, and then say so again. A member's handover counts on what the others have

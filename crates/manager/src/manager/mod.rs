@@ -128,6 +128,7 @@ pub(crate) struct Manager {
     /// The links that have a request whose answer has not been taken.
     owed: HashSet<Link>,
 
+    started_at: Instant,
     now: Instant,
     wall_clock_seconds: u64,
     /// Until then, a server's silence says nothing about the server.
@@ -170,6 +171,7 @@ impl Manager {
             deadlines: BTreeSet::new(),
             responses: Vec::new(),
             owed: HashSet::new(),
+            started_at: now,
             now,
             wall_clock_seconds: 0,
             deaf_until: now + SILENCE,

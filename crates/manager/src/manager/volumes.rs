@@ -82,9 +82,9 @@ impl Manager {
             "{name} is on {} servers for life, and at {} it could take {} more of {}, which has {} free",
             growth.len(),
             Size(size_bytes),
-            Size(bytes.next_multiple_of(1 << 20)),
+            Size(bytes).rounded(),
             self.state.servers[server].name,
-            Size(free_bytes(server) >> 20 << 20),
+            Size(free_bytes(server)).rounded(),
         );
         Err(Refusal::new(RefusalKind::NoPlace, message).hint(
             "copy it to a new volume of that size, which gets more servers; or use --force if it will stay mostly empty",

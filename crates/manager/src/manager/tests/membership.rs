@@ -224,3 +224,16 @@ fn any_mixture_of_faults_keeps_the_rules_and_ends_even_and_ok() {
         assert!(seats().max().unwrap() <= seats().min().unwrap() + 1, "seed {seed}");
     }
 }
+
+#[test]
+fn a_dead_server_that_cannot_be_forgotten_says_which_other_dead_one_it_waits_for() {
+    let mut world = World::with_volume(8);
+    world.kill(0);
+    world.kill(1);
+    world.remove(0, true).unwrap();
+    world.run(GRACE / 2);
+    assert!(world.views()[0].blocked.as_ref().is_some_and(|reason| reason.contains("server remove s1 --force")));
+    world.remove(1, true).unwrap();
+    world.run(GRACE / 2);
+    assert_eq!(world.views().len(), 6);
+}
