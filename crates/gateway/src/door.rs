@@ -9,9 +9,8 @@ use mio::Token;
 use stonework_client::disk::{Attachment, Error, Reply, Request};
 use stonework_observe::Board;
 
-use crate::lodging::Vacancy;
 use crate::meter::{Figures, Stamp};
-use crate::session::{Job, Session};
+use crate::session::Job;
 use crate::socket::Stream;
 
 pub(crate) const WAKER: Token = Token(0);
@@ -28,7 +27,6 @@ const CONNECTION_LOAD_BYTES: u64 = 4 << 20;
 
 /// Whose request it is.
 pub(crate) struct Errand {
-    /// The worker that took it. The session may have moved since.
     pub worker: usize,
     pub session: Token,
     pub job: Job,
@@ -40,8 +38,6 @@ pub(crate) struct Errand {
 /// What another thread may ask of a worker. The limits on connections, attachments and requests bound the queue.
 pub(crate) enum Order {
     Serve(Stream),
-    /// Serve this connection from now on: another worker's that comes to stay, or its own that comes home.
-    Seat(Token, Box<Session>),
     /// Fence earlier holders.
     Open(Attachment),
     /// The exports have changed.
@@ -59,11 +55,9 @@ pub(crate) struct Door {
     pub waker: Arc<mio::Waker>,
     /// It has been woken, and has yet to look at its orders.
     is_rung: AtomicBool,
-    /// Those whose home it is.
     pub connections: AtomicUsize,
     /// The large requests that it is carrying out, whoever's they are.
     pub load_bytes: AtomicU64,
-    pub vacancy: Vacancy,
     pub figures: Board<Figures>,
 }
 
@@ -71,8 +65,8 @@ impl Door {
     /// The way to the worker that will wait on `poll`, and where its orders arrive.
     pub fn new(poll: &mio::Poll) -> io::Result<(Self, Receiver<Order>)> {
         let (waker, (orders, inbox)) = (Arc::new(mio::Waker::new(poll.registry(), WAKER)?), mpsc::channel());
-        let (is_rung, connections, load_bytes, vacancy, figures) = Default::default();
-        Ok((Self { orders, waker, is_rung, connections, load_bytes, vacancy, figures }, inbox))
+        let (is_rung, connections, load_bytes, figures) = Default::default();
+        Ok((Self { orders, waker, is_rung, connections, load_bytes, figures }, inbox))
     }
 
     /// A worker that has failed takes no orders, and the listener finds that out for itself.

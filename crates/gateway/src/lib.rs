@@ -8,8 +8,7 @@
 //!
 //! A worker is one thread with one poll, which holds its NBD connections, its own protocol state and its own links to
 //! servers, so a small request stays on the thread that read it; large ones are spread. Workers share only
-//! each volume's [`Attachment`](stonework_client::disk::Attachment) and the accounts of memory. A connection may lodge with
-//! another worker while both have time to spare.
+//! each volume's [`Attachment`](stonework_client::disk::Attachment) and the accounts of memory.
 
 mod budget;
 mod config;
@@ -18,7 +17,6 @@ mod door;
 mod error;
 mod exports;
 mod listener;
-mod lodging;
 mod meter;
 mod reading;
 mod session;

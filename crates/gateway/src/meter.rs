@@ -37,7 +37,6 @@ pub(crate) struct Figures {
     pub flows: [Flow; KINDS.len()],
     pub failures: BTreeMap<&'static str, u64>,
     pub calls: Counters,
-    pub moves: u64,
     pub unfinished: u64,
     pub oldest_started_at: Option<Instant>,
 }
@@ -68,10 +67,6 @@ impl Meter {
             _ => "invalid",
         };
         *self.figures.failures.entry(reason).or_default() += 1;
-    }
-
-    pub fn count_move(&mut self) {
-        self.figures.moves += 1;
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {

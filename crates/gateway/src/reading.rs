@@ -91,8 +91,6 @@ fn fill_requests(sheet: &mut Sheet, reading: &Reading) {
         let count = reading.sum(|figures| figures.failures.get(reason).copied().unwrap_or(0));
         sheet.counter("gateway_failures_total", "Guests' requests that failed.", &[("reason", reason)], count);
     }
-    let help = "Connections that went to share another worker's frames, or came back.";
-    sheet.counter("gateway_connection_moves_total", help, &[], reading.sum(|it| it.moves));
     sheet.gauge("gateway_requests_in_progress", "Unfinished requests.", &[], reading.sum(|it| it.unfinished));
     let oldest = reading.oldest_request().as_secs_f64();
     sheet.fraction("gateway_oldest_request_seconds", "The age of the oldest unfinished request.", &[], oldest);

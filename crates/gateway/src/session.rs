@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use mio::{Interest, Registry, Token};
 use stonework_client::disk::{Attachment, Error, Reply, Request};
 use stonework_nbd::{Command, Connection, Event, Extent, Failure, Ticket, TlsPolicy};
 
@@ -102,20 +101,6 @@ impl Session {
             was_clogged: false,
             due: None,
         }
-    }
-
-    /// Has a poll watch its socket, or else hangs up.
-    pub fn register(&mut self, registry: &Registry, token: Token) {
-        let interest = Interest::READABLE | Interest::WRITABLE;
-        if let Some(Err(error)) = self.socket.as_mut().map(|it| registry.register(it.source(), token, interest)) {
-            complain(&error);
-            self.disconnect(&error);
-        }
-    }
-
-    pub fn deregister(&mut self, registry: &Registry) {
-        // At worst that poll goes on reporting a token that it ignores.
-        let _ = self.socket.as_mut().map(|socket| registry.deregister(socket.source()));
     }
 
     pub fn handle_event(&mut self, event: &mio::event::Event) {
@@ -360,7 +345,7 @@ impl Session {
 }
 
 /// Logs why a client was dropped, at most once a second: anyone who can connect can cause it.
-fn complain(why: &io::Error) {
+pub(crate) fn complain(why: &io::Error) {
     static LAST: Mutex<Option<Instant>> = Mutex::new(None);
     if let Ok(mut last) = LAST.lock()
         && last.is_none_or(|last| last.elapsed() >= Duration::from_secs(1))

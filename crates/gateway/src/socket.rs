@@ -4,8 +4,8 @@ use std::io::{self, IoSlice, Read, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
-use mio::event::Source;
 use mio::net::{TcpStream, UnixStream};
+use mio::{Interest, Registry, Token};
 use rustls::{ServerConfig, ServerConnection};
 use socket2::{SockRef, TcpKeepalive};
 
@@ -85,16 +85,13 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
-    pub fn new(stream: Stream) -> Self {
-        Self { plain: Plain { stream, readable: false, writable: true, hung_up: false }, tls: None }
-    }
-
-    /// What a poll watches. One that takes it up reports all that is waiting, so no event is lost between two.
-    pub fn source(&mut self) -> &mut dyn Source {
-        match &mut self.plain.stream {
-            Stream::Tcp(stream) => stream,
-            Stream::Unix(stream) => stream,
+    pub fn register(mut stream: Stream, registry: &Registry, token: Token) -> io::Result<Self> {
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        match &mut stream {
+            Stream::Tcp(stream) => registry.register(stream, token, interest)?,
+            Stream::Unix(stream) => registry.register(stream, token, interest)?,
         }
+        Ok(Self { plain: Plain { stream, readable: false, writable: true, hung_up: false }, tls: None })
     }
 
     pub fn handle_event(&mut self, event: &mio::event::Event) {

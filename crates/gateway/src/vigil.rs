@@ -24,21 +24,20 @@ impl Vigil {
         Self { has_spare_cores, usual_wait: 8 * SPIN }
     }
 
-    /// Waits for events or until `due`, and returns the time and how long it slept. `requests` are in progress.
+    /// Waits for events or until `due`, and returns the time. `requests` are in progress.
     pub fn wait(
         &mut self,
         poll: &mut mio::Poll,
         events: &mut mio::Events,
         due: Option<Instant>,
         requests: usize,
-    ) -> io::Result<(Instant, Duration)> {
+    ) -> io::Result<Instant> {
         let began = Instant::now();
         let may_spin = self.has_spare_cores && requests <= 1 && self.usual_wait < SHORT_WAIT;
         let mut now = began;
         loop {
             let is_spinning = may_spin && now - began < SPIN && due.is_none_or(|due| now < due);
             let timeout = if is_spinning { Some(now) } else { due }.map(|due| due.saturating_duration_since(now));
-            let polled_at = now;
             match poll.poll(events, timeout) {
                 Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
                 _ => now = Instant::now(),
@@ -47,7 +46,7 @@ impl Vigil {
                 // A busy spell counts as a long wait, so that its end does not set off a spin.
                 let waited = if requests <= 1 { (now - began).min(8 * SPIN) } else { 2 * SHORT_WAIT };
                 self.usual_wait = (7 * self.usual_wait + waited) / 8;
-                return Ok((now, now - polled_at));
+                return Ok(now);
             }
         }
     }

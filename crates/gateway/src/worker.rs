@@ -15,9 +15,8 @@ use stonework_client::witness::Witness;
 use stonework_map::NodeKey;
 
 use crate::door::{Door, Errand, LARGE_BYTES, Order, SPILLED_BYTES, TURN_BYTES, WAKER, least_busy};
-use crate::lodging::Lodging;
 use crate::meter::{Meter, Stamp};
-use crate::session::{Common, Session};
+use crate::session::{Common, Session, complain};
 use crate::socket::{Socket, Stream};
 use crate::vigil::Vigil;
 
@@ -28,7 +27,7 @@ const CROWDED_REQUESTS: u8 = 16;
 const SPLIT_READS: usize = 24;
 
 struct Seat {
-    session: Box<Session>,
+    session: Session,
     /// Its entry in the worker's timers.
     timer: Option<Instant>,
     /// Whether it is in the worker's `active`.
@@ -44,13 +43,9 @@ pub(crate) struct Worker {
     orders: Receiver<Order>,
     common: Arc<Common>,
     network: Network,
-    /// Tokens are never reused, by any worker, and each tells its session's [`home`](Self::home).
+    /// Tokens are never reused.
     seats: FxHashMap<Token, Seat>,
     last_token: Token,
-    lodging: Lodging,
-    /// Its sessions that are staying with other workers, and other workers' that are staying here.
-    away: FxHashMap<Token, usize>,
-    lodgers: Vec<Token>,
     errands: FxHashMap<RequestId, Errand>,
     /// The large requests of its own sessions that are in progress, here or elsewhere.
     large: usize,
@@ -85,10 +80,7 @@ impl Worker {
             common,
             network,
             seats,
-            last_token: Token(index),
-            lodging: Lodging::new(Instant::now()),
-            away: FxHashMap::default(),
-            lodgers: Vec::new(),
+            last_token: WAKER,
             errands,
             large,
             crowded_for: 0,
@@ -103,11 +95,10 @@ impl Worker {
         loop {
             let due = self.timers.first().map(|&(due, _)| due).into_iter().chain(self.network.poll_timeout());
             let due = due.chain(self.meter.poll_timeout()).min();
-            let (now, slept) = match vigil.wait(&mut self.poll, &mut events, due, self.errands.len()) {
-                Ok(waited) => waited,
+            let now = match vigil.wait(&mut self.poll, &mut events, due, self.errands.len()) {
+                Ok(now) => now,
                 Err(error) => return tracing::error!("cannot wait for the network: {error}"),
             };
-            self.lodging.note_sleep(slept, now);
             for event in &events {
                 if event.token() == WAKER {
                     if !self.take_orders(now) {
@@ -135,7 +126,6 @@ impl Worker {
             self.network.turn();
             self.take_results(now);
             self.send(now);
-            self.review_lodging(now);
             if self.meter.is_due(now) {
                 self.meter.post(self.network.counters(), self.errands.values().map(|errand| &errand.stamp));
             }
@@ -148,13 +138,12 @@ impl Worker {
         while let Ok(order) = self.orders.try_recv() {
             match order {
                 Order::Serve(stream) => self.serve(stream, now),
-                Order::Seat(token, session) => self.take_in(token, session, now),
                 Order::Open(attachment) => self.network.open(&attachment),
                 Order::News => self.take_news(),
                 Order::Carry(attachment, request, errand) => {
                     self.errands.insert(self.network.start(&attachment, request, self.network.clock()), errand);
                 }
-                Order::Finish(errand, result) => self.finish(errand, result, now),
+                Order::Finish(errand, result) => self.finish(errand, result),
                 Order::Stop => return false,
             }
         }
@@ -162,45 +151,18 @@ impl Worker {
     }
 
     fn serve(&mut self, stream: Stream, now: Instant) {
-        self.last_token.0 += self.doors.len();
-        self.seat(self.last_token, Box::new(Session::new(Socket::new(stream), &self.common, now)));
-    }
-
-    fn review_lodging(&mut self, now: Instant) {
-        let earlier = self.doors[..self.index].iter().map(|door| &door.vacancy);
-        if self.lodging.review(&self.doors[self.index].vacancy, earlier, self.seats.len(), now) {
-            while let Some(lodger) = self.lodgers.pop() {
-                self.unseat(lodger, self.home(lodger));
+        self.last_token.0 += 1;
+        match Socket::register(stream, self.poll.registry(), self.last_token) {
+            Ok(socket) => {
+                let session = Session::new(socket, &self.common, now);
+                self.seats.insert(self.last_token, Seat { session, timer: None, active: false, counted: true });
+                self.activate(self.last_token);
+            }
+            Err(error) => {
+                self.doors[self.index].connections.fetch_sub(1, Ordering::Relaxed);
+                complain(&error);
             }
         }
-    }
-
-    /// The worker that a session began with, and ends with.
-    fn home(&self, token: Token) -> usize {
-        token.0 % self.doors.len()
-    }
-
-    fn take_in(&mut self, token: Token, session: Box<Session>, now: Instant) {
-        if self.away.remove(&token).is_none() {
-            self.lodgers.push(token);
-        }
-        self.lodging.note_arrival(&self.doors[self.index].vacancy, now);
-        self.seat(token, session);
-    }
-
-    fn seat(&mut self, token: Token, mut session: Box<Session>) {
-        session.register(self.poll.registry(), token);
-        self.seats.insert(token, Seat { session, timer: None, active: false, counted: true });
-        self.activate(token);
-    }
-
-    /// Passes a session on, between two of its turns. Its requests in progress stay here.
-    fn unseat(&mut self, token: Token, worker: usize) {
-        let Some(Seat { mut session, timer, .. }) = self.seats.remove(&token) else { return };
-        timer.map(|due| self.timers.remove(&(due, token)));
-        session.deregister(self.poll.registry());
-        self.meter.count_move();
-        self.doors[worker].send(Order::Seat(token, session));
     }
 
     fn activate(&mut self, token: Token) -> Option<&mut Session> {
@@ -274,7 +236,7 @@ impl Worker {
                         self.doors[self.index].load_bytes.fetch_sub(errand.load_bytes, Ordering::Relaxed);
                     }
                     if errand.worker == self.index {
-                        self.finish(errand, result, now);
+                        self.finish(errand, result);
                     } else {
                         self.doors[errand.worker].send(Order::Finish(errand, result));
                     }
@@ -293,17 +255,10 @@ impl Worker {
         }
     }
 
-    fn finish(&mut self, errand: Errand, result: Result<Reply, Error>, now: Instant) {
+    fn finish(&mut self, errand: Errand, result: Result<Reply, Error>) {
         self.large -= usize::from(errand.load_bytes > 0);
         if let Some(session) = self.activate(errand.session) {
             session.finish(errand.job, result);
-            let took = now.saturating_duration_since(errand.stamp.started_at);
-            return self.lodging.note_request(took, errand.load_bytes > 0);
-        }
-        // The result follows its session, which went by the same queue and cannot end without it.
-        let worker = self.away.get(&errand.session).copied().unwrap_or(self.home(errand.session));
-        if worker != self.index {
-            self.doors[worker].send(Order::Finish(Errand { worker, load_bytes: 0, ..errand }, result));
         }
     }
 
@@ -325,9 +280,7 @@ impl Worker {
     }
 
     fn send(&mut self, now: Instant) {
-        let mut active = std::mem::take(&mut self.active);
-        for token in active.drain(..) {
-            let home = self.home(token);
+        for token in self.active.drain(..) {
             let Some(seat) = self.seats.get_mut(&token) else { continue };
             seat.active = false;
             seat.session.send(&self.common, now);
@@ -336,26 +289,12 @@ impl Worker {
                 std::mem::replace(&mut seat.timer, due).map(|old| self.timers.remove(&(old, token)));
                 self.timers.extend(due.map(|due| (due, token)));
             }
-            if home != self.index {
-                if !seat.session.is_connected() {
-                    self.lodgers.retain(|&lodger| lodger != token);
-                    self.unseat(token, home);
-                }
-                continue;
-            }
             if !seat.session.is_connected() && std::mem::take(&mut seat.counted) {
                 self.doors[self.index].connections.fetch_sub(1, Ordering::Relaxed);
             }
             if seat.session.is_finished() {
                 self.seats.remove(&token);
-            } else if let Some(host) = self.lodging.host()
-                && seat.session.is_connected()
-                && seat.session.attachment().is_some()
-            {
-                self.away.insert(token, host);
-                self.unseat(token, host);
             }
         }
-        self.active = active;
     }
 }

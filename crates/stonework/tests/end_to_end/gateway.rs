@@ -2,8 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, Barrier};
+use std::sync::Barrier;
 use std::time::Duration;
 
 use stonework_control::VolumeSpec;
@@ -12,7 +11,6 @@ use stonework_map::Access;
 use stonework_nbd::{Probe, wire};
 
 use crate::harness::{MIB, Region, TestCluster, connect, eventually};
-use crate::seeing::{scrape, sum};
 
 /// A connection on which requests can be sent without waiting for their replies.
 fn raw(cluster: &TestCluster, volume: &str) -> TcpStream {
@@ -98,44 +96,6 @@ fn the_writes_of_a_closed_connection_land_before_those_of_the_next() {
     });
     assert!(new[0].read(8192, MIB as u32).unwrap() == [2; MIB as usize], "the old writes had not ended");
     assert!(new[0].read(0, 8192).unwrap() == [3; 8192], "an old write landed on a new one");
-}
-
-#[test]
-fn connections_lodge_with_another_worker_and_come_home_and_lose_no_answer() {
-    const SPAN: u64 = 64 << 10;
-    let cluster = TestCluster::up("--servers 6");
-    cluster.restart_gateway_with("workers = 3");
-    let figure = |name| sum(&scrape(&cluster.gateways()[0]), name);
-    let (is_writing, stop) = (Arc::new(AtomicBool::new(true)), Arc::new(AtomicBool::new(false)));
-    let guests = [0, 1, 2].map(|index| {
-        let (mut disk, is_writing, stop) = (cluster.disk(), is_writing.clone(), stop.clone());
-        std::thread::spawn(move || {
-            let mut region = Region::filled(&mut disk, index * SPAN..(index + 1) * SPAN);
-            for start in region.range.clone().step_by(4096).cycle().take_while(|_| !stop.load(SeqCst)) {
-                if is_writing.load(SeqCst) {
-                    region.write(&mut disk, start..start + 4096).unwrap();
-                }
-                region.read(&mut disk, start..start + 4096).unwrap();
-            }
-            region.check(&mut disk);
-        })
-    });
-    // Stalls make guests patient, and cached reads hurry them. Only two can lodge, so more moves take returns.
-    eventually("connections come and go", || {
-        is_writing.store(true, SeqCst);
-        for _ in 0..10 {
-            signal_half(&cluster, Signal::STOP);
-            std::thread::sleep(Duration::from_millis(15));
-            signal_half(&cluster, Signal::CONT);
-            std::thread::sleep(Duration::from_millis(3));
-        }
-        is_writing.store(false, SeqCst);
-        std::thread::sleep(Duration::from_millis(60));
-        figure("gateway_connection_moves_total") >= 10.0
-    });
-    stop.store(true, SeqCst);
-    guests.into_iter().for_each(|guest| guest.join().unwrap());
-    eventually("all have ended", || figure("gateway_connections") == 0.0);
 }
 
 #[test]

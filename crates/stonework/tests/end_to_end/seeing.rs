@@ -23,12 +23,12 @@ fn status_of(words: &str) -> String {
     curl(words).args(["--output", "/dev/null", "--write-out", "%{http_code}"]).succeeds()
 }
 
-pub fn scrape(node: &Node) -> String {
+fn scrape(node: &Node) -> String {
     curl(&format!("http://{}/metrics", node.metrics)).succeeds()
 }
 
 /// The sum of the series that begin with `start`.
-pub fn sum(metrics: &str, start: &str) -> f64 {
+fn sum(metrics: &str, start: &str) -> f64 {
     let series = metrics.lines().filter(|line| line.strip_prefix("stonework_").is_some_and(|it| it.starts_with(start)));
     series.map(|line| line.rsplit_once(' ').unwrap().1.parse::<f64>().unwrap()).sum()
 }
