@@ -6,7 +6,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::{cargo, packages, root, target};
+use crate::{cargo, output, packages, root, target, tune};
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 const UNITS: [&str; 3] = ["stonework-manager.service", "stonework-server@.service", "stonework-gateway.service"];
@@ -17,10 +17,11 @@ const COMPLETIONS: [(&str, &str); 3] = [
 ];
 
 /// Leaves the package in `dist/`.
-pub fn run() -> Result<()> {
+pub fn run(is_tuned: bool) -> Result<()> {
     packages::install_for_packaging()?;
-    crate::run(&mut cargo("build --release --locked --package stonework"))?;
-    let (work, binary) = (target().join("deb"), target().join("release/stonework"));
+    let plain = || crate::run(&mut cargo("build --release --locked --package stonework"));
+    let binary = if is_tuned { tune::build()? } else { plain().map(|()| target().join("release/stonework"))? };
+    let work = target().join("deb");
     if work.exists() {
         fs::remove_dir_all(&work)?;
     }
@@ -94,12 +95,6 @@ fn verify_units(scratch: &Path, binary: &Path) -> Result<()> {
         ensure!(verdict.status.success() && !complaints.contains("stonework"), "{unit} is not sound:\n{complaints}");
     }
     Ok(())
-}
-
-fn output(command: &mut Command) -> Result<String> {
-    let output = command.current_dir(root()).output().with_context(|| format!("cannot run {command:?}"))?;
-    ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr));
-    Ok(String::from_utf8(output.stdout)?)
 }
 
 fn copy(from: &Path, to: &Path) -> Result<()> {

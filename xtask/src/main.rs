@@ -4,6 +4,7 @@ mod bench;
 mod deb;
 mod mutants;
 mod packages;
+mod tune;
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
@@ -28,8 +29,14 @@ enum Task {
         #[arg(value_parser = ["advisories", "bans", "licenses", "sources"])]
         checks: Vec<String>,
     },
+    /// Build `stonework` guided by a profile, which it first takes on a small cluster. It needs about 5% less CPU
+    Tune,
     /// Build the Debian package in dist/, and check it and its systemd units
-    Deb,
+    Deb {
+        /// Pack what `tune` builds
+        #[arg(long)]
+        tuned: bool,
+    },
     /// Measure every target, and make the tables and plots of docs/PERFORMANCE.md. It installs Ceph, and takes about 25 minutes
     #[command(disable_help_flag = true)]
     Bench {
@@ -76,6 +83,13 @@ fn run(command: &mut Command) -> Result<()> {
     Ok(())
 }
 
+/// Runs a command, and returns what it prints.
+fn output(command: &mut Command) -> Result<String> {
+    let output = command.current_dir(root()).output().with_context(|| format!("cannot run {command:?}"))?;
+    ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?)
+}
+
 fn cargo(arguments: &str) -> Command {
     let mut command = Command::new("cargo");
     command.args(arguments.split(' '));
@@ -117,7 +131,8 @@ fn main() -> ExitCode {
         Task::Test { filter } => test(filter),
         Task::Lint => lint(),
         Task::Deny { checks } => deny(&checks),
-        Task::Deb => deb::run(),
+        Task::Tune => tune::build().map(|binary| eprintln!("built {}", binary.display())),
+        Task::Deb { tuned } => deb::run(tuned),
         Task::Bench { arguments } => bench::run(&arguments),
         Task::Mutants { names, sample } => mutants::run(&names, sample),
     };
