@@ -1,18 +1,19 @@
 //! Partitions that need no privilege: every link to a server or the manager passes through a relay that can hold it.
 //!
 //! A cut direction keeps its bytes until the cut heals, as TCP does, so old messages arrive late. The links are
-//! encrypted, so the relay learns who is calling from `/proc`, and only when a cut makes it matter.
+//! encrypted, so the relay learns who is calling from the kernel, and only when a cut makes it matter.
 
 use std::collections::HashMap;
 use std::fs;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock};
 use std::thread::Builder;
 use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use socket2::{Socket, Type};
 
 const STACK_BYTES: usize = 256 << 10;
 
@@ -78,6 +79,7 @@ impl Network {
     pub(crate) fn relay(self: &Arc<Self>, name: &str, address: SocketAddr) -> Result<SocketAddr> {
         let listener = TcpListener::bind((address.ip(), 0))?;
         let (front, network, name) = (listener.local_addr()?, self.clone(), name.to_owned());
+        socket_file(front, ([0; 4], 0).into()).context("partitions need the kernel's tcp_diag, which `ss` uses")?;
         std::thread::spawn(move || {
             for caller in listener.incoming().flatten() {
                 // A caller that cannot be put through is hung up on, and dials again.
@@ -132,46 +134,53 @@ impl Network {
 
     /// Reading `/proc` is slow, and a cut makes hundreds of links ask at once, so one reading serves all who wait.
     fn identify(&self, link: &Link) -> Option<String> {
-        let ends = (as_in_proc(link.caller.peer_addr().ok()?)?, as_in_proc(link.caller.local_addr().ok()?)?);
+        let file = socket_file(link.caller.peer_addr().ok()?, link.caller.local_addr().ok()?)?;
         let mut census = self.census.lock().expect("no holder of the lock panics");
         if census.begun.is_none_or(|begun| begun <= link.accepted) {
             let pids = self.state().pids.clone();
             *census = Census::take(&pids);
         }
-        census.owners.get(&ends).cloned()
+        census.owners.get(&file).cloned()
     }
 }
 
-/// Who owned each TCP socket, by its two ends.
+/// Who owned each open file.
 #[derive(Default)]
 struct Census {
     begun: Option<Instant>,
-    owners: HashMap<(String, String), String>,
+    owners: HashMap<PathBuf, String>,
 }
 
 impl Census {
     fn take(pids: &HashMap<String, u32>) -> Self {
         let begun = Some(Instant::now());
-        let mut by_file = HashMap::new();
+        let mut owners = HashMap::new();
         for (name, pid) in pids {
             let files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-            by_file.extend(files.filter_map(|file| Some((fs::read_link(file.path()).ok()?, name))));
+            owners.extend(files.filter_map(|file| Some((fs::read_link(file.path()).ok()?, name.clone()))));
         }
-        let owner = |line: &str| {
-            let fields: Vec<_> = line.split_whitespace().collect();
-            let name = by_file.get(Path::new(&format!("socket:[{}]", fields.get(9)?)))?;
-            Some(((fields[1].to_owned(), fields[2].to_owned()), (*name).clone()))
-        };
-        Self {
-            begun,
-            owners: fs::read_to_string("/proc/net/tcp").unwrap_or_default().lines().filter_map(owner).collect(),
-        }
+        Self { begun, owners }
     }
 }
 
-fn as_in_proc(address: SocketAddr) -> Option<String> {
-    let SocketAddr::V4(address) = address else { return None };
-    Some(format!("{:08X}:{:04X}", u32::from_ne_bytes(address.ip().octets()), address.port()))
+/// What `/proc` calls the TCP socket with these ends. Links wait for this, so it asks for the one socket: to list all
+/// those of a busy machine takes seconds, which would be a partition that nobody had dealt. See sock_diag(7).
+fn socket_file(local: SocketAddr, remote: SocketAddr) -> Option<PathBuf> {
+    const SOCK_DIAG_BY_FAMILY: u16 = 20;
+    const INODE_AT: usize = 84;
+    let (SocketAddr::V4(local), SocketAddr::V4(remote)) = (local, remote) else { return None };
+    let (kind, flags) = (SOCK_DIAG_BY_FAMILY.to_ne_bytes(), (libc::NLM_F_REQUEST as u16).to_ne_bytes());
+    let header = [&72u32.to_ne_bytes()[..], &kind, &flags, &[0; 8]].concat();
+    let any_state = [libc::AF_INET as u8, libc::IPPROTO_TCP as u8, 0, 0, !0, !0, !0, !0];
+    let ports = [local.port().to_be_bytes(), remote.port().to_be_bytes()].concat();
+    let addresses = [&local.ip().octets()[..], &[0; 12], &remote.ip().octets(), &[0; 12]].concat();
+    let (any_interface, no_cookie) = ([0; 4], [!0; 8]);
+    let mut kernel = Socket::new(libc::AF_NETLINK.into(), Type::DGRAM, Some(libc::NETLINK_SOCK_DIAG.into())).ok()?;
+    kernel.send(&[&header[..], &any_state, &ports, &addresses, &any_interface, &no_cookie].concat()).ok()?;
+    let mut answer = [0; 512];
+    let length = kernel.read(&mut answer).ok()?;
+    let inode = answer[..length].get(INODE_AT..).filter(|_| answer[4..6] == kind)?.first_chunk()?;
+    Some(format!("socket:[{}]", u32::from_ne_bytes(*inode)).into())
 }
 
 #[cfg(test)]

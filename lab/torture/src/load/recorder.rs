@@ -54,6 +54,7 @@ pub(crate) struct Recorder {
     next_client: AtomicU32,
     calls: AtomicU64,
     slowest_ns: AtomicU64,
+    slowest_began_ns: AtomicU64,
     state: Mutex<State>,
 }
 
@@ -72,8 +73,8 @@ impl Recorder {
         let state = State { file: Some(Writer::create(path, &clock)?), ..State::default() };
         // Numbering from a random point keeps the clients of different processes apart.
         let next_client = AtomicU32::new(rand::random_range(1..u32::MAX / 2));
-        let (calls, slowest_ns) = Default::default();
-        Ok(Arc::new(Self { clock, next_client, calls, slowest_ns, state: Mutex::new(state) }))
+        let (calls, slowest_ns, slowest_began_ns) = Default::default();
+        Ok(Arc::new(Self { clock, next_client, calls, slowest_ns, slowest_began_ns, state: Mutex::new(state) }))
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -105,7 +106,10 @@ impl Recorder {
 
     pub(crate) fn summary(&self) -> String {
         let slowest_seconds = self.slowest_ns.load(Relaxed) as f64 / 1e9;
-        format!("{} calls succeeded, the slowest in {slowest_seconds:.3} s", self.calls.load(Relaxed))
+        let (calls, began) = (self.calls.load(Relaxed), self.slowest_began_ns.load(Relaxed) as f64 / 1e9);
+        format!(
+            "{calls} calls succeeded, the slowest in {slowest_seconds:.3} s, from {began:.3} by the history's clock"
+        )
     }
 
     /// Closes the history. `cut_off` may know a time after which a write of unknown outcome must not surface.
@@ -183,7 +187,10 @@ impl Caller {
     pub(crate) fn succeeded(&mut self, call: Call, data: &[u8]) -> Result<()> {
         let ended_ns = self.recorder.clock.latest_ns();
         self.recorder.calls.fetch_add(1, Relaxed);
-        self.recorder.slowest_ns.fetch_max(ended_ns.saturating_sub(call.invoked_ns), Relaxed);
+        let took_ns = ended_ns.saturating_sub(call.invoked_ns);
+        if self.recorder.slowest_ns.fetch_max(took_ns, Relaxed) < took_ns {
+            self.recorder.slowest_began_ns.store(call.invoked_ns, Relaxed);
+        }
         if !std::mem::replace(&mut self.served, true) {
             self.note(IncidentKind::Served);
         }
