@@ -17,7 +17,6 @@ pub mod tag;
 mod term;
 mod time;
 mod version;
-mod warm;
 pub mod wire;
 
 pub use evidence::{Accusation, Culprit, Offence};

@@ -24,15 +24,10 @@ impl Code {
 
     /// Encodes and seals `blocks`, which holds a whole number of blocks.
     pub fn seal(self, block_len: usize, blocks: &[u8]) -> Sealed {
-        self.seal_in(block_len, blocks, Vec::with_capacity)
-    }
-
-    /// The same, into the empty buffers that `buffer` gives when it is told their size.
-    pub fn seal_in(self, block_len: usize, blocks: &[u8], buffer: impl Fn(usize) -> Vec<u8>) -> Sealed {
         let layout = Layout::new(self, block_len).expect("the block length suits the code");
         assert!(blocks.len().is_multiple_of(block_len), "only whole blocks are sealed");
         let count = blocks.len() / block_len;
-        let mut pieces: Vec<_> = (0..self.width()).map(|_| buffer(count * layout.piece_len())).collect();
+        let mut pieces: Vec<_> = (0..self.width()).map(|_| Vec::with_capacity(count * layout.piece_len())).collect();
         let seal_block = |block| {
             let mut checksums = [[0; SEAL_LEN]; MAX_WIDTH];
             for (position, pieces) in pieces.iter_mut().enumerate() {

@@ -19,17 +19,12 @@ impl Code {
     /// # Panics
     /// If it does not, or if [`Layout::new`] refuses `block_len`.
     pub fn seal(self, block_len: usize, blocks: &[u8]) -> Sealed {
-        self.seal_in(block_len, blocks, Vec::with_capacity)
-    }
-
-    /// The same, into the empty buffers that `buffer` gives when it is told their size.
-    pub fn seal_in(self, block_len: usize, blocks: &[u8], buffer: impl Fn(usize) -> Vec<u8>) -> Sealed {
         let layout = Layout::new(self, block_len).expect("the block length suits the code");
         assert!(blocks.len().is_multiple_of(block_len), "only whole blocks are sealed");
         let count = blocks.len() / block_len;
         let mut sealed = Sealed {
             digests: Vec::with_capacity(count),
-            pieces: (0..self.width()).map(|_| buffer(count * layout.whole_piece_len())).collect(),
+            pieces: (0..self.width()).map(|_| Vec::with_capacity(count * layout.whole_piece_len())).collect(),
         };
         for batch in blocks.chunks(layout.batch_blocks() * block_len) {
             let parity_len = batch.len() / self.data() * self.parity();

@@ -82,9 +82,7 @@ impl Disks {
             }
             Request::Write { data, .. } => {
                 for edge in partial {
-                    // A patch is held for a whole read, and the caller could not use its buffer again meanwhile.
-                    let part = Bytes::copy_from_slice(&data[within(edge.clone(), bytes.start)]);
-                    add(self, patch(edge, Some(part)));
+                    add(self, patch(edge.clone(), Some(data.slice(within(edge, bytes.start)))));
                 }
                 for run in runs(volume, whole, run_bytes) {
                     let data = data.slice(within(bytes_of(volume, run), bytes.start));

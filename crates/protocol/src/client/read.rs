@@ -12,7 +12,7 @@ use super::pursuit::Pursuits;
 use super::reports::{Ballot, Reports, Vote};
 use super::{Failure, Outcome};
 use crate::wire::{Answer, Ask};
-use crate::{BlockSet, Offence, Positions, Run, Version, warm};
+use crate::{BlockSet, Offence, Positions, Run, Version};
 
 /// How long a member that cannot answer reads is asked last.
 const SHUN_UNREADY: Duration = Duration::from_millis(200);
@@ -90,7 +90,7 @@ pub(super) struct Read {
 impl Read {
     pub fn new(context: &Context, run: Run) -> Self {
         let (block_len, count) = (context.volume.block_len(), usize::from(run.count));
-        let (data, open, doubtful) = (warm::buffer(block_len * count), (0..run.count).collect(), BTreeMap::new());
+        let (data, open, doubtful) = (Vec::with_capacity(block_len * count), (0..run.count).collect(), BTreeMap::new());
         Self {
             harvest: Harvest { run, block_len, data, open, open_count: count, doubtful, rounds: 1 },
             ballot: Ballot::new(context.code().width()),
@@ -324,6 +324,6 @@ impl Operation for Read {
         let Harvest { run, data, doubtful, rounds, .. } = &mut self.harvest;
         let block = |slot| run.extent().block(run.first.index + slot);
         let unsettled = doubtful.iter().map(|(slot, (version, _))| (block(slot), *version)).collect();
-        Some(Ok(Outcome::Read { data: warm::share(std::mem::take(data)), unsettled, rounds: *rounds }))
+        Some(Ok(Outcome::Read { data: std::mem::take(data).into(), unsettled, rounds: *rounds }))
     }
 }

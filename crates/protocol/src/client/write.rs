@@ -9,7 +9,7 @@ use super::level::Level;
 use super::{Failure, Outcome};
 use crate::finish::{Finish, floor};
 use crate::wire::{Answer, Ask, Refusal};
-use crate::{Positions, Rank, Run, RunVersion, warm};
+use crate::{Positions, Rank, Run, RunVersion};
 
 pub(super) struct Write {
     run: Run,
@@ -38,8 +38,8 @@ impl Write {
 
     pub fn ranked(context: &mut Context, run: Run, data: Option<&[u8]>, rank: Rank) -> Self {
         let code = context.code();
-        let (digests, pieces) = match data.map(|data| code.seal_in(context.volume.block_len(), data, warm::buffer)) {
-            Some(sealed) => (sealed.digests, sealed.pieces.into_iter().map(warm::share).collect()),
+        let (digests, pieces) = match data.map(|data| code.seal(context.volume.block_len(), data)) {
+            Some(sealed) => (sealed.digests, sealed.pieces.into_iter().map(Bytes::from).collect()),
             None => (vec![SealDigest::EMPTY; run.count.into()], vec![Bytes::new(); code.width()]),
         };
         let secret = context.fresh_secret();

@@ -16,7 +16,7 @@ use super::pull::Waiter;
 use crate::storage::{BlockRecord, Storage};
 use crate::tag::{Subject, Tag};
 use crate::wire::{Answer, Found, PAGE_ENTRIES, Refusal, Report};
-use crate::{Few, Offence, Opened, Positions, Rank, Run, RunVersion, Secret, Starts, Version, warm};
+use crate::{Few, Offence, Opened, Positions, Rank, Run, RunVersion, Secret, Starts, Version};
 
 /// A refusal, and what it says of the caller.
 pub(super) struct Denial(pub Refusal, pub Option<Offence>);
@@ -263,7 +263,7 @@ impl Place {
         if !self.may_report(common, run) {
             return Err(Refusal::NotNow.into());
         }
-        let mut pieces = warm::buffer(count * self.code().piece_len(volume.block_len()));
+        let mut pieces = Vec::with_capacity(count * self.code().piece_len(volume.block_len()));
         let mut reports = Few::with_capacity(run.count.into());
         let holdings = &mut common.holdings;
         for block in run.blocks() {
@@ -281,7 +281,7 @@ impl Place {
                 piece_bytes: (pieces.len() - before) as u32,
             });
         }
-        let answer = Answer::Reports { starts: self.greeting.starts(), reports, pieces: warm::share(pieces) };
+        let answer = Answer::Reports { starts: self.greeting.starts(), reports, pieces: pieces.into() };
         common.reply_after(common.holdings.last_commit(run), to, answer);
         Ok(())
     }
