@@ -30,7 +30,7 @@ second, 18,300 a second passed the search and then failed twice. So the rate tha
   rate. That tail has not been traced.
 - On the main load a read's size spreads its latency by itself, so no handling of liars can bring that ratio to 3. On reads
   of one size it is 2.6 to 2.8, but one run in nine, with a stutterer, had a p99.9 of 24 ms. It is the second of its kind,
-  and we do not know the cause.
+  and we did not know the cause; see [0050](0050-fewer-frames-and-shorter-waits.md).
 
 **A cost.** Under steady overwriting a store now keeps more garbage: 4.9 times the user's 2 GiB, where it was 4.3. It
 returns to 1.68 within ten seconds of a lull.
