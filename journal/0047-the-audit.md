@@ -10,10 +10,21 @@ nobody reads hides before another. It checks 1.6 million units in 12 s. Brute fo
 
 **Only an outsider's liars would be independent**, and they need the wire format, which is only in the code. The lab's were used.
 
-**Separate machines could not be had**, but for two at the very end, which were enough for power cuts alone.
-The choice was to leave out the rest, or to imitate it. Namespaces
-and an ext4 that is shut down unflushed drop packets and unsynced writes for real, and a cluster that never syncs fails
-there. They do not replace partitions among real machines, which are still owed.
+**Separate machines.** At first only two could be had, and network namespaces with an ext4 that is shut down unflushed stood in
+for the rest (fc8d3d3 has that account). A second auditor then did it on 20. What was decided there:
+
+- **Four clusters on the same machines.** With f liars, one more fault allows any stall, so a run amid lies cannot demand
+  progress, and a run without them leaves promise 1 half tried. One after the other, two codes with and without liars would take
+  four times as long. Side by side, 70 faults took half an hour.
+- **The scripts break nothing.** How a machine loses power differs at every site. So the witness is only told what kind of fault
+  comes, and knows what must hold under it.
+- **It found three things that one machine had not** (7 to 9 in AUDIT.md). On loopback a dead manager refuses a
+  call at once, and a silent one costs 3 s. No story had given up on one server while another was dead. And no server had shared one core
+  with three others during a rebuild.
+
+**The checker was read again, for rules that could not fail.** "No call waits for 30 s" could not, in a phase of 6 s: now no call may
+outlast a steady phase. Takeovers excused every error: now only the deposed gateway's. Errors without a quorum, a block that is
+half new and half old zeros, an empty history and a misspelt expectation all passed. None does now.
 
 **What found the one real bug.** No scripted story did. It showed in `stonework status` after five minutes of random lies
 amid random crashes, which was looked at for another reason: every server accused both gateways
@@ -25,5 +36,10 @@ crashes too, and that failed before the fix. The history was clean throughout, s
 - Two planted faults passed at first: a copy that was one write old, and an acknowledgement 10 ms early. No read happened to
   see them. They are now up to 20 requests old and 100 ms early. A rare and brief fault can pass this audit too.
 - A manager seemed to die silently after a pause. The shell that had started the run had hung up on it.
-- The story of etcd first made each fault follow the last at once, and commands that spanned two failovers gave up. It now
-  waits for commands to go on, and demands that they all succeed. So it no longer plays that case, which is finding 3.
+- The story of etcd first made each fault follow the last at once, and commands that spanned two failovers gave up. It was then
+  spaced out until it passed, which hid the defect and mended nothing. It is back to back again. Even so the old code passed it once,
+  by luck, so it now also kills six leaders in a row as each begins to lead. There, 6 commands gave up before the fix, and none after.
+- The story of lost machines gave up on one of two dead servers, and waited for it. That is finding 8, and PROTOCOL.md says that it must
+  wait. On separate machines both are now given up at once, and health must then be `ok`. The first case is the story `two_dead`.
+- A gateway seemed to grow by 200 MiB under garbage. It takes the same step without any, and then stays. So the story bounds the
+  total, and the growth after a first round.

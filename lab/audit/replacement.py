@@ -44,3 +44,15 @@ def after_grace(c):
         c.expect({name: seats(c, name) for name in before} == before, "none is replaced while too many are down")
         c.start(*before)
         c.settle()
+
+
+def two_dead(c):
+    """The first is not forgotten while the second is down, and the command must say so. This needs f = 2."""
+    with c.phase("two servers given up in turn", "steady"):
+        c.kill("s1", "s2")
+        c.expect_soon(lambda: c.health() == "degraded", "health is degraded")
+        first = c.run("timeout", 20, "stonework", "server", "remove", "s1", "--force", "--wait", "--config", c.admin)
+        c.expect(not first.returncode or "s2" in first.stderr, f"it ends, or names s2: {first.stderr[-300:]!r}")
+        c.do("server", "remove", "s2", "--force", "--wait")
+        c.expect_soon(lambda: len(c.ask("server", "list")) == len(c.servers) - 2, "both are forgotten")
+        c.heal()

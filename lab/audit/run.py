@@ -44,6 +44,7 @@ PARTS = {
         managers.leaders_hand_over,
         managers.only_the_key,
     ],
+    "two-dead": [replacement.two_dead],
     "must-fail": [faults.all_disks_rolled_back],
 }
 
