@@ -4,7 +4,7 @@
 nearly half of the second. On the main load half of its time is the kernel's, and a fifth goes on waking and being woken.
 On reads, a quarter of a server's time was waiting for memory.
 
-**Method.** Two clusters of the same build differ by 5% here. So most options were switched inside one running cluster,
+**Method.** Runs of one build differ by 5% and more here. So most options were switched inside one running cluster,
 between runs of a second or less, in turn. Figures are medians, from a Xeon VM with builds on its other cores, without LTO.
 The main load ran at 20,000 a second.
 
@@ -70,13 +70,13 @@ cost is the wake-up, which would stay. *A quicker cipher:* it is AES-128-GCM wit
 one short trial gave it 3%. Thirty-one runs gave it nothing. And we expected the gateway's own wake-ups to be the cost;
 it was the number of frames.
 
-**Cached reads still miss both aims**, by about a tenth in rate and a sixth in CPU.
+**Cached reads still miss both aims**, by our estimate by about a tenth in rate and a sixth in CPU.
 
 ## The stutterer's tail of 24 ms
 
 [0031](0031-where-the-targets-stand.md) left one such run unexplained. Its record shows that the liar alone cannot have
 caused it. A stutterer holds 3% of answers, and any four others settle a read. But 1% of all the run's reads took over 14 ms,
-which is every read for 20 ms. The generator was late in that run as in no other: by 1.1 ms at its p99, against 0.1. So the whole
+which is every read for 20 ms. The generator was late in that run as in no other: by 1.1 ms at its p99, against 0.1. Most likely the whole
 machine was short of CPU for a moment.
 
 Eighteen more runs with a stutterer, one of them straight after its restart, had a p99.9 of 0.6 to 2.6 ms. With a *second*
