@@ -217,3 +217,14 @@ one cause: a rule was checked where requests come in, by a list of their kinds, 
 - **After an outage under load, servers with many volumes took 50 s to serve again, and a storm of handshakes never ended.**
   Found by `stonework-lab fleet`; see [0039](0039-storms.md). Test: `a_fleet_answers_rightly_through_a_stall_an_outage_and_a_lost_machine`
   takes that path, but only the full run shows the time.
+
+## Known, and left for a while
+
+[0055](0055-known-defects.md) tells of each.
+
+- **A command gave up between two failovers.** `a_call_outlasts_its_timeout_while_one_takeover_follows_another`.
+- **A restore made revoked keys good again**, and a revoked admin could act before the servers had reported.
+  `a_restore_brings_back_no_key_that_was_revoked_or_changed`, `a_revoked_admin_gains_nothing_by_calling_before_the_servers_do`.
+- **A gateway took up to five times its `memory_bytes`.** `many_large_writes_at_once_stay_within_the_gateways_memory`,
+  `links_that_stall_share_one_allowance_and_leave_the_others_alone`.
+- **Torture's relay held up links that no fault had cut**, for up to a minute, on a machine with very many sockets.

@@ -30,6 +30,7 @@ by the record's revision fails: a resize raises the revision and would use the l
 Leaps have a random part, for two restores of one back-up.
 
 **Why an admin must resume.** Revocations of clients since the back-up are gone, and no server knows of them. Somebody has to be told.
+(Servers now keep them: [0055](0055-known-defects.md).)
 
 **Wrong guess.** At first a manager that had not heard enough servers refused every change. The test that mixes faults at random
 then could not add a server during an outage, which is just when one is wanted. Only what signs is refused now.
