@@ -29,10 +29,8 @@ use crate::{Node, STORE, WAKER, relay};
 const CHORES_EVERY: Duration = Duration::from_millis(200);
 /// The longest that a read waits for a server whose disk has a queue. Being woken costs more than serving a request.
 const NAP: Duration = Duration::from_micros(600);
-/// A busy server with many volumes looks at its sockets once in this long. The wall clock keeps all servers in step.
-const BEAT_NS: u64 = 1_000_000;
-/// A sleep runs over by about this much.
-const SLACK: Duration = Duration::from_micros(50);
+/// The longest that a busy server with many volumes leaves its sockets alone, while it waits for a sync.
+const GATHERING: Duration = Duration::from_millis(1);
 /// Requests are gathered until they name this many blocks, so that the waits for their memory overlap.
 const BATCH_BLOCKS: usize = 32;
 const EVENTS_PER_TURN: usize = 1024;
@@ -125,22 +123,18 @@ impl<'a> Service<'a> {
             let left = until.saturating_duration_since(now);
             store.poll_timeout().map_or(left, |store| store.min(left))
         };
-        let listened_ns = self.clock.wall_ns.saturating_sub((self.now - self.listened_at).as_nanos() as u64);
-        let gap_ns = BEAT_NS * 5 / 4 - listened_ns.wrapping_add(BEAT_NS / 4) % BEAT_NS;
-        let listen_at = due.min(self.listened_at + Duration::from_nanos(gap_ns) - SLACK);
+        let listen_at = due.min(self.listened_at + GATHERING);
         let may_rest = self.neighbours.are_many();
         let gathers = may_rest && now < listen_at && self.pressure.is_steady();
         let store = self.member.storage();
-        if gathers {
+        if gathers && store.is_syncing() {
+            // No new write could go out before the sync ends, so the store's background work has the time until then.
             match left(store, listen_at) {
                 Duration::ZERO => {
                     self.read_clocks();
                     return Ok(());
                 }
-                most => std::thread::sleep(most),
-            }
-            if store.is_syncing() {
-                store.nap(NAP);
+                most => store.nap(most),
             }
         } else if may_rest && store.has_queue() && !left(store, due).is_zero() {
             store.nap(NAP.min(left(store, due)));
