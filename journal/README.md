@@ -52,5 +52,6 @@ tells what was true when it was written; [`docs/`](../docs) tells what is true n
 | [0045](0045-seeing.md) | Metrics, the web page, and accusations that do not cry wolf |
 | [0046](0046-real-guests.md) | Real guests: the standby, live migration, import and export |
 | [0047](0047-the-audit.md) | An audit from outside, without the code |
+| [0048](0048-a-servers-turns.md) | Gathering requests behind a sync; a beat, and two loops for each disk, which lost |
 | [0050](0050-fewer-frames-and-shorter-waits.md) | Fetching memory in stages, a guided build, and connections that moved between workers |
 | [0055](0055-known-defects.md) | Six known defects: failovers, revocations, a long call, a gateway's memory, deleted volumes, growth |
