@@ -252,7 +252,7 @@ impl ManagerClient {
         reply!(self.admin(AdminRequest::CreateVolume(spec)), Volume)
     }
 
-    /// The same, with a say in its groups.
+    /// Creates a volume, with a say in its groups.
     pub fn place_volume(&mut self, spec: VolumeSpec, placement: Placement) -> Result<VolumeView, Error> {
         reply!(self.admin(AdminRequest::PlaceVolume(spec, placement)), Volume)
     }

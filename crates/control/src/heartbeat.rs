@@ -72,7 +72,7 @@ pub struct Report {
     pub scrub: ScrubProgress,
     /// Those made since the last report. The manager reads [`MAX_ACCUSATIONS`](crate::message::MAX_ACCUSATIONS).
     pub accusations: Vec<Accusation>,
-    /// The highest mark that it has been given, and the newest each of its groups, volumes and revocations.
+    /// The highest mark that it has been given, and its newest group, volume and revocation.
     pub newest: Vec<Exhibit>,
     /// Its answer to [`Orders::recall`].
     pub recalled: Option<Recalled>,

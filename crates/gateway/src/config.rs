@@ -53,10 +53,11 @@ pub struct Config {
     pub unix_socket: Option<PathBuf>,
     /// Where to serve Prometheus's metrics, to whoever asks. By default, nowhere.
     pub metrics: Option<SocketAddr>,
-    /// The threads that serve. By default, one for each core up to 8, as far as `memory_bytes` allows. One without connections costs nothing.
+    /// The threads that serve. By default, one for each core up to 8, as far as `memory_bytes` allows. One without
+    /// connections takes no CPU.
     pub workers: Option<usize>,
-    /// The memory that the process keeps within, by making clients wait: 2 GiB by default, and 512 MiB at least. It allows
-    /// for 256 connections. A volume is never kept from having one request in hand, of up to 32 MiB, even beyond it.
+    /// The memory that the process keeps within, by making clients wait: 2 GiB by default, and 512 MiB at least. It
+    /// allows for 256 connections. Even beyond it, each volume may have one request in hand, of up to 32 MiB.
     #[serde(default = "default_memory_bytes")]
     pub memory_bytes: u64,
     /// Connections beyond this many are closed at once. By default, 4,096.

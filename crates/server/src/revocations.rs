@@ -1,6 +1,6 @@
 //! The file in which a server remembers revoked keys for the manager. The server itself decides nothing by it.
 //!
-//! It is a list of signed records in Borsh. One that is missing or damaged counts as empty, and the manager fills it again.
+//! It is a list of signed records in Borsh. If missing or damaged it counts as empty, and the manager fills it again.
 
 use std::path::{Path, PathBuf};
 

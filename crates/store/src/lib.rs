@@ -96,7 +96,8 @@ impl Store {
         self.log.anticipate_records(runs);
     }
 
-    /// The same for the whole of one run's committed pieces. It reads the records, so it is best called a little after they were anticipated.
+    /// The same for the whole of one run's committed pieces. It reads the records, so it is best called a little after
+    /// they were anticipated.
     pub fn anticipate_pieces(&self, run: Run) {
         self.log.anticipate_pieces(run);
     }

@@ -83,7 +83,7 @@ enum Held {
 #[derive(Default)]
 struct Tenants {
     volumes: BTreeSet<VolumeId>,
-    /// Those that have been deleted, by the revision that did it. They only grow in number, so little may go over them all.
+    /// The deleted ones, by the revision that did it. They only grow in number, so nothing frequent may walk them all.
     deleted: BTreeMap<u64, VolumeId>,
     /// The group's share of their sizes.
     bytes: u128,

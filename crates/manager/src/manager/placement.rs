@@ -17,9 +17,9 @@ use super::recovery::UNNAMED;
 use super::{Manager, Tenants, names};
 use crate::state::{Fence, GroupEntry, Intent, next};
 
-/// No group is founded on a server that has this many seats under one code. One more or less is under a tenth of its fill.
+/// No group is founded on a server that has this many seats under one code. One seat is under a tenth of its fill.
 pub(super) const SEATS_PER_SERVER: usize = 12;
-/// The same in a fleet. Each of a dead server's seats has an heir of its own, and it takes so many to rebuild in an hour.
+/// The same in a fleet. Each of a dead server's seats has an heir of its own, and so many rebuild it in an hour.
 pub(super) const FLEET_SEATS_PER_SERVER: usize = 24;
 
 /// The lengths of a volume's list of groups. The shortest is for small volumes, which may yet grow.
@@ -232,8 +232,8 @@ impl Shares {
     }
 }
 
-/// In a small cluster, a length that gives every server the same number of the volume's seats. In a fleet, `mean_bytes` is
-/// the servers' mean fill, unless the volume is to have as few groups as may be.
+/// In a small cluster, a length that gives every server the same number of the volume's seats. In a fleet, `mean_bytes`
+/// is the servers' mean fill, unless the volume is to have as few groups as may be.
 fn list_length(code: Code, size_bytes: u64, servers: usize, mean_bytes: Option<u128>) -> usize {
     if servers > SMALL_CLUSTER {
         // While there are few volumes, each is a large part of a server, and is cut finer so that servers fill alike.

@@ -17,7 +17,7 @@ pub struct Settings {
     pub sweep_after: Duration,
     /// The pause between comparisons with peers, when nothing calls for one. It grows with a server's extents beyond 100,000.
     pub compare_every: Duration,
-    /// How long routine comparisons wait for each block that is summed up afresh. That itself takes about a tenth as long.
+    /// How long routine comparisons wait for each block that is summed up afresh. Summing takes a tenth as long.
     pub rest_for_each_block: Duration,
     /// The throttle on rebuilding in the background; `None` for no limit.
     pub rebuild_bytes_per_second: Option<u64>,
