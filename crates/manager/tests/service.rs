@@ -132,7 +132,7 @@ fn strangers_and_garbage_get_nothing_and_harm_nothing() {
     TcpStream::connect(address).unwrap().write_all(&[0xff; 1000]).unwrap();
     assert!(manager.client(9).list_volumes().is_err());
 
-    for frame in [&[][..], &[9, 0], &[1, 200], &[1, 1, 3, 255, 255, 255, 255]] {
+    for frame in [&[][..], &[9, 0], &[message::VERSION, 200], &[message::VERSION, 1, 3, 255, 255, 255, 255]] {
         let mut link = Connection::connect(address, &key(ADMIN), &manager.address.key, PROTOCOL, PATIENCE).unwrap();
         link.send(frame).unwrap();
         let response: Response = message::decode(&link.receive(1 << 20).unwrap()).unwrap();

@@ -5,7 +5,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use stonework_control::message::{MAX_STRANGER_REQUEST_BYTES, PROTOCOL};
+use stonework_control::message::{MAX_STRANGER_REQUEST_BYTES, PROTOCOL, VERSION};
 use stonework_control::{RefusalKind, Token, TokenSecret};
 use stonework_map::NodeKey;
 use stonework_net::Connection;
@@ -127,7 +127,7 @@ fn strangers_at_the_managers_port_get_one_small_request_and_keep_nobody_out() {
     };
 
     let mut talkative = dial();
-    (0..2).for_each(|_| talkative.send(&[1, 200]).unwrap());
+    (0..2).for_each(|_| talkative.send(&[VERSION, 200]).unwrap());
     assert!(talkative.receive(MIB as usize).is_ok() && is_hung_up_on(&mut talkative));
     let mut greedy = dial();
     let _ = greedy.send(&vec![1; MAX_STRANGER_REQUEST_BYTES + 1]);
