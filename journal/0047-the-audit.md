@@ -41,5 +41,5 @@ crashes too, and that failed before the fix. The history was clean throughout, s
   by luck, so it now also kills six leaders in a row as each begins to lead. There, 6 commands gave up before the fix, and none after.
 - The story of lost machines gave up on one of two dead servers, and waited for it. That is finding 8, and PROTOCOL.md says that it must
   wait. On separate machines both are now given up at once, and health must then be `ok`. The first case is the story `two_dead`.
-- A gateway seemed to grow by 200 MiB under garbage. It takes the same step without any, and then stays. So the story bounds the
-  total, and the growth after a first round.
+- A gateway seemed to grow by 200 MiB under garbage. It takes the same step without any, and then stays. The story then excused
+  every node's first round, which let a single large buffer pass. Now it excuses only the gateway that carries the load, and bounds its total.

@@ -11,28 +11,33 @@ import nbd
 
 MIB = 1 << 20
 GATEWAY_MEMORY_MIB = 1024
-PEAK_MIB, GROWTH_MIB = 384, 32
+PEAK_MIB, GROWTH_MIB, RESERVED_MIB = 384, 32, 1024
 
 
-def peak_mib(c, name):
+def peak_mib(c, name, kind="VmHWM"):
     status = Path(f"/proc/{c.processes[name].pid}/status").read_text()
-    return int(status.split("VmHWM:")[1].split()[0]) >> 10
+    return int(status.split(f"{kind}:")[1].split()[0]) >> 10
 
 
 def garbage(c):
     """Hundreds of the messages claim to be 4 GiB long.
 
-    A gateway grows by 200 MiB in one step under the plain load too, at no fixed time, so the first round is judged by
-    the total alone.
+    Once g0 is busy with the load it touches 200 MiB ahead, garbage or not, so its first round is judged by the total
+    alone. g1 gets the same garbage, and has no such excuse.
     """
-    peaks = lambda: {name: peak_mib(c, name) for name in ("manager", "g0", "g1", "s2", "s3", "s4")}
-    faults.garbage(c)
-    before = peaks()
-    for _ in range(3):
-        faults.garbage(c)
-    growth = {name: peak - before[name] for name, peak in peaks().items()}
-    c.expect(max(peaks().values()) < PEAK_MIB, f"garbage takes little memory: {peaks()} MiB")
-    c.expect(max(growth.values()) < GROWTH_MIB, f"and more of it takes no more: {growth} MiB")
+    peaks = lambda kind="VmHWM": {name: peak_mib(c, name, kind) for name in ("manager", "g0", "g1", "s2", "s3", "s4")}
+    growth = lambda before, kind="VmHWM": {name: peak - before[name] for name, peak in peaks(kind).items()}
+    addresses = peaks("VmPeak")
+    for rounds, excused, claim in (1, "g0", "garbage takes little memory"), (3, None, "and more of it takes no more"):
+        before = peaks()
+        for _ in range(rounds):
+            faults.garbage(c)
+        grown = growth(before)
+        c.expect(all(mib < GROWTH_MIB for name, mib in grown.items() if name != excused), f"{claim}: {grown} MiB")
+    c.expect(max(peaks().values()) < PEAK_MIB, f"every node stays small: {peaks()} MiB")
+    # A buffer that is made for a claimed length, and never touched, shows only here.
+    reserved = growth(addresses, "VmPeak")
+    c.expect(max(reserved.values()) < RESERVED_MIB, f"and reserves no room for what is claimed: {reserved} MiB")
 
 
 def deaf_guest(address, volume, index):

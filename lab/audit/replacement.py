@@ -52,7 +52,8 @@ def two_dead(c):
         c.kill("s1", "s2")
         c.expect_soon(lambda: c.health() == "degraded", "health is degraded")
         first = c.run("timeout", 20, "stonework", "server", "remove", "s1", "--force", "--wait", "--config", c.admin)
-        c.expect(not first.returncode or "s2" in first.stderr, f"it ends, or names s2: {first.stderr[-300:]!r}")
+        says_why = "server remove s2 --force" in first.stderr
+        c.expect(not first.returncode or says_why, f"it ends, or says to remove s2: {first.stderr[-300:]!r}")
         c.do("server", "remove", "s2", "--force", "--wait")
         c.expect_soon(lambda: len(c.ask("server", "list")) == len(c.servers) - 2, "both are forgotten")
         c.heal()
