@@ -198,17 +198,20 @@ mod tests {
     }
 
     #[test]
-    fn a_long_lane_empties_in_whatever_order_its_fetches_end() {
+    fn a_long_lane_keeps_conflicts_in_order_however_its_fetches_end() {
         let (mut parking, mut served) = (Parking::default(), Vec::new());
+        let (first, is_read) = (|task: u64| (task * 7 % 20) as u16, |task: u64| !task.is_multiple_of(3));
         for task in 0..500 {
-            let first = (task * 7 % 100) as u16;
-            assert!(parking.admit(job(task, 7, first..first + 3, task % 3 > 0), |_, _| false).is_none());
+            assert!(parking.admit(job(task, 7, first(task)..first(task) + 3, is_read(task)), |_, _| false).is_none());
         }
         while let Some(&token) = parking.fetching.keys().next() {
             served.extend(tasks(parking.release(token, |_, token| token % 2 == 0)));
         }
         assert!(served.len() == 500 && parking.lanes.is_empty());
-        // These all write the same blocks.
-        assert!(served.iter().filter(|&task| task % 300 == 0).is_sorted());
+        for (at, &task) in served.iter().enumerate() {
+            let conflicts =
+                |&&other: &&u64| first(task).abs_diff(first(other)) < 3 && !(is_read(task) && is_read(other));
+            assert!(served[..at].iter().filter(conflicts).all(|&earlier| earlier < task), "{task} was overtaken");
+        }
     }
 }
