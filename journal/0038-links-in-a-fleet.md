@@ -8,7 +8,7 @@
 |---|---|---|
 | 8 groups, as before | 283 | computed |
 | cells of 30 servers, with each volume inside one | about 200 | not built: a host's volumes lie in 8 cells, and a rebuild has 29 helpers |
-| place a host's volumes together | 12 to 48 | not built: VMs move, and a volume's list does not |
+| place a host's volumes together | 12 to 48 | not built: VMs move, and a volume's list does not. [0053](0053-volumes-near-their-host.md) built it |
 | fence and dial a group only when it is first used | the same in the end | not built: a deposed holder could go on in the other groups |
 | 2 groups, and one more for each 128 GiB past 256, up to 64 | 89 | built; fill of 2,000 volumes 0.835 to 1.230 of the mean, which misses |
 | the same, but up to 8 while a volume is more than a quarter of a group, and on the emptiest servers | 108, measured | chosen; fill 0.966 to 1.037 |

@@ -57,3 +57,5 @@ tells what was true when it was written; [`docs/`](../docs) tells what is true n
 | [0051](0051-small-caches.md) | Small caches: the index wins, background reads give way, and why the number stays low |
 | [0052](0052-comparing-a-full-server.md) | Comparing a full server: resting between rounds, and going in step |
 | [0055](0055-known-defects.md) | Six known defects: failovers, revocations, a long call, a gateway's memory, deleted volumes, growth |
+| [0053](0053-volumes-near-their-host.md) | Volumes near their host, so that a large fleet forms batches too |
+| [0054](0054-a-rebuild-in-an-hour.md) | A full server's rebuild in an hour: more seats, and smaller pulls |
