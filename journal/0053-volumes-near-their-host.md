@@ -43,3 +43,7 @@ half of every volume of a few hosts, and not a slice of many.
 **Acknowledgements.** After a pause Linux forgets that a link asks and answers in turn, and acknowledges the answer to a Prepare at
 once, though the Commit follows in microseconds. A link that has been silent for 40 ms now turns `TCP_QUICKACK` off before it
 writes. The last answer of a call still gets a packet to itself.
+
+**Not shown.** All of this is from one machine. Separate ones were not to be had again, so the ratio there, the stall at a true half
+load and the run of 600 are as [0040](0040-a-fleet-on-separate-machines.md) left them. Its unexplained tail now looks like the
+servers' first routine comparison. Staggering that by group was tried once, in a run that other work spoiled, and was left out.
