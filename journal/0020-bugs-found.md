@@ -227,4 +227,7 @@ one cause: a rule was checked where requests come in, by a list of their kinds, 
   `a_restore_brings_back_no_key_that_was_revoked_or_changed`, `a_revoked_admin_gains_nothing_by_calling_before_the_servers_do`.
 - **A gateway took up to five times its `memory_bytes`.** `many_large_writes_at_once_stay_within_the_gateways_memory`,
   `links_that_stall_share_one_allowance_and_leave_the_others_alone`.
+- **A test's guest waited for ever after every process was killed**, in 4 runs of 108 on a busy machine and none of 182 later. The gateway served the
+  other three connections, and had never seen the fourth. Linux can leave a client connected, with no reset, to a listener that is being killed: a bare
+  listener did that to 16 of 29,003. The test's client now sends keepalives, which left none of 25,982. A gateway that lives and is silent still fails it.
 - **Torture's relay held up links that no fault had cut**, for up to a minute, on a machine with very many sockets.

@@ -3,8 +3,10 @@
 use std::io;
 use std::net::{SocketAddr, TcpStream};
 use std::ops::Range;
+use std::time::Duration;
 
 use rand::{RngCore, SeedableRng};
+use socket2::{SockRef, TcpKeepalive};
 use stonework_nbd::Probe;
 
 use super::{MIB, PATIENCE};
@@ -16,6 +18,8 @@ pub type Disk = Probe<TcpStream>;
 pub fn connect(gateway: SocketAddr, volume: &str) -> io::Result<Disk> {
     let stream = TcpStream::connect(gateway)?;
     stream.set_nodelay(true)?;
+    // The kernel can drop a connection without a reset as its listener is killed, and in NBD the server speaks first.
+    SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(1)))?;
     stream.set_read_timeout(Some(PATIENCE))?;
     stream.set_write_timeout(Some(PATIENCE))?;
     Probe::open(stream, volume)
