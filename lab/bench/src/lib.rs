@@ -27,6 +27,8 @@ pub use worker::{Pace, Step, Until};
 
 const MEBIBYTE: u64 = 1 << 20;
 const LOWEST_RATE: f64 = 50.0;
+/// With doubling, a hiccup at one rate and an honest miss at the next would hide all that lies between.
+const SEARCH_STEP: f64 = std::f64::consts::SQRT_2;
 /// The search ends when the highest rate that passed is within this factor of a rate that failed.
 const SEARCH_PRECISION: f64 = 1.06;
 
@@ -162,16 +164,16 @@ pub fn measure(arguments: &Arguments) -> Result<Report> {
     Ok(Report { pattern: arguments.pattern, steps, best })
 }
 
-/// Doubles the rate until two steps in a row fail, since one hiccup can fail a step at any rate, and then bisects.
+/// Raises the rate until three steps in a row fail, since one hiccup can fail a step at any rate, and then bisects.
 /// `step` tells whether a rate was within the bounds, and whether it overloaded the server.
 pub fn search(start_rate: f64, mut step: impl FnMut(f64) -> Result<(bool, bool)>) -> Result<()> {
     let (mut rate, mut passed, mut failures) = (start_rate, None, 0);
-    while failures < 2 {
+    while failures < 3 {
         match step(rate)? {
             (true, _) => (passed, failures) = (Some(rate), 0),
-            (false, overloaded) => failures += 1 + u32::from(overloaded),
+            (false, overloaded) => failures += 1 + 2 * u32::from(overloaded),
         }
-        rate *= 2.0;
+        rate = (rate * SEARCH_STEP).round();
     }
     rate = start_rate / 2.0;
     while passed.is_none() && rate >= LOWEST_RATE {
@@ -196,7 +198,8 @@ mod tests {
         for limit in [300.0, 23_456.0] {
             let mut best = 0.0;
             let step = |rate: f64| {
-                let passes = rate <= limit && rate != 4000.0;
+                let passes =
+                    rate <= limit && !(3900.0..4100.0).contains(&rate) && !(15_000.0..17_000.0).contains(&rate);
                 best = if passes { rate.max(best) } else { best };
                 Ok((passes, false))
             };
