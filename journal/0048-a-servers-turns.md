@@ -57,5 +57,19 @@ With it came three smaller changes.
 surges. But room is idle time, and an idle loop turns faster. We also thought that threads moving between cores emptied their
 caches, and pinning them changed nothing.
 
+**Old against new**, with the other changes of the same time: `9ef46cf` against `1276b68`, with LTO, three runs each in turn, on an
+idle EPYC VM. The median, then the worst.
+
+| | before | after |
+|---|--:|--:|
+| the main load at 10,000 a second, I/Os per CPU-second | 2,263 (2,194) | 2,340 (2,265) |
+| at 16,000 | 2,756 (2,709) | 2,928 (2,842) |
+| its read and write p99.9, ms | 10.7 (11.9), 17 (22) | 11.1 (11.8), 19 (20) |
+| at 20,000 | 2,949 (2,880) | 3,026 (3,025) |
+| 4 KiB writes at 4 × 32, a second | 38,163 (37,417) | 42,980 (37,118) |
+| 4 KiB reads | 162,686 (145,335) | 165,427 (146,975) |
+
+So the main load gained 3 to 6% there, and its tail nothing. On the Xeon, 12 runs each at 20,000 gave 3,543 and 3,657.
+
 **Left.** On an EPYC without AVX-512, 20,000 a second saturates the loops in every surge, whatever the option: 2,600 to 3,000,
 with a write p99.9 of 26 to 63 ms. At 13,000 it did 2,200 to 2,500, and one run in three was near the bounds.

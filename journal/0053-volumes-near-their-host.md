@@ -47,3 +47,4 @@ writes. The last answer of a call still gets a packet to itself.
 **Not shown.** All of this is from one machine. Separate ones were not to be had again, so the ratio there, the stall at a true half
 load and the run of 600 are as [0040](0040-a-fleet-on-separate-machines.md) left them. Its unexplained tail now looks like the
 servers' first routine comparison. Staggering that by group was tried once, in a run that other work spoiled, and was left out.
+On an idle machine, without it, the worst second of that time had a read p99.9 of 46 ms.
