@@ -17,6 +17,7 @@ import socket
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -24,15 +25,20 @@ import kit
 from faults import SERVER_LIES
 
 SECONDS_FOR_EACH_LIE = 3
+PORTS_FOR_EACH_SLOT = 100
 # Notes every end but a kill, which is the audit's own doing.
 WATCHED = '"$@"; code=$?; [ $code = 137 ] || echo "died by itself with $code"'
 
 
 class Host:
-    def __init__(self, arguments):
-        self.kit, self.name = kit.Kit(arguments.kit), arguments.host
-        self.data, self.logs = arguments.data.resolve(), arguments.logs.resolve()
-        self.clusters = {name: kit.KINDS[name] for name in arguments.clusters}
+    """A machine that the kit names for several servers has a slot for each, with its own ports and directories."""
+
+    def __init__(self, arguments, slot):
+        self.kit, self.name, self.slot = kit.Kit(arguments.kit), arguments.host, slot
+        self.data, self.logs = (path.resolve() / str(slot) for path in (arguments.data, arguments.logs))
+        shifted = lambda kind: kind._replace(first_port=kind.first_port + PORTS_FOR_EACH_SLOT * slot)
+        self.clusters = {name: shifted(kit.KINDS[name]) for name in arguments.clusters}
+        self.data.mkdir(parents=True, exist_ok=True)
         self.logs.mkdir(parents=True, exist_ok=True)
 
     def pid(self, name):
@@ -53,7 +59,7 @@ class Host:
             os.killpg(pid, signal.SIGKILL)
 
     def own(self, nodes):
-        return [node for node, host in nodes.items() if host == self.name]
+        return [node for node, host in nodes.items() if host == self.name][self.slot : self.slot + 1]
 
     def join(self, cluster, role, node, *options):
         """A node that the manager knows already has lost its machine, and so its key."""
@@ -185,7 +191,9 @@ def main():
     parser.add_argument("--logs", type=Path, required=True)
     parser.add_argument("--clusters", nargs="+", choices=kit.KINDS, default=kit.AUDITED)
     arguments = parser.parse_args()
-    getattr(Host(arguments), arguments.action.replace("-", "_"))()
+    slots = range(kit.Kit(arguments.kit).hosts["servers"].count(arguments.host) or 1)
+    with ThreadPoolExecutor(len(slots)) as pool:
+        list(pool.map(lambda slot: getattr(Host(arguments, slot), arguments.action.replace("-", "_"))(), slots))
 
 
 if __name__ == "__main__":
