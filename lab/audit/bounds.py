@@ -22,18 +22,20 @@ def peak_mib(c, name, kind="VmHWM"):
 def garbage(c):
     """Hundreds of the messages claim to be 4 GiB long.
 
-    Once g0 is busy with the load it touches 200 MiB ahead, garbage or not, so its first round is judged by the total
-    alone. g1 gets the same garbage, and has no such excuse.
+    Reading whole volumes amid the load has g0 take 200 MiB in one step, garbage or not, and at no fixed time. So every
+    node is judged before any such read, and afterwards g0 is judged by its total alone.
     """
     peaks = lambda kind="VmHWM": {name: peak_mib(c, name, kind) for name in ("manager", "g0", "g1", "s2", "s3", "s4")}
     growth = lambda before, kind="VmHWM": {name: peak - before[name] for name, peak in peaks(kind).items()}
     addresses = peaks("VmPeak")
-    for rounds, excused, claim in (1, "g0", "garbage takes little memory"), (3, None, "and more of it takes no more"):
-        before = peaks()
-        for _ in range(rounds):
-            faults.garbage(c)
-        grown = growth(before)
-        c.expect(all(mib < GROWTH_MIB for name, mib in grown.items() if name != excused), f"{claim}: {grown} MiB")
+    for reads_all, excused in (False, None), (True, "g0"):
+        for rounds, claim in (1, "garbage takes little memory"), (3, "and more of it takes no more"):
+            before = peaks()
+            for _ in range(rounds):
+                faults.garbage(c, reads_all)
+            grown = growth(before)
+            small = all(mib < GROWTH_MIB for name, mib in grown.items() if name != excused)
+            c.expect(small, f"{claim}: {grown} MiB")
     c.expect(max(peaks().values()) < PEAK_MIB, f"every node stays small: {peaks()} MiB")
     # A buffer that is made for a claimed length, and never touched, shows only here.
     reserved = growth(addresses, "VmPeak")

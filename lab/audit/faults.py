@@ -400,7 +400,7 @@ def wrong_disks(c):
         c.heal()
 
 
-def garbage(c):
+def garbage(c, reads_all=True):
     with c.phase("garbage on every port", "steady"):
         addresses = [
             c.web,
@@ -418,4 +418,5 @@ def garbage(c):
         c.expect_soon(
             lambda: page("localhost") and not page("example.net"), "the page answers, and only to its own name"
         )
-        c.heal()
+        if reads_all:
+            c.heal()
