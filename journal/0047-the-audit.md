@@ -26,6 +26,16 @@ for the rest (fc8d3d3 has that account). A second auditor then did it on 20. Wha
 outlast a steady phase. Takeovers excused every error: now only the deposed gateway's. Errors without a quorum, a block that is
 half new and half old zeros, an empty history and a misspelt expectation all passed. None does now.
 
+**The repeat**, on 1276b68, was by a third auditor. Twenty machines could not be had, but ten could. Dropping 8+4 would have left out the code
+that is advised for a fleet, so the 14 servers shared four machines: the f liars on one, the f victims on another. Servers that
+never sync still lost 248 units in a power cut there, so the cuts still bite. No answer was wrong in 1.6 million calls there, nor in 1.3 million on one
+machine. Two checks failed.
+
+- **A read stalled with 2f servers away** (finding 10). The repeat added a takeover as its last fault, so a write that was cut short was still
+  unread at the final cut. Before, a read of everything had always settled such blocks first. Another such read would make the check pass, and
+  hide the limit. So the check stays as it is, and the README states the limit. A cure would have the heir settle those blocks unasked; it is not built.
+- **A gateway grew under garbage** (finding 11, and the last of the wrong guesses).
+
 **What found the one real bug.** No scripted story did. It showed in `stonework status` after five minutes of random lies
 amid random crashes, which was looked at for another reason: every server accused both gateways
 ([0020](0020-bugs-found.md)). The stories had asked "is anybody else charged?" only of a lie alone. Now they ask it amid
@@ -42,4 +52,7 @@ crashes too, and that failed before the fix. The history was clean throughout, s
 - The story of lost machines gave up on one of two dead servers, and waited for it. That is finding 8, and PROTOCOL.md says that it must
   wait. On separate machines both are now given up at once, and health must then be `ok`. The first case is the story `two_dead`.
 - A gateway seemed to grow by 200 MiB under garbage. It takes the same step without any, and then stays. The story then excused
-  every node's first round, which let a single large buffer pass. Now it excuses only the gateway that carries the load, and bounds its total.
+  every node's first round, which let a single large buffer pass. Next it excused only the first round of the gateway that carries
+  the load. In the repeat the step came in a later round, and the story failed. So the causes were tried apart, twice each. The gateway's peak was
+  61 MiB with garbage alone, 75 to 79 with the load alone, 265 with the load and whole reads, and 259 to 263 with all three. Each round had ended
+  with a whole read. Now four rounds under load come first without it, and excuse nobody. Four with it follow, and there that gateway has only its total bounded.
