@@ -53,9 +53,10 @@ tells what was true when it was written; [`docs/`](../docs) tells what is true n
 | [0046](0046-real-guests.md) | Real guests: the standby, live migration, import and export |
 | [0047](0047-the-audit.md) | An audit from outside, without the code |
 | [0048](0048-a-servers-turns.md) | Gathering requests behind a sync; a beat, and two loops for each disk, which lost |
+| [0049](0049-where-the-targets-stand-again.md) | Where the targets stand, again: seven searches for the number |
 | [0050](0050-fewer-frames-and-shorter-waits.md) | Fetching memory in stages, a guided build, and connections that moved between workers |
 | [0051](0051-small-caches.md) | Small caches: the index wins, background reads give way, and why the number stays low |
 | [0052](0052-comparing-a-full-server.md) | Comparing a full server: resting between rounds, and going in step |
-| [0055](0055-known-defects.md) | Six known defects: failovers, revocations, a long call, a gateway's memory, deleted volumes, growth |
 | [0053](0053-volumes-near-their-host.md) | Volumes near their host, so that a large fleet forms batches too |
 | [0054](0054-a-rebuild-in-an-hour.md) | A full server's rebuild in an hour: more seats, and smaller pulls |
+| [0055](0055-known-defects.md) | Six known defects: failovers, revocations, a long call, a gateway's memory, deleted volumes, growth |
