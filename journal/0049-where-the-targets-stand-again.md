@@ -31,7 +31,7 @@ The last row gained only because gathering lengthens the median. The p99.9 itsel
 The tables have the sixth, which is the median of the last three; the median of all is 2,903. **So the target is reached
 when the host is calm, and not reliably.** During the first four the VM stalled for 20 to 50 ms every few seconds. The old
 build, run in turn with the new, had the same stalls in the same minutes: both kept the bounds in 3 of 12 runs at 20,000.
-At 22 ms the cause shows through: a second server has paused while the first stutters, and the read waits for its timer.
+Many reads took 22 ms, which fits a second server pausing while the first stutters, so that a read waits for its timer.
 
 **The search changed, and each change can only raise the figure.** It now retreats from a lucky step in eight steps and not five.
 And after the first search above, which failed at 10,000 by a stall and at 20,000 by a little and so never looked between them, it
