@@ -1,5 +1,7 @@
 # Where the targets stand
 
+[0049](0049-where-the-targets-stand-again.md) has later figures, and [0048](0048-a-servers-turns.md) tells why more threads were a wrong guess.
+
 All rows of [PERFORMANCE.md](../docs/PERFORMANCE.md) were measured again at `be06d27`, after the work told in
 [0029](0029-reads-at-the-gateway.md) to [0036](0036-collecting-by-manifests.md). The earlier column is from `85970f4`, hours
 before, and this VM drifts; [0032](0032-a-servers-cost-for-each-block.md) has the main load before and after, in turn.
