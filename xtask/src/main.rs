@@ -168,6 +168,7 @@ fn test_python() -> Result<()> {
         "model/run.py search --seeds 200",
         "model/run.py search --seeds 200 --quick --attack",
         "lab/audit/smoke.py",
+        "lab/reproducers/run.py",
     ] {
         run(Command::new("python3")
             .arg("-B")
