@@ -240,7 +240,7 @@ one cause: a rule was checked where requests come in, by a list of their kinds, 
 ## From tests that failed now and then
 
 - **At 8+4, two dead servers kept each other from being replaced.** After a power cut with f members dead, a quick write that has
-  reached exactly m-1 survivors waits for a replacement ([QUICK-WRITES](../docs/QUICK-WRITES.md#what-they-cost)). The manager
+  reached exactly m-1 survivors waits for a replacement ([QUICK-WRITES](0101-a-quick-write-was-destroyed.md)). The manager
   shortened a dead server's grace only once *every* other member had caught up, and the second dead server never does. So the guest
   waited ten minutes, not five seconds. `two_dead_servers_at_8_plus_4_do_not_prolong_each_others_grace_beside_an_unsure_peer`.
 - **The test that found it was wrong, too.** `a_whole_group_comes_back_by_itself_...` is older than quick writes and has no spare

@@ -1,7 +1,7 @@
 # 0069. A write in one round
 
 **The problem.** A write took two rounds, 24 messages and 12 syncs, and the second round carries nothing but a secret and some MACs. An unsafe
-trial that answered the guest after the first round cut a lone write's median from 700-905 µs to 423-528. [QUICK-WRITES](../docs/QUICK-WRITES.md) has the rules
+trial that answered the guest after the first round cut a lone write's median from 700-905 µs to 423-528. [QUICK-WRITES](0101-a-quick-write-was-destroyed.md) has the rules
 that make it safe. They come from a model of one block. This is what had to be decided around them, and what the model had not seen.
 
 **Why all n.** With n-1, the member that was left out and one liar deny the write, which is f+1. To a closer that cannot hear the others, that looks just like a write

@@ -1,6 +1,6 @@
 # 0075. A hostile review of quick writes
 
-**The problem.** The [rules](../docs/QUICK-WRITES.md) came from a model of one block, with endless room and no queues. A reviewer who had not
+**The problem.** The [rules](0101-a-quick-write-was-destroyed.md) came from a model of one block, with endless room and no queues. A reviewer who had not
 written them read the code, aiming at a failing test. No schedule was found that loses an acknowledged write or gives a stale read. All four
 findings are about room and turns, which the model does not have. Each has a story in `lab/sim/tests/stories/quick_writes.rs` that failed first.
 

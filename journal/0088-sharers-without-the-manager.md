@@ -36,6 +36,6 @@ excused by a close and 6 by used-up stamps. Those in rounds with a newcomer are 
 
 - **Ports.** Two runs could not start on a machine whose range for outgoing connections begins at 16384, since one of those had taken the gateway's port. The
   gateways' ports now lie below 16000. The relays could have taken a later server's port in the same way, and now have a range of their own.
-- **The [wait after a crash](../docs/QUICK-WRITES.md#what-they-cost).** Torture does not excuse it, although `storm-kill-everything` beside `lie-silent` could
+- **The [wait after a crash](0101-a-quick-write-was-destroyed.md).** Torture does not excuse it, although `storm-kill-everything` beside `lie-silent` could
   cause it. We tried 124 such rounds, most with that lie, at up to 5,000 calls a second on each connection, and none stalled. So the check stays as strict as it is.
   If a run ever stalls "with only f servers faulty", look for "needs its peers' word" in its `status.txt`.

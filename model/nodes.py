@@ -9,23 +9,17 @@ from collections import defaultdict, namedtuple
 from itertools import permutations
 
 # Versions are ordered as tuples. A value is the number of the call that wrote it. A closer's rewrite has timestamp 0.
-Version = namedtuple("Version", "generation timestamp value quick")
+Version = namedtuple("Version", "generation timestamp value")
 # Each answer carries the sender's incarnation, and for each member the oldest one that the sender still believes.
 Incarnations = namedtuple("Incarnations", "own oldest_believed")
-# `quick` lists the sender's pending quick versions. A sender that is `sure` has not lost one that was acknowledged.
-Report = namedtuple("Report", "committed has_piece quick sure fence incarnations")
+Report = namedtuple("Report", "committed has_piece fence incarnations")
 Disk = namedtuple("Disk", "committed held fence is_joining incarnation")
 
-UNWRITTEN = Version(0, 0, 0, False)
+UNWRITTEN = Version(0, 0, 0)
 # An incarnation or a timestamp above all real ones.
 NEVER = 10**9
 FOREVER = float("inf")
 EMPTY_DISK = Disk(UNWRITTEN, (), 0, True, NEVER)
-
-
-def denies(report, version):
-    """A member denies a quick version if it has committed only a lower one, and does not hold it."""
-    return report.committed < version and version not in report.quick
 
 
 def believed(voters):
@@ -42,7 +36,7 @@ def believed(voters):
 class Node:
     """Anything that sends and receives. A message of kind K is handled by the method on_K, and `tick` is a timeout."""
 
-    crashed = done = has_fast_links = False
+    crashed = done = False
     generation = position = None  # A correct client has a generation, and a server has a position.
 
     def __init__(self, world):
@@ -74,8 +68,6 @@ class Node:
         if world.is_reliable:
             self.choose_slowness(to, kind)
             delay = 1
-        elif (self.has_fast_links or to.has_fast_links) and kind in ("prepare", "vouched"):
-            delay = rng.expovariate(1)
         elif rng.random() < world.loss_chance * (2 if kind in ("prepare", "commit") else 1):
             return
         else:
@@ -99,19 +91,11 @@ class Node:
     def is_member(self, server):
         return self.world.epochs[self.epoch][server.position] is server
 
-    def unrefuted(self, witnesses):
-        """Returns the quick versions that may have been acknowledged, because fewer than f+1 witnesses deny them."""
-        deniers = lambda version: sum(
-            any(denies(it, version) for it in its_reports) for its_reports in witnesses.values()
-        )
-        listed = {version for its_reports in self.reports.values() for version in its_reports[0].quick}
-        return sorted(it for it in listed if deniers(it) <= self.world.f - self.world.without("f_denials_refute"))
-
     def on_fetched(self, src, version):
         if src in self.world.members or src in self.world.sources:
             self.served[version].add(src.position)
 
-    def on_vouched(self, src, version, tag, _incarnations):
+    def on_vouched(self, src, version, tag):
         self.tags[version][src.position] = tag
         if len(self.tags[version]) >= self.world.write_quorum:
             self.broadcast("commit", version, dict(self.tags[version]))
@@ -133,17 +117,15 @@ class Server(Node):
         self.position = position
         self.oldest_believed = [0] * world.n
         self.peers_heard = set(range(world.n))
-        self.knows_fence = self.caught_up = self.sure = True
+        self.knows_fence = self.caught_up = True
         self.recent = ()
         self.quarantined = ()
-        self.replaces = None
         self.old_disks = [self.disk()]
         self.slow_link_chance = self.slow_link_chance / 3
 
     def enter(self, epoch):
         super().enter(epoch)
         self.at_sources = {}
-        self.predecessor = []
 
     def disk(self):
         return Disk(self.committed, self.held, self.fence, self.is_joining, self.incarnation)
@@ -170,8 +152,7 @@ class Server(Node):
                 for position, incarnation in enumerate(self.oldest_believed)
             ],
         )
-        quick = [it for it in self.held if it.quick and it > self.committed]
-        return Report(self.committed, self.committed in self.held, quick, self.sure, self.fence, incarnations)
+        return Report(self.committed, self.committed in self.held, self.fence, incarnations)
 
     def keep(self, version):
         if version >= self.committed and version not in self.held:
@@ -179,9 +160,7 @@ class Server(Node):
 
     def give_tags(self, src, version):
         """A tag is the epoch, the incarnation, and the positions at which it verifies. It cannot be forged."""
-        self.send(
-            src, "vouched", version, (self.epoch, self.incarnation, range(self.world.n)), self.report().incarnations
-        )
+        self.send(src, "vouched", version, (self.epoch, self.incarnation, range(self.world.n)))
 
     def on_prepare(self, src, version):
         if self.honours(version.generation):
@@ -256,9 +235,6 @@ class Server(Node):
             return
         if not self.is_member(src):
             self.at_sources[src.id] = UNWRITTEN if self.world.without("sources_not_asked") else report.committed
-            self.predecessor += (
-                [report] if src is self.replaces and not self.world.without("no_denial_by_source") else []
-            )
         else:
             self.peers_heard.add(src.position)
             self.oldest_believed[src.position] = max(
@@ -273,7 +249,6 @@ class Server(Node):
         """Starts a new incarnation, on its own disk or on the given old or empty one."""
         if disk:
             self.oldest_believed = [0] * self.world.n
-            self.replaces = None
             self.quarantined = ()
             if disk.incarnation < self.incarnation and not self.world.without(
                 "stale_disk_is_believed"
@@ -286,31 +261,17 @@ class Server(Node):
         self.recent = ()
         self.served = defaultdict(set)
         if self.is_member(self):
-            self.knows_fence = self.caught_up = self.sure = False
+            self.knows_fence = self.caught_up = False
             self.enter(self.epoch)
             self.broadcast("compare", self.incarnation)
-
-    def may_have_lost(self):
-        """Returns the quick versions that this member may have lost. For its own position, the only witness is the
-        member that it replaces, and never itself.
-        """
-        own = [self.report()] if self.world.without("own_denial") and not self.is_joining else self.predecessor
-        return [
-            it
-            for it in self.unrefuted({**self.reports, self.position: own})
-            if it > self.committed and it not in self.held
-        ]
 
     def check_caught_up(self):
         world = self.world
         first = [its_reports[0].committed for its_reports in self.reports.values()]
         self.knows_fence |= len(first) >= world.m
-        if not self.sure and sum(version <= self.committed for version in first) >= world.m:
-            self.sure = world.without("sure_at_once") or not self.may_have_lost()
-            if self.sure or not self.is_joining or world.without("joins_while_unsure"):
-                self.caught_up = True
-                self.is_joining = False
-                self.replaces = None
+        if sum(version <= self.committed for version in first) >= world.m:
+            self.caught_up = True
+            self.is_joining = False
 
     def is_in_sync(self):
         """In sync means that it has caught up, holds its committed version, and m members are at or above that."""
@@ -333,10 +294,8 @@ class Server(Node):
                 self.commit(version)
             if version >= self.committed and version != UNWRITTEN and not self.is_in_sync():
                 self.broadcast("vouch", version)
-            elif version > self.committed and not self.sure:
+            elif version > self.committed and not self.caught_up:
                 self.broadcast("vouch", version)
-        for version in [] if self.sure or world.without("quick_not_reconstructed") else self.may_have_lost():
-            self.keep(version) if len(self.served[version]) >= world.m else self.broadcast("fetch", version)
         self.held = tuple(it for it in self.held if not world.refuses(self, it))
         self.check_caught_up()
 
@@ -348,7 +307,7 @@ class LyingClient(Node):
         self.epoch = epoch
         return True
 
-    def on_vouched(self, src, version, tag, _incarnations):
+    def on_vouched(self, src, version, tag):
         world = self.world
         liars_tags = self.world.liars_tags[version, self.epoch]
         liars_tags[src.position] = tag
@@ -371,9 +330,7 @@ class LyingClient(Node):
         """Uses any timestamp, even the highest, reveals its secret at once, and leaves members out."""
         world = self.world
         rng = self.world.rng
-        version = world.new_version(
-            generation, rng.choice([0, 1, 1, 2, 3, NEVER]), self.id, world.quick and rng.random() < 0.5
-        )
+        version = world.new_version(generation, rng.choice([0, 1, 1, 2, 3, NEVER]), self.id)
         world.revealed.add(version)
         self.epoch = rng.choice([self.epoch, rng.randrange(self.epoch + 1)])
         for server in rng.sample(world.epochs[self.epoch], rng.randrange(2, world.n + 1)):
@@ -396,18 +353,16 @@ class LyingServer(LyingClient):
         world = self.world
         rng = self.world.rng
         committed = (self.mimics or rng.choice(world.correct)).committed
-        quick = []
         oldest_believed = [0] * world.n
         if self.invention_rate:
-            invented = Version(rng.randrange(world.generation + 2), rng.randrange(1, 99), -1, world.quick)
+            invented = Version(rng.randrange(world.generation + 2), rng.randrange(1, 99), -1)
             committed = (
                 rng.choice([UNWRITTEN, invented, *world.versions[-4:]])
                 if rng.random() < self.invention_rate
                 else committed
             )
-            quick = [it for it in (invented, *world.versions[-4:]) if it.quick and rng.random() < self.invention_rate]
             oldest_believed = [NEVER if rng.random() < self.invention_rate / 8 else 0 for _ in range(world.n)]
-        return Report(committed, self.serves_pieces, quick, True, 0, Incarnations(NEVER, oldest_believed))
+        return Report(committed, self.serves_pieces, 0, Incarnations(NEVER, oldest_believed))
 
     def on_vouch(self, src, version):
         good = (
@@ -415,7 +370,7 @@ class LyingServer(LyingClient):
             if self.world.rng.random() < self.invention_rate
             else range(self.world.n)
         )
-        self.send(src, "vouched", version, (self.epoch, NEVER, good), self.report().incarnations)
+        self.send(src, "vouched", version, (self.epoch, NEVER, good))
 
     on_prepare = on_vouch
 
@@ -471,22 +426,14 @@ class Operation(Node):
 
 
 class Write(Operation):
-    """Prepare, and then Commit. A quick write is acknowledged once all n members have stored it, and commits later."""
+    """Prepare, and then Commit."""
 
     def __init__(self, world, generation, rewrites=None):
-        self.stored = {}
-        self.acknowledged = FOREVER
         self.ended = FOREVER
         self.rewrites = rewrites
         super().__init__(world, generation)
-        quick = world.writers[generation] == "sole" and not rewrites and world.rng.random() < 0.9
-        self.version = world.new_version(
-            generation, *((0, rewrites.value) if rewrites else (self.began, self.id)), quick
-        )
-        self.has_fast_links = quick and world.rng.random() < 0.4  # Otherwise few would reach all n in time.
-        is_partial = (
-            not world.is_reliable and not self.has_fast_links and world.rng.random() < world.client_death_chance / 3
-        )
+        self.version = world.new_version(generation, *((0, rewrites.value) if rewrites else (self.began, self.id)))
+        is_partial = not world.is_reliable and world.rng.random() < world.client_death_chance / 3
         for server in world.rng.sample(
             world.members, world.rng.randrange(world.f + 1, world.n) if is_partial else world.n
         ):
@@ -494,31 +441,10 @@ class Write(Operation):
         if is_partial and world.rng.random() < 0.5:
             world.kill(generation)
 
-    def enter(self, epoch):
-        super().enter(epoch)
-        self.stored = self.stored if self.world.without("ack_across_epochs") else {}
-
-    def on_vouched(self, src, version, tag, incarnations):
+    def on_vouched(self, src, version, tag):
         world = self.world
-        stored = self.stored
         self.tags[version][src.position] = tag
-        stored[src.position] = incarnations
-        if (
-            version.quick
-            and self.acknowledged == FOREVER
-            and len(stored) >= (world.write_quorum if world.without("ack_at_m_plus_f") else world.n)
-        ):
-            if believed(stored) == len(stored) or world.without("ack_ignores_incarnations"):
-                self.acknowledged = next(world.clock)
-                world.acknowledged = max(world.acknowledged, version)
-                world.check_invariants()
-                world.coverage.add("one-round acknowledgement")
-                self.crashed = world.rng.random() < world.client_death_chance and not world.is_reliable
-        if (
-            len(self.tags[version]) >= world.write_quorum
-            and not self.crashed
-            and (self.has_timed_out or not version.quick)
-        ):
+        if len(self.tags[version]) >= world.write_quorum and not self.crashed:
             world.revealed.add(version)
             self.crashed = world.rng.random() < world.client_death_chance / 2 and not world.is_reliable
             for server in world.rng.sample(
@@ -536,7 +462,6 @@ class Write(Operation):
                 self.world.has_closed(self.generation)
 
     def tick(self):
-        self.has_timed_out = True
         self.broadcast("prepare", self.version)
 
 
@@ -554,7 +479,7 @@ class Read(Operation):
 
     def on_report(self, src, report):
         self.reports.setdefault(src.position, []).append(report)
-        self.candidates.update({report.committed} & self.world.revealed, report.quick if self.role == "closer" else ())
+        self.candidates.update({report.committed} & self.world.revealed)
         if report.has_piece:
             self.on_fetched(src, report.committed)
         self.on_committed(src, report.committed, report.incarnations)
@@ -566,17 +491,10 @@ class Read(Operation):
         if len(first) < world.m:
             return
         floor = first[world.m - 1]
-        recovers = self.role == "closer" and not world.without("closer_ignores_quick")
-        if recovers:  # A quick write may have been acknowledged without a commit.
-            sure = {
-                position: [it for it in its_reports if it.sure or world.without("unsure_denies")]
-                for position, its_reports in self.reports.items()
-            }
-            floor = max([floor, *self.unrefuted(sure)])
         for version in sorted(
             it for it in self.candidates if it >= floor and (it == UNWRITTEN or len(self.served[it]) >= world.m)
         ):
-            if self.complete(version) or recovers and version.quick:
+            if self.complete(version):
                 return self.deliver(version)
             if version in world.revealed and version not in self.finishing and (version == floor or self.has_timed_out):
                 self.finishing.add(version)

@@ -11,7 +11,7 @@ from stories import ScriptedAttack, Story
 from world import World
 
 # Each mutant leaves out one rule, or plays a design that was turned down.
-CLOSE_MUTANTS = {
+MUTANTS = {
     "no_fence": "servers accept the writes of older generations",
     "readers_not_fenced": "servers answer the readers of older generations",
     "readers_during_close": "readers are admitted before the close has ended",
@@ -30,23 +30,7 @@ CLOSE_MUTANTS = {
     "sources_not_asked": "members ignore what the sources have committed",
     "drop_when_closed": "members drop a closed generation's pending versions",
 }
-QUICK_MUTANTS = {
-    "reader_beside_sole": "readers are admitted beside a holder that writes quickly",
-    "ack_at_m_plus_f": "a quick write is acknowledged after m+f answers",
-    "ack_ignores_incarnations": "an answer counts although its sender has restarted since",
-    "ack_across_epochs": "answers of different epochs add up",
-    "holder_reads_early": "the holder reads before its acknowledged writes are committed",
-    "closer_ignores_quick": "the closer does not recover quick versions",
-    "f_denials_refute": "f denials refute a quick version",
-    "unsure_denies": "the closer counts the denials of members that are unsure",
-    "sure_at_once": "a restarted member is sure as soon as it has caught up",
-    "quick_not_reconstructed": "an unsure member does not reconstruct quick versions",
-    "joins_while_unsure": "a joining member catches up while it is unsure",
-    "no_denial_by_source": "a joining member ignores the denial of the member that it replaces",
-    "own_denial": "a restarted member counts its own denial",
-}
-MUTANTS = CLOSE_MUTANTS | QUICK_MUTANTS
-STORIES_WITHOUT_A_MUTANT = ["own_disk_returns", "close_waits_for_silent_member"]
+STORIES_WITHOUT_A_MUTANT = ["own_disk_returns", "close_beside_silent_member"]
 # A search stops after the first batch with a failure.
 BATCH_SEEDS = 2000
 
@@ -70,8 +54,7 @@ def play_story(name):
 def play_seed(arguments, mutant, seed):
     """Returns the failure, if there is one, and what the run has covered."""
     scheduler = ScriptedAttack if arguments.attack else World
-    is_quick = arguments.quick or mutant in QUICK_MUTANTS
-    world = scheduler(seed, arguments.m, arguments.f, is_quick, mutant)
+    world = scheduler(seed, arguments.m, arguments.f, mutant)
     try:
         world.run()
     except AssertionError as failure:
@@ -91,7 +74,7 @@ def search(pool, arguments, mutant):
         if failures:
             break
 
-    name = mutant or f"{arguments.m}+{2 * arguments.f} {'with' if arguments.quick else 'without'} quick writes"
+    name = mutant or f"{arguments.m}+{2 * arguments.f}"
     shown = failures[:1] if mutant else [*failures[:12], dict(sorted(coverage.items()))]
     print(f"{name}: {len(failures)} of {coverage['runs']} failed", *shown, sep="\n    ", flush=True)
     return bool(failures) == bool(mutant)
@@ -104,7 +87,6 @@ def main():
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("-m", type=int, default=4, help="the fragments that decode a block")
     parser.add_argument("-f", type=int, default=1, help="the Byzantine servers that are tolerated")
-    parser.add_argument("--quick", action="store_true", help="let holders make quick writes")
     parser.add_argument("--attack", action="store_true", help="aim the schedules at the close")
     parser.add_argument("--only", nargs="+", choices=MUTANTS, metavar="MUTANT", help="by default, all mutants")
     parser.add_argument("--jobs", type=int, help="processes; by default, one for each core")

@@ -17,13 +17,10 @@ class Story(World):
             any_incarnation="amnesia",
             stale_disk_is_believed="amnesia",
             follow_f_plus_1="amnesia",
-            ack_ignores_incarnations="amnesia",
-            unsure_denies="excess",
-            own_denial="excess",
             own_disk_returns="excess",
             drop_when_closed="excess",
         )
-        super().__init__(0, 4, 1, True, mutant, kinds.get(story, "plain"))
+        super().__init__(0, 4, 1, mutant, kinds.get(story, "plain"))
         self.is_reliable = True
         self.waits_for_health = False
         self.writers[1] = "holder"
@@ -56,11 +53,11 @@ class Story(World):
                 self.run_for(0)
         self.in_flight = sorted(held)
 
-    def dead_write(self, positions, commit_at=(), quick=False):
+    def dead_write(self, positions, commit_at=()):
         """Plays a write whose client dies, once it is prepared at `positions` and committed at `commit_at`."""
-        version = self.new_version(1, next(self.clock), Node(self).id, quick)
+        version = self.new_version(1, next(self.clock), Node(self).id)
         self.nodes[-1].crashed = True
-        self.revealed |= set() if quick else {version}
+        self.revealed.add(version)
         for position in positions:
             self.members[position].on_prepare(self.nodes[-1], version)
         self.commit_at(version, commit_at)
@@ -75,11 +72,6 @@ class Story(World):
         for position in positions:
             self.members[position].on_commit(self.nodes[version.value], version, tags)
             assert self.members[position].committed == version, "the story has not reached the state that it is about"
-
-    def quick_write(self):
-        self.writers[1] = "sole"
-        self.rng.seed(1)  # Otherwise one write in ten would not be quick.
-        return Write(self, 1)
 
     def wipe(self, position, is_held=lambda *_: False, disk=EMPTY_DISK):
         self.lose_disk(server := self.members[position], disk)
@@ -172,35 +164,6 @@ class Story(World):
         self.replace(0)
         assert self.settle(self.is_healthy), "a member never got in sync"
 
-    def ack_ignores_incarnations(self):
-        """Member 0 stores a write, loses its disk and catches up, before the others store it."""
-        self.quick_write()
-        self.deliver_all(lambda src, dst, kind: kind == "prepare" and dst.position != 0)
-        self.wipe(0, lambda src, dst, kind: kind == "prepare")
-        self.deliver_all()
-
-    def ack_across_epochs(self):
-        """The liar answers, and is replaced before the others store the write."""
-        write = self.quick_write()
-        self.deliver_all(lambda src, dst, kind: kind == "prepare" and dst.position != 5)
-        self.replace(5)
-        self.deliver_all(lambda src, dst, kind: kind == "prepare", [self.joiner] * 4)
-        self.deliver_all(lambda src, dst, kind: kind == "prepare" and dst.position == 5, [write] * 2)
-
-    def unsure_denies(self):
-        """Beyond f: member 0 is rolled back to before an acknowledged write, and the liar denies it too."""
-        disk = self.members[0].disk()
-        self.quick_write()
-        self.deliver_all()
-        self.kill(1)
-        self.lose_disk(self.members[0], disk)
-        self.deliver_all()
-        self.take_over("holder")
-        self.deliver_all()
-        self.deliver_all(ticks=self.calls())
-
-    own_denial = unsure_denies
-
     def own_disk_returns(self):
         """B is committed at member 0 alone, which runs on an empty disk and then on its own. A liar confirms B."""
         self.dead_write([0, 1, 2, 3], commit_at=[0])
@@ -209,16 +172,13 @@ class Story(World):
         self.wipe(0, disk=disk)
         self.confirm_and_fall_silent(self.liars[0])
 
-    def close_waits_for_silent_member(self):
-        """A quick write reached three members, another restarts, and one is silent. Only a replacement helps."""
-        self.dead_write([0, 1, 2], quick=True)
+    def close_beside_silent_member(self):
+        """A write reached three members, another restarts, and one is silent. The close must end all the same."""
+        self.dead_write([0, 1, 2])
         self.liars[0].crashed = True
         self.members[4].restart()
         self.take_over("holder")
-        assert not self.settle(lambda: 2 in self.closed) and all(
-            it.is_in_sync() for it in self.correct
-        ), "the story has not reached the state that it is about"
-        self.replace(5)
+        assert self.settle(lambda: 2 in self.closed), "a close never ended"
 
 
 class ScriptedAttack(Story):
@@ -237,7 +197,6 @@ class ScriptedAttack(Story):
         self.slow = []
         Write(self, 1)
         self.deliver_all(ticks=self.calls() * 2)
-        self.writers[1] = "sole" if self.quick else "holder"
 
     def deliver_to(self, ticks=(), hears=()):
         """Delivers the messages between members that are not away, and those from clients to the servers in `hears`."""
@@ -283,9 +242,7 @@ class ScriptedAttack(Story):
             server = rng.choice(self.correct)
             version = rng.choice(self.dead_writes[-2:] or [None])
             if move == "dead write":
-                self.dead_writes.append(
-                    self.new_version(1, next(self.clock), (host := Node(self)).id, self.quick and rng.random() < 0.5)
-                )
+                self.dead_writes.append(self.new_version(1, next(self.clock), (host := Node(self)).id))
                 host.crashed = True
                 self.revealed.add(self.dead_writes[-1])
                 for it in some(self.correct, m - 2 * f, m - f, m - f, m, m, m + f):

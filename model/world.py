@@ -17,7 +17,6 @@ from itertools import count, permutations
 
 from nodes import (
     EMPTY_DISK,
-    FOREVER,
     UNWRITTEN,
     Close,
     LyingClient,
@@ -27,20 +26,18 @@ from nodes import (
     Server,
     Version,
     Write,
-    denies,
 )
 
 
 class World:
     """One run. The seed chooses its kind, how hostile the network is, and every later event."""
 
-    def __init__(self, seed, m, f, quick, mutant, kind=None):
+    def __init__(self, seed, m, f, mutant, kind=None):
         self.rng = rng = random.Random(seed)
         self.m = m
         self.f = f
         self.n = m + 2 * f
         self.write_quorum = m + f
-        self.quick = quick
         self.mutant = mutant
         self.nodes = []
         self.in_flight = []
@@ -76,7 +73,6 @@ class World:
         )
         self.cut_chance = rng.choice([0, 0.1, 0.4])
         self.cut_off = None
-        self.acknowledged = UNWRITTEN
         self.epochs = [[]]
         self.sources = []
         honest = self.n - f + (self.kind == "amnesia")
@@ -104,8 +100,8 @@ class World:
             and any(version.generation < closed <= server.fence for closed in (*self.closed, *self.lying_generations))
         )
 
-    def new_version(self, generation, timestamp, value, quick):
-        self.versions.append(Version(generation, timestamp, value, quick))
+    def new_version(self, generation, timestamp, value):
+        self.versions.append(Version(generation, timestamp, value))
         self.generation_of.setdefault(value, generation)
         return self.versions[-1]
 
@@ -117,9 +113,9 @@ class World:
             if node.crashed or node.done or not node.admits(src, epoch, kind) or not hasattr(node, "on_" + kind):
                 continue
             if isinstance(node, Server):
-                before = node.committed, node.held, node.knows_fence, node.caught_up, node.sure
+                before = node.committed, node.held, node.knows_fence, node.caught_up
                 getattr(node, "on_" + kind)(src, *arguments)
-                if before != (node.committed, node.held, node.knows_fence, node.caught_up, node.sure):
+                if before != (node.committed, node.held, node.knows_fence, node.caught_up):
                     self.check_invariants()
                 continue
             if src.position is None or node.is_member(src) or kind in ("fetched", "listed"):
@@ -140,11 +136,6 @@ class World:
             assert self.last_to_lose_disk and not self.waits_for_health, "a committed version has too few holders"
             # This is a stated limit: disks lost in quick turn can leave too few holders of a cut-off member's commit.
             self.coverage.add("too few holders")
-        assert not any(
-            it.sure and denies(it.report(), self.acknowledged)
-            for it in self.correct
-            if it.committed < self.acknowledged
-        ), "a correct member denies an acknowledged write"
         # After a close, whatever the liars and the fenced host do next, only one older version can ever be read.
         floors = [UNWRITTEN] * sum(it in self.members for it in self.liars) + sorted(
             it.committed for it in self.correct if it.caught_up
@@ -176,8 +167,7 @@ class World:
         )
         calls = defaultdict(list, {0: [(0, 0)]})
         for write in (it for it in self.nodes if isinstance(it, Write) and not it.rewrites):
-            early = FOREVER if is_left_to_liar(write.generation + 1) else write.acknowledged
-            calls[write.id].append((write.began, min(early, write.ended)))
+            calls[write.id].append((write.began, write.ended))
         bases = {it.version: it.rewrites for it in self.nodes if isinstance(it, Write) and it.rewrites}
         for version, began, ended in self.reads:
             while version in bases and not is_left_to_liar(version.generation):
@@ -194,10 +184,8 @@ class World:
         return [node for node in self.nodes if isinstance(node, Operation) and not node.done and not node.crashed]
 
     def any_writer(self):
-        """Chooses who writes in a generation. A sole holder is one that makes quick writes."""
-        return self.rng.choice(
-            ["sole" if self.quick else "holder"] * 4 + ["holder", "holder", "liar", "liar", "sharers", "none"]
-        )
+        """Chooses who writes in a generation."""
+        return self.rng.choice(["holder"] * 6 + ["liar", "liar", "sharers", "none"])
 
     def kill(self, generation):
         """Crashes the writers of a generation."""
@@ -231,14 +219,11 @@ class World:
         self.check_invariants()
 
     def read_grants(self):
-        """Returns the generations in which one may read. The manager admits readers after the close, and never beside a
-        sole holder.
-        """
+        """Returns the generations in which one may read. The manager admits readers after the close."""
         return [
             it
-            for it, writer in self.writers.items()
-            if (writer != "sole" or self.without("reader_beside_sole"))
-            and (it in self.closed or it in self.lying_generations or self.without("readers_during_close"))
+            for it in self.writers
+            if it in self.closed or it in self.lying_generations or self.without("readers_during_close")
         ]
 
     def start_a_call(self):
@@ -251,18 +236,13 @@ class World:
             and (rng.random() < self.write_chance or len(self.versions) == 1)
         ):
             LyingClient(self).write(generation) if writer == "liar" else Write(self, generation)
-        elif writer in ("holder", "sole") and is_active and rng.random() < 0.6:
-            is_committing = any(
-                isinstance(it, Write) and it.generation == generation and it.acknowledged < FOREVER
-                for it in self.calls()
-            )
-            if not is_committing or self.without("holder_reads_early"):
-                Read(self, generation, "holder")
+        elif writer == "holder" and is_active and rng.random() < 0.6:
+            Read(self, generation, "holder")
         elif grants := self.read_grants():
             Read(self, rng.choice(grants[-2:] + grants[-1:]), "reader")
 
     def is_healthy(self):
-        return all(it.is_in_sync() and it.sure and it.epoch == len(self.epochs) - 1 for it in self.correct)
+        return all(it.is_in_sync() and it.epoch == len(self.epochs) - 1 for it in self.correct)
 
     def replace(self, position):
         """Replaces a member in a new epoch. The member that leaves stays as a source of pieces."""
@@ -273,7 +253,6 @@ class World:
         self.members[position] = self.joiner = Server(self, position)
         self.classify_members()
         self.joiner.restart(EMPTY_DISK)
-        self.joiner.replaces = leaver
         self.coverage.add("replacement")
 
     def swap(self, position, kind):
@@ -295,7 +274,7 @@ class World:
         self.has_healed |= self.is_healthy() and all(
             last and it.oldest_believed[last.position] >= self.lost_at for it in self.correct
         )
-        return self.has_healed if self.waits_for_health else not last or last.is_in_sync() and last.sure
+        return self.has_healed if self.waits_for_health else not last or last.is_in_sync()
 
     def lose_disk(self, server, disk):
         self.last_to_lose_disk = server
@@ -335,7 +314,7 @@ class World:
             for server in rng.choice([[server], [server], self.correct]):
                 server.restart()
         tickers = [rng.choice(self.members), rng.choice(self.nodes[-4:]), rng.choice(self.calls() or self.nodes)]
-        for node in tickers + [it for it in self.correct if not (it.is_in_sync() and it.sure) and rng.random() < 0.4]:
+        for node in tickers + [it for it in self.correct if not it.is_in_sync() and rng.random() < 0.4]:
             if (
                 not node.crashed
                 and not node.done
@@ -363,8 +342,6 @@ class World:
             self.coverage.add("stall beyond f" + ("" if liars_remain else ", for good"))
         elif "too few holders" in self.coverage and (liars_remain or "in sync" in failure):
             self.coverage.add("stall with too few holders" + ("" if liars_remain else ", for good"))
-        elif liars_remain and "close" in failure and not all(it.sure for it in self.correct):
-            self.coverage.add("close waits for a silent member")
         else:
             raise AssertionError(failure + (" beside the liars" if liars_remain else " with no liar left"))
         return False

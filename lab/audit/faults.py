@@ -14,7 +14,7 @@ from signal import SIGCONT, SIGSTOP
 import nbd
 
 SERVER_LIES = "silent stutter corrupt stale zeros forget invent equivocate bad-tags garbage random".split()
-CLIENT_LIES = """mixed-blocks wrong-fingerprints junk-hashes partial-commit false-quick forged-tags replayed-tags
+CLIENT_LIES = """mixed-blocks wrong-fingerprints junk-hashes partial-commit never-commit forged-tags replayed-tags
     largest-stamp flood never-read read-only deposed other-volume no-grant""".split()
 
 
@@ -235,31 +235,7 @@ def lying_servers(c):
 
 
 def lies_amid_crashes(c):
-    """Without quick writes every block must be read beside the liars. With them a read may wait, but only if `status` says why."""
-    for switch in "off", "on":
-        for volume in c.volumes:
-            c.do("volume", "set", volume, "--quick-writes", switch)
-        with c.phase(f"quick writes {switch}", "patient"):
-            c.stop("g0", "g1")
-            c.start("g0", "g1")
-            c.settle()
-        lie_and_crash(c, may_wait=switch == "on")
-
-
-def is_read_or_explained(c):
-    """Reads every block, unless the reads still wait after 20 s and a server then says that it is unsure of a quick write."""
-    c.commands["read-all"] = c.recorder("read-all", *c.holder_uris())
-    c.start("read-all")
-    reader, began = c.processes["read-all"], time.monotonic()
-    while reader.poll() is None:
-        if time.monotonic() - began > 20 and "needs its peers' word" in c.attempt("status").stdout:
-            print("a read waits for the liars' word on a quick write", flush=True)
-            return True
-        time.sleep(1)
-    return reader.returncode == 0
-
-
-def lie_and_crash(c, may_wait):
+    """Every block must be read beside the liars."""
     liars, others = c.servers[: c.f], c.servers[c.f :]
     for mode in "invent", "stale", "forget", "zeros", "equivocate", "random":
         with c.phase(f"{mode} amid crashes", "patient"):
@@ -271,14 +247,9 @@ def lie_and_crash(c, may_wait):
                 c.kill(*victims)
                 time.sleep(random.random())
                 c.start(*victims)
-            if may_wait:
-                c.expect(is_read_or_explained(c), "every block is read, or the status says why not")
-            else:
-                c.record("read-all")
+            c.record("read-all")
             for name in liars:
                 lie(c, name, "honest")
-            if may_wait:
-                c.expect(c.processes.pop("read-all").wait() == 0, "the reads end once the liars are honest")
             c.settle()
             c.expect(all(suspect in liars for suspect, _ in charges(c)), f"nobody else is charged: {charges(c)}")
 

@@ -387,11 +387,6 @@ def lost_sharer(c):
 
 
 def successions(c):
-    # If the relays made every server late, no write would be quick, and killing its gateway would show little.
-    metrics = lambda: c.run("curl", "-s", f"{c.metrics['g0']}/metrics").stdout
-    if "quick_writes_total" in metrics():
-        c.expect_soon(lambda: "quick_writes_total 0\n" not in metrics(), "some writes are quick")
-
     c.copy_disks(c.servers)
     for number in rounds(c):
         lost_sharer(c) if number % 5 == 0 else succession(c)

@@ -15,7 +15,6 @@ use crate::root;
 const DOCUMENTS: &[&str] = &[
     "CONCEPTS.md",
     "PROTOCOL.md",
-    "QUICK-WRITES.md",
     "SAFETY.md",
     "STORE.md",
     "THREAT-MODEL.md",

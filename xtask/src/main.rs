@@ -166,7 +166,7 @@ fn test_python() -> Result<()> {
     for arguments in [
         "model/run.py stories",
         "model/run.py search --seeds 200",
-        "model/run.py search --seeds 200 --quick --attack",
+        "model/run.py search --seeds 200 --attack",
         "lab/audit/smoke.py",
         "lab/reproducers/run.py",
     ] {

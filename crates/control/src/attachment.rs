@@ -34,9 +34,6 @@ pub struct Attachment {
     /// The volume's current generation is closed. Until then, only an exclusive holder can get a
     /// new grant.
     pub is_closed: bool,
-    /// For a holder: a reader or a standby is attached too, so the holder must stop its quick
-    /// writes and report its close.
-    pub has_other_clients: bool,
     /// For a holder: it must collect garbage whenever this changes to anything but 0.
     pub collection: u64,
     /// The attachment is exclusive and no process has it open, so opening it fences nobody.
@@ -95,8 +92,6 @@ pub struct OpenAttachment {
     pub is_standby: bool,
     /// See [`Attachment::is_closed`].
     pub is_closed: bool,
-    /// See [`Attachment::has_other_clients`].
-    pub has_other_clients: bool,
     /// See [`Attachment::collection`].
     pub collection: u64,
     /// All that the node needs to use the volume.
@@ -122,7 +117,6 @@ impl SignedOpenAttachment {
             revision,
             is_standby,
             is_closed,
-            has_other_clients,
             collection,
             ..
         } = self.attachment;
@@ -133,7 +127,6 @@ impl SignedOpenAttachment {
             revision,
             is_standby,
             is_closed,
-            has_other_clients,
             collection,
             credentials,
         })

@@ -513,18 +513,6 @@ impl ManagerClient {
         )
     }
 
-    /// Switches a volume's quick writes off, at once, or on, from the next time that it is
-    /// attached.
-    pub fn set_quick_writes(&mut self, name: &str, is_on: bool) -> Result<VolumeView, Error> {
-        reply!(
-            self.admin(AdminRequest::SetQuickWrites {
-                name: name.into(),
-                is_on
-            }),
-            Volume
-        )
-    }
-
     /// Destroys a volume and its data. One that is attached takes `force`.
     pub fn delete_volume(&mut self, name: &str, force: bool) -> Result<(), Error> {
         self.admin(AdminRequest::DeleteVolume {

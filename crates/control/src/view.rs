@@ -57,8 +57,6 @@ pub struct VolumeView {
     pub generation: Generation,
     /// The volume's rate limits.
     pub limits: Limits,
-    /// Whether a gateway that has it to itself may acknowledge a write after one round.
-    pub quick_writes: bool,
     /// The groups that hold it.
     pub groups: Vec<GroupId>,
     /// Who may use it.

@@ -103,9 +103,7 @@ pub(crate) fn check_request(
     let name = match request {
         Request::Node(NodeRequest::Open { volume }) => volume,
         Request::Admin(request) | Request::Once(_, request) => match request {
-            ResizeVolume { name, .. } | LimitVolume { name, .. } | SetQuickWrites { name, .. } => {
-                name
-            }
+            ResizeVolume { name, .. } | LimitVolume { name, .. } => name,
             Attach { volume, .. } | AttachStandby { volume, .. } | Detach { volume, .. } => volume,
             _ => return Ok(()),
         },

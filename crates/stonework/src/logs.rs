@@ -232,10 +232,6 @@ mod tests {
                         ..Limits::default()
                     },
                 },
-                AdminRequest::SetQuickWrites {
-                    name: name(),
-                    is_on: false,
-                },
                 AdminRequest::AttachStandby {
                     volume: name(),
                     node: name(),
@@ -293,7 +289,6 @@ mod tests {
             "created a volume",
             "resized a volume",
             "changed a volume's limits",
-            "switched a volume's quick writes",
             "attached a volume",
             "a standby has taken over",
             "detached a volume",

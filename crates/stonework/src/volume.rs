@@ -25,12 +25,6 @@ pub struct Arguments {
     admin: Admin,
 }
 
-#[derive(Clone, Copy, PartialEq, ValueEnum)]
-enum Switch {
-    On,
-    Off,
-}
-
 #[derive(Subcommand)]
 enum Command {
     /// Create a volume, which takes no space until it is written
@@ -55,9 +49,6 @@ enum Command {
         /// so in a large cluster this gives it enough from the start
         #[arg(long, value_name = "SIZE")]
         grow_to: Option<Size>,
-        /// Acknowledge a write after one round trip, if every server has stored it
-        #[arg(long, value_name = "on|off", default_value = "on")]
-        quick_writes: Switch,
         #[command(flatten)]
         limits: limits::Arguments,
     },
@@ -87,15 +78,6 @@ enum Command {
         name: String,
         #[command(flatten)]
         limits: limits::Arguments,
-    },
-    /// Change a volume's settings
-    Set {
-        /// The volume
-        name: String,
-        /// Whether to acknowledge writes after one round trip. `off` takes effect at once, and `on`
-        /// when the volume is next attached
-        #[arg(long, value_name = "on|off")]
-        quick_writes: Switch,
     },
     /// Destroy a volume and all its data
     Delete {
@@ -164,7 +146,6 @@ pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
             block_size,
             near,
             grow_to,
-            quick_writes,
             limits,
         } => {
             let block_bytes = block_size
@@ -185,11 +166,6 @@ pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
                     grow_to_bytes: grow_to.map_or(0, |size| size.0),
                 },
             )?;
-            let volume = if quick_writes == Switch::On {
-                volume
-            } else {
-                manager.set_quick_writes(&volume.name, false)?
-            };
             let volume = limits.apply(&mut manager, volume)?;
             admin.print(&volume, |volume| {
                 say!("created {}: {}", volume.name, describe(volume))
@@ -210,12 +186,6 @@ pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
             let volume = manager.show_volume(&name)?;
             admin.print(&limits.apply(&mut manager, volume)?, |volume| {
                 say!("{name}: {}", limits::describe(volume))
-            })
-        }
-        Command::Set { name, quick_writes } => {
-            let volume = manager.set_quick_writes(&name, quick_writes == Switch::On)?;
-            admin.print(&volume, |volume| {
-                say!("{name}: {}", describe_quick_writes(volume))
             })
         }
         Command::Delete { name, force } => {
@@ -342,21 +312,9 @@ fn row(volume: &VolumeView) -> [String; 5] {
     ]
 }
 
-fn describe_quick_writes(volume: &VolumeView) -> &'static str {
-    if volume.quick_writes {
-        "quick writes are on"
-    } else {
-        "quick writes are off"
-    }
-}
-
 fn show(volume: &VolumeView) {
     say!("{}: {}", volume.name, describe(volume));
-    say!(
-        "{}; {}",
-        limits::describe(volume),
-        describe_quick_writes(volume)
-    );
+    say!("{}", limits::describe(volume));
     say!(
         "id {}, generation {}, in {} groups\n",
         volume.id,

@@ -28,7 +28,9 @@ pub enum OpenError {
     /// The store is in a format that this program does not read.
     #[error(
         "the data directory {path} has the format {found:?}, and this server expects {expected:?}\n\
-         hint: run the release that wrote it, or empty the directory and let the server rebuild"
+         hint: nothing was changed, so run the release that wrote it. To move the whole cluster to this release, \
+         export its volumes with that release, and import them into a new cluster. \
+         Only if the other servers run this release and are in sync, empty the directory and let the server rebuild"
     )]
     Format {
         /// The directory.

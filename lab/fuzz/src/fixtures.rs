@@ -59,7 +59,6 @@ pub(crate) static FIXTURES: LazyLock<Fixtures> = LazyLock::new(|| {
         generation,
         read_generation: generation,
         limits: Default::default(),
-        has_quick_writes: true,
         deleted: false,
     };
     // The first client is a sharer, and the second is the holder of the next generation.

@@ -125,7 +125,6 @@ impl Manager {
             generation: Generation(1),
             read_generation: Generation(1),
             limits: Default::default(),
-            has_quick_writes: true,
             deleted: false,
         };
         let (groups, volumes) = if plan.is_story {

@@ -47,7 +47,6 @@ pub fn credentials(access: Access) -> Credentials {
         generation: Generation(1),
         read_generation: Generation(1),
         limits: Limits::default(),
-        has_quick_writes: true,
         deleted: false,
     };
     let grant = Grant {

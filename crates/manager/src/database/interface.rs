@@ -51,7 +51,8 @@ pub enum DatabaseError {
     /// Another release wrote the database, or it is damaged.
     #[error(
         "the database is not in a format that this release knows\n\
-         hint: run the release that wrote it"
+         hint: nothing was changed, so run the release that wrote it. To move the cluster to this release, \
+         export its volumes with that release, and import them into a new cluster"
     )]
     Format,
     /// The records bear another manager's signature.

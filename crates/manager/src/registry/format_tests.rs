@@ -33,7 +33,7 @@ fn the_bytes_of_the_rows_are_pinned() {
     );
 
     let hash = blake3::hash(&borsh::to_vec(&(entries, variants)).unwrap());
-    assert_eq!(&hash.to_hex()[..16], "06429a9a6297fde1");
+    assert_eq!(&hash.to_hex()[..16], "35da1bf587da9007");
 }
 
 fn signed<T: Record>(record: T) -> Signed<T> {
@@ -142,7 +142,6 @@ fn volume() -> Volume {
         generation: Generation(7),
         read_generation: Generation(8),
         limits: Limits::default(),
-        has_quick_writes: true,
         deleted: false,
     }
 }

@@ -22,7 +22,6 @@ pub(crate) fn subject(request: &AdminRequest) -> Option<Subject> {
         }
         AdminRequest::ResizeVolume { name, .. }
         | AdminRequest::LimitVolume { name, .. }
-        | AdminRequest::SetQuickWrites { name, .. }
         | AdminRequest::Attach { volume: name, .. }
         | AdminRequest::AttachStandby { volume: name, .. }
         | AdminRequest::Detach { volume: name, .. } => Subject::Volume(name.clone()),

@@ -162,24 +162,6 @@ pub(crate) fn set_limits(
     Ok(id)
 }
 
-pub(crate) fn set_quick_writes(
-    registry: &mut Registry,
-    name: &str,
-    is_on: bool,
-) -> Result<VolumeId, Refusal> {
-    let id = registry.find_volume(name)?;
-    if is_on != registry.volume(id).has_quick_writes {
-        audit!(
-            INFO,
-            volume = name,
-            is_on,
-            "switched a volume's quick writes"
-        );
-        registry.revise_volume(id, |volume| volume.has_quick_writes = is_on);
-    }
-    Ok(id)
-}
-
 pub(crate) fn delete(
     registry: &mut Registry,
     admin: PublicKey,

@@ -50,7 +50,6 @@ impl Views<'_> {
             code: volume.code,
             generation: volume.generation,
             limits: volume.limits,
-            quick_writes: volume.has_quick_writes,
             groups: volume.groups.clone(),
             attachments: self
                 .registry

@@ -177,7 +177,6 @@ impl Rig {
             generation,
             read_generation: generation,
             limits: Default::default(),
-            has_quick_writes: true,
             deleted: false,
         };
         let grant = Grant {

@@ -20,12 +20,7 @@ pub fn cluster(manager_settings: &str) -> TestCluster {
     cluster
 }
 
-/// A dead quick write that four servers hold may rightly be recovered. Any other must leave no
-/// trace.
-fn attach_without_quick_writes(cluster: &TestCluster) {
-    cluster
-        .command("volume set vol0 --quick-writes off")
-        .succeeds();
+pub fn attach_exclusively(cluster: &TestCluster) {
     cluster
         .command("volume attach vol0 --node gateway-0 --force")
         .succeeds();
@@ -142,7 +137,7 @@ fn a_holder_collects_what_its_close_did_not_hear_of_and_keeps_its_generation() {
 #[test]
 fn the_leftovers_of_a_killed_gateway_are_collected_and_it_gets_its_volume_back() {
     let cluster = cluster("holder_grace_seconds = 2");
-    attach_without_quick_writes(&cluster);
+    attach_exclusively(&cluster);
     let mut disk = cluster.disk();
     let mut region = Region::filled(&mut disk, 0..MIB);
 
@@ -171,9 +166,24 @@ fn the_leftovers_of_a_killed_gateway_are_collected_and_it_gets_its_volume_back()
 }
 
 #[test]
+fn a_reader_that_joins_sees_every_acknowledged_write() {
+    let cluster = TestCluster::up("--servers 6");
+    attach_exclusively(&cluster);
+    let mut disk = cluster.disk();
+    disk.write(MIB, &[7; 4096]).unwrap();
+    let runtime = stonework_client::Runtime::new().unwrap();
+    let (_, reader) = crate::library::node(&cluster, &runtime, "reader", Access::ReadOnly);
+
+    for round in 1..=100 {
+        disk.write(0, &[round; 4096]).unwrap();
+        assert_eq!(reader.read(0, 4096).unwrap(), vec![round; 4096]);
+    }
+}
+
+#[test]
 fn a_gateway_that_was_taken_for_dead_opens_its_volume_again() {
     let cluster = cluster("holder_grace_seconds = 1");
-    attach_without_quick_writes(&cluster);
+    attach_exclusively(&cluster);
     let mut disk = cluster.disk();
     let mut region = Region::filled(&mut disk, 0..MIB);
 

@@ -1,5 +1,6 @@
 //! Stopping and starting nodes on purpose, and meeting the formats of another release.
 
+use std::collections::BTreeMap;
 use std::fs;
 
 use stonework_control::message::{self, Response};
@@ -125,4 +126,33 @@ fn a_format_from_another_release_is_refused_by_name_and_left_as_it_is() {
     fs::rename(marker.with_file_name("format-log-99"), &marker).unwrap();
     site.start("s0");
     site.wait_ok();
+}
+
+/// A disk of the format `slots-4` may hold writes that were acknowledged after one round and never
+/// committed. This release would take those for a dead host's leftovers, and destroy them.
+#[test]
+fn a_disk_that_may_hold_quick_writes_is_refused_untouched() {
+    let mut site = Site::with_volume(6);
+    Load::at(site.nbd(), &site.export, 0..MIB).finish();
+    site.stop("s0");
+
+    let disk = site.path("disks/s0");
+    let files = || -> BTreeMap<_, _> {
+        let paths = fs::read_dir(&disk).unwrap().map(|it| it.unwrap().path());
+        let state = |status: fs::Metadata| (status.len(), status.modified().unwrap());
+        paths
+            .map(|path| (path.clone(), state(path.metadata().unwrap())))
+            .collect()
+    };
+    let marker = files()
+        .into_keys()
+        .find(|path| path.to_string_lossy().contains("/format-"))
+        .unwrap();
+    fs::rename(marker, disk.join("format-slots-4")).unwrap();
+
+    let before = files();
+    site.node("s0").fails_with("has the format \"slots-4\"");
+    site.node("s0")
+        .fails_with("export its volumes with that release");
+    assert_eq!(files(), before);
 }

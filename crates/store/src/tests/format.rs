@@ -144,6 +144,6 @@ fn the_bytes_belong_to_the_formats_version() {
     let sums = [&slots[..], &frame, &header.encode(&encoded)].map(checksum);
     assert_eq!(
         (FORMAT, sums),
-        ("slots-4", [147_218_446, 3_834_624_168, 2_926_884_711])
+        ("slots-5", [147_218_446, 3_834_624_168, 2_926_884_711])
     );
 }

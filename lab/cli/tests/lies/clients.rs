@@ -23,7 +23,7 @@ fn misbehaviour(mode: Mode) -> Option<Misbehaviour> {
         Mode::Deposed => Some(Misbehaviour::Fenced),
         // The first two look like a crash, and the others like a busy client until they have gone
         // on for long.
-        Mode::PartialCommit | Mode::FalseQuick | Mode::Flood | Mode::NeverRead => None,
+        Mode::PartialCommit | Mode::NeverCommit | Mode::Flood | Mode::NeverRead => None,
     }
 }
 
@@ -66,10 +66,16 @@ fn play_alone_and_in_league(lab: &Lab, mode: Mode) {
         // These go through, so the readers had a liar's write to agree on.
         if matches!(
             mode,
-            Mode::MixedBlocks | Mode::JunkHashes | Mode::FalseQuick | Mode::LargestStamp
+            Mode::MixedBlocks | Mode::JunkHashes | Mode::LargestStamp
         ) {
             assert!(
                 printed.contains("its write took effect"),
+                "{mode} {league:?}:\n{printed}"
+            );
+        }
+        if mode == Mode::NeverCommit {
+            assert!(
+                !printed.contains("its write took effect"),
                 "{mode} {league:?}:\n{printed}"
             );
         }

@@ -13,12 +13,6 @@ const COMMITTED: [&str; 2] = ["server-1", "server-5"];
 
 fn play(is_collected_meanwhile: bool) {
     let lab = Lab::up("4+2", "");
-    // A quick write would be acknowledged, and so would not be a dead one.
-    lab.cluster
-        .admin()
-        .unwrap()
-        .set_quick_writes(stonework_dev::VOLUME, false)
-        .unwrap();
     let set_modes = |mode| {
         PREPARED
             .iter()

@@ -1,11 +1,11 @@
 //! One file for each kind of lying client.
 
-mod false_quick;
 mod flood;
 mod hoard;
 mod junk_hashes;
 mod largest_stamp;
 mod mixed_blocks;
+mod never_commit;
 mod never_read;
 mod partial_commit;
 mod tags;
@@ -23,7 +23,7 @@ pub(super) fn tell(mode: Mode, client: &mut LyingClient) -> Result<()> {
         Mode::WrongFingerprints => wrong_fingerprints::tell(client),
         Mode::JunkHashes => junk_hashes::tell(client),
         Mode::PartialCommit => partial_commit::tell(client),
-        Mode::FalseQuick => false_quick::tell(client),
+        Mode::NeverCommit => never_commit::tell(client),
         Mode::ForgedTags => tags::forge(client),
         Mode::ReplayedTags => tags::replay(client),
         Mode::LargestStamp => largest_stamp::tell(client),
