@@ -4,6 +4,7 @@
 Each line of the files `cases/*.txt` is the command of one schedule, which exits with 0 if the promise holds, and with 1
 if it is broken. A line of the form `COMMAND => TEXT` belongs to a known issue of the README. It is expected to fail, and
 passes only if the command exits with 1 and has printed TEXT. So it fails both on another failure and once the bug is fixed.
+A schedule that needs what the machine does not allow, such as FUSE, prints why and exits with 77. It is shown as NOT RUN.
 
 stonework and stonework-lab must be on the PATH. Each schedule gets a temporary directory, and 200 ports from $PORT up.
 Where the kernel allows it, each also gets a loopback device of its own, so that it can run beside other tests.
@@ -31,6 +32,8 @@ FIRST_PORT, PORTS_PER_JOB = 22000, 200
 # A schedule has limits of its own. This one only keeps a broken script from holding up the rest for ever.
 PATIENCE_SECONDS = 900
 
+CANNOT_RUN = 77
+
 SIOCSIFFLAGS, IFF_UP = 0x8914, 1
 
 
@@ -48,7 +51,7 @@ def run_inside(command):
 
 
 def play(line, prefix, ports):
-    """Returns whether the case has passed."""
+    """Returns whether the case has passed, or None if this machine cannot play it."""
     command, _, expected = (part.strip() for part in line.partition("=>"))
     words = shlex.split(command)
     interpreter = [sys.executable, "-B"] if words[0].endswith(".py") else ["bash"]
@@ -70,6 +73,10 @@ def play(line, prefix, ports):
         log.seek(0)
         output = log.read().decode(errors="replace")
     ports.put(port)
+
+    if code == CANNOT_RUN:
+        print(f"{command} ... NOT RUN: {output.strip()}", flush=True)
+        return None
 
     has_passed = (code == 1 and expected in output) if expected else code == 0
     word = "FAILED" if not has_passed else "fails as expected" if expected else "ok"
@@ -95,8 +102,8 @@ def main():
     with ThreadPoolExecutor(arguments.jobs) as pool:
         results = list(pool.map(lambda line: play(line, prefix, ports), cases))
 
-    print(f"reproducers: {results.count(True)} passed, {results.count(False)} failed")
-    sys.exit(int(not all(results)))
+    print(f"reproducers: {results.count(True)} passed, {results.count(False)} failed, {results.count(None)} not run")
+    sys.exit(int(False in results))
 
 
 if __name__ == "__main__":

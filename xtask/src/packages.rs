@@ -7,11 +7,13 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 
-/// A program, and its package.
+/// A program or the whole path of another file, and its package.
 type Program = (&'static str, &'static str);
 
 /// None of these packages starts a service. The tests' guest fetches its own kernel and BusyBox.
 const FOR_TESTS: &[Program] = &[
+    ("/usr/include/fuse3/fuse_lowlevel.h", "libfuse3-dev"),
+    ("c++", "g++"),
     ("chromedriver", "chromium-driver"),
     ("chromium", "chromium"),
     ("curl", "curl"),
@@ -23,6 +25,7 @@ const FOR_TESTS: &[Program] = &[
     ("nbdcopy", "libnbd-bin"),
     ("nbdkit", "nbdkit"),
     ("openssl", "openssl"),
+    ("pkg-config", "pkg-config"),
     ("python3", "python3"),
     ("qemu-img", "qemu-utils"),
     ("qemu-system-x86_64", "qemu-system-x86"),
