@@ -1,11 +1,15 @@
 //! Tests of the public interface, on real files.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use stonework_protocol::Run;
 use stonework_protocol::storage::Storage;
 
 use super::model::{Model, extent, has_piece, piece, revealed};
+use crate::io::{Durability, Files, LocalFiles};
 use crate::{OpenError, Options, Store};
 
 fn keeps_the_contract(options: &Options) {
@@ -120,4 +124,31 @@ fn a_store_may_change_threads_only_until_it_is_polled() {
 
     assert!(poll_on_a_new_thread().is_ok());
     assert!(poll_on_a_new_thread().is_err());
+}
+
+/// A transfer in flight keeps its file open, even after its process has been killed.
+#[test]
+fn a_store_opens_only_when_the_writes_of_its_predecessor_have_ended() {
+    for name in ["journal", "cells-9"] {
+        let directory = tempfile::tempdir().unwrap();
+        let open = || Store::open(directory.path(), &Options::default()).unwrap();
+        drop(open());
+        let in_flight = LocalFiles(directory.path().into())
+            .open(name, Durability::OnSync)
+            .unwrap();
+
+        let has_ended = AtomicBool::new(false);
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                std::thread::sleep(Duration::from_secs(1));
+                has_ended.store(true, Ordering::SeqCst);
+                drop(in_flight);
+            });
+            let _store = open();
+            assert!(
+                has_ended.load(Ordering::SeqCst),
+                "a write to {name} may yet land"
+            );
+        });
+    }
 }
