@@ -134,6 +134,8 @@ pub(crate) struct Output {
     /// Headers and other small things gather here.
     pub tail: BytesMut,
     has_grown: bool,
+    /// How much of the next reply has been queued ahead of the rest.
+    pub ahead_bytes: usize,
 }
 
 impl Output {
@@ -175,7 +177,10 @@ impl Output {
         }
 
         if self.has_grown {
-            *self = Self::default();
+            *self = Self {
+                ahead_bytes: self.ahead_bytes,
+                ..Self::default()
+            };
         }
         Ok(())
     }

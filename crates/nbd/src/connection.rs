@@ -173,6 +173,16 @@ impl Connection {
         }
     }
 
+    /// Queues one more byte of the next reply, whichever that will be, so that the driver can see
+    /// whether the client still takes data. Call it only while a reply is owed. Returns false if all
+    /// the bytes that replies have in common have been sent, which are six or seven.
+    pub fn send_byte_ahead(&mut self) -> bool {
+        match &self.phase {
+            Phase::Transmission(transmission) => transmission.send_byte_ahead(&mut self.output),
+            Phase::Negotiation(_) => false,
+        }
+    }
+
     /// The bytes that wait to be sent.
     pub fn output_bytes(&self) -> usize {
         self.output.len()

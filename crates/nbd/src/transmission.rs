@@ -16,6 +16,19 @@ const REQUEST_BYTES: usize = 28;
 /// A client that wants more asks again from where the reply ends.
 const MAX_EXTENTS: usize = 1 << 16;
 
+/// How every simple reply begins: its magic, and the high bytes of its error, which are zero.
+const SIMPLE_START: [u8; 7] = {
+    let [a, b, c, d] = SIMPLE_REPLY_MAGIC.to_be_bytes();
+    [a, b, c, d, 0, 0, 0]
+};
+
+/// How every chunk begins: its magic, and its flags, since no reply has a second chunk.
+const CHUNK_START: [u8; 6] = {
+    let [a, b, c, d] = STRUCTURED_REPLY_MAGIC.to_be_bytes();
+    let [e, f] = REPLY_FLAG_DONE.to_be_bytes();
+    [a, b, c, d, e, f]
+};
+
 pub(crate) struct Transmission {
     export: Export,
     structured: bool,
@@ -142,7 +155,7 @@ impl Transmission {
             } else {
                 Failure::Invalid
             };
-            Err((failure, "a request carries at max_extents 32 MiB"))
+            Err((failure, "a request carries at most 32 MiB"))
         } else if offset
             .checked_add(length)
             .is_none_or(|end| end > self.export.size_bytes)
@@ -169,7 +182,24 @@ impl Transmission {
         if returns_data(&ticket) {
             return self.reply_failure(ticket, Failure::Io, "the device returned no data", output);
         }
+        if self.structured && output.ahead_bytes > 0 {
+            return chunk_header(output, &ticket, REPLY_TYPE_NONE, 0);
+        }
         simple_header(output, &ticket, 0);
+    }
+
+    pub fn send_byte_ahead(&self, output: &mut Output) -> bool {
+        let start: &[u8] = if self.structured {
+            &CHUNK_START
+        } else {
+            &SIMPLE_START
+        };
+        let Some(&byte) = start.get(output.ahead_bytes) else {
+            return false;
+        };
+        output.tail.put_u8(byte);
+        output.ahead_bytes += 1;
+        true
     }
 
     pub fn reply_read(
@@ -262,7 +292,7 @@ impl Transmission {
         output: &mut Output,
     ) {
         if !self.structured {
-            return simple_header(output, &ticket, failure as u32);
+            return simple_header(output, &ticket, failure as u8);
         }
         chunk_header(output, &ticket, REPLY_TYPE_ERROR, 6 + reason.len());
         output.tail.put_u32(failure as u32);
@@ -288,24 +318,24 @@ fn returns_data(ticket: &Ticket) -> bool {
     matches!(ticket.kind, CMD_READ | CMD_BLOCK_STATUS)
 }
 
-/// Makes room for many headers at once, since each large payload splits the tail off.
-fn reserve_header(output: &mut Output) {
+/// Queues what has not been sent ahead of a header's `start`.
+fn begin_header(output: &mut Output, start: &[u8]) {
+    // Room is made for many headers at once, since each large payload splits the tail off.
     if output.tail.capacity() - output.tail.len() < 32 {
         output.tail.reserve(4096);
     }
+    let ahead_bytes = std::mem::take(&mut output.ahead_bytes);
+    output.tail.put_slice(&start[ahead_bytes..]);
 }
 
-fn simple_header(output: &mut Output, ticket: &Ticket, error: u32) {
-    reserve_header(output);
-    output.tail.put_u32(SIMPLE_REPLY_MAGIC);
-    output.tail.put_u32(error);
+fn simple_header(output: &mut Output, ticket: &Ticket, error: u8) {
+    begin_header(output, &SIMPLE_START);
+    output.tail.put_u8(error);
     output.tail.put_u64(ticket.cookie);
 }
 
 fn chunk_header(output: &mut Output, ticket: &Ticket, kind: u16, length: usize) {
-    reserve_header(output);
-    output.tail.put_u32(STRUCTURED_REPLY_MAGIC);
-    output.tail.put_u16(REPLY_FLAG_DONE);
+    begin_header(output, &CHUNK_START);
     output.tail.put_u16(kind);
     output.tail.put_u64(ticket.cookie);
     output.tail.put_u32(length as u32);

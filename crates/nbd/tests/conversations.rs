@@ -397,3 +397,43 @@ fn damaged_conversations_never_panic_or_pass_on_a_bad_request() {
         }
     }
 }
+
+#[test]
+fn bytes_that_are_sent_ahead_are_the_start_of_whichever_reply_comes_next() {
+    let replies: [fn(&mut Connection, Ticket, Ticket); 3] = [
+        |server, read, _| server.reply_read(read, [Bytes::from_static(&[7; 512])]),
+        |server, _, trim| server.reply_failure(trim, Failure::NoSpace),
+        |server, _, trim| server.reply_done(trim),
+    ];
+    for (structured, common_bytes) in [(false, 7), (true, 6)] {
+        let stream = |reply: usize, ahead_bytes| {
+            let mut client = Client::opened(Export::new(SIZE_BYTES), structured);
+            let read = client.request(CMD_READ, 0, 0, 512);
+            let trim = client.request(CMD_TRIM, 0, 4096, 4096);
+            let sent = (0..ahead_bytes).filter(|_| client.server.send_byte_ahead());
+            assert_eq!(sent.count(), ahead_bytes.min(common_bytes));
+            let ahead = client.output();
+            replies[reply](&mut client.server, read, trim);
+            [ahead, client.output()].concat()
+        };
+
+        // Once a chunk has begun, a request without data gets an empty chunk, and not a simple reply.
+        let empty_chunk = [
+            &STRUCTURED_REPLY_MAGIC.to_be_bytes()[..],
+            &REPLY_FLAG_DONE.to_be_bytes(),
+            &REPLY_TYPE_NONE.to_be_bytes(),
+            &(!4096_u64).to_be_bytes(),
+            &[0; 4],
+        ];
+        let done = if structured {
+            empty_chunk.concat()
+        } else {
+            stream(2, 0)
+        };
+        for ahead_bytes in 1..10 {
+            assert_eq!(stream(0, ahead_bytes), stream(0, 0));
+            assert_eq!(stream(1, ahead_bytes), stream(1, 0));
+            assert_eq!(stream(2, ahead_bytes), done);
+        }
+    }
+}

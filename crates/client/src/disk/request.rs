@@ -30,6 +30,17 @@ pub enum Request {
 }
 
 impl Request {
+    /// The bytes of the volume that the request concerns.
+    pub fn bytes(&self) -> Range<u64> {
+        let (offset, length) = match *self {
+            Self::Write { offset, ref data } => (offset, data.len() as u64),
+            Self::Read { offset, length }
+            | Self::Trim { offset, length }
+            | Self::Status { offset, length } => (offset, length),
+        };
+        offset..offset.saturating_add(length)
+    }
+
     /// How much data the request carries or asks for.
     pub fn data_bytes(&self) -> u64 {
         match self {

@@ -115,6 +115,9 @@ fn the_writes_of_a_closed_connection_land_before_those_of_the_next() {
         old.write_all(&[request(wire::CMD_WRITE, offset, 1 << 17), vec![2; 1 << 17]].concat())
             .unwrap();
     }
+    eventually("the gateway has taken all the writes", || {
+        crate::seeing::gateway_metric(&cluster, "gateway_requests_in_progress") == 128.0
+    });
     drop(old);
     std::thread::sleep(Duration::from_millis(500));
 
