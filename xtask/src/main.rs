@@ -168,6 +168,7 @@ fn test_python() -> Result<()> {
         "model/run.py search --seeds 200",
         "model/run.py search --seeds 200 --attack",
         "lab/audit/smoke.py",
+        "lab/promises/strict.py --short",
         "lab/reproducers/run.py",
     ] {
         run(Command::new("python3")
