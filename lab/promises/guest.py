@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A recording NBD client that opens real attachments, on their Unix sockets. THIS OVERWRITES THE VOLUMES.
+"""A recording NBD client that opens real attachments, on their Unix sockets or over TCP. THIS OVERWRITES THE VOLUMES.
 
 Unlike lab/audit/record.py it also sends trims, block status and batches of neighbouring writes, hangs up with writes in
 flight, and notes which connection carried each call. As a program it is a load: guest.py SETTINGS-AS-JSON.
@@ -52,7 +52,10 @@ class Link:
         self, address = cls(), urlparse(uri)
         self.opened, self.cookies, self.waiting = time.monotonic(), itertools.count(), {}
         try:
-            self.reader, self.writer = await asyncio.open_unix_connection(parse_qs(address.query)["socket"][0])
+            if address.port:
+                self.reader, self.writer = await asyncio.open_connection(address.hostname, address.port)
+            else:
+                self.reader, self.writer = await asyncio.open_unix_connection(parse_qs(address.query)["socket"][0])
         except OSError as error:
             raise Lost from error
 

@@ -61,8 +61,8 @@ class Rig(storms.RelayedCluster):
             time.sleep(0.3)
         return holds
 
-    def rounds(self):
-        return storms.rounds(self)
+    def rounds(self, share=1):
+        return storms.rounds(self, share)
 
     # The cluster
 
@@ -99,6 +99,12 @@ class Rig(storms.RelayedCluster):
         self.signal(signal.SIGSTOP, *names)
         self.kill(*names)
 
+    def pause(self, *names):
+        self.signal(signal.SIGSTOP, *names)
+
+    def resume(self, *names):
+        self.signal(signal.SIGCONT, *names)
+
     def status(self):
         return json.loads(self.attempt("status", "--json").stdout or '{"health": null, "reasons": [], "notes": []}')
 
@@ -116,20 +122,26 @@ class Rig(storms.RelayedCluster):
 
     # Volumes
 
-    def create(self, volume, unit=4096, block=4096, access="exclusive", size=8 * MIB, code=None, fill=0.75):
+    def create(self, volume, unit=4096, block=4096, access="exclusive", size=8 * MIB, code=None, fill=0.75, writers=None):
         flags = "--size", size, "--code", code or self.code, "--block-size", block
         self.do("volume", "create", volume, *flags)
-        self.volumes[volume] = unit, block, access, size
-        record.mark(self.history, "volume", volume, unit, block, access)
-        writers = [self.give(volume, gateway, access) for gateway in self.gateways[: 2 if access == "shared" else 1]]
+        self.declare(volume, unit, block, access, size)
+        writers = [self.give(volume, gateway, access) for gateway in writers or self.gateways[: 1 + (access == "shared")]]
         if self.hung(self.pieces(writers[:1], WRITE, 0, fill)):
             raise Broken(f"{volume} cannot be filled")
+
+    def declare(self, volume, unit=4096, block=4096, access="exclusive", size=8 * MIB):
+        """Has the judge check a volume that is still empty, or notes the new size of one that it checks already."""
+        if volume not in self.volumes:
+            record.mark(self.history, "volume", volume, unit, block, access)
+        self.volumes[volume] = unit, block, access, size
 
     def give(self, volume, gateway, role, *flags):
         how = ["--standby"] if role == "standby" else ["--mode", role]
         uri = self.do("volume", "attach", volume, "--node", gateway, *how, *flags)
-        self.attached.append(Attachment(volume, f"{gateway}#{next(self.numbers)}", uri, self.volumes[volume][0], role))
-        return self.attached[-1]
+        attachment = Attachment(volume, f"{gateway}#{next(self.numbers)}", uri, self.volumes[volume][0], role)
+        self.attached.append(attachment)
+        return attachment
 
     def retire(self, attachment):
         record.mark(self.history, "ending", attachment.who)

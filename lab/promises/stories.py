@@ -162,6 +162,48 @@ def turns(c):
     return "P11 P28 P45"
 
 
+def turns_staged(c):
+    """Two disks are lost in turn, with `ok` between them, while one server alone has committed a dead write.
+
+    One server misses some acknowledged writes, A. Their successors, B, are prepared at the others and committed at one, which
+    drops A there. The first disk returns to a time before B, and the second is emptied. A or B must still have m pieces.
+    """
+    c.set_up(c.n, gateways=1)
+    c.create("plain")
+    c.faulty |= set(c.servers)
+    for name in c.servers:
+        faults.lie(c, name, "honest")
+
+    def lose_disk(name, how):
+        with c.dead(name):
+            c.soon(lambda: c.status()["health"] != "ok")
+            shutil.rmtree(c.disk(name))
+            if how == "old":
+                (c.directory / name / "old").rename(c.disk(name))
+        is_ok = c.soon(lambda: c.status()["health"] == "ok", REPAIR_SECONDS)
+        return c.verdict("P24", is_ok, f"{name} gets in sync from an {how} disk {c.status()['reasons']}")
+
+    for _ in c.rounds(0.5):
+        slow, committer, first, second, *_ = order = random.sample(c.servers, c.n)
+        writes = c.some_writes(c.attached, 4)
+        with c.lying([slow], "silent"):
+            c.must_end("P7", f"{slow} misses some writes", writes)
+            time.sleep(0.5)
+            c.copy_disks([first])
+            with c.lying(order[2:], "lose-commits"):
+                c.hung(writes, patience=0.5)
+                c.crash("g0")
+                time.sleep(0.5)
+
+        has_healed = lose_disk(first, "old") and lose_disk(second, "empty")
+        c.start("g0")
+        claim = f"only {committer} had committed a dead write, and {first} and {second} lost their disks in turn"
+        if c.must_end("P1 P28", claim) or not has_healed:
+            break
+        c.heal()
+    return "P11 P45"
+
+
 def other_gateway(c, volume):
     return "g1" if gateway_of(c.holder(volume)) == "g0" else "g0"
 

@@ -24,6 +24,8 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 AUDIT_DIRECTORY = Path(__file__).resolve().parent.parent / "audit"
 sys.path.append(str(AUDIT_DIRECTORY))
+import client_stories
+import manager_stories
 import stories
 from rig import Rig
 
@@ -36,11 +38,14 @@ PARTS = {
     "sharers": ["sharers-4+2"],
     "two-f": ["two_f-4+2", "two_f-8+4"],
     "blackout": ["blackout-4+2", "blackout-8+4"],
-    "stays": ["stays-4+2", "stays-8+4", "stays_staged-4+2", "turns-4+2"],
+    "stays": ["stays-4+2", "stays-8+4", "stays_staged-4+2", "turns-4+2", "turns_staged-4+2"],
     "behind": ["behind_cached-4+2", "behind_lived_in-4+2", "behind_light-4+2"],
     "full": ["full_even-4+2", "full_uneven-4+2", "full_scattered-4+2", "full_and_dead-4+2"],
     "moves": ["moves-4+2", "two_sources-4+2", "two_sources_rebuilding-4+2"],
-    "restore": ["revoked_after_restore-4+2"],
+    "restore": ["restores-4+2", "revoked_after_restore-4+2", "interrupted_recovery-4+2", "forgotten_sharer-4+2"],
+    "messages": ["late_opens-4+2", "lost_opens-4+2", "late_commands-4+2"],
+    "reconnects": ["reconnects-4+2", "reconnects_over_tcp-4+2", "detaches-4+2"],
+    "hoarders": ["hoarders-4+2"],
     "guests": ["guests-4+2", "codes-4+2", "sparse-4+2"],
     "accused": ["accused-4+2"],
     "control": ["control-4+2"],
@@ -87,7 +92,7 @@ def play(story, code, directory, port, minutes, seed):
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
     c, also, problems = Rig(directory, int(port), code, 60 * float(minutes)), "", []
     try:
-        also = getattr(stories, story)(c) or ""
+        also = {**vars(stories), **vars(manager_stories), **vars(client_stories)}[story](c) or ""
     except (Exception, SystemExit, KeyboardInterrupt):
         problems.append(traceback.format_exc())
     try:

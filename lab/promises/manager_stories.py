@@ -1,0 +1,317 @@
+"""Stories in which requests to the manager are late or lose their responses, and in which it returns on old state."""
+
+import asyncio
+import itertools
+import random
+import shutil
+import socket
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+from guest import WRITE, Link
+from rig import MIB, PATIENCE_SECONDS
+
+# A caller gives a request up after 15 s.
+LATENESS_SECONDS = 20
+
+
+class FaultyPath:
+    """A relay between one caller and the manager, which changes no byte and spoils one chosen message.
+
+    The links are encrypted, so a message is chosen by its number, and a story gives each of its paths another number.
+    A `late` message waits for `release`, even if its sender has hung up. A `lost` one arrives, and the path then breaks for 3 s.
+    """
+
+    def __init__(self, c, config):
+        split = lambda address: (address.split(":")[0], int(address.split(":")[1]))
+        address, self.manager = c.address(), split(c.addresses["manager"])
+        self.fate, self.countdown, self.released = None, iter([]), threading.Event()
+        self.has_struck, self.broken_until = False, 0
+        c.edit(config, f'"{c.addresses["manager"]}"', f'"{address}"')
+        threading.Thread(target=self.accept, args=[socket.create_server(split(address))], daemon=True).start()
+
+    def spoil(self, number, fate):
+        self.released.clear()
+        self.fate, self.countdown, self.has_struck = fate, itertools.count(number - 1, -1), False
+
+    def release(self):
+        self.countdown = iter([])
+        self.released.set()
+
+    def accept(self, listener):
+        while True:
+            threading.Thread(target=self.requests, args=[listener.accept()[0]], daemon=True).start()
+
+    def requests(self, caller):
+        is_lost = threading.Event()
+        with suppress(OSError), caller, socket.create_connection(self.manager) as manager:
+            threading.Thread(target=self.responses, args=[manager, caller, is_lost], daemon=True).start()
+            while not is_lost.is_set() and (data := caller.recv(1 << 16)) and time.monotonic() > self.broken_until:
+                if next(self.countdown, None) == 0:
+                    self.has_struck = True
+                    if self.fate == "late":
+                        self.released.wait()
+                    else:
+                        is_lost.set()
+                        self.broken_until = time.monotonic() + 3
+                manager.sendall(data)
+                # The manager is to see the request before it sees the end of the link.
+                time.sleep(0.5 * (self.has_struck and (is_lost.is_set() or self.fate == "late")))
+            caller.shutdown(socket.SHUT_RDWR)
+            manager.shutdown(socket.SHUT_RDWR)
+
+    def responses(self, manager, caller, is_lost):
+        with suppress(OSError):
+            while data := manager.recv(1 << 16):
+                if not is_lost.is_set():
+                    caller.sendall(data)
+            caller.shutdown(socket.SHUT_WR)
+
+
+def spoiled_opens(c, fate):
+    """Ten gateways open their volumes, after a restart and after a fence. The n-th has its n-th message spoiled."""
+    c.set_up(c.n, gateways=10)
+    holders = c.gateways
+    with c.dead("manager", *holders):
+        c.edit(c.config("manager"), "^", "holder_grace_seconds = 5\n")
+        paths = [FaultyPath(c, c.config(name)) for name in holders]
+    for name in holders:
+        c.create(f"of-{name}", size=MIB, writers=[name])
+    load = c.load(depth=2, pause=0.1, most=16)
+
+    def open_again(let_go, cause):
+        for number, path in enumerate(paths, 1):
+            path.spoil(number, fate)
+        let_go()
+        time.sleep(LATENESS_SECONDS if fate == "late" else 5)
+        for path in paths:
+            path.release()
+        time.sleep(3)
+        struck = sum(path.has_struck for path in paths)
+        return c.must_end("P22", f"after {cause}, {struck} gateways each had one request to the manager {fate}")
+
+    c.kill(*holders)
+    if not open_again(lambda: c.start(*holders), "a restart"):
+        # The steward fences a silent holder only if it has left writes unfinished.
+        with c.paused(*c.servers[: c.f + 1]):
+            c.hung(c.some_writes(c.attached, 2), patience=1)
+            c.pause(*holders)
+        fences = lambda: (c.directory / "manager.log").read_text().count("the steward fences")
+        c.soon(lambda: fences() >= len(holders), 60)
+        if not open_again(lambda: c.resume(*holders), f"a pause in which the steward fenced {fences()} of them"):
+            c.verdict("P22", c.unload(load), "the load's calls end")
+    return "P45"
+
+
+def late_opens(c):
+    return spoiled_opens(c, "late")
+
+
+def lost_opens(c):
+    return spoiled_opens(c, "lost")
+
+
+def late_commands(c):
+    """An admin's command is held up. The admin repeats it, and goes on to use the volume. Only then does it arrive."""
+    c.set_up(c.n)
+    commands = {"delete": ["--force"], "detach": [], "attach": ["--node", "g1", "--force"]}
+    cases = [(f"{verb}{number}", verb, number) for verb in commands for number in (2, 3, 4)]
+    create = lambda volume: c.do("volume", "create", volume, "--size", MIB, "--code", c.code)
+
+    paths = []
+    for volume, _, number in cases:
+        create(volume)
+        c.do("volume", "attach", volume, "--node", "g0")
+        shutil.copy(c.directory / c.admin, c.directory / f"manager/{volume}.toml")
+        paths.append(FaultyPath(c, f"manager/{volume}.toml"))
+        paths[-1].spoil(number, "late")
+
+    def command_twice(case):
+        volume, verb, _ = case
+        for admin in f"manager/{volume}.toml", None:
+            c.attempt("volume", verb, volume, *commands[verb], admin=admin)
+
+    with ThreadPoolExecutor(len(cases)) as pool:
+        list(pool.map(command_twice, cases))
+    for volume, verb, _ in cases:
+        if verb == "delete":
+            create(volume)
+        c.declare(volume, size=MIB)
+        c.give(volume, "g0", "exclusive", "--force")
+    c.must_end("P7", "the volumes are written", c.pieces(c.attached, WRITE))
+
+    load = c.load(depth=2, pause=0.05, most=16)
+    for path in paths:
+        path.release()
+    time.sleep(5)
+    holders = {each["name"]: [it["node"] for it in each["attachments"]] for each in c.ask("volume", "list")}
+    undone = [volume for volume, *_ in cases if holders.get(volume) != ["g0"]]
+    struck = sum(path.has_struck for path in paths)
+    c.verdict("P54", not undone, f"{struck} commands arrive late, and delete or take away {undone or 'no volume'}")
+    c.must_end("P1 P22", "every block is still there")
+    c.verdict("P22", c.unload(load), "the load's calls end")
+
+
+def copy_state(c, name):
+    c.stop("manager")
+    shutil.rmtree(c.directory / name, ignore_errors=True)
+    shutil.copytree(c.disk("manager"), c.directory / name)
+    c.start("manager")
+    c.heal()
+
+
+def back_up(c):
+    (c.directory / "backup").unlink(missing_ok=True)
+    c.do("manager", "backup", "backup", "--config", c.config("manager"))
+
+
+def restore(c):
+    c.do("manager", "restore", "backup", "--config", c.config("manager"))
+
+
+def lose_state(c, instead=None):
+    c.kill("manager")
+    shutil.rmtree(c.disk("manager"))
+    if instead:
+        (c.directory / instead).rename(c.disk("manager"))
+
+
+def is_recovering(c):
+    return "recover" in " ".join(c.status()["reasons"])
+
+
+def resume(c, promise, claim):
+    c.verdict(promise, c.soon(lambda: is_recovering(c)), f"{claim}: the manager says that it recovers")
+    # MANAGER.md has the admin wait until the hosts have called.
+    time.sleep(5)
+    if is_recovering(c):
+        c.do("manager", "resume", "--wait", PATIENCE_SECONDS)
+    c.heal()
+
+
+def size_of(attachment):
+    async def ask():
+        link = await Link.open(attachment.uri)
+        link.close()
+        return link.size
+
+    return asyncio.run(ask())
+
+
+def restores(c):
+    """Under load, volumes are made, grown, moved and handed over. The manager then returns on a state from before that."""
+    c.set_up(c.n + 1)
+    c.create("plain")
+    c.create("shared", access="shared")
+    loads = {each: c.load([each], depth=2, pause=0.05) for each in c.attached}
+    facts = lambda: {each["id"]: each["size_bytes"] for each in c.ask("volume", "list")}
+
+    def hand_over():
+        former = loads.pop(c.holder("plain"))
+        c.hand_over("plain")
+        loads[c.holder("plain")] = c.load([c.holder("plain")], depth=2, pause=0.05)
+        c.must_end("P7", "the new holder writes", c.some_writes([c.holder("plain")]))
+        c.unload(former)
+
+    ways = itertools.cycle(itertools.product(["as all servers restart", "alone"], ["an old copy", "a back-up"]))
+    for number, (company, state) in zip(c.rounds(), ways):
+        copy_state(c, "copy") if state == "an old copy" else back_up(c)
+        before = facts()
+        c.create(f"later{number}", size=MIB, writers=[random.choice(c.gateways)])
+        c.verdict("P55", len(facts()) == len(before) + 1 and max(facts()) > max(before), "a new volume gets a new id")
+        c.do("volume", "resize", f"later{number}", "--size", 2 * MIB)
+        c.declare(f"later{number}", size=2 * MIB)
+        c.verdict("P51", c.soon(lambda: size_of(c.attached[-1]) == 2 * MIB), "a new connection sees the new size")
+        c.must_end("P51", "a grown volume is written", c.pieces(c.attached[-1:], WRITE))
+        c.do("server", "drain", drained := random.choice(c.servers), "--no-wait")
+        hand_over()
+
+        before, restarted = facts(), c.servers * (company != "alone")
+        lose_state(c, "copy" if state == "an old copy" else None)
+        c.crash(*restarted)
+        if state == "a back-up":
+            restore(c)
+        c.start("manager", *restarted)
+        promise, claim = "P56" if state == "an old copy" else "P55", f"the manager returns on {state}, {company}"
+        resume(c, promise, claim)
+        c.verdict(promise, facts() == before, f"{claim}: the ids and sizes were {before}, and are {facts()}")
+        if c.must_end(promise, claim):
+            break
+        c.attempt("server", "drain", drained, "--cancel")
+        hand_over()
+
+    lose_state(c)
+    c.start("manager")
+    resume(c, "P56", "the manager has nothing but its key")
+    if not c.must_end("P56", "the manager had nothing but its key"):
+        c.verdict("P22", c.unload(*loads.values()), "the load's calls end")
+    return "P39 P40 P55"
+
+
+def interrupted_recovery(c):
+    """A restored manager is stopped before `resume`, since the first is back. When that is lost, it is started again."""
+    c.set_up(2 * c.n)
+    c.create("plain", size=64 * MIB, fill=0)
+    c.create("other", size=MIB)
+    back_up(c)
+
+    c.kill("manager")
+    c.disk("manager").rename(c.directory / "first")
+    restore(c)
+    c.start("manager")
+    c.soon(lambda: c.status().get("servers", {}).get("up") == len(c.servers))
+    time.sleep(5)
+    c.stop("manager")
+    c.disk("manager").rename(c.directory / "second")
+    (c.directory / "first").rename(c.disk("manager"))
+    c.start("manager")
+    c.heal()
+
+    # One piece in each extent.
+    pieces = lambda *command: c.pieces([c.holder("plain")], *command)[::16]
+    c.must_end("P7", "the volume is written", pieces(WRITE))
+    for name in c.servers[: c.n]:
+        c.do("server", "drain", name)
+    c.heal()
+    c.do("volume", "resize", "other", "--size", 2 * MIB)
+
+    # A new address makes a manager sign the records of that server's groups again.
+    with c.dead("s0"):
+        c.config("s0").write_text(c.config("s0").read_text().replace(c.addresses["s0"], c.address()))
+    time.sleep(1)
+    lose_state(c, "second")
+    c.start("manager")
+    c.soon(lambda: c.status().get("servers", {}).get("up") == len(c.servers))
+    c.do("manager", "resume", "--wait", PATIENCE_SECONDS)
+    time.sleep(5)
+    c.hand_over("plain")
+    c.must_end("P55", "the second manager has resumed, long after its recovery began", pieces())
+    return "P55"
+
+
+def forgotten_sharer(c):
+    """An old copy does not know of a sharer, which stays away from it. All servers have restarted. The volume is detached."""
+    c.is_relayed = True
+    c.set_up(c.n)
+    c.do("volume", "create", "shared", "--size", MIB, "--code", c.code)
+    c.declare("shared", access="shared", size=MIB)
+    copy_state(c, "copy")
+    sharer = c.give("shared", "g0", "shared")
+    c.must_end("P7", "the sharer writes", c.pieces([sharer], WRITE))
+    c.must_end("P7", "and reads")
+
+    with c.cut(["g0"], ["manager"]):
+        lose_state(c, "copy")
+        c.crash(*c.servers)
+        c.start("manager", *c.servers)
+        if c.soon(lambda: is_recovering(c), 10):
+            c.do("manager", "resume", "--wait", PATIENCE_SECONDS)
+        c.retire(sharer)
+        c.do("volume", "detach", "shared")
+        c.heal()
+        writes = set(c.some_writes([sharer], 8))
+        taken = len(writes) - len(c.hung(writes, patience=10))
+        c.verdict("P56 P39", not taken, f"after `volume detach`, {taken} of the sharer's {len(writes)} writes succeed")
+        c.must_end("P56", "another host reads the volume", c.pieces([c.give("shared", "g1", "read-only")]))
