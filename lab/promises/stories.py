@@ -360,7 +360,7 @@ def sharers(c):
     (c.directory / "keys").mkdir()
     for name in c.servers:
         shutil.copy(c.directory / name / "servers" / f"{name}.key", c.directory / "keys")
-    modes = "partial-commit junk-hashes mixed-blocks wrong-fingerprints forged-tags".split()
+    modes = "partial-commit junk-hashes mixed-blocks wrong-fingerprints never-commit forged-tags".split()
     for mode, in_league in ("largest-stamp", False), *itertools.product(modes, [False, True]):
         beside_a_lying_sharer(c, mode, in_league)
     return "P42"

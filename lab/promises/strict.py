@@ -3,7 +3,7 @@
 
 stonework, stonework-lab and curl must be on the PATH. It exits with 1 if a promise is broken, and
 with 2 if a run could not be finished or the control has failed. A run that finds something keeps its record and logs.
-All of it takes about 25 minutes, and no run more than --minutes plus 15.
+All of it takes about half an hour, and no run more than --minutes plus 15.
 """
 
 import argparse
@@ -47,9 +47,14 @@ PARTS = {
     "reconnects": ["reconnects-4+2", "reconnects_over_tcp-4+2", "detaches-4+2"],
     "hoarders": ["hoarders-4+2"],
     "guests": ["guests-4+2", "codes-4+2", "sparse-4+2"],
+    "power": ["power_cuts-4+2", "power_cuts-8+4"],
     "accused": ["accused-4+2"],
     "control": ["control-4+2"],
 }
+
+POWER_CUTS_PER_MINUTE = 5
+# The exit status of lab/audit/power/cuts.py on a machine without FUSE.
+CANNOT_RUN = 77
 
 # `cargo xtask test` plays one round of each of these. It asserts nothing on speed, so it has more patience.
 SHORT_RUNS = "control-4+2", "blackout-4+2", "stays_staged-4+2"
@@ -108,12 +113,15 @@ def play(story, code, directory, port, minutes, seed):
 
 def run(arguments, ports, part, name):
     """Returns the run's name, its verdicts, and why it could not be finished."""
-    is_audit = name.startswith("audit-")
+    is_audit, is_power = name.startswith("audit-"), part == "power"
     # A socket's URI has a plus as %2B, which the lab's load generator does not decode.
     directory, port, began = arguments.directory / name.replace("+", "_"), ports.get(), time.monotonic()
     command = [__file__, "--play", *name.split("-"), directory, port, arguments.minutes, arguments.seed]
     if is_audit:
         command = [AUDIT_DIRECTORY / "run.py", part, directory, "--port", port, "--seed", arguments.seed]
+    elif is_power:
+        command = [AUDIT_DIRECTORY / "power/cuts.py", "--code", name.split("-")[1], "--port", port, "--seed", arguments.seed]
+        command += ["--cuts", 1 + int(POWER_CUTS_PER_MINUTE * arguments.minutes)]
     with open(f"{directory}.log", "w") as log:
         process = subprocess.Popen([sys.executable, "-B", *map(str, command)], stdout=log, stderr=log)
         try:
@@ -125,6 +133,10 @@ def run(arguments, ports, part, name):
 
     if is_audit:
         verdicts, problems = [[promise, not process.returncode, f"see {name}.log"] for promise in AUDIT[part].split()], []
+    elif is_power and process.returncode == CANNOT_RUN:
+        verdicts, problems = [], ["this machine cannot play power cuts"]
+    elif is_power:
+        verdicts, problems = [["P23", not process.returncode, f"see {name}.log"]], []
     elif Path(f"{directory}.json").exists():
         verdicts, problems = json.loads(Path(f"{directory}.json").read_text())
     else:
