@@ -209,9 +209,7 @@ def lie(c, name, mode):
 
 def charges(c):
     """Charges of dishonesty, as pairs of suspect and kind."""
-    return {
-        (s["name"], s["kind"]) for s in c.ask("status")["suspects"] if s["kind"] not in ("silent", "slow", "fenced")
-    }
+    return {(s["name"], s["kind"]) for s in c.ask("status")["suspects"] if s["weight"] != "slow"}
 
 
 def lying_servers(c):

@@ -191,7 +191,11 @@ impl Confidence {
     /// How much an accusation of this kind shows.
     pub fn of(misbehaviour: Misbehaviour) -> Self {
         match misbehaviour {
-            Misbehaviour::Silent | Misbehaviour::Slow => Self::Slow,
+            // Delay and silence can cause each of these, and are no evidence of a lie.
+            Misbehaviour::Silent
+            | Misbehaviour::Slow
+            | Misbehaviour::Outvoted
+            | Misbehaviour::Flooding => Self::Slow,
             _ if misbehaviour.is_certain() => Self::Certain,
             _ => Self::Likely,
         }

@@ -43,11 +43,11 @@ pub enum Misbehaviour {
     /// Certain: a signature or a secret failed its check.
     #[error("showed a forged record, secret or proof")]
     Forgery,
-    /// Uncertain: the server may have been cut off, and missed the writes.
-    #[error("keeps reporting versions older than those of the other members")]
+    /// Uncertain: the server's disk may have lost the version, with no lie.
+    #[error("reported an older version than one that it had acknowledged")]
     Forgot,
-    /// Uncertain: the server may be so slow that whole writes overtake the request.
-    #[error("keeps reporting versions that no other member holds")]
+    /// Uncertain: the version's holders may have lost their disks one after another.
+    #[error("reported a committed version of which the other members have no trace")]
     Invented,
     /// Uncertain: the writer that carried the tags may have spoiled them.
     #[error("gave tags that other members reject")]
@@ -73,13 +73,16 @@ pub enum Misbehaviour {
     /// Uncertain: the client may have crashed many times over.
     #[error("fills its quota with writes that it never commits")]
     OverQuota,
-    /// Uncertain: the client may have been paused. The network layer finds this, and not the
-    /// protocol.
+    /// Uncertain: the client may have been paused or cut off. The network layer finds this, and not
+    /// the protocol.
     #[error("sent requests without reading the answers")]
     Flooding,
     /// Uncertain: the server may be overloaded, or the network to it may be.
     #[error("keeps answering long after the other members")]
     Slow,
+    /// Uncertain: the server may have missed writes, or whole writes may overtake the request.
+    #[error("keeps reporting other versions than the other members")]
+    Outvoted,
 }
 
 impl Misbehaviour {
@@ -112,6 +115,7 @@ impl Misbehaviour {
             Self::OverQuota => "over_quota",
             Self::Flooding => "flooding",
             Self::Slow => "slow",
+            Self::Outvoted => "outvoted",
         }
     }
 }

@@ -11,12 +11,13 @@
 use std::collections::BTreeMap;
 
 use stonework_map::{BlockId, Position, ServerId};
+use stonework_mutant::mutant;
 
 use super::context::MemberContext;
 use super::membership::Membership;
 use crate::commit_phase::CommitPhase;
 use crate::storage::Storage;
-use crate::wire::{Refusal, ResponseBody};
+use crate::wire::{Refusal, RequestBody, ResponseBody};
 use crate::{Misbehaviour, Positions, Revealed, RunVersion, Suspect};
 
 /// The most repairs at a time on the word of one peer, so that a liar cannot crowd out the others.
@@ -31,6 +32,8 @@ struct CommitRepair {
     phase: CommitPhase,
     /// The server that claims to have committed the version.
     proposer: ServerId,
+    /// The members that have said that they hold neither the version nor a higher committed one.
+    deniers: Positions,
     ticks: u32,
 }
 
@@ -49,6 +52,25 @@ impl CommitRepair {
             membership.push_records(context, membership.server(peer), volume.as_ref());
         }
         membership.broadcast(context, members, self.task, &self.phase.vouch());
+    }
+
+    fn is_vouched_for(&self, membership: &Membership) -> bool {
+        self.phase.tagged().len() >= membership.code().one_correct_quorum()
+    }
+
+    /// A member that cannot vouch says nothing, and so does one that is cut off. Only a Fetch makes
+    /// it say that it lacks the version.
+    fn request_denials<S: Storage>(&self, context: &mut MemberContext<S>, membership: &Membership) {
+        let version = &self.phase.version;
+        let wanted = version
+            .versions()
+            .map(|(block, version)| (block.index, version));
+        let fetch = RequestBody::Fetch {
+            extent: version.first.extent,
+            wanted: wanted.collect(),
+        };
+        let members = membership.everyone() - self.phase.tagged();
+        membership.broadcast(context, members, self.task, &fetch);
     }
 
     fn send_commits<S: Storage>(
@@ -112,6 +134,7 @@ impl CommitRepairs {
             task: context.new_task(membership.id()),
             phase: CommitPhase::new(membership.code(), version, revealed.secret),
             proposer,
+            deniers: Positions::default(),
             ticks: 0,
         };
         repair.request_vouches(context, membership, membership.everyone());
@@ -140,6 +163,13 @@ impl CommitRepairs {
             ResponseBody::Refused(Refusal::TooFewTags { forged, outdated }) => {
                 _ = repair.phase.handle_refusal(from, forged, outdated)
             }
+            ResponseBody::Fetched { found, .. }
+                if found
+                    .iter()
+                    .all(|found| found.piece_bytes.is_none() && !found.reached) =>
+            {
+                repair.deniers.insert(from);
+            }
             _ => {}
         }
         repair.send_commits(context, membership);
@@ -163,14 +193,20 @@ impl CommitRepairs {
             if repair.ticks >= TIMEOUT_TICKS {
                 if repair.proposer == membership.own_server() {
                     gave_up_own = true;
-                } else if repair.phase.tagged().len() < membership.code().one_correct_quorum() {
-                    // A version that a correct member has committed is held by m correct ones, so
-                    // more than f would have vouched for it.
+                } else if !repair.is_vouched_for(membership)
+                    && (repair.deniers.len() >= membership.code().decision_quorum()
+                        || mutant!(silence_denies))
+                {
+                    // A version that a correct member has committed is held by m+f members, and any
+                    // m members include a correct one of those.
                     context.accuse(Suspect::Server(repair.proposer), Misbehaviour::Invented);
                 }
                 return false;
             }
 
+            if repair.ticks == TIMEOUT_TICKS / 2 && !repair.is_vouched_for(membership) {
+                repair.request_denials(context, membership);
+            }
             if repair.ticks.is_multiple_of(RETRANSMIT_TICKS) {
                 repair.request_vouches(context, membership, repair.phase.lacking());
                 repair.phase.retransmit(membership.everyone());

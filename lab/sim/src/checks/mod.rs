@@ -16,7 +16,7 @@ use std::ops::Range;
 use stonework_client::disk::Error;
 use stonework_lab_history::{Action, Value};
 use stonework_map::{BlockId, Generation, ServerId, VolumeId};
-use stonework_protocol::{Accusation, Suspect, Version};
+use stonework_protocol::{Accusation, Misbehaviour, Suspect, Version};
 
 use crate::marks::Mark;
 use crate::network::Node;
@@ -202,7 +202,12 @@ impl World {
         };
         self.marks.note_if(is_liar, Mark::LiarAccused);
         self.checker.accusations.insert(accusation);
-        if !is_liar && accusation.misbehaviour.is_certain() {
+        // Only a lie or a loss of data explains these two.
+        let is_contradiction = matches!(
+            accusation.misbehaviour,
+            Misbehaviour::Forgot | Misbehaviour::Invented
+        );
+        if !is_liar && (accusation.misbehaviour.is_certain() || is_contradiction) {
             self.fail(Violation::FalseAccusation(reporter, accusation));
         }
     }
