@@ -195,6 +195,45 @@ fn a_database_in_another_format_is_refused_and_left_as_it_is() {
     manager.stop();
 }
 
+/// The row is changed through redb, so that only the manager's own checksum can tell, as in etcd.
+#[test]
+fn a_back_up_does_not_copy_damage() {
+    let directory = tempfile::tempdir().unwrap();
+    let manager = Running::start(directory.path());
+    manager
+        .client(ADMIN)
+        .add_node("g", key(GATEWAY).public(), Role::Gateway)
+        .unwrap();
+    manager.stop();
+    let config = config(directory.path(), "manager.key");
+    let file = directory.path().join("backup");
+    stonework_manager::back_up(&config, &file).unwrap();
+    let good = std::fs::read(&file).unwrap();
+
+    let database = redb::Database::open(directory.path().join("data/manager.redb")).unwrap();
+    let transaction = database.begin_write().unwrap();
+    let table = redb::TableDefinition::<&[u8], &[u8]>::new("rows");
+    let mut rows = transaction.open_table(table).unwrap();
+    let node = &b"n\x01\0\0\0g"[..];
+    let mut value = rows.remove(node).unwrap().unwrap().value().to_vec();
+    value[0] ^= 1;
+    rows.insert(node, value.as_slice()).unwrap();
+    drop(rows);
+    transaction.commit().unwrap();
+    drop(database);
+
+    let refusals = [
+        stonework_manager::back_up(&config, &file)
+            .err()
+            .map(|it| it.to_string()),
+        Service::start(config).err().map(|it| it.to_string()),
+    ];
+    for refusal in refusals {
+        assert!(refusal.unwrap().contains("is damaged\nhint: "));
+    }
+    assert!(std::fs::read(&file).unwrap() == good);
+}
+
 #[test]
 fn unknown_peers_and_garbage_get_nothing_and_harm_nothing() {
     let directory = tempfile::tempdir().unwrap();

@@ -55,6 +55,12 @@ pub enum DatabaseError {
          export its volumes with that release, and import them into a new cluster"
     )]
     Format,
+    /// The rows are not those that were committed.
+    #[error(
+        "the manager's database is damaged\n\
+         hint: move it away and restore a back-up, which loses no data; see docs/MANAGER.md"
+    )]
+    Damaged,
     /// The records bear another manager's signature.
     #[error(
         "the database belongs to the manager with the key {0}\n\
