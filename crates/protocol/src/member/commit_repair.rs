@@ -30,8 +30,9 @@ const TIMEOUT_TICKS: u32 = 24;
 struct CommitRepair {
     task: u64,
     phase: CommitPhase,
-    /// The server that claims to have committed the version.
-    proposer: ServerId,
+    /// The server that claims to have committed the version. There is none for a block that is
+    /// handed over out of turn: a tenant can ask for any number of those, so no cycle waits for them.
+    proposer: Option<ServerId>,
     /// The members that have said that they hold neither the version nor a higher committed one.
     deniers: Positions,
     ticks: u32,
@@ -94,6 +95,10 @@ impl CommitRepairs {
     }
 
     pub fn count_proposed_by(&self, proposer: ServerId) -> usize {
+        self.count(Some(proposer))
+    }
+
+    fn count(&self, proposer: Option<ServerId>) -> usize {
         self.0
             .values()
             .filter(|repair| repair.proposer == proposer)
@@ -111,18 +116,12 @@ impl CommitRepairs {
         revealed: &Revealed,
         proposer: ServerId,
     ) -> bool {
-        let version = RunVersion::single(block, &revealed.version);
         let limit = if proposer == membership.own_server() {
             MAX_OWN
         } else {
             MAX_PER_PEER
         };
-        if self.count_proposed_by(proposer) >= limit
-            || self
-                .0
-                .values()
-                .any(|repair| repair.phase.version == version)
-        {
+        if self.count_proposed_by(proposer) >= limit || self.is_running(block, revealed) {
             return false;
         }
         if !revealed.is_genuine() {
@@ -130,6 +129,40 @@ impl CommitRepairs {
             return false;
         }
 
+        self.start(context, membership, block, revealed, Some(proposer));
+        true
+    }
+
+    /// Begins to repair the member's `own` version of a block, because a request for tags waits for
+    /// its handover.
+    pub fn begin_out_of_turn<S: Storage>(
+        &mut self,
+        context: &mut MemberContext<S>,
+        membership: &Membership,
+        block: BlockId,
+        own: &Revealed,
+    ) {
+        if self.count(None) < MAX_OWN && !self.is_running(block, own) {
+            self.start(context, membership, block, own, None);
+        }
+    }
+
+    fn is_running(&self, block: BlockId, revealed: &Revealed) -> bool {
+        let version = RunVersion::single(block, &revealed.version);
+        self.0
+            .values()
+            .any(|repair| repair.phase.version == version)
+    }
+
+    fn start<S: Storage>(
+        &mut self,
+        context: &mut MemberContext<S>,
+        membership: &Membership,
+        block: BlockId,
+        revealed: &Revealed,
+        proposer: Option<ServerId>,
+    ) {
+        let version = RunVersion::single(block, &revealed.version);
         let repair = CommitRepair {
             task: context.new_task(membership.id()),
             phase: CommitPhase::new(membership.code(), version, revealed.secret),
@@ -139,9 +172,9 @@ impl CommitRepairs {
         };
         repair.request_vouches(context, membership, membership.everyone());
         self.0.insert(repair.task, repair);
-        true
     }
 
+    /// Returns the repair's block, if the response completes it.
     pub fn handle_response<S: Storage>(
         &mut self,
         context: &mut MemberContext<S>,
@@ -149,10 +182,8 @@ impl CommitRepairs {
         from: Position,
         task: u64,
         response: ResponseBody,
-    ) {
-        let Some(repair) = self.0.get_mut(&task) else {
-            return;
-        };
+    ) -> Option<BlockId> {
+        let repair = self.0.get_mut(&task)?;
         match response {
             ResponseBody::Tags {
                 incarnation, macs, ..
@@ -174,9 +205,14 @@ impl CommitRepairs {
         }
         repair.send_commits(context, membership);
 
-        if repair.phase.is_complete() && repair.phase.acknowledged().contains(membership.position) {
-            self.0.remove(&task);
+        let phase = &repair.phase;
+        if phase.is_durable()
+            && phase.is_complete()
+            && phase.acknowledged().contains(membership.position)
+        {
+            return self.0.remove(&task).map(|it| it.phase.version.first);
         }
+        None
     }
 
     /// Retransmits requests, and gives up the repairs that have taken too long. Returns whether it
@@ -191,15 +227,16 @@ impl CommitRepairs {
         self.0.retain(|_, repair| {
             repair.ticks += 1;
             if repair.ticks >= TIMEOUT_TICKS {
-                if repair.proposer == membership.own_server() {
+                if repair.proposer == Some(membership.own_server()) {
                     gave_up_own = true;
-                } else if !repair.is_vouched_for(membership)
+                } else if let Some(proposer) = repair.proposer
+                    && !repair.is_vouched_for(membership)
                     && (repair.deniers.len() >= membership.code().decision_quorum()
                         || mutant!(silence_denies))
                 {
                     // A version that a correct member has committed is held by m+f members, and any
                     // m members include a correct one of those.
-                    context.accuse(Suspect::Server(repair.proposer), Misbehaviour::Invented);
+                    context.accuse(Suspect::Server(proposer), Misbehaviour::Invented);
                 }
                 return false;
             }
