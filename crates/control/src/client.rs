@@ -367,7 +367,7 @@ impl ManagerClient {
         )
     }
 
-    /// Says that a writer has run out of timestamps or of quota in the generation of its grant, and
+    /// Says that a holder has run out of quota in the generation of its grant, and
     /// refreshes.
     pub fn report_exhaustion(&mut self, opened: &OpenAttachment) -> Result<OpenAttachment, Error> {
         let request = NodeRequest::ReportExhaustion {

@@ -297,6 +297,7 @@ mod tests {
             RequestBody::Prepare {
                 version: version(first),
                 pieces: Bytes::new(),
+                endorsements: Vec::new(),
             },
         )
     }

@@ -164,7 +164,9 @@ impl ReceiveWorkers {
 fn check(shapes: &Shapes, frame: Bytes) -> Option<CheckedPieces> {
     let Ok(Request {
         group,
-        body: RequestBody::Prepare { version, pieces },
+        body: RequestBody::Prepare {
+            version, pieces, ..
+        },
         ..
     }) = Request::decode(frame)
     else {

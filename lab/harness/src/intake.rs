@@ -473,6 +473,7 @@ impl<'a> Feeder<'a> {
             RequestBody::Prepare {
                 version: version.clone(),
                 pieces: self.pool[*slot].1.clone(),
+                endorsements: Vec::new(),
             },
         )
     }

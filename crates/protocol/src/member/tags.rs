@@ -44,13 +44,14 @@ impl TagKeys {
             .collect()
     }
 
-    /// Succeeds if m+f distinct members have given valid tags for the version.
+    /// Succeeds if a `quorum` of distinct members have given valid tags for the version.
     pub fn check(
         &self,
         membership: &Membership,
         rejoin: &Rejoin,
         version: &RunVersion,
         tags: &[Tag],
+        quorum: usize,
     ) -> Served {
         let code = membership.code();
         let subject = Subject::new(membership.id(), membership.group.epoch, version);
@@ -67,7 +68,7 @@ impl TagKeys {
                 false => &mut forged,
             };
             givers.insert(tag.from);
-            if valid.len() + usize::from(mutant!(small_hold)) >= code.durability_quorum() {
+            if valid.len() + usize::from(mutant!(small_hold)) >= quorum {
                 return Ok(());
             }
         }

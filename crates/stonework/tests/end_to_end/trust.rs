@@ -138,7 +138,8 @@ impl<'a> Caller<'a> {
                 grant,
                 RequestBody::Prepare {
                     version,
-                    pieces: piece.into()
+                    pieces: piece.into(),
+                    endorsements: Vec::new()
                 }
             ),
             Some(ResponseBody::Tags { .. })

@@ -62,7 +62,7 @@ impl HonestClient {
     }
 
     /// Waits for a grant of the next generation, which it first asks for if it has run out of
-    /// timestamps.
+    /// quota.
     fn renew(&mut self, is_exhausted: bool) -> Result<()> {
         let (started, old) = (Instant::now(), self.credentials.grant.id);
         while self.opened.credentials.grant.id == old {

@@ -248,6 +248,7 @@ impl World {
             0 | 1 if requester != Node::LyingWriter => RequestBody::Prepare {
                 version,
                 pieces: invented.pieces[usize::from(position)].clone().into(),
+                endorsements: Vec::new(),
             },
             0..3 => RequestBody::Vouch { version, secret },
             3 if rng.chance(0.5) => RequestBody::AnnounceIncarnation { notice },

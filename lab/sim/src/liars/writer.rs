@@ -117,7 +117,15 @@ impl World {
             .max()
             .unwrap_or(0);
         let next = newest.saturating_add(1);
+        // The largest step that the members may accept, if they have accepted the earlier ones.
+        let timestamps = self.message_log.versions(block).map(|it| it.rank.timestamp);
+        let step = timestamps
+            .filter(|&timestamp| timestamp < u64::MAX / 4 * 3)
+            .fold(Rank::MAX_FREE_TIMESTAMP, u64::max)
+            + Rank::MAX_TIMESTAMP_STEP;
         let timestamp = rng.pick(&[
+            step,
+            step,
             now_ns,
             next,
             next,
@@ -190,6 +198,7 @@ impl World {
                 let prepare = RequestBody::Prepare {
                     version: version.clone(),
                     pieces,
+                    endorsements: Vec::new(),
                 };
                 self.ask_as_liar(
                     Node::LyingWriter,

@@ -30,6 +30,7 @@ fn play(liar_passes_the_record_on: bool) {
         let prepare = RequestBody::Prepare {
             version: dead.clone(),
             pieces: group.whole_piece(&dead, server),
+            endorsements: Vec::new(),
         };
         group.ask(&group.ephemeral(Access::Shared), server.into(), prepare);
     }

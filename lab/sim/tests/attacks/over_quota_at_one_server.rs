@@ -31,6 +31,7 @@ fn a_successor_without_room_at_one_server_asks_for_the_steward_if_another_is_sil
             let RequestBody::Prepare {
                 mut version,
                 pieces,
+                ..
             } = group.prepare(0)
             else {
                 panic!("it makes a Prepare")
@@ -39,7 +40,11 @@ fn a_successor_without_room_at_one_server_asks_for_the_steward_if_another_is_sil
             group.ask(
                 &group.ephemeral(Access::Exclusive),
                 0,
-                RequestBody::Prepare { version, pieces },
+                RequestBody::Prepare {
+                    version,
+                    pieces,
+                    endorsements: Vec::new(),
+                },
             );
         }
     }

@@ -166,12 +166,18 @@ fn a_hoarder_fills_only_its_own_quota() {
             ..Settings::default()
         },
     );
-    for _ in 0..20 {
-        group.lying_write(group.rank_in(3600), Flaws::default());
-    }
-    assert!((5_000..=10_000).contains(&group.counters(0).pending_bytes));
+    let hoard = |group: &mut Group, seconds| {
+        for _ in 0..20 {
+            group.lying_write(group.rank_in(seconds), Flaws::default());
+        }
+        assert!((5_000..=10_000).contains(&group.counters(0).pending_bytes));
+    };
+    hoard(&mut group, 3600);
     let new = group.write();
     assert_eq!(group.read(), new);
+
+    // That write has outranked the hoard, and so retired it.
+    hoard(&mut group, 7200);
     group.wait(20 * SECOND);
     assert!(group.has_seen(Misbehaviour::OverQuota));
     group.close_by_steward();

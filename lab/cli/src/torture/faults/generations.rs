@@ -1,11 +1,9 @@
 //! Whether the clients of the shared volume may be waiting for the manager.
 //!
-//! Attached volumes work without the manager, with two documented exceptions, both for sharers.
-//! They wait for new grants once the steward has begun a close, which it may do at any moment to
-//! collect garbage. And a write to a block whose timestamps a liar has used up waits for a new
-//! generation.
+//! Attached volumes work without the manager, with one documented exception. Sharers wait for
+//! new grants once the steward has begun a close, which it may do at any moment to collect garbage.
 //!
-//! A stall is excused only on evidence of one of these. A dead manager cannot be asked, so the
+//! A stall is excused only on evidence of that. A dead manager cannot be asked, so the
 //! evidence of a close is the line that the manager logs before it fences anybody.
 
 use anyhow::{Result, ensure};
@@ -18,16 +16,9 @@ use crate::torture::nodes::{MANAGER, Nodes};
 pub(super) struct Generations {
     /// Every sharer is known to have a grant for this generation, or for a later one.
     granted: usize,
-    /// The latest generation in which a lying client may have used up a block's timestamps.
-    exhausted: Option<usize>,
 }
 
 impl Generations {
-    pub(super) fn note_exhaustion(&mut self, nodes: &Nodes) -> Result<()> {
-        self.exhausted = Some(count_closes(nodes)?);
-        Ok(())
-    }
-
     /// Fails unless the log shows a close that has certainly happened, so that a reworded line is
     /// noticed at once.
     pub(super) fn expect_close(&self, nodes: &Nodes) -> Result<()> {
@@ -54,13 +45,7 @@ impl Generations {
     /// Returns why the sharers may need the manager now, if they may.
     pub(super) fn excuse(&self, nodes: &Nodes) -> Result<Option<&'static str>> {
         let current = count_closes(nodes)?;
-        Ok(if current != self.granted {
-            Some("the steward has begun a close")
-        } else if self.exhausted == Some(current) {
-            Some("a block's timestamps are used up")
-        } else {
-            None
-        })
+        Ok((current != self.granted).then_some("the steward has begun a close"))
     }
 }
 

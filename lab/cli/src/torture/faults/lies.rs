@@ -133,10 +133,8 @@ fn attack(nemesis: &mut Nemesis, mode: client::Mode) -> Result<Undo> {
         "correct servers agreed to {}",
         report.breaches.join("; ")
     );
-    match mode {
-        client::Mode::LargestStamp => nemesis.generations.note_exhaustion(&nemesis.nodes)?,
-        client::Mode::Deposed => nemesis.generations.expect_close(&nemesis.nodes)?,
-        _ => {}
+    if mode == client::Mode::Deposed {
+        nemesis.generations.expect_close(&nemesis.nodes)?;
     }
     undo(|_| Ok(()))
 }

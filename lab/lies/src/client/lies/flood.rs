@@ -56,6 +56,7 @@ fn batch(client: &mut LyingClient, to: Position) -> Vec<RequestBody> {
         RequestBody::Prepare {
             version: held.version,
             pieces: held.pieces[usize::from(to)].clone(),
+            endorsements: Vec::new(),
         },
         RequestBody::Fetch {
             extent: run.extent(),

@@ -28,7 +28,7 @@ pub(super) fn tell(client: &mut LyingClient) -> Result<()> {
         let draft = client.draft_run(run.first, sealed.digests.clone(), pieces.clone());
         client.prepare(&draft, &client.everyone())?;
         if client.is_fenced {
-            client.reopen(false, started + client.plan.duration);
+            client.reopen(started + client.plan.duration);
             continue;
         }
 
@@ -43,6 +43,7 @@ pub(super) fn tell(client: &mut LyingClient) -> Result<()> {
                     RequestBody::Prepare {
                         version: version.clone(),
                         pieces: pieces.clone(),
+                        endorsements: Vec::new(),
                     },
                 );
             }

@@ -8,6 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 
 use super::LyingClient;
+use crate::client::honest_client::HonestClient;
+
+const BYSTANDER: &str = "liar-bystander";
 
 /// How long it waits for the close. A close that takes longer goes on without it.
 const MAX_WAIT_FOR_CLOSE: Duration = Duration::from_secs(30);
@@ -21,6 +24,10 @@ pub(super) fn tell(client: &mut LyingClient) -> Result<()> {
     let too_few = client.league_and(client.code().faults());
     client.prepare(&undecodable, &too_few)?;
 
-    client.reopen(true, Instant::now() + MAX_WAIT_FOR_CLOSE);
+    // A sharer cannot ask for a close, but the detaching of another one brings that about.
+    let (target, volume) = (client.target, &client.plan.volume);
+    HonestClient::join(target, BYSTANDER, volume)?;
+    target.admin()?.detach(volume, Some(BYSTANDER))?;
+    client.reopen(Instant::now() + MAX_WAIT_FOR_CLOSE);
     Ok(())
 }
