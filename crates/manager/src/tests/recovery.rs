@@ -504,3 +504,28 @@ fn no_order_of_showing_records_gives_a_server_an_older_key_back() {
                 .is_err()
     );
 }
+
+#[test]
+fn a_recovering_manager_that_was_left_running_beside_the_real_one_hears_every_server_again() {
+    let mut world = World::with_volume(6);
+    let copy = world.copy_rows();
+    world.create("w", "4+2", GIB).unwrap();
+    world.run(3 * SECOND);
+    let first = world.swap_manager(None);
+    world.restart_manager_on(copy);
+    world.run(3 * SECOND);
+    assert!(is_recovering(&world) && world.manager.registry().unheard.is_empty());
+
+    let second = world.swap_manager(Some(first));
+    world.run(3 * SECOND);
+    grow(&mut world);
+    world.create("newest", "4+2", GIB).unwrap();
+    world.run(3 * SECOND);
+
+    world.swap_manager(Some(second));
+    world
+        .admin(AdminRequest::Resume { force: false })
+        .unwrap_err();
+    resume(&mut world, false).unwrap();
+    assert_eq!(world.volume().size_bytes, 8 * GIB);
+}
