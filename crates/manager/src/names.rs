@@ -34,6 +34,15 @@ pub(crate) fn check(kind: &str, name: &str) -> Result<(), Refusal> {
     )))
 }
 
+/// Also refuses a name that a recovery may need for another volume.
+pub(crate) fn check_volume(name: &str) -> Result<(), Refusal> {
+    if name.starts_with(UNNAMED) {
+        let message = format!("names that begin with {UNNAMED} are kept for what a recovery finds");
+        return Err(Refusal::new(RefusalKind::Invalid, message).hint("choose another name"));
+    }
+    check("volume", name)
+}
+
 /// A name that a caller sent, made safe to repeat.
 pub(crate) fn quoted(name: &str) -> String {
     format!(

@@ -28,7 +28,7 @@ pub(crate) fn create(
         block_bytes,
         code,
     } = spec;
-    names::check("volume", &name)?;
+    names::check_volume(&name)?;
     if !block_bytes.is_power_of_two() || !(4096..=65536).contains(&block_bytes) {
         let message = format!("a block size of {block_bytes} bytes is not offered");
         return Err(Refusal::new(RefusalKind::Invalid, message).hint("use 4K, 8K, 16K, 32K or 64K"));

@@ -529,3 +529,14 @@ fn a_recovering_manager_that_was_left_running_beside_the_real_one_hears_every_se
     resume(&mut world, false).unwrap();
     assert_eq!(world.volume().size_bytes, 8 * GIB);
 }
+
+#[test]
+fn no_volume_takes_a_name_that_a_recovery_needs() {
+    let mut world = World::with_volume(6);
+    let refusal = world.create("recovered-volume-9", "4+2", GIB).unwrap_err();
+    assert_eq!(refusal.kind, RefusalKind::Invalid);
+
+    forget(&mut world, |world| world.create("w", "4+2", GIB).unwrap());
+    forget(&mut world, |world| world.create("w", "4+2", GIB).unwrap());
+    assert_eq!(world.manager.registry().volume_names().len(), 3);
+}
