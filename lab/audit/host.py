@@ -90,6 +90,7 @@ class Host:
         directory = self.data / cluster
         if not directory.exists():
             (directory / "data").mkdir(parents=True)
+            write_durably(directory / "data" / "new-cluster", b"")
             for file in "manager.key", "manager.toml":
                 write_durably(directory / file, (self.kit.directory / cluster / file).read_bytes())
         self.start(f"{cluster}-manager", "stonework", "manager", "--config", directory / "manager.toml")

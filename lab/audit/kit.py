@@ -65,6 +65,7 @@ def init(kit, cluster, kind):
         [*command.split(), "--web", f"127.0.0.1:{web}", "--dir", directory, "--data-dir", directory / "data"],
         check=True,
     )
+    (directory / "data" / "new-cluster").unlink()
     (directory / "data").rmdir()
     manager, admin = directory / "manager.toml", kit.admin(cluster)
     settings = manager.read_text().replace(str(directory / "data"), "data")

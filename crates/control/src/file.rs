@@ -37,7 +37,7 @@ fn draft(path: &Path, contents: &[u8], mode: u32) -> io::Result<NamedTempFile> {
     Ok(draft)
 }
 
-fn directory_of(path: &Path) -> &Path {
+pub(crate) fn directory_of(path: &Path) -> &Path {
     path.parent()
         .filter(|parent| !parent.as_os_str().is_empty())
         .unwrap_or(Path::new("."))

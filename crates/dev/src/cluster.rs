@@ -275,6 +275,9 @@ impl Cluster {
         for folder in ["config", "data", "keys", "logs", "run"] {
             fs::create_dir_all(self.directory.join(folder))?;
         }
+        if !self.file("keys", "manager", "key").exists() {
+            stonework_control::NewClusterMark::of(&self.directory.join("data/manager")).set()?;
+        }
         let manager = self.manager_address()?;
         let admin_key = self.key_of("admin")?;
         if !self.admin_config().exists() {

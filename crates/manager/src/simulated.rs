@@ -128,7 +128,11 @@ fn start(
     now: Instant,
 ) -> Manager {
     let rows: Vec<_> = rows.clone().into_iter().collect();
-    let state = State::load(&rows, key.public()).expect("the rows are this manager's own");
+    let state = if rows.is_empty() {
+        State::of_new_cluster(key.public())
+    } else {
+        State::load(&rows, key.public()).expect("the rows are this manager's own")
+    };
     let settings = Settings {
         grace: given.grace,
         stall: given.grace,

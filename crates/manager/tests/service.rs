@@ -27,6 +27,11 @@ fn key(number: u8) -> NodeKey {
 
 fn config(directory: &Path, key_file: &str) -> Config {
     let key_file = directory.join(key_file);
+    if !key_file.exists() {
+        stonework_control::NewClusterMark::of(&directory.join("data"))
+            .set()
+            .unwrap();
+    }
     load_or_create_key(&key_file).unwrap();
     Config::new(
         key_file,

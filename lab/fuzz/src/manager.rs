@@ -41,6 +41,9 @@ static CLUSTER: LazyLock<Cluster> = LazyLock::new(|| {
         directory.path().join("data"),
         vec![admin_key.public()],
     );
+    stonework_control::NewClusterMark::of(&config.data_dir)
+        .set()
+        .unwrap();
     let service = Service::start(config).unwrap();
     let address = ManagerAddress {
         addresses: vec![service.address().to_string()],

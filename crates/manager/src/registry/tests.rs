@@ -14,7 +14,8 @@ fn load(rows: &[crate::database::Row]) -> Registry {
 
 /// Seven servers, of which the first six hold the volume `v`, and the node `a`.
 pub(crate) fn with_volume() -> (Registry, GroupId, VolumeId) {
-    let mut registry = load(&[]);
+    let manager = NodeKey::from_seed([7; 32]);
+    let mut registry = Registry::new(State::of_new_cluster(manager.public()), manager, &[]);
     for number in 1..=7 {
         let id = registry.add_server(format!("s{number}"), key(number), format!("rack-{number}"));
         registry.set_address_and_disk(id, &format!("host-{number}:1"), DiskId(number.into()));

@@ -153,3 +153,17 @@ fn a_forged_revocation_shuts_nobody_out() {
     );
     assert!(!is_recovering(&world) && !is_refused(&world, "admin"));
 }
+
+#[test]
+fn a_manager_without_a_database_obeys_no_admin_until_a_server_has_shown_its_records() {
+    let mut world = World::with_volume(6);
+    pause_servers(&mut world, true);
+    world.restart_manager_on(Default::default());
+    resume(&mut world, false).unwrap_err();
+    resume(&mut world, true).unwrap_err();
+    world.admin(AdminRequest::StartScrub).unwrap_err();
+
+    pause_servers(&mut world, false);
+    resume(&mut world, false).unwrap();
+    assert_eq!(world.status().volumes, 1);
+}

@@ -1,10 +1,12 @@
 //! Sets up the manager of a new cluster, and the cluster's first admin.
 
+use std::fs::DirEntry;
+use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use stonework_control::ManagerAddress;
+use stonework_control::{ManagerAddress, NewClusterMark};
 use stonework_map::PublicKey;
 use toml::{Table, toml};
 
@@ -64,16 +66,23 @@ impl Init {
             "{} belongs to a cluster that exists already\nhint: move it and its key away, or choose another --dir",
             admin.config.display()
         );
+        let is_mark = |entry: io::Result<DirEntry>| {
+            entry.is_ok_and(|entry| entry.file_name() == NewClusterMark::NAME)
+        };
         ensure!(
             manager.key.exists()
                 || data_dir
                     .read_dir()
-                    .map_or(true, |mut entries| entries.next().is_none()),
+                    .map_or(true, |mut entries| entries.all(is_mark)),
             "{} is not empty, and there is no key at {}\nhint: restore that manager's key, or choose another --data-dir",
             data_dir.display(),
             manager.key.display()
         );
 
+        // A key that exists may have signed for a cluster already.
+        if !manager.key.exists() && !manager.config.exists() {
+            NewClusterMark::of(&manager.make_data_directory(&data_dir)?).set()?;
+        }
         let address = ManagerAddress {
             addresses: vec![address],
             key: manager.key()?.public(),
