@@ -8,6 +8,6 @@ out of reach of every command, and the count of healthy volumes overflows, which
 **Fix.** Neither `volume create` nor a host's proof may give a volume a name that begins with `recovered-`. The metrics subtract with saturation.
 
 **Tests.** `control_plane.py twin-names`, and `no_volume_takes_a_name_that_a_recovery_needs`. The script goes on with another name if `volume create` refuses that one. A host that makes the name
-up is the subject of S3.
+up is the subject of [0133](0133-proofs-of-attachments.md).
 
 **Cost.** A prefix of names is reserved.

@@ -397,19 +397,12 @@ impl ManagerClient {
     /// [`RefusalKind::NotAttached`] means that it has been revoked.
     pub fn prove_attachment(
         &mut self,
-        OpenAttachment {
-            attachment,
-            name,
-            credentials,
-            ..
-        }: &OpenAttachment,
+        OpenAttachment { credentials, .. }: &OpenAttachment,
         role: Role,
     ) -> Result<(), Error> {
         let volume = credentials.volume.signed().clone();
         let grant = credentials.grant.signed().clone();
         let proof = AttachmentProof {
-            attachment: *attachment,
-            name: name.clone(),
             role,
             volume,
             grant,

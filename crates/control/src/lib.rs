@@ -7,7 +7,6 @@
 
 mod address;
 mod attachment;
-mod attachment_id;
 mod capability;
 mod client;
 mod config;
@@ -30,7 +29,6 @@ mod view;
 
 pub use address::{ManagerAddress, has_port};
 pub use attachment::{Attachment, Attachments, OpenAttachment, Serving, SignedOpenAttachment};
-pub use attachment_id::AttachmentId;
 pub use capability::Capability;
 pub use client::{Error, ManagerClient};
 pub use config::{ConfigError, NodeConfig, beside, read_toml};
@@ -47,6 +45,7 @@ pub use size::{BadSize, Size};
 pub use status::{
     Confidence, Health, MoveView, ScrubView, ServerCounts, Space, Status, SuspectView,
 };
+pub use stonework_map::AttachmentId;
 pub use token::{BadToken, Invitation, Joined, Kind, Purpose, Token, TokenSecret};
 pub use traffic::{Histogram, RequestStats, Traffic};
 pub use view::{

@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use stonework_map::{Grant, Group, GroupId, Record, Signed, Volume, VolumeId};
 
-use crate::{AttachmentId, Revocation, Role};
+use crate::{Revocation, Role};
 
 /// The manager's word that its state has reached a revision. It shows changes that leave no other
 /// signed trace.
@@ -127,15 +127,11 @@ pub struct Recovered {
 /// A node's proof that a volume is attached to it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AttachmentProof {
-    /// The attachment that it opened.
-    pub attachment: AttachmentId,
-    /// The volume's name.
-    pub name: String,
     /// What the node is.
     pub role: Role,
     /// The volume's record, as of the grant or later.
     pub volume: Signed<Volume>,
-    /// The node's grant.
+    /// The node's grant, which names the attachment and the volume.
     pub grant: Signed<Grant>,
 }
 

@@ -43,6 +43,11 @@ number! {
     Generation(u32)
 }
 number! {
+    /// Names one `attach` of one volume to one node. Never reused: a change of mode is a new
+    /// attachment, except that a standby becomes the holder.
+    AttachmentId(u64)
+}
+number! {
     /// Names a grant, so that a request need not carry it. Never reused.
     GrantId(u64)
 }

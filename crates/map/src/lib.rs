@@ -16,9 +16,15 @@ mod signed;
 mod volume;
 
 pub use group::{Endpoint, Group, Shard};
-pub use ids::{BlockId, DiskId, Epoch, ExtentId, Generation, GrantId, GroupId, ServerId, VolumeId};
+pub use ids::{
+    AttachmentId, BlockId, DiskId, Epoch, ExtentId, Generation, GrantId, GroupId, ServerId,
+    VolumeId,
+};
 pub use keys::{BadKey, NodeKey, PublicKey};
 pub use memo::remember_curve_operations;
 pub use signed::{BadRecord, Record, Signed, Verified};
 pub use stonework_seal::{Code, Position, VARIANT};
-pub use volume::{Access, Credentials, EXTENT_BYTES, Grant, Limits, MAX_BLOCKS_IN_EXTENT, Volume};
+pub use volume::{
+    Access, Credentials, EXTENT_BYTES, Grant, GrantedAttachment, Limits, MAX_BLOCKS_IN_EXTENT,
+    Volume,
+};

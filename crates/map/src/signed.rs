@@ -119,6 +119,7 @@ mod tests {
             access: Access::Shared,
             generation: Generation(1),
             is_steward: false,
+            attachment: None,
         };
         let mut bytes = borsh::to_vec(&Signed::new(grant, &key)).unwrap();
         let verify = |bytes: &[u8]| {

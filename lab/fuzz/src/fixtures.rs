@@ -76,6 +76,7 @@ pub(crate) static FIXTURES: LazyLock<Fixtures> = LazyLock::new(|| {
                 access,
                 generation,
                 is_steward: false,
+                attachment: None,
             },
             &manager,
         );

@@ -237,6 +237,7 @@ impl Manager {
             access,
             generation,
             is_steward: false,
+            attachment: None,
         });
         Credentials {
             volume: self.volume().clone(),

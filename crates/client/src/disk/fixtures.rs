@@ -56,6 +56,7 @@ pub fn credentials(access: Access) -> Credentials {
         access,
         generation: volume.generation,
         is_steward: false,
+        attachment: None,
     };
     Credentials {
         volume: sign(volume),

@@ -154,5 +154,9 @@ fn grant() -> Grant {
         access: Access::Shared,
         generation: Generation(5),
         is_steward: true,
+        attachment: Some(GrantedAttachment {
+            id: AttachmentId(7),
+            volume_name: "h".into(),
+        }),
     }
 }

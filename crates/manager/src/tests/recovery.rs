@@ -22,15 +22,8 @@ pub fn open(world: &mut World, node: &str) -> Result<SignedOpenAttachment, Refus
 }
 
 fn prove_attachment(world: &mut World, node: &str, opened: &SignedOpenAttachment) -> Response {
-    let SignedOpenAttachment {
-        attachment,
-        volume,
-        grant,
-        ..
-    } = opened.clone();
+    let SignedOpenAttachment { volume, grant, .. } = opened.clone();
     let proof = AttachmentProof {
-        attachment: attachment.id,
-        name: attachment.name,
         role: Role::Gateway,
         volume,
         grant,

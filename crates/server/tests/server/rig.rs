@@ -186,6 +186,7 @@ impl Rig {
             access: Access::Shared,
             generation,
             is_steward: false,
+            attachment: None,
         };
         let volume = Signed::new(volume, &manager_key());
         let grant = Signed::new(grant, &manager_key());

@@ -39,6 +39,7 @@ impl World {
             access,
             generation,
             is_steward: false,
+            attachment: None,
         });
         Credentials {
             volume: self.manager.volumes[0].clone(),
