@@ -19,7 +19,6 @@ mod new_cluster;
 mod overview;
 mod recovery;
 mod refusal;
-mod revocation;
 mod revocation_list;
 mod size;
 mod status;
@@ -39,13 +38,12 @@ pub use new_cluster::NewClusterMark;
 pub use overview::{GatewayLoad, Load, Overview, RequestRate};
 pub use recovery::{AttachmentProof, RecordId, RecordPage, Recovered, RevisionProof, SignedRecord};
 pub use refusal::{Refusal, RefusalKind};
-pub use revocation::Revocation;
 pub use revocation_list::Revocations;
 pub use size::{BadSize, Size};
 pub use status::{
     Confidence, Health, MoveView, ScrubView, ServerCounts, Space, Status, SuspectView,
 };
-pub use stonework_map::AttachmentId;
+pub use stonework_map::{AttachmentId, Revocation};
 pub use token::{BadToken, Invitation, Joined, Kind, Purpose, Token, TokenSecret};
 pub use traffic::{Histogram, RequestStats, Traffic};
 pub use view::{

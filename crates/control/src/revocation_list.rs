@@ -26,6 +26,11 @@ impl Revocations {
         self.0.values().map(Verified::signed)
     }
 
+    /// The same, for the server's own use.
+    pub fn verified(&self) -> impl Iterator<Item = &Verified<Revocation>> {
+        self.0.values()
+    }
+
     /// Adds the newest revocation to a report. In a recovery, the revocations also take the place
     /// of the report's page of records, until all have been shown.
     pub fn show_in(&self, report: &mut HeartbeatReport) {

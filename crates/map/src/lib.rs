@@ -1,4 +1,4 @@
-//! The records that the manager signs: groups, volumes and grants.
+//! The records that the manager signs: groups, volumes, grants and revocations.
 //!
 //! The manager is never on the data path, and clients and servers must go on while it is away. So
 //! all that it decides is put into signed records, which anyone may pass on and anyone can check. A
@@ -12,6 +12,7 @@ mod group;
 mod ids;
 mod keys;
 mod memo;
+mod revocation;
 mod signed;
 mod volume;
 
@@ -22,6 +23,7 @@ pub use ids::{
 };
 pub use keys::{BadKey, NodeKey, PublicKey};
 pub use memo::remember_curve_operations;
+pub use revocation::Revocation;
 pub use signed::{BadRecord, Record, Signed, Verified};
 pub use stonework_seal::{Code, Position, VARIANT};
 pub use volume::{

@@ -170,8 +170,8 @@ pub enum Error {
     Full,
     /// A write may or may not take effect.
     #[error(
-        "the volume was taken over, detached or deleted; it must be attached again before it can \
-         be used here"
+        "the volume was taken over, detached or deleted, or this node's key was revoked; it must \
+         be attached again before it can be used here"
     )]
     Fenced,
     /// A write may or may not take effect.

@@ -167,3 +167,17 @@ fn a_manager_without_a_database_obeys_no_admin_until_a_server_has_shown_its_reco
     resume(&mut world, false).unwrap();
     assert_eq!(world.status().volumes, 1);
 }
+
+#[test]
+fn a_key_that_a_restore_has_forgotten_can_be_revoked() {
+    let mut world = World::with_volume(6);
+    forget(&mut world, |world| add(world, "late", Role::Gateway));
+    revoke(&mut world, &key("late").to_string());
+
+    let revocations = world.manager.registry().revocations_after(0);
+    assert!(is_refused(&world, "late") && revocations[0].claim().key == key("late"));
+    let who = super::world::manager_key().public().to_string();
+    world
+        .admin(AdminRequest::Revoke { who, force: true })
+        .unwrap_err();
+}

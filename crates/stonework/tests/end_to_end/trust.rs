@@ -254,7 +254,7 @@ fn only_a_tenant_with_its_own_grant_touches_a_volume() {
             id: GrantId(999),
             client: key.public(),
             access: Access::Exclusive,
-            ..*mine.grant
+            ..Grant::clone(&mine.grant)
         };
         Some(Signed::new(grant, key))
     };

@@ -170,7 +170,7 @@ impl HonestClient {
                         self.network.links.flush(Instant::now());
                         return Ok((outcome?, is_holding));
                     }
-                    Event::Fenced(_) => self.renew(false)?,
+                    Event::Fenced(_) | Event::KeyRevoked(_) => self.renew(false)?,
                     Event::GenerationExhausted(_) => self.renew(true)?,
                     _ => {}
                 }

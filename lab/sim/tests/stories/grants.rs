@@ -106,3 +106,16 @@ fn a_fenced_holder_is_told_so() {
     assert_eq!(group.write_as(old), Err(Error::Fenced));
     assert_eq!(group.read_as(new), value);
 }
+
+#[test]
+fn a_revoked_key_is_refused_though_its_grant_is_at_the_fence() {
+    let mut group = Group::new("4+2");
+    let (writer, prepare) = (group.ephemeral(Access::Shared), group.prepare(0));
+    group.revoke_ephemeral_key(0);
+
+    for request in [prepare, read(&group)] {
+        let answer = group.ask(&writer, 0, request);
+        assert!(matches!(answer, ResponseBody::Refused(Refusal::Revoked(_))));
+    }
+    assert!(!group.has_seen(Misbehaviour::Unauthorized));
+}

@@ -2,7 +2,8 @@
 //! makes it good again.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stonework_map::{PublicKey, Record, ServerId};
+
+use crate::{PublicKey, Record, ServerId};
 
 /// The manager's word that a key is no good, for ever.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
