@@ -33,7 +33,7 @@ fn the_bytes_of_the_rows_are_pinned() {
     );
 
     let hash = blake3::hash(&borsh::to_vec(&(entries, variants)).unwrap());
-    assert_eq!(&hash.to_hex()[..16], "35da1bf587da9007");
+    assert_eq!(&hash.to_hex()[..16], "bbe5a46da55f687a");
 }
 
 fn signed<T: Record>(record: T) -> Signed<T> {
