@@ -59,7 +59,7 @@ enum Command {
         cancel: bool,
     },
     /// Succeed only if these servers can safely be stopped together now, because all other members
-    /// of their groups are up and in sync
+    /// of their groups are up, are in sync and have room
     CanStop {
         /// The servers, such as those of one machine
         #[arg(required = true)]
