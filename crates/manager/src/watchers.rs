@@ -17,6 +17,8 @@ use crate::long_polls::Link;
 
 /// Long enough for an ephemeral client to find the manager again after a break in the network.
 const EPHEMERAL_GRACE: Duration = Duration::from_secs(15);
+/// Opening a volume takes milliseconds, so one that is not served after this long is stuck.
+const MAX_OPENING_TIME: Duration = Duration::from_secs(10);
 const MAX_URI_BYTES: usize = 512;
 
 #[derive(Default)]
@@ -25,6 +27,8 @@ struct Watcher {
     links: BTreeMap<Link, Instant>,
     /// What the node last said that it serves, and at which URI.
     serving: BTreeMap<AttachmentId, Option<String>>,
+    /// Since when it has been saying of each of its other attachments that it does not serve it.
+    unserved_since: BTreeMap<AttachmentId, Instant>,
     /// The link on which it said so.
     serving_link: Link,
     /// For an ephemeral client, since when the manager has been listening for it in vain.
@@ -37,12 +41,12 @@ pub(crate) struct Watchers {
 }
 
 impl Watchers {
-    /// The node, which has these attachments, has sent a watch that will be held `until`.
+    /// The node, which has these attachments, has sent a watch that will be held from `now` `until`.
     pub(crate) fn handle_watch(
         &mut self,
         node: &str,
         link: Link,
-        until: Instant,
+        (now, until): (Instant, Instant),
         serving: Vec<Serving>,
         attachments: &BTreeSet<AttachmentId>,
     ) {
@@ -56,6 +60,12 @@ impl Watchers {
         watcher.serving = own
             .map(|serving| (serving.attachment, serving.uri.filter(is_printable)))
             .collect();
+        let unserved = attachments
+            .iter()
+            .filter(|id| !watcher.serving.contains_key(id));
+        watcher.unserved_since = unserved
+            .map(|id| (*id, *watcher.unserved_since.get(id).unwrap_or(&now)))
+            .collect();
         watcher.serving_link = link;
         watcher.links.insert(link, until + MAX_SILENCE);
     }
@@ -66,7 +76,21 @@ impl Watchers {
         };
         if watcher.links.remove(&link).is_some() && watcher.serving_link == link {
             watcher.serving.clear();
+            watcher.unserved_since.clear();
         }
+    }
+
+    /// The attachments that a node which is up has long failed to serve, each with the node and
+    /// the time.
+    pub(crate) fn unserved(
+        &self,
+        now: Instant,
+    ) -> impl Iterator<Item = (&str, AttachmentId, Duration)> {
+        let all = self.by_node.iter().flat_map(move |(node, watcher)| {
+            let unserved = watcher.unserved_since.iter();
+            unserved.map(move |(&id, &since)| (node.as_str(), id, now - since))
+        });
+        all.filter(move |&(node, _, time)| time >= MAX_OPENING_TIME && self.is_up(node, now))
     }
 
     pub(crate) fn is_up(&self, node: &str, now: Instant) -> bool {
@@ -111,6 +135,7 @@ impl Watchers {
     pub(crate) fn forget_attachment(&mut self, node: &str, attachment: AttachmentId) {
         if let Some(watcher) = self.by_node.get_mut(node) {
             watcher.serving.remove(&attachment);
+            watcher.unserved_since.remove(&attachment);
         }
     }
 
@@ -146,7 +171,7 @@ mod tests {
             uri: Some("bad\nuri".into()),
         });
         let mut watchers = Watchers::default();
-        watchers.handle_watch("a", 7, now, serving.into(), &[own].into());
+        watchers.handle_watch("a", 7, (now, now), serving.into(), &[own].into());
 
         assert_eq!(watchers.serving("a", own, now), Some(&None));
         assert_eq!(watchers.serving("a", foreign, now), None);

@@ -1,7 +1,7 @@
 //! What gateways say of their traffic, summed for the whole cluster and kept for a few minutes.
 //!
-//! A gateway may lie, so a report that no host could make true is dropped, and no decision rests on
-//! the rest.
+//! A gateway may lie, so a report that no host could make true is dropped, and the rest is only shown
+//! to the admin.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};

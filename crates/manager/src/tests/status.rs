@@ -1,8 +1,9 @@
 //! When the cluster is `ok`.
 
 use stonework_control::Health::{Degraded, Ok as Fine, Unavailable};
-use stonework_control::Usage;
-use stonework_control::message::{AdminRequest, Reply};
+use stonework_control::message::{AdminRequest, NodeRequest, Reply};
+use stonework_control::{Serving, Traffic, Usage};
+use stonework_map::Access::{Exclusive, ReadOnly};
 
 use super::world::{SECOND, World};
 
@@ -118,4 +119,69 @@ fn a_scrub_reaches_each_server_once_and_the_throttle_outlives_a_restart() {
             |commands| commands.scrub.is_none() && commands.rebuild_bytes_per_second == Some(5)
         )
     );
+}
+
+#[test]
+fn a_volume_is_unavailable_while_a_request_hangs_at_its_gateway() {
+    let mut world = World::with_volume(6);
+    world.attach_and_open("a", Exclusive);
+    for (oldest_request_ms, health) in [(9000, Fine), (10_000, Unavailable), (0, Fine)] {
+        let traffic = Traffic {
+            oldest_request_ms,
+            ..Traffic::default()
+        };
+        world
+            .node("a", NodeRequest::Traffic(traffic.into()))
+            .unwrap();
+        let status = world.status();
+        assert_eq!(status.health, health);
+        if health == Unavailable {
+            assert_eq!(status.volumes_affected, ["v"]);
+            assert!(status.reasons[0].starts_with("a says that a guest's request has waited"));
+        }
+    }
+}
+
+#[test]
+fn a_volume_is_unavailable_while_a_gateway_that_is_up_does_not_serve_it() {
+    let mut world = World::with_volume(6);
+    let attachment = world.attach_and_open("a", Exclusive).attachment.id;
+    let mut status_after = |seconds, serving: &[Serving]| {
+        for _ in 0..seconds {
+            let watch = NodeRequest::Watch {
+                seen: 0,
+                serving: serving.into(),
+                wait_ms: 0,
+            };
+            world.node("a", watch).unwrap();
+            world.run(SECOND);
+        }
+        world.status()
+    };
+    assert_eq!(status_after(5, &[]).health, Fine);
+
+    let status = status_after(10, &[]);
+    assert_eq!(
+        (status.health, status.volumes_unavailable_count),
+        (Unavailable, 1)
+    );
+    assert!(status.reasons[0].starts_with("a is up, but has not served v"));
+
+    let uri = None;
+    assert_eq!(status_after(1, &[Serving { attachment, uri }]).health, Fine);
+}
+
+#[test]
+fn a_volume_is_unavailable_while_a_close_keeps_its_readers_waiting() {
+    let mut world = World::with_volume(6);
+    world.stuck_volumes.insert(world.volume().id);
+    world.attach_and_open("a", Exclusive);
+    world.attach("b", ReadOnly, false).unwrap();
+    world.detach("a");
+    world.run(15 * SECOND);
+    assert_eq!(world.status().health, Unavailable);
+
+    world.stuck_volumes.clear();
+    world.run(SECOND);
+    assert_eq!(world.status().health, Fine);
 }
