@@ -169,9 +169,10 @@ impl Heartbeats {
 
         let now = liveness.now();
         let is_idle = registry.servers[&server].scrubbed.0 == registry.meta.scrub
-            && registry
-                .shards_of(server)
-                .all(|group| liveness[server].has_passed(group, session.sync_check));
+            && registry.shards_of(server).all(|group| {
+                liveness[server].has_passed(group, session.sync_check)
+                    && liveness[server].is_confirmed(group)
+            });
         if !is_idle {
             return now
                 + (now.duration_since(session.active_at) / 4).clamp(MIN_INTERVAL, BUSY_INTERVAL);

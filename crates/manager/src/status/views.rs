@@ -99,7 +99,7 @@ impl Views<'_> {
             in_sync_groups: self
                 .registry
                 .shards_of(id)
-                .filter(|group| heard.is_in_sync(group))
+                .filter(|group| heard.is_confirmed(group))
                 .count() as u32,
             source_groups: named_in - groups,
             blocked: self.planner.blocked_reason(id).cloned(),
