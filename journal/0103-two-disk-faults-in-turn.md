@@ -27,7 +27,7 @@ and rest as routine cycles do. Their resyncs hold up only the confirmation (`Dut
 - The simulator no longer excuses a loss "in quick succession". In every run the next fault may follow as soon as the server says that it is in
   sync, and no sync check is ordered in between. Where a group has a dead or lying member, its waits accept `Unconfirmed`, which demands all that
   `InSync` did. So do the waits for a joining member in the scripted attacks and in `by_hand.rs`, as the manager does.
-- `overfilled_members::`, `unlisted_commit::` and `a_joiner_catches_up_though_the_volumes_budget_is_used_up` expect `Unconfirmed` of a joining
+- `overfilled_members::`, `unlisted_commit::`, `failed_joiner::` and `a_joiner_catches_up_though_the_volumes_budget_is_used_up` expect `Unconfirmed` of a joining
   member beside a full, cut-off or silent peer, for the same reason.
 - `missed_notice::` waited until the server was in sync while a link was down, and then saw its old tags refused. It now demands that the server is
   *not* in sync while the link is down, and that the tags are refused once it is.

@@ -60,10 +60,10 @@ fn story(has_failed_joiner: bool) {
     group.begin_move(3, 7);
     group.wait(2 * SECOND);
 
-    // From here on nothing is lost, and every correct member gets in sync.
+    // From here on nothing is lost, and every correct member gets all that it lacks.
     group.heal();
     group.wait(10 * SECOND);
-    assert!([0, 1, 2, 4, 7].iter().all(|&it| group.is_in_sync(it)));
+    assert!([0, 1, 2, 4, 7].iter().all(|&it| group.lacks_nothing(it)));
 
     group.delay(SECOND / 20, |it| it.kind == Kind::Read && it.server.0 == 4);
     let successor = group.attach(Access::Exclusive);
