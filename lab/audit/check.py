@@ -63,24 +63,24 @@ def is_deposed(call, turns):
     )
 
 
-def is_heirs_read(read, write, turns):
-    """Did a later holder of the exclusive volume make this read, once the unanswered write's sender had lost it?
+def is_heirs_call(call, write, turns):
+    """Did a later holder of the exclusive volume make this call, once the unanswered write's sender had lost it?
 
     A reader or a standby is no heir: a dead write may still surface over what it has read.
     """
-    turn = latest(turns, read.start)
-    if turn[1] == "moving" or turn[1] == "holder" and turn[3] != read.gateway:
+    turn = latest(turns, call.start)
+    if turn[1] == "moving" or turn[1] == "holder" and turn[3] != call.gateway:
         return False
-    if read.gateway != write.gateway:
+    if call.gateway != write.gateway:
         return turn[1] == "holder" and turn[0] > write.start
 
-    has_moved = any(t[1] == "holder" and t[3] != write.gateway and write.start < t[0] < read.start for t in turns)
-    has_reconnected = write.outcome == "lost" and write.end < read.start and latest(turns, write.end)[1] != "moving"
+    has_moved = any(t[1] == "holder" and t[3] != write.gateway and write.start < t[0] < call.start for t in turns)
+    has_reconnected = write.outcome == "lost" and write.end < call.start and latest(turns, write.end)[1] != "moving"
     return has_moved or has_reconnected
 
 
 def check_units(calls, exclusive, turns):
-    units, reads, unanswered = defaultdict(list), defaultdict(list), []
+    units, reads, overwrites, unanswered = defaultdict(list), defaultdict(list), defaultdict(list), []
     for call in calls:
         if call.kind == "write" and is_fenced(call, turns):
             if call.outcome == "ok":
@@ -89,17 +89,16 @@ def check_units(calls, exclusive, turns):
             values = call.value if call.kind == "read" else [call.value] * call.count
             for index, value in enumerate(values, call.first):
                 units[index].append(Access(call.start, call.end, call.kind == "write", value))
-                if call.kind == "read":
-                    reads[index].append(call)
+                (reads if call.kind == "read" else overwrites)[index].append(call)
         elif call.kind == "write":
             unanswered.append(call)
-    for unit_reads in reads.values():
-        unit_reads.sort(key=lambda read: read.end)
+    for unit_calls in *reads.values(), *overwrites.values():
+        unit_calls.sort(key=lambda call: call.end)
     for write in unanswered:
         for index in range(write.first, write.first + write.count):
             # It must not surface once the heir has read the unit.
             later = [read for read in reads[index] if exclusive and read.start > write.start]
-            settling = next((read for read in later if is_heirs_read(read, write, turns)), None)
+            settling = next((read for read in later if is_heirs_call(read, write, turns)), None)
             end = settling.end if settling else math.inf
 
             # The search alone would let it take effect between that read's own moment and its end.
@@ -107,6 +106,13 @@ def check_units(calls, exclusive, turns):
             if write.value and settling and not shows_it(settling):
                 if late := next((read for read in later if read.start > end and shows_it(read)), None):
                     yield "order", f"unit {index}: {write} surfaced in {late}, after the heir's {settling}"
+
+            # Nor may it land on top of a write of the heir's, whether or not the heir has read the unit.
+            newer = (call for call in overwrites[index] if exclusive and call.start > write.start)
+            if overwrite := next((call for call in newer if is_heirs_call(call, write, turns)), None):
+                end = min(end, overwrite.end)
+                if late := write.value and next((it for it in later if it.start > overwrite.end and shows_it(it)), None):
+                    yield "order", f"unit {index}: {write} surfaced in {late}, on top of the heir's {overwrite}"
             units[index].append(Access(write.start, end, True, write.value, certain=False))
     for index, accesses in units.items():
         if culprit := first_unexplained(accesses):
@@ -119,7 +125,10 @@ def check_units(calls, exclusive, turns):
 
 
 def check_blocks(calls, units_per_block):
-    """A read that sees a write in one unit of a block must see nothing older in another that the write covered."""
+    """A read that sees a write in one unit of a block must see nothing older in another that the write covered.
+
+    Two concurrent writes may take either order, but the same one in all the units of a block that both cover.
+    """
     writes = {call.value: call for call in calls if call.kind == "write" and call.value}
     zeroings = defaultdict(list)
     for call in calls:
@@ -138,10 +147,15 @@ def check_blocks(calls, units_per_block):
                     if 0 <= index - new.first < new.count and not zeroed:
                         yield "torn", f"unit {index}: {read} saw old zeros amid {new}"
             for block in blocks.values():
-                for new in {write for _, write in block}:
+                seen = {write for _, write in block}
+                for new in seen:
                     for index, old in block:
                         if old.outcome == "ok" and old.end < new.start and 0 <= index - new.first < new.count:
                             yield "torn", f"unit {index}: {read} saw only a part of {new}"
+
+                hides = {(top, below) for below in seen for index, top in block if 0 <= index - below.first < below.count}
+                if mixed := [(one, other) for one, other in hides if one.value < other.value and (other, one) in hides]:
+                    yield "torn", f"{read} saw a mix of {mixed[0][0]} and {mixed[0][1]}"
 
 
 def check_phase(name, expectation, begin, end, calls, turns, onlookers):

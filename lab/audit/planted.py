@@ -156,6 +156,14 @@ def judge_written_histories():
     assert not found("any", dead, *surfaces("reader"))
     assert found("any", dead, *surfaces("heir")) == {"order"}
     assert found("any", dead, *surfaces("reader"), ("heir", "read", 2, 1, 15, 16, "ok", [0])) == {"order"}
+    overwrite, read = ("heir", "write", 2, 1, 11, 12, "ok", 8), lambda value: ("heir", "read", 2, 1, 13, 14, "ok", [value])
+    assert not found("any", dead, overwrite, read(8))
+    assert found("any", dead, overwrite, read(7)) == {"order"}
+
+    # Concurrent writes of one block may take either order, but not both.
+    rivals = ("heir", "write", 2, 2, 11, 12, "ok", 7), ("heir", "write", 2, 2, 11, 12, "ok", 8)
+    assert not found("any", *rivals, ("heir", "read", 2, 2, 13, 14, "ok", [7, 7]))
+    assert found("any", *rivals, ("heir", "read", 2, 2, 13, 14, "ok", [7, 8])) == {"torn"}
     assert found("handover", ("reader", "read", 2, 1, 11, 12, "error 5", [])) == {"error"}
     print("each rule for phases can fail")
 

@@ -9,7 +9,6 @@ import itertools
 import random
 import shutil
 import sys
-import threading
 import time
 from contextlib import ExitStack, contextmanager
 from signal import SIGCONT, SIGKILL, SIGSTOP
@@ -26,9 +25,6 @@ MOMENTS = "acknowledged", "half prepared", "half committed"
 
 # A false list in a close is never named, so the stories that look for a liar's name leave that lie out.
 LIES = [*faults.SERVER_LIES, "overlist"]
-
-# Faults that no promise of progress covers are undone after so long. What is answered before that is checked too.
-STALL_SECONDS = 6
 
 
 class RelayedCluster(Cluster):
@@ -224,25 +220,25 @@ def fail_amid_writes(c, name, volume, moment, fail, undo):
         burst(c, name, volume, meanwhile=meanwhile)
 
 
-# What happens to servers just as the holder fails, and whether the volume must then work before that is undone.
-HARMS = {
-    "nothing": True,
-    "f killed": True,
-    "f paused": True,
-    "f cut off": True,
-    "f lie": True,
-    "f emptied": True,
-    "f rolled back": True,
-    "f rot": True,
-    "f rolled back later": True,
-    "some restart": True,
-    "all restart": True,
-    "the manager restarts": True,
-    "all restart but f": False,
-    "f lie and all restart": False,
-    "f emptied and all restart": True,
-    "f rolled back and all restart": True,
-}
+# What happens to servers just as the holder fails. The volume must work again before any of it is undone.
+HARMS = [
+    "nothing",
+    "f killed",
+    "f paused",
+    "f cut off",
+    "f lie",
+    "f emptied",
+    "f rolled back",
+    "f rot",
+    "f rolled back later",
+    "some restart",
+    "all restart",
+    "the manager restarts",
+    "all restart but f",
+    "f lie and all restart",
+    "f emptied and all restart",
+    "f rolled back and all restart",
+]
 
 
 def harm_servers(c, harm, victims, undo):
@@ -302,7 +298,7 @@ def succession(c):
     volume = random.choice(c.exclusive)
     fate = random.choices(["killed", "paused", "cut off", "cut from the manager", "running"], [6, 2, 2, 1, 1])[0]
     moment = random.choices(MOMENTS, [3, 1, 1])[0]
-    harm, lie, victims = random.choice(list(HARMS)), random.choice(LIES), random.sample(c.servers, c.f)
+    harm, lie, victims = random.choice(HARMS), random.choice(LIES), random.sample(c.servers, c.f)
     successors = ["force", "standby"] + ["restart"] * (fate == "killed") + ["sharer"] * 2 * (volume == "plain")
     successor = random.choice(successors)
     role, arrival = random.choice(["reader", "standby"]), random.choices(["never", "before", "after"], [4, 1, 1])[0]
@@ -326,10 +322,6 @@ def succession(c):
                 gateway_fault.close()
                 c.kill(old)
 
-            relief = threading.Timer(STALL_SECONDS, server_faults.close)
-            if not HARMS[harm]:
-                relief.start()
-
             if arrival == "before":
                 c.read_through(ONLOOKER, volume)
             elif arrival == "after":
@@ -343,9 +335,6 @@ def succession(c):
                 onlookers.close()
             succeed(c, volume, successor)
 
-            if not HARMS[harm]:
-                relief.cancel()
-                relief.join()
             if harm == "f rolled back later":
                 c.spoil_disks(victims, "old")
 
@@ -361,7 +350,7 @@ def lost_sharer(c):
     gone, survivor = random.sample(WRITERS, 2)
     fate = random.choice(["killed", "paused", "cut off", "running"])
     moment = random.choice(MOMENTS)
-    harm = random.choice([harm for harm, must_work in HARMS.items() if must_work and "later" not in harm])
+    harm = random.choice([harm for harm in HARMS if "later" not in harm])
     lie, victims = random.choice(LIES), random.sample(c.servers, c.f)
 
     with c.phase(f"shared: {gone} {fate}, {moment}; {harm}{f' ({lie})' * (' lie' in harm)} {victims}", "handover", 0):
@@ -438,13 +427,9 @@ def storms(c):
             for _ in range(5):
                 blow(c)
 
-            # A liar's groups must work once the other faults are over, but for a write that a crash has cut short.
-            relief = threading.Timer(STALL_SECONDS, undo.close)
-            relief.start()
+            # A liar's groups must work once the other faults are over.
             c.take_over(random.choice(c.exclusive), random.choice(["force", "standby"]))
             c.record("read-all")
-            relief.cancel()
-            relief.join()
             undo.close()
 
             if drained:
@@ -487,9 +472,13 @@ def full_disks(c):
     with c.phase("overwrites on full disks", "steady", 10):
         c.record("read-all")
 
-    # A full server may never get back all that it has lost. So it stays one of the f, and no other may lose anything.
-    victims = random.sample(c.servers, c.f)
+    # A server that the groups have written past lacks the room for all their data. Any other must get back all that it loses.
+    whole = lambda: {it["name"] for it in c.ask("server", "list") if it["up"] and it["in_sync_groups"] == it["groups"]}
     for _ in rounds(c, 0.5):
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while len(in_sync := sorted(whole())) < c.f and time.monotonic() < deadline:
+            time.sleep(0.3)
+        victims = random.sample(in_sync, c.f)
         volume, moment = random.choice(c.exclusive), random.choice(MOMENTS)
         harm = random.choice(["nothing", "f killed", "some restart", "all restart", "f rot", "f emptied"])
         old = c.holders[volume]
@@ -499,6 +488,10 @@ def full_disks(c):
                 harm_servers(c, harm, victims, undo)
                 succeed(c, volume, "force")
             c.record("read-all")
+
+            if harm in ("f rot", "f emptied"):
+                c.do("scrub")
+                c.expect_soon(lambda: whole() >= set(victims), f"{victims} catch up on full disks", PATIENCE_SECONDS)
 
     with c.phase("a holder leaves large writes on every full disk", "handover", 0), ExitStack() as undo:
         old = c.holders["large"]

@@ -1,12 +1,11 @@
 #!/usr/bin/env python3
 """Checks a record from guest.py, and names the promise that each violation breaks. Usage: judge.py HISTORY
 
-It uses the search of lab/audit/register.py, and is stricter than lab/audit/check.py in three ways:
+It uses the search of lab/audit/register.py, and the check of blocks of lab/audit/check.py. It also demands that:
 
-  - A dead write to an exclusive volume takes effect before its successor's first answer, or never. So it may not land
-    on top of a write of the successor's either.
-  - Two writes that cover the same sectors of a block are never seen mixed, even if they were concurrent.
-  - A fenced attachment answers no read.
+  - a dead write to an exclusive volume takes effect before its successor's first answer, or never. So it may not land
+    on top of a write of the successor's either;
+  - a fenced attachment answers no read.
 
 Marks:  volume NAME UNIT BLOCK ACCESS    before its first call
         ending WHO                       the attachment is about to end, so its calls may fail
@@ -132,19 +131,6 @@ def check_successors(calls, heirs):
 
 
 def check_blocks(calls, units_per_block):
-    writes = {call.value: call for call in calls if call.kind == "write" and call.value}
-    covers = lambda value, index: 0 <= index - writes[value].first < writes[value].count
-    for read in calls:
-        if read.kind == "read" and read.outcome == "ok":
-            blocks = defaultdict(lambda: defaultdict(list))
-            for index, value in enumerate(read.value, read.first):
-                if value in writes:
-                    blocks[index // units_per_block][value].append(index)
-            for seen in blocks.values():
-                hides = lambda one, other: any(covers(other, index) for index in seen[one])
-                if mixed := [(a, b) for a in seen for b in seen if a < b and hides(a, b) and hides(b, a)]:
-                    yield "P3", f"{read} saw a mix of {writes[mixed[0][0]]} and {writes[mixed[0][1]]}"
-
     plain = [check.Call(call.volume, call.who, *call[3:]) for call in calls if call.kind != "status"]
     yield from (("P3", text[:600]) for _, text in check.check_blocks(plain, units_per_block))
 
