@@ -1,9 +1,10 @@
 //! Typed, blocking calls to the manager.
 //!
 //! Of several managers only one leads, and the lead may change during a call. So a call tries each
-//! address in turn, and may send its request more than once. An admin's request therefore carries
-//! an idempotency key. A node's requests need none: the worst that a repeated one does is to open a
-//! volume twice, and so to use up a generation.
+//! address in turn, and may send its request more than once. A copy that its sender has given up on
+//! may also arrive at any later time. So an admin's change, and a node's request to open a volume,
+//! first ask how far the manager has come, and say that. The manager refuses them if what they
+//! concern has changed since.
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -14,7 +15,7 @@ use stonework_protocol::Accusation;
 
 use crate::handshakes::Handshakes;
 use crate::message::{
-    self, AdminRequest, BadMessage, MAX_ACCUSATIONS, NodeRequest, Reply, Request, Response,
+    self, AdminRequest, BadMessage, MAX_ACCUSATIONS, NodeRequest, Reply, Request, Response, Stamp,
 };
 use crate::{
     AttachmentProof, Attachments, Health, HeartbeatReport, Invitation, Joined, ManagerAddress,
@@ -261,7 +262,14 @@ impl ManagerClient {
     }
 
     fn admin(&mut self, request: AdminRequest) -> Result<Reply, Error> {
-        self.call(&Request::Once(rand::random(), request), Duration::ZERO)
+        if !request.is_change() {
+            return self.call(&Request::Admin(request), Duration::ZERO);
+        }
+        let stamp = Stamp {
+            key: rand::random(),
+            seen_changes: reply!(self.admin(AdminRequest::CountChanges), Number)?,
+        };
+        self.call(&Request::Once(stamp, request), Duration::ZERO)
     }
 }
 
@@ -334,13 +342,18 @@ impl ManagerClient {
 
     /// Like [`ManagerClient::open`], but fails with [`RefusalKind::Closing`] instead of waiting.
     pub fn try_open(&mut self, volume: &str) -> Result<OpenAttachment, Error> {
-        Ok(reply!(
-            self.node(NodeRequest::Open {
-                volume: volume.into()
-            }),
-            OpenAttachment
-        )?
-        .verify(&self.manager.key)?)
+        loop {
+            let request = NodeRequest::Open {
+                volume: volume.into(),
+                seen_revision: reply!(self.node(NodeRequest::Revision), Number)?,
+            };
+            match self.node(request) {
+                // This caller still wants the volume. An earlier copy of its own request may have
+                // made the change.
+                Err(error) if error.refusal() == Some(RefusalKind::Overtaken) => {}
+                reply => return Ok(reply!(reply, OpenAttachment)?.verify(&self.manager.key)?),
+            }
+        }
     }
 
     /// Gets the newest records, without taking a generation.

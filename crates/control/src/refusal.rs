@@ -35,6 +35,8 @@ pub enum RefusalKind {
     /// A reader, a standby or a sharer must wait until the volume's generation is closed, and then
     /// ask again.
     Closing,
+    /// What the request concerns has changed since its sender looked, so nothing was done.
+    Overtaken,
 }
 
 /// Why the manager refuses, and what to do about it.

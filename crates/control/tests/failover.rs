@@ -54,7 +54,8 @@ fn client(addresses: Vec<String>) -> ManagerClient {
 fn call(addresses: Vec<String>) -> Result<(), Option<RefusalKind>> {
     client(addresses)
         .with_timeout(TIMEOUT)
-        .set_rebuild_rate(None)
+        .start_scrub()
+        .map(drop)
         .map_err(|error| error.refusal())
 }
 
@@ -65,7 +66,7 @@ fn a_call_outlasts_its_timeout_while_one_takeover_follows_another() {
         if number < 10 {
             refuse(RefusalKind::Standby)
         } else {
-            Ok(Reply::Done)
+            Ok(Reply::Number(1))
         }
     });
     assert_eq!(

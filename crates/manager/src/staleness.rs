@@ -101,7 +101,7 @@ pub(crate) fn check_request(
 ) -> Result<(), Refusal> {
     use AdminRequest::*;
     let name = match request {
-        Request::Node(NodeRequest::Open { volume }) => volume,
+        Request::Node(NodeRequest::Open { volume, .. }) => volume,
         Request::Admin(request) | Request::Once(_, request) => match request {
             ResizeVolume { name, .. } | LimitVolume { name, .. } => name,
             Attach { volume, .. } | AttachStandby { volume, .. } | Detach { volume, .. } => volume,
@@ -152,6 +152,7 @@ fn needs_newest_state(request: &Request) -> bool {
                 | CanStop { .. }
                 | Rename { .. }
                 | StartSyncCheck
+                | CountChanges
                 | Resume { .. }
         ),
         _ => true,

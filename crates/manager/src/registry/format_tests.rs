@@ -33,7 +33,7 @@ fn the_bytes_of_the_rows_are_pinned() {
     );
 
     let hash = blake3::hash(&borsh::to_vec(&(entries, variants)).unwrap());
-    assert_eq!(&hash.to_hex()[..16], "bbe5a46da55f687a");
+    assert_eq!(&hash.to_hex()[..16], "6306d62e95dc1a03");
 }
 
 fn signed<T: Record>(record: T) -> Signed<T> {
@@ -111,7 +111,19 @@ fn attachment_entry() -> AttachmentEntry {
 }
 
 fn idempotency_key() -> IdempotencyKey {
-    IdempotencyKey { request: 1 }
+    IdempotencyKey {
+        request: 1,
+        targets: vec![
+            Target::Volume("b".into()),
+            Target::Attachment {
+                volume: "c".into(),
+                node: "d".into(),
+            },
+            Target::Node("e".into()),
+            Target::RebuildRate,
+            Target::Everything,
+        ],
+    }
 }
 
 fn token_entry() -> TokenEntry {

@@ -11,7 +11,13 @@ use super::world::{GIB, SECOND, World, key};
 
 impl World {
     pub fn open(&mut self, node: &str) -> Result<SignedOpenAttachment, RefusalKind> {
-        self.credentials(node, NodeRequest::Open { volume: "v".into() })
+        self.credentials(
+            node,
+            NodeRequest::Open {
+                volume: "v".into(),
+                seen_revision: u64::MAX,
+            },
+        )
     }
 
     pub fn refresh(
@@ -107,7 +113,10 @@ fn a_key_may_ask_only_what_its_role_allows() {
         address: "host:1".into(),
         ..HeartbeatReport::default()
     }));
-    let open = Request::Node(NodeRequest::Open { volume: "v".into() });
+    let open = Request::Node(NodeRequest::Open {
+        volume: "v".into(),
+        seen_revision: u64::MAX,
+    });
     for (owner, request) in [
         ("s0", heartbeat),
         ("a", open),

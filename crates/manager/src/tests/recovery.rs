@@ -15,7 +15,13 @@ pub fn resume(world: &mut World, force: bool) -> Response {
 }
 
 pub fn open(world: &mut World, node: &str) -> Result<SignedOpenAttachment, RefusalKind> {
-    match world.node(node, NodeRequest::Open { volume: "v".into() }) {
+    match world.node(
+        node,
+        NodeRequest::Open {
+            volume: "v".into(),
+            seen_revision: u64::MAX,
+        },
+    ) {
         Ok(Reply::OpenAttachment(opened)) => Ok(*opened),
         other => Err(other.unwrap_err().kind),
     }

@@ -238,10 +238,13 @@ fn no_two_managers_let_out_different_records_under_one_number() {
                 serving: Vec::new(),
                 wait_ms: 0,
             };
-            for (link, request) in links
-                .iter_mut()
-                .zip([NodeRequest::Open { volume: "v".into() }, watch])
-            {
+            for (link, request) in links.iter_mut().zip([
+                NodeRequest::Open {
+                    volume: "v".into(),
+                    seen_revision: u64::MAX,
+                },
+                watch,
+            ]) {
                 link.send(&message::encode(&Request::Node(request)))
                     .unwrap();
             }
@@ -265,11 +268,21 @@ fn a_request_that_is_sent_again_to_the_next_leader_acts_once() {
     let admin = NodeConfig::load(&cluster.admin_config()).unwrap();
     let delete = || {
         let mut link = dial(&cluster, cluster.manager_that_leads(), &admin);
+        let count = Request::Admin(AdminRequest::CountChanges);
+        link.send(&message::encode(&count)).unwrap();
+        let Some(Reply::Number(seen_changes)) = answer(&mut link) else {
+            panic!("the leader does not count its changes")
+        };
+        // The count is fresh each time, so only the key can keep the second request from acting.
+        let stamp = message::Stamp {
+            key: 7,
+            seen_changes,
+        };
         let request = AdminRequest::DeleteVolume {
             name: "v".into(),
             force: true,
         };
-        link.send(&message::encode(&Request::Once(7, request)))
+        link.send(&message::encode(&Request::Once(stamp, request)))
             .unwrap();
         assert_eq!(answer(&mut link), Some(Reply::Done));
     };

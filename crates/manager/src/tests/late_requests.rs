@@ -1,0 +1,137 @@
+//! Requests that arrive after their senders have given up, and have gone on to others.
+
+use stonework_control::RefusalKind;
+use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request, Stamp};
+use stonework_map::Access::{Exclusive, ReadOnly};
+
+use super::world::{GIB, World};
+
+impl World {
+    /// The request as a command would make it now.
+    fn stamp(&mut self, request: AdminRequest) -> Request {
+        let Ok(Reply::Number(seen_changes)) = self.admin(AdminRequest::CountChanges) else {
+            panic!()
+        };
+        let key = rand::random();
+        Request::Once(Stamp { key, seen_changes }, request)
+    }
+
+    fn deliver(&mut self, caller: &str, request: Request) -> Result<(), RefusalKind> {
+        let response = self.call(caller, request);
+        response.map(drop).map_err(|refusal| refusal.kind)
+    }
+
+    fn command(&mut self, request: AdminRequest) {
+        let request = self.stamp(request);
+        self.deliver("admin", request).unwrap();
+    }
+
+    /// A request to open `v`, as the node would make it now.
+    fn opening(&mut self, node: &str) -> Request {
+        let Ok(Reply::Number(seen_revision)) = self.node(node, NodeRequest::Revision) else {
+            panic!()
+        };
+        let volume = "v".into();
+        Request::Node(NodeRequest::Open {
+            volume,
+            seen_revision,
+        })
+    }
+}
+
+fn attach(node: &str, access: stonework_map::Access, force: bool) -> AdminRequest {
+    let (volume, node) = ("v".into(), node.into());
+    AdminRequest::Attach {
+        volume,
+        node,
+        access,
+        force,
+    }
+}
+
+fn detach(node: Option<&str>) -> AdminRequest {
+    let (volume, node) = ("v".into(), node.map(Into::into));
+    AdminRequest::Detach { volume, node }
+}
+
+fn delete() -> AdminRequest {
+    let name = "v".into();
+    AdminRequest::DeleteVolume { name, force: true }
+}
+
+#[test]
+fn a_late_delete_spares_the_next_volume_of_that_name() {
+    let mut world = World::with_volume(6);
+    let late = world.stamp(delete());
+    world.command(delete());
+    world.create("v", "4+2", GIB).unwrap();
+
+    assert_eq!(world.deliver("admin", late), Err(RefusalKind::Overtaken));
+    let name = "v".into();
+    world.admin(AdminRequest::ShowVolume { name }).unwrap();
+}
+
+#[test]
+fn a_late_change_is_refused_only_if_a_later_one_concerns_the_same_thing() {
+    let drain = |name: &str, drain| {
+        let name = name.into();
+        AdminRequest::DrainServer { name, drain }
+    };
+    let remove_node = AdminRequest::RemoveNode {
+        name: "a".into(),
+        force: true,
+    };
+    let remove_server = AdminRequest::RemoveServer {
+        name: "s0".into(),
+        force: true,
+    };
+    for (late, later, is_overtaken) in [
+        (
+            attach("a", Exclusive, true),
+            attach("b", Exclusive, false),
+            true,
+        ),
+        (attach("a", Exclusive, false), detach(None), true),
+        (detach(None), attach("b", Exclusive, false), true),
+        (detach(Some("a")), attach("a", Exclusive, false), true),
+        (delete(), attach("a", Exclusive, false), true),
+        (remove_node.clone(), attach("a", Exclusive, false), true),
+        (remove_server, drain("s0", false), true),
+        (detach(Some("a")), attach("b", Exclusive, false), false),
+        (
+            attach("a", ReadOnly, false),
+            attach("b", Exclusive, false),
+            false,
+        ),
+        (remove_node, attach("b", Exclusive, false), false),
+        (delete(), drain("s0", false), false),
+    ] {
+        let mut world = World::with_volume(7);
+        let stamped = world.stamp(late.clone());
+        world.command(later.clone());
+        let refusal = world.deliver("admin", stamped).err();
+        let expected = is_overtaken.then_some(RefusalKind::Overtaken);
+        assert_eq!(refusal, expected, "{late:?} after {later:?}");
+    }
+}
+
+#[test]
+fn a_late_open_fences_no_later_one() {
+    let (volume, node) = ("v".into(), "a".into());
+    let standby = AdminRequest::AttachStandby {
+        volume,
+        node,
+        force: false,
+    };
+    for request in [attach("a", Exclusive, false), standby] {
+        let mut world = World::with_volume(6);
+        world.command(request);
+        let late = world.opening("a");
+        let held = world.open("a").unwrap();
+
+        assert_eq!(world.deliver("a", late), Err(RefusalKind::Overtaken));
+        world.refresh("a", &held).unwrap();
+        let fresh = world.opening("a");
+        assert_eq!(world.deliver("a", fresh), Ok(()));
+    }
+}
