@@ -11,6 +11,7 @@ mod escaped_close;
 mod fence_and_moves;
 mod filled_quota;
 mod missed_notice;
+mod move_beside_an_old_disk;
 mod old_disk_returns;
 mod over_quota_at_one_server;
 mod overfilled_members;

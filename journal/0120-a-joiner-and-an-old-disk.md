@@ -1,0 +1,19 @@
+# 0120. L20: a joining member and an old disk caught up from each other
+
+**How it showed.** At 4+2, two members missed a Commit, one was restored from an old copy, and one lied or was restored too. A member that joined in a
+move caught up from those four, the old disk then caught up from it, and a read returned the older value. Without the move the same faults only stall.
+
+**Cause.** A member answers its peers before it has caught up, as it must after a power cut. The 2f that missed a write and f+1 faults are m at 4+2.
+
+**Fix** (`member/witnesses.rs`). Pages of digests and listings say whether their sender has caught up. Where 3f+1 ≥ m, a joining member with a source
+needs m peers that have, or else m+1 witnesses, of which the source may be one. A source's page only names the extents in use, so it reads no disk.
+A source that was itself still joining has missed everything, and is no witness. It remembers that in its metadata.
+
+**Tests.** Two of `move_beside_an_old_disk::` fail without the fix. `beyond_the_bound::` expected the stale value, and now demands the right one.
+The mutants are `joiner_believes_old_disks` and `joiners_are_witnesses`.
+
+**Cost.**
+
+- A new wait, at 4+2. If the source and one member are both silent, and another member restarts before the joining one has caught up, then neither catches up
+  until one of the two answers. The joining member cannot tell this from the schedule above. With the source up, such a group recovers.
+- Formats: `Digests` has `is_caught_up`, and a listing has `behind`. A source answers `ListDigests`.

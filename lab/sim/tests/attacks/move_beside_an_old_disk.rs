@@ -1,0 +1,85 @@
+//! L20: a server on an old copy of its disk helped a joining member to catch up, before it had caught
+//! up itself. Beside one liar, or a second such disk, a read then returned an older value.
+//!
+//! That is f+1 faults. But without the move the same two faults only stall the read, and the
+//! manager makes moves by itself, to rebalance.
+
+use std::time::Duration;
+
+use stonework_lab_sim::story::{Access, Group, Kind};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn play(rolled_back: &[u32], is_first_write: bool) {
+    play_with_joiners(rolled_back, is_first_write, &[6]);
+}
+
+/// The `joiners` get position 0 one after another, with no time to catch up but for the last.
+fn play_with_joiners(rolled_back: &[u32], is_first_write: bool, joiners: &[u32]) {
+    let mut group = Group::new("4+2");
+    if !is_first_write {
+        group.write();
+    }
+    group.wait(SECOND);
+    let copies: Vec<_> = rolled_back.iter().map(|&it| group.snapshot(it)).collect();
+    group.lose(|message| message.kind == Kind::Commit && message.server.0 >= 4);
+    let acknowledged = group.write();
+    group.wait(SECOND);
+    group.heal();
+
+    // Server 2 has the write, and is cut off for a while.
+    group.silence(2);
+    for (&server, copy) in rolled_back.iter().zip(copies) {
+        group.swap_disk(server, Some(copy));
+    }
+    for &joiner in joiners {
+        group.begin_move(0, joiner);
+    }
+    group.wait(2 * SECOND);
+    let reader = group.attach(Access::ReadOnly);
+    group.begin_read(reader);
+    group.wait(2 * SECOND);
+    group.heal();
+
+    // The check of the history judges what this read returns.
+    group.end(reader).unwrap();
+    assert_eq!(group.read(), acknowledged);
+}
+
+#[test]
+fn control_within_the_bound() {
+    play(&[1], false);
+    play(&[1], true);
+}
+
+#[test]
+fn a_move_beside_two_old_disks_returns_no_older_value() {
+    play(&[1, 3], false);
+}
+
+#[test]
+fn a_move_beside_two_old_disks_returns_no_zeros() {
+    play(&[1, 3], true);
+}
+
+#[test]
+fn a_source_that_never_caught_up_is_no_witness() {
+    play_with_joiners(&[1, 3], false, &[6, 7]);
+    play_with_joiners(&[1, 3], true, &[6, 7]);
+}
+
+/// A cure must not cost this: a power cut during a move, beside one silent liar.
+#[test]
+fn a_group_that_restarts_during_a_move_catches_up_beside_a_silent_member() {
+    let mut group = Group::new("4+2");
+    let value = group.write();
+    group.compromise(5);
+    group.lose(|message| matches!(message.kind, Kind::ListDigests | Kind::ListVersions));
+    group.begin_move(0, 6);
+    [0, 1, 2, 3, 4, 6]
+        .into_iter()
+        .for_each(|it| group.restart(it));
+    group.heal();
+    group.wait_until_in_sync();
+    assert_eq!(group.read(), value);
+}
