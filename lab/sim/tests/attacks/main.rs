@@ -10,6 +10,7 @@ mod dropped_sources;
 mod escaped_close;
 mod fence_and_moves;
 mod filled_quota;
+mod hidden_piece;
 mod missed_notice;
 mod move_beside_an_old_disk;
 mod old_disk_returns;
