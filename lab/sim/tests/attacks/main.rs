@@ -21,5 +21,6 @@ mod resumed_on_full_disks;
 mod retired_key;
 mod returning_source;
 mod successive_losses;
+mod twice_lost_record;
 mod unlisted_commit;
 mod waiting_reader;
