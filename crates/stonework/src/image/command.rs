@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use clap::Args;
+use rustix::fs::Stat;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use stonework_control::Size;
 use stonework_map::Code;
@@ -109,9 +110,7 @@ pub fn export(
         live,
     }: ExportArguments,
 ) -> Result<()> {
-    let is_stdout = ["-", "/dev/stdout"]
-        .map(Path::new)
-        .contains(&image.as_path());
+    let is_stdout = is_stdout(&image);
     let config = admin.load()?;
     let copied = with_monitor(|monitor| {
         Export {
@@ -129,6 +128,14 @@ pub fn export(
             say!("exported {name}: {}", amounts(copied))
         })
     }
+}
+
+/// Whether anything that is printed would become a part of the image. The standard output has many
+/// names.
+fn is_stdout(image: &Path) -> bool {
+    let identity = |stat: Stat| (stat.st_dev, stat.st_ino);
+    let stdout = rustix::fs::fstat(std::io::stdout()).map(identity);
+    image == Path::new("-") || rustix::fs::stat(image).is_ok_and(|it| Ok(identity(it)) == stdout)
 }
 
 /// Runs a copy with a progress bar. The first signal interrupts the copy and lets it clean up, and

@@ -16,7 +16,7 @@ use super::attachment::{
     CopyMonitor, CopyProgress, EphemeralAttachment, ProgressCounters, node_names,
 };
 use super::source::Source;
-use super::stretches_with_data;
+use super::{CHUNK_BYTES, stretches_with_data};
 
 /// The client library separately bounds the bytes of these writes.
 const WRITES_IN_FLIGHT: usize = 512;
@@ -175,15 +175,22 @@ impl OpenedImport {
     }
 }
 
+/// A status says only where data may be, and one lying server can add to that. So those parts are
+/// read.
 fn is_empty(volume: &Volume) -> Result<bool> {
     let mut offset = 0;
     let size_bytes = volume.size_bytes();
     while offset < size_bytes {
         for span in volume.status(offset, size_bytes - offset)? {
-            if !span.hole {
-                return Ok(false);
+            let end = offset + span.length;
+            while !span.hole && offset < end {
+                let data = volume.read(offset, (end - offset).min(CHUNK_BYTES) as usize)?;
+                if data.iter().any(|&byte| byte != 0) {
+                    return Ok(false);
+                }
+                offset += data.len() as u64;
             }
-            offset += span.length;
+            offset = end;
         }
     }
     Ok(true)
@@ -221,10 +228,7 @@ fn copy(mut source: Source, volume: &Volume, counters: &ProgressCounters) -> Res
         }
         counters.done_bytes.store(source.position, Relaxed);
     }
-    ensure!(
-        source.size_bytes.is_none_or(|size| size == source.position),
-        "the image changed its size meanwhile"
-    );
+    source.check_is_unchanged()?;
     counters.done_bytes.store(source.position, Relaxed);
     Ok(writes
         .into_iter()

@@ -5,6 +5,7 @@ use std::io::{self, IsTerminal, Read, Seek, SeekFrom};
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::io::Errno;
@@ -28,6 +29,8 @@ pub(crate) struct Source {
     file: File,
     /// The image's size, which is unknown for a pipe.
     pub size_bytes: Option<u64>,
+    /// When the image was last changed before it was opened, if it is a file.
+    modified_at: Option<SystemTime>,
     /// The first chunk, until it is taken.
     head: Option<Vec<u8>>,
     /// Everything before this offset has been read, or is a hole.
@@ -48,7 +51,8 @@ impl Source {
             !file.is_terminal(),
             "an image cannot come from a terminal\nhint: name a file, or pipe one in"
         );
-        let kind = file.metadata()?.file_type();
+        let metadata = file.metadata()?;
+        let kind = metadata.file_type();
         let mut size_bytes = None;
         // An input whose offset is not at its start is read from that offset, like a pipe.
         if (kind.is_file() || kind.is_block_device()) && file.stream_position()? == 0 {
@@ -58,6 +62,7 @@ impl Source {
         let mut source = Self {
             file,
             size_bytes,
+            modified_at: metadata.modified().ok().filter(|_| kind.is_file()),
             head: None,
             position: 0,
         };
@@ -116,6 +121,24 @@ impl Source {
         let offset = self.position;
         let chunk = self.read()?;
         Ok((!chunk.is_empty()).then_some((offset, chunk)))
+    }
+
+    /// Call it after the last chunk. The end of a file that has been cut short looks like a hole,
+    /// and one that is being replaced may have its old size again by now.
+    pub fn check_is_unchanged(&mut self) -> Result<()> {
+        let mut is_unchanged = true;
+        if let Some(size_bytes) = self.size_bytes {
+            is_unchanged &=
+                self.position == size_bytes && self.file.seek(SeekFrom::End(0))? == size_bytes;
+        }
+        if let Some(modified_at) = self.modified_at {
+            is_unchanged &= self.file.metadata()?.modified()? == modified_at;
+        }
+        ensure!(
+            is_unchanged,
+            "the image has changed meanwhile\nhint: stop whatever writes to it"
+        );
+        Ok(())
     }
 
     fn read(&mut self) -> io::Result<Vec<u8>> {
