@@ -55,6 +55,9 @@ pub struct VolumeView {
     pub code: Code,
     /// The generation of its writers.
     pub generation: Generation,
+    /// Enough servers have said that they hold the volume's newest record, so that no writer of an
+    /// earlier generation can get a new write acknowledged.
+    pub fence_holds: bool,
     /// The volume's rate limits.
     pub limits: Limits,
     /// The groups that hold it.

@@ -93,13 +93,17 @@ enum Command {
     Import(image::ImportArguments),
     /// Copy a volume into a raw image, keeping its holes
     Export(image::ExportArguments),
-    /// Detach a volume from one node, or from all
+    /// Detach a volume from one node, or from all. Once this has succeeded, no write that they send
+    /// is acknowledged
     Detach {
         /// The volume
         name: String,
         /// The gateway or library client [default: all of them]
         #[arg(long, visible_alias = "gateway")]
         node: Option<String>,
+        /// How long to wait for the servers to confirm that; 0 does not wait
+        #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+        wait: u64,
     },
 }
 
@@ -121,7 +125,7 @@ struct Attach {
     /// theirs is acknowledged
     #[arg(long)]
     force: bool,
-    /// How long to wait for the gateway to serve the volume; 0 does not wait
+    /// How long to wait for the gateway to serve the volume, or for a takeover to hold; 0 does not wait
     #[arg(long, default_value_t = 60, value_name = "SECONDS")]
     wait: u64,
 }
@@ -197,11 +201,38 @@ pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
         Command::Attach(arguments) => attach(&admin, &mut manager, arguments),
         Command::Import(arguments) => image::import(&admin, arguments),
         Command::Export(arguments) => image::export(&admin, arguments),
-        Command::Detach { name, node } => admin
-            .print(&manager.detach(&name, node.as_deref())?, |_| {
-                say!("detached {name}")
-            }),
+        Command::Detach { name, node, wait } => {
+            let volume = manager.detach(&name, node.as_deref())?;
+            let volume = await_fence(&mut manager, volume, wait)?;
+            admin.print(&volume, |_| say!("detached {name}"))
+        }
     }
+}
+
+/// The manager has only signed the new fence, and the servers go on serving the old writers until
+/// they hear of it.
+fn await_fence(
+    manager: &mut ManagerClient,
+    mut volume: VolumeView,
+    wait_seconds: u64,
+) -> Result<VolumeView> {
+    let started = Instant::now();
+    while !volume.fence_holds && wait_seconds > 0 {
+        ensure!(
+            started.elapsed().as_secs() < wait_seconds,
+            "the change to {} is made, but too few servers have confirmed it in {wait_seconds} s, so an earlier writer may still write\n\
+             hint: see `stonework status`, and run this command again when they are back",
+            volume.name
+        );
+        pause_before_asking_again(started);
+        volume = manager.show_volume(&volume.name)?;
+    }
+    Ok(volume)
+}
+
+fn pause_before_asking_again(started: Instant) {
+    let pause = started.elapsed() / 4;
+    std::thread::sleep(pause.clamp(Duration::from_millis(2), Duration::from_millis(200)));
 }
 
 fn attach(
@@ -232,8 +263,11 @@ fn attach(
     } else {
         manager.attach(&name, &node, access, force)?
     };
-    // A library client opens the volume when it likes, so there is nothing to wait for.
+    // A library client opens the volume when it likes, so there is only the fence to wait for.
     let waits = wait > 0 && gateways.iter().any(|gateway| gateway.name == node);
+    if force && !waits {
+        volume = await_fence(manager, volume, wait)?;
+    }
     let started = Instant::now();
     loop {
         let attachment = volume
@@ -254,9 +288,7 @@ fn attach(
             "{name} is attached to {node}, which has not begun to serve it in {wait} s\n\
              hint: it will as soon as it can; check that it runs (`stonework node list`), and `stonework status`"
         );
-        std::thread::sleep(
-            (started.elapsed() / 4).clamp(Duration::from_millis(2), Duration::from_millis(200)),
-        );
+        pause_before_asking_again(started);
         volume = manager.show_volume(&name)?;
     }
 }

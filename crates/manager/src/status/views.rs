@@ -9,7 +9,7 @@ use stonework_map::{ServerId, VolumeId};
 use crate::liveness::Liveness;
 use crate::names;
 use crate::planner::Planner;
-use crate::registry::{AttachmentEntry, Intent, Registry};
+use crate::registry::{AttachmentEntry, Intent, Registry, members};
 use crate::watchers::Watchers;
 
 /// A page of the list of volumes ends once it has this many volumes and attachments.
@@ -49,6 +49,7 @@ impl Views<'_> {
             block_bytes: volume.block_bytes,
             code: volume.code,
             generation: volume.generation,
+            fence_holds: self.fence_holds(id),
             limits: volume.limits,
             groups: volume.groups.clone(),
             attachments: self
@@ -57,6 +58,20 @@ impl Views<'_> {
                 .map(|(id, entry)| self.attachment(id, entry))
                 .collect(),
         }
+    }
+
+    /// A write needs all but f members. Of 2f+1 that say they have the fence, f+1 do have it. A
+    /// joiner does not count, since a writer with an old record of the group would not ask it.
+    fn fence_holds(&self, id: VolumeId) -> bool {
+        let volume = self.registry.volume(id);
+        volume.groups.iter().all(|group| {
+            let entry = &self.registry.groups[group];
+            let fenced = members(entry.record.claim()).filter(|server| {
+                !entry.joiners.contains(server)
+                    && self.liveness[*server].received_through >= volume.revision
+            });
+            fenced.count() > 2 * volume.code.faults()
+        })
     }
 
     fn attachment(&self, id: AttachmentId, entry: &AttachmentEntry) -> AttachmentView {

@@ -1,0 +1,63 @@
+#!/usr/bin/env python3
+"""L23: once `volume detach` has succeeded, no write that the old guest sends is acknowledged.
+
+The network delays all that the manager sends: to the gateway for good, and to the servers for 3 s. With the argument
+`takeover`, the volume is given to a library client with `volume attach --force` instead.
+"""
+
+from rig import *
+
+
+def copy(source, sink, is_open):
+    try:
+        while data := source.recv(1 << 16):
+            is_open.wait()
+            sink.sendall(data)
+        sink.shutdown(socket.SHUT_WR)
+    except OSError:
+        pass
+
+
+def relay(listener, port, is_open):
+    always = threading.Event()
+    always.set()
+    while True:
+        near, far = listener.accept()[0], socket.create_connection(("127.0.0.1", port))
+        for arguments in [(near, far, always), (far, near, is_open)]:
+            threading.Thread(target=copy, args=arguments, daemon=True).start()
+
+
+def route(c, names, port):
+    """Puts a relay between these nodes and the manager. It passes responses on while the returned event is set."""
+    is_open = threading.Event()
+    is_open.set()
+    listener = socket.create_server(("127.0.0.1", port))
+    threading.Thread(target=relay, args=(listener, c.port, is_open), daemon=True).start()
+    for name in names:
+        c.kill(name)
+        c.edit(name, lambda text: text.replace(f':{c.port}"', f':{port}"'))
+        c.start(name)
+    return is_open
+
+
+with Cluster() as c:
+    to_servers, to_gateway = route(c, [f"s{i}" for i in range(6)], c.port + 8), route(c, ["g0"], c.port + 9)
+    c.sh("status", "--wait-ok", 60)
+    c.sh("join", c.token("client", "program"), "--dir", f"{c.d}/program")
+    guest = Nbd(c.volume("guest", "16M"))
+    assert guest.write(0, b"A" * 4096) == 0
+
+    to_servers.clear()
+    to_gateway.clear()
+    threading.Timer(3, to_servers.set).start()
+    if "takeover" in sys.argv:
+        c.sh("volume", "attach", "guest", "--node", "program", "--force")
+    else:
+        c.sh("volume", "detach", "guest")
+    say("the command has succeeded")
+
+    try:
+        is_acknowledged = guest.write(0, b"B" * 4096) == 0
+    except EOFError:
+        is_acknowledged = False
+    verdict(is_acknowledged, "a write that was sent afterwards has been acknowledged")
