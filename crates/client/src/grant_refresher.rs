@@ -186,11 +186,15 @@ fn renew(renewal: ScheduledRenewal) -> Option<ScheduledRenewal> {
         .managed
         .upgrade()
         .filter(|managed| managed.attachment.ended().is_none())?;
+    let revision = lock(&managed.opened).revision;
     let failed = managed
         .renew()
         .inspect_err(|error| tracing::debug!("cannot renew a volume's credentials: {error}"))
         .is_err();
-    let has_report = managed.attachment.has_report(&lock(&managed.opened));
+    // The removal of a server may be waiting for the word that new records have arrived.
+    let opened = lock(&managed.opened);
+    let has_report = managed.attachment.has_report(&opened) || opened.revision != revision;
+    drop(opened);
 
     let stalled_since = if has_report {
         renewal.stalled_since.or(Some(renewal.due))

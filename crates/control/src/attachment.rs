@@ -59,6 +59,8 @@ impl Attachments {
 pub struct Serving {
     /// The attachment that the node has opened.
     pub attachment: AttachmentId,
+    /// The [`Attachment::revision`] of the records that the node has for it.
+    pub revision: u64,
     /// Where a guest finds the volume. It includes the [`Capability`].
     pub uri: Option<String>,
 }

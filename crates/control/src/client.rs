@@ -365,6 +365,7 @@ impl ManagerClient {
         let request = NodeRequest::Refresh {
             attachment: opened.attachment,
             grant: opened.credentials.grant.id,
+            revision: opened.revision,
         };
         self.call_about(opened, request)
     }
@@ -634,7 +635,8 @@ impl ManagerClient {
     }
 
     /// Forgets a server that holds nothing. With `force`, one that still does is given up for dead:
-    /// it is replaced without a grace period, and forgotten once that is done.
+    /// it is replaced without a grace period, and forgotten once that is done. Without `force`, the
+    /// refusal is [`RefusalKind::OldRecords`] until every client has heard that the server has left.
     pub fn remove_server(&mut self, name: &str, force: bool) -> Result<(), Error> {
         self.admin(AdminRequest::RemoveServer {
             name: name.into(),

@@ -7,7 +7,7 @@
 //! ```
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
 use stonework_map::{NodeKey, PublicKey};
@@ -65,6 +65,27 @@ pub fn create_key(path: &Path) -> Result<NodeKey, KeyFileError> {
 /// Stores `key` durably, in place of whichever the file holds.
 pub fn replace_key(path: &Path, key: &NodeKey) -> Result<(), KeyFileError> {
     replace_file(path, text_of(key).as_bytes(), MODE)
+        .map_err(|error| KeyFileError::Write(path.into(), error))
+}
+
+/// Overwrites `key` with a fresh one that nobody knows, if the file still holds it. The node can
+/// then start as before, and its data directory is still its own.
+///
+/// The file is written in place, since replacing it would leave the secret in the disk's free space.
+pub fn destroy_key(path: &Path, key: &NodeKey) -> Result<(), KeyFileError> {
+    if load_key(path)?.public() != key.public() {
+        return Ok(());
+    }
+    let former = [key.former(), &[key.public()]].concat();
+    let fresh = NodeKey::from_seed(rand::random()).with_former(former);
+    let overwrite = |mut file: File| {
+        file.write_all(text_of(&fresh).as_bytes())?;
+        file.sync_all()
+    };
+    File::options()
+        .write(true)
+        .open(path)
+        .and_then(overwrite)
         .map_err(|error| KeyFileError::Write(path.into(), error))
 }
 

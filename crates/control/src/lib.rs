@@ -33,7 +33,9 @@ pub use client::{Error, ManagerClient};
 pub use config::{ConfigError, NodeConfig, beside, read_toml};
 pub use file::{create_file, rename_file, replace_file};
 pub use heartbeat::{Cursor, Garbage, HeartbeatReport, ManagerCommands, ScrubProgress, Usage};
-pub use key_file::{KeyFileError, create_key, load_key, load_or_create_key, replace_key};
+pub use key_file::{
+    KeyFileError, create_key, destroy_key, load_key, load_or_create_key, replace_key,
+};
 pub use new_cluster::NewClusterMark;
 pub use overview::{GatewayLoad, Load, Overview, RequestRate};
 pub use recovery::{AttachmentProof, RecordId, RecordPage, Recovered, RevisionProof, SignedRecord};

@@ -37,6 +37,10 @@ pub enum RefusalKind {
     Closing,
     /// What the request concerns has changed since its sender looked, so nothing was done.
     Overtaken,
+    /// The caller is a server that has been removed, and must destroy its key.
+    Removed,
+    /// A client may still take the server that is to be removed for a member. Ask again.
+    OldRecords,
 }
 
 /// Why the manager refuses, and what to do about it.

@@ -29,7 +29,9 @@ struct Watcher {
     serving: BTreeMap<AttachmentId, Option<String>>,
     /// Since when it has been saying of each of its other attachments that it does not serve it.
     unserved_since: BTreeMap<AttachmentId, Instant>,
-    /// The link on which it said so.
+    /// The revision of each attachment's records that the node last said it has.
+    revisions: BTreeMap<AttachmentId, u64>,
+    /// The link on which it said what it serves.
     serving_link: Link,
     /// For an ephemeral client, since when the manager has been listening for it in vain.
     missed_since: Option<Instant>,
@@ -57,6 +59,8 @@ impl Watchers {
             .filter(|serving| attachments.contains(&serving.attachment));
 
         let watcher = self.by_node.entry(node.into()).or_default();
+        let revisions = own.clone().map(|it| (it.attachment, it.revision));
+        watcher.revisions.extend(revisions);
         watcher.serving = own
             .map(|serving| (serving.attachment, serving.uri.filter(is_printable)))
             .collect();
@@ -68,6 +72,17 @@ impl Watchers {
             .collect();
         watcher.serving_link = link;
         watcher.links.insert(link, until + MAX_SILENCE);
+    }
+
+    /// The node says that it has this revision of the records of an attachment of its own.
+    pub(crate) fn note_revision(&mut self, node: &str, attachment: AttachmentId, revision: u64) {
+        let watcher = self.by_node.entry(node.into()).or_default();
+        watcher.revisions.insert(attachment, revision);
+    }
+
+    /// The revision of the attachment's records that its node has told this process that it has.
+    pub(crate) fn revision(&self, node: &str, attachment: AttachmentId) -> Option<u64> {
+        self.by_node.get(node)?.revisions.get(&attachment).copied()
     }
 
     pub(crate) fn handle_link_down(&mut self, node: &str, link: Link) {
@@ -136,6 +151,7 @@ impl Watchers {
         if let Some(watcher) = self.by_node.get_mut(node) {
             watcher.serving.remove(&attachment);
             watcher.unserved_since.remove(&attachment);
+            watcher.revisions.remove(&attachment);
         }
     }
 
@@ -168,6 +184,7 @@ mod tests {
         let [own, foreign] = [1, 2].map(AttachmentId);
         let serving = [own, foreign].map(|attachment| Serving {
             attachment,
+            revision: 1,
             uri: Some("bad\nuri".into()),
         });
         let mut watchers = Watchers::default();

@@ -4,10 +4,10 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
-use stonework_control::{ManagerClient, ServerState, ServerView, Size};
+use stonework_control::{Error, ManagerClient, RefusalKind, ServerState, ServerView, Size};
 use stonework_map::PublicKey;
 
 use crate::admin::Admin;
@@ -68,12 +68,13 @@ enum Command {
         #[arg(long, value_name = "SECONDS", default_value_t = 0)]
         wait: u64,
     },
-    /// Forget a server that has been drained or replaced
+    /// Forget a server that has been drained or replaced, once every client has heard of that. The
+    /// server then destroys its key
     Remove {
         /// The server
         name: String,
         /// The server is gone for good: rebuild its data on other servers now, and forget it when
-        /// that is done
+        /// that is done, without waiting for clients
         #[arg(long)]
         force: bool,
         /// Wait until the server is replaced and forgotten. That work goes on if this command is
@@ -132,7 +133,7 @@ pub fn run(
             })
         }
         Command::Remove { name, force, wait } => {
-            manager.remove_server(&name, force)?;
+            remove(&mut manager, &name, force)?;
             if wait {
                 follow_departure(&mut manager, &name)?;
             }
@@ -143,7 +144,10 @@ pub fn run(
             admin.print(
                 &json!({ "name": name, "removed": removed }),
                 |_| match removed {
-                    true => say!("removed {name}"),
+                    true => say!(
+                        "removed {name}; it destroys its key when it next reaches the manager, \
+                         and if it cannot, shred its key file"
+                    ),
                     false => {
                         say!(
                             "{name} is being replaced, and will then be removed; \
@@ -180,6 +184,20 @@ fn wait_until_stoppable(
         }
         progress.show(0, &blockers);
         Ok(None)
+    })
+}
+
+/// Asks again for as long as some client has yet to hear that the server has left.
+fn remove(manager: &mut ManagerClient, name: &str, force: bool) -> Result<()> {
+    follow(|progress| match manager.remove_server(name, force) {
+        Err(Error::Refused(refusal)) if refusal.kind == RefusalKind::OldRecords => {
+            let hint = refusal.hint.unwrap_or_default();
+            progress.show(0, &format!("{}; {hint}", refusal.message));
+            Ok(None)
+        }
+        // The request may have got through, so it is not repeated.
+        Err(error @ Error::Unreachable { .. }) => bail!("{error}"),
+        result => Ok(Some(result?)),
     })
 }
 

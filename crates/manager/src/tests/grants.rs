@@ -30,6 +30,7 @@ impl World {
             NodeRequest::Refresh {
                 attachment: held.attachment.id,
                 grant: held.grant.claim().id,
+                revision: held.attachment.revision,
             },
         )
     }
@@ -264,6 +265,7 @@ fn a_gateway_serves_a_volume_until_it_falls_silent() {
         "b",
         vec![Serving {
             attachment,
+            revision: 2,
             uri: None,
         }],
     );
@@ -272,6 +274,7 @@ fn a_gateway_serves_a_volume_until_it_falls_silent() {
         "a",
         vec![Serving {
             attachment,
+            revision: 2,
             uri: None,
         }],
     );

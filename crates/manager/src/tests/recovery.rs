@@ -237,6 +237,7 @@ fn only_a_grant_that_is_still_good_brings_an_attachment_back_and_only_for_its_ho
     let refresh = NodeRequest::Refresh {
         attachment: holder.attachment.id,
         grant: holder.grant.claim().id,
+        revision: 3,
     };
     assert_eq!(
         world.node("b", refresh.clone()).unwrap_err().kind,

@@ -168,7 +168,18 @@ fn a_volume_is_unavailable_while_a_gateway_that_is_up_does_not_serve_it() {
     assert!(status.reasons[0].starts_with("a is up, but has not served v"));
 
     let uri = None;
-    assert_eq!(status_after(1, &[Serving { attachment, uri }]).health, Fine);
+    assert_eq!(
+        status_after(
+            1,
+            &[Serving {
+                attachment,
+                revision: 2,
+                uri
+            }]
+        )
+        .health,
+        Fine
+    );
 }
 
 #[test]

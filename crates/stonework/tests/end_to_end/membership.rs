@@ -223,7 +223,7 @@ fn every_original_server_is_drained_and_removed_and_a_client_with_the_old_map_fi
             .command(&format!("server drain {name}"))
             .succeeds();
         busy.cluster
-            .command(&format!("server remove {name}"))
+            .command(&format!("server remove {name} --force"))
             .succeeds();
         busy.cluster.find();
         busy.cluster.kill(&name).unwrap();
@@ -234,6 +234,31 @@ fn every_original_server_is_drained_and_removed_and_a_client_with_the_old_map_fi
     sleeper.asks_the_manager_when_no_server_answers();
     sleeper.finds_its_way(&busy.cluster);
     busy.finish(&["server-6", "server-9"]);
+}
+
+#[test]
+fn a_server_is_removed_only_when_every_client_has_heard_and_then_destroys_its_key() {
+    let mut cluster = TestCluster::up("--servers 6 --size 64M");
+    let sleeper = Sleeper::new(&cluster);
+    cluster.add_server().unwrap();
+    cluster.command("server drain server-0").succeeds();
+
+    let mut admin = cluster.admin().unwrap();
+    eventually("only the sleeper is waited for", || {
+        let refusal = admin.remove_server("server-0", false).unwrap_err();
+        let message = refusal.to_string();
+        message.contains("sleeper may still take server-0") && !message.contains("gateway")
+    });
+    let key_file = cluster.node("server-0").unwrap().key_file;
+    let key = || load_key(&key_file).map(|key| key.public()).ok();
+    let old_key = key().unwrap();
+
+    sleeper.gate.shut.store(false, SeqCst);
+    cluster.command("server remove server-0").succeeds();
+    assert!(!sleeper.known_servers().contains(&ServerId(1)));
+    eventually("it has destroyed its key", || {
+        key().is_some_and(|key| key != old_key)
+    });
 }
 
 #[test]

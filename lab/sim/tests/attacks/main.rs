@@ -16,6 +16,7 @@ mod move_beside_an_old_disk;
 mod old_disk_returns;
 mod over_quota_at_one_server;
 mod overfilled_members;
+mod past_members;
 mod replayed_notice;
 mod resumed_on_full_disks;
 mod retired_key;
