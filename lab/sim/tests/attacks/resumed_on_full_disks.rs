@@ -38,3 +38,17 @@ fn a_write_that_has_taken_effect_in_part_is_not_repeated_whole() {
     group.end(sharer).unwrap();
     assert_eq!(group.read(), later);
 }
+
+/// A known issue (H7). The steward settles the refused write by a trim, and two members have no
+/// room for the record of that. Readers and sharers wait for it.
+#[test]
+#[should_panic(expected = "the close never ended")]
+fn the_steward_closes_a_generation_beside_members_without_room_for_records() {
+    let mut group = Group::new("4+2");
+    group.allow_refusals();
+    let sharer = group.attach(Access::Shared);
+    (4..6).for_each(|server| group.overfill(server));
+    assert!(group.write_as(sharer).is_err());
+    group.crash(sharer);
+    group.close_by_steward();
+}
