@@ -44,6 +44,10 @@ pub struct Group {
     pub members: Vec<Shard>,
     /// Former members, which cast no votes but keep their fragments for others to rebuild from.
     pub sources: Vec<Shard>,
+    /// The sources that a close need not hear, because m+f members have made their handovers. They
+    /// keep their fragments, and serve them for every committed version. But no member uses those
+    /// to bring back an unfinished write of an older generation.
+    pub dormant_sources: Vec<ServerId>,
 }
 
 impl Group {
@@ -56,6 +60,14 @@ impl Group {
             .iter()
             .find(|shard| shard.endpoint.server == server)
             .map(|shard| shard.position)
+    }
+
+    /// How many sources are not dormant.
+    pub fn active_sources(&self) -> usize {
+        let servers = self.sources.iter().map(|shard| shard.endpoint.server);
+        servers
+            .filter(|server| !self.dormant_sources.contains(server))
+            .count()
     }
 
     /// The members, then the sources.
@@ -76,6 +88,7 @@ impl Record for Group {
         };
         self.members.len() == self.code.width()
             && self.sources.len() <= Self::MAX_SOURCES
+            && self.active_sources() + self.dormant_sources.len() == self.sources.len()
             && self
                 .members
                 .iter()

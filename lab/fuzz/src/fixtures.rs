@@ -46,6 +46,7 @@ pub(crate) static FIXTURES: LazyLock<Fixtures> = LazyLock::new(|| {
             code,
             members,
             sources: vec![],
+            dormant_sources: vec![],
         },
         &manager,
     );

@@ -114,6 +114,7 @@ impl Manager {
             code,
             members,
             sources: Vec::new(),
+            dormant_sources: Vec::new(),
         };
         let volume = Volume {
             id: VOLUME,
@@ -269,6 +270,7 @@ impl Manager {
         group
             .sources
             .retain(|source| source.endpoint.server != joiner);
+        group.dormant_sources.retain(|&source| source != joiner);
         group.sources.push(std::mem::replace(
             &mut group.members[usize::from(position)],
             shard,
@@ -294,9 +296,17 @@ impl Manager {
         self.rekeyed.push(server);
     }
 
+    pub fn make_sources_dormant(&mut self) {
+        let mut group = Group::clone(self.group());
+        group.revision += 1;
+        group.dormant_sources = group.sources.iter().map(|it| it.endpoint.server).collect();
+        self.groups.push(sign(group));
+    }
+
     pub fn drop_sources(&mut self) {
         let mut group = Group::clone(self.group());
         group.revision += 1;
+        group.dormant_sources.clear();
         self.spares
             .extend(group.sources.drain(..).map(|shard| shard.endpoint.server));
         self.groups.push(sign(group));

@@ -36,6 +36,7 @@ pub fn credentials(access: Access) -> Credentials {
         code: Code::default(),
         members: (0..6).map(shard).collect(),
         sources: Vec::new(),
+        dormant_sources: Vec::new(),
     };
     let volume = Volume {
         id: VolumeId(1),

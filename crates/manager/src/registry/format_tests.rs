@@ -33,7 +33,7 @@ fn the_bytes_of_the_rows_are_pinned() {
     );
 
     let hash = blake3::hash(&borsh::to_vec(&(entries, variants)).unwrap());
-    assert_eq!(&hash.to_hex()[..16], "6306d62e95dc1a03");
+    assert_eq!(&hash.to_hex()[..16], "5e72389eb4957747");
 }
 
 fn signed<T: Record>(record: T) -> Signed<T> {
@@ -87,6 +87,7 @@ fn group_entry() -> GroupEntry {
             code: "4+2".parse().unwrap(),
             members: vec![],
             sources: vec![],
+            dormant_sources: vec![],
         }),
         joiners: [ServerId(2)].into(),
     }

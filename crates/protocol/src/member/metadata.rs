@@ -110,6 +110,7 @@ mod tests {
             code,
             members: vec![],
             sources: vec![],
+            dormant_sources: vec![],
         };
         let record = Signed::new(group, &NodeKey::from_seed([1; 32]));
         let group_metadata = GroupMetadata {

@@ -159,6 +159,7 @@ impl Rig {
                 code,
                 members,
                 sources: vec![],
+                dormant_sources: vec![],
             },
             &manager_key(),
         )
