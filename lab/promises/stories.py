@@ -813,7 +813,9 @@ def must_get_in_sync(c, name):
     states = lambda: [(s["groups"], s["in_sync_groups"]) for s in c.ask("server", "list") if s["name"] == name]
     if not c.soon(lambda: all(0 < groups == in_sync for groups, in_sync in states()), REPAIR_SECONDS):
         c.verdict("P27", False, f"{name} does not get in sync: {c.status()['reasons']}")
-        raise Broken("a replacement does not end")
+        # One that has all its pieces, and lacks only a dead peer's word, is enough for the rest of the story.
+        if not any(reason.startswith(f"{name} is waiting for all its peers") for reason in c.status()["reasons"]):
+            raise Broken("a replacement does not end")
 
 
 def two_sources(c):
