@@ -7,6 +7,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use stonework_map::{BlockId, ExtentId, Group, GroupId, Signed, Volume, VolumeId};
 
+use super::starts::StoredStarts;
 use crate::storage::Storage;
 use crate::{IncarnationNotice, Version};
 
@@ -17,7 +18,9 @@ pub(super) struct GroupMetadata {
     /// The latest notice of each member, this one included. It is empty if the server is not a
     /// member.
     pub notices: Vec<IncarnationNotice>,
-    /// The member took its shard with an empty or a stale disk, and has not caught up since.
+    pub starts: StoredStarts,
+    /// The member took its shard with an empty or a stale disk, and has not caught up since. For
+    /// a source, that was so when it was replaced.
     pub is_joining: bool,
     /// The disk was stale, so what it holds is not believed until it has been compared with the
     /// peers.
@@ -116,11 +119,12 @@ mod tests {
         let group_metadata = GroupMetadata {
             record,
             notices: vec![IncarnationNotice::default()],
+            starts: StoredStarts::default(),
             is_joining: true,
             is_stale: false,
         };
 
         let hash = blake3::hash(&bytes(&(keys, group_metadata)));
-        assert_eq!(&hash.to_hex()[..16], "5212c8278fcd656b");
+        assert_eq!(&hash.to_hex()[..16], "0cf268a831d1ba22");
     }
 }

@@ -24,4 +24,5 @@ mod returning_source;
 mod successive_losses;
 mod twice_lost_record;
 mod unlisted_commit;
+mod unnoticed_stale_disks;
 mod waiting_reader;
