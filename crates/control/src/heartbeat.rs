@@ -101,7 +101,8 @@ pub struct HeartbeatReport {
     /// [`MAX_ACCUSATIONS`](crate::message::MAX_ACCUSATIONS).
     pub accusations: Vec<Accusation>,
     /// The server's highest [`RevisionProof`], and its newest group, volume and revocation. From
-    /// these the manager can tell that its own state is out of date.
+    /// these the manager can tell that its own state is out of date. A few records that the server
+    /// has [withheld](stonework_protocol::member::Withheld) may follow.
     pub newest: Vec<SignedRecord>,
     /// The server's answer to [`ManagerCommands::recovery_cursor`].
     pub record_page: Option<RecordPage>,
@@ -119,7 +120,7 @@ pub struct ManagerCommands {
     pub groups: Vec<Signed<Group>>,
     /// The volume records that have changed, including those of deleted volumes.
     pub volumes: Vec<Signed<Volume>>,
-    /// The revocations that follow the newest in the server's report, for the server to keep.
+    /// The revocations that have not yet been sent on this link, for the server to keep.
     pub revocations: Vec<Signed<Revocation>>,
     /// The number of a sync check, for `Member::check` if it is above the last that this process
     /// passed on. It never falls.
@@ -129,8 +130,11 @@ pub struct ManagerCommands {
     pub scrub: Option<u64>,
     /// The throttle on rebuilding; `None` for no limit.
     pub rebuild_bytes_per_second: Option<u64>,
-    /// For the server to keep, and to show in every report, unless it has a higher one.
+    /// For the server to keep on its disk, and to show in every report, unless it has a higher one.
     pub revision_proof: Option<Signed<RevisionProof>>,
     /// The manager is recovering, and wants the records after this one.
     pub recovery_cursor: Option<RecordId>,
+    /// Until it hears otherwise, the server must take records from nobody but the manager, so that
+    /// what it has shown stays all that it has.
+    pub is_recovering: bool,
 }

@@ -20,10 +20,13 @@ use crate::{Revocation, Role};
 pub struct RevisionProof {
     /// From the one counter that all records take their revisions from.
     pub revision: u64,
+    /// The revision with which this start of the manager began. A server that shows the proof has
+    /// promised, durably, to take no record below it from anyone but the manager.
+    pub term: u64,
 }
 
 impl Record for RevisionProof {
-    const DOMAIN: &'static str = "stonework 1 mark";
+    const DOMAIN: &'static str = "stonework 2 mark";
 
     fn is_well_formed(&self) -> bool {
         true

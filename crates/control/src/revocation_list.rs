@@ -11,7 +11,7 @@ use stonework_map::{Signed, Verified};
 
 use crate::{HeartbeatReport, RecordId, Revocation, SignedRecord};
 
-/// A server is sent revocations in order, so its newest one tells the manager which it lacks.
+/// By revision.
 #[derive(Clone, Debug, Default)]
 pub struct Revocations(BTreeMap<u64, Verified<Revocation>>);
 
@@ -19,6 +19,11 @@ impl Revocations {
     /// Keeps a revocation for good.
     pub fn insert(&mut self, revocation: Verified<Revocation>) {
         self.0.insert(revocation.revision, revocation);
+    }
+
+    /// Whether the revocation is kept already.
+    pub fn contains(&self, revocation: &Revocation) -> bool {
+        self.0.contains_key(&revocation.revision)
     }
 
     /// All the revocations, oldest first.

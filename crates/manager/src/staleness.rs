@@ -2,10 +2,17 @@
 //! start it asks the servers.
 //!
 //! A manager that ran on an old copy would sign a second record under a number that it has used,
-//! and could undo a fence. So it signs nothing at first. Each server's report shows the newest
-//! records that the server holds. If the state has them all, by the word of m members of a group,
-//! then it has every record of that group that has taken effect, and the group is *up to date*. If
-//! a record is ahead of the state, a [recovery](crate::recovery) begins.
+//! and could undo a fence. No server may know of all that the copy lacks, so every start is taken
+//! for one on an old copy:
+//!
+//! 1. It begins a *term*, in which every counter has leapt, and signs nothing but the proof of that.
+//! 2. A server keeps the proof on its disk, and so promises to take no record of an earlier term
+//!    from anyone but the manager. Each of its reports shows the proof, and its newest records.
+//! 3. Once m members of a group have promised, and the state has all their records, it has every
+//!    record of that group that has taken effect or ever will. The group is *up to date*.
+//!
+//! If a record has a revision that the state has not reached, or has leapt over, a
+//! [recovery](crate::recovery) begins.
 //!
 //! **Invariant.** The manager signs a new revision of a group's record only if that group is
 //! known to be up to date.
@@ -22,10 +29,26 @@ use crate::registry::{Registry, members};
 /// A record has taken effect only once m+f members hold it. Of those, m-1 are correct members of
 /// the epoch before, and any m members include one of them.
 pub(crate) fn is_known_up_to_date(registry: &Registry, liveness: &Liveness, group: &Group) -> bool {
-    let has_reported = |&server: &ServerId| {
-        liveness[server].has_reported() && !registry.unheard.contains_key(&server)
+    has_quorum_in(registry, liveness, group, registry.meta.term)
+}
+
+/// Whether m members have shown what they hold, whatever they have promised.
+pub(crate) fn is_heard(registry: &Registry, liveness: &Liveness, group: &Group) -> bool {
+    has_quorum_in(registry, liveness, group, 0)
+}
+
+/// Whether some group lacks nothing but the promises that its members are about to make.
+pub(crate) fn awaits_promises(registry: &Registry, liveness: &Liveness) -> bool {
+    registry.all_groups().any(|group| {
+        is_heard(registry, liveness, group) && !is_known_up_to_date(registry, liveness, group)
+    })
+}
+
+fn has_quorum_in(registry: &Registry, liveness: &Liveness, group: &Group, term: u64) -> bool {
+    let has_promised = |&server: &ServerId| {
+        liveness[server].has_promised(term) && !registry.unheard.contains_key(&server)
     };
-    members(group).filter(has_reported).count() >= group.code.decision_quorum()
+    members(group).filter(has_promised).count() >= group.code.decision_quorum()
 }
 
 /// Whether the check is under way and has now passed.
@@ -134,7 +157,7 @@ pub(crate) fn needs_signing_rights(registry: &Registry, request: &Request) -> bo
 }
 
 /// Whether the response to a request could be wrong, or do harm, if the state were out of date.
-fn needs_newest_state(request: &Request) -> bool {
+pub(crate) fn needs_newest_state(request: &Request) -> bool {
     use AdminRequest::*;
     match request {
         Request::Heartbeat(_)

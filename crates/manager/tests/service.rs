@@ -128,13 +128,16 @@ fn generations_rise_across_a_restart() {
         Some(RefusalKind::Unavailable)
     );
     for number in 0..6 {
-        manager
-            .client(number)
-            .heartbeat(HeartbeatReport {
-                address: "host:1".into(),
-                ..HeartbeatReport::default()
-            })
-            .unwrap();
+        let mut server = manager.client(number);
+        let mut report = HeartbeatReport {
+            address: "host:1".into(),
+            ..HeartbeatReport::default()
+        };
+        let proof = server.heartbeat(report.clone()).unwrap().revision_proof;
+        report
+            .newest
+            .extend(proof.map(stonework_control::SignedRecord::RevisionProof));
+        server.heartbeat(report).unwrap();
     }
     let second = manager.client(GATEWAY).open("v").unwrap();
     assert!(second.credentials.grant.generation > first.credentials.grant.generation);

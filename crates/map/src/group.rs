@@ -36,7 +36,7 @@ pub struct Group {
     pub id: GroupId,
     /// Rises with every change to this record, even if only an address changes.
     pub revision: u64,
-    /// Rises by one when a member is replaced, or its key changes.
+    /// Rises when a member is replaced, or its key changes.
     pub epoch: Epoch,
     /// The code of every volume that the group holds.
     pub code: Code,

@@ -11,6 +11,7 @@ use crate::accusations::AccusationLog;
 use crate::config::Config;
 use crate::heartbeat::Heartbeat;
 use crate::metrics::Metrics;
+use crate::promise::Promise;
 use crate::receive_workers::ReceiveWorkers;
 
 /// The token with which the heartbeat's thread and the receive workers wake the loop.
@@ -28,6 +29,8 @@ pub(crate) struct Node {
     pub(crate) links: Links,
     pub(crate) receive_workers: ReceiveWorkers,
     pub(crate) heartbeat: Heartbeat,
+    /// It outlasts the starts of the member.
+    pub(crate) promise: Promise,
     pub(crate) accusations: AccusationLog,
     pub(crate) metrics: Metrics,
     /// The HTTP server for the metrics, which stops when it is dropped.

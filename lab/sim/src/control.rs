@@ -10,10 +10,11 @@ use std::time::{Duration, Instant};
 
 use stonework_control::message::{AdminRequest, Reply, Request, Response};
 use stonework_control::{
-    Cursor, Garbage, HeartbeatReport, ManagerCommands, Role, Usage, VolumeSpec,
+    Cursor, Garbage, HeartbeatReport, ManagerCommands, RevisionProof, Role, SignedRecord, Usage,
+    VolumeSpec,
 };
 use stonework_manager::{Simulated, SimulatedSettings};
-use stonework_map::{NodeKey, PublicKey, ServerId, VolumeId};
+use stonework_map::{NodeKey, PublicKey, ServerId, Signed, VolumeId};
 use stonework_protocol::Time;
 use stonework_protocol::member::Abandoned;
 use stonework_protocol::storage::Storage;
@@ -51,6 +52,7 @@ struct Session {
     connection: u64,
     cursor: Cursor,
     sync_check: u64,
+    proof: Option<Signed<RevisionProof>>,
 }
 
 pub struct Control {
@@ -337,6 +339,7 @@ impl World {
                 connection,
                 cursor: Cursor::default(),
                 sync_check: 0,
+                proof: None,
             },
         );
         self.schedule(
@@ -425,8 +428,10 @@ impl World {
             data_capacity_bytes: 1 << 40,
             full: false,
         };
+        let proof = self.control().sessions[&server].proof.clone();
         let mut report = HeartbeatReport {
             cursor,
+            newest: proof.map(SignedRecord::RevisionProof).into_iter().collect(),
             address: format!("{}:1", server_name(server)),
             usage,
             ..HeartbeatReport::default()
@@ -465,12 +470,18 @@ impl World {
         let is_new_check = orders.sync_check > session.sync_check;
         (session.cursor, session.sync_check) =
             (orders.cursor, orders.sync_check.max(session.sync_check));
-        if orders.groups.is_empty() && orders.volumes.is_empty() && !is_new_check {
+        let term_of =
+            |proof: &Option<Signed<RevisionProof>>| proof.as_ref().map_or(0, |it| it.claim().term);
+        let term = term_of(&orders.revision_proof);
+        let is_new_term = term != term_of(&session.proof);
+        session.proof.clone_from(&orders.revision_proof);
+        if orders.groups.is_empty() && orders.volumes.is_empty() && !is_new_check && !is_new_term {
             return;
         }
 
         self.note(|_| format!("server {server} obeys {}", crate::trace::orders(&orders)));
         self.tell_server(server, |member, clock| {
+            member.set_relay_floor(term);
             let groups = orders
                 .groups
                 .into_iter()

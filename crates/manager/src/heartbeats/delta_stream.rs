@@ -60,6 +60,11 @@ impl DeltaStream {
         self.unsent.is_empty()
     }
 
+    /// An empty page, which leaves the stream as it is.
+    pub(super) fn pause(&self) -> (Cursor, &[RecordRef]) {
+        (self.cursor, &[])
+    }
+
     /// `revision` is the newest that any record has.
     pub(super) fn next_page(&mut self, revision: u64) -> (Cursor, &[RecordRef]) {
         let limit = |record| {

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use stonework_control::{
-    HeartbeatReport, ManagerCommands, RecordId, Refusal, RefusalKind, SignedRecord,
+    HeartbeatReport, ManagerCommands, RecordId, Refusal, RefusalKind, Revocation,
 };
 use stonework_map::{Group, ServerId};
 
@@ -24,7 +24,7 @@ use crate::registry::{RecordRef, Registry, next};
 
 /// How long a response is held at most, how long at most while the server is at work, and how long
 /// at least.
-pub(crate) const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 const BUSY_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -44,7 +44,7 @@ struct Session {
     has_new_commands: bool,
     /// The last sync check that it was told to make.
     sync_check: u64,
-    /// The revision of the newest revocation that it keeps.
+    /// The revision of the last revocation that it was sent on its present link.
     revoked_through: u64,
     responded_at: Instant,
     /// When it last had news or gave some. More news is likeliest soon after.
@@ -113,6 +113,12 @@ impl Heartbeats {
         self.session(server).has_new_commands = true;
     }
 
+    pub(crate) fn resend_revocations(&mut self) {
+        self.sessions
+            .values_mut()
+            .for_each(|session| session.revoked_through = 0);
+    }
+
     pub(crate) fn order_check(&mut self, server: ServerId, check: u64) {
         let session = self.session(server);
         session.sync_check = check;
@@ -131,7 +137,10 @@ impl Heartbeats {
     ) -> Instant {
         let now = liveness.now();
         let session = self.session(server);
-        session.revoked_through = newest_revocation(&report.newest);
+        // A response is lost only together with its link.
+        if news.has_new_link {
+            session.revoked_through = 0;
+        }
         session.has_new_commands |= news.has_new_link;
         if news.has_new_status {
             session.active_at = now;
@@ -200,7 +209,11 @@ impl Heartbeats {
             .stream
             .as_mut()
             .expect("a server that has reported has a stream");
-        let (cursor, page) = stream.next_page(registry.meta.last_revision);
+        // A record that is sent now could replace one that the server has yet to show.
+        let (cursor, page) = match show_after {
+            Some(_) => stream.pause(),
+            None => stream.next_page(registry.meta.last_revision),
+        };
 
         let scrub = registry.meta.scrub;
         let mut commands = ManagerCommands {
@@ -214,10 +227,13 @@ impl Heartbeats {
             rebuild_bytes_per_second: registry.meta.rebuild_bytes_per_second,
             revision_proof: registry.revision_proof(),
             recovery_cursor: show_after,
+            is_recovering: registry.meta.is_recovering,
         };
         for record in page {
             match record {
                 RecordRef::Group(id) => commands.groups.push(registry.groups[id].record.clone()),
+                // Its next record is sent as soon as that is signed.
+                RecordRef::Volume(id) if registry.lost_values.contains_key(id) => {}
                 RecordRef::Volume(id) => commands.volumes.push(registry.volumes[id].record.clone()),
             }
         }
@@ -225,7 +241,10 @@ impl Heartbeats {
         if session.has_new_commands || !commands.groups.is_empty() {
             session.active_at = now;
         }
-        session.has_new_commands = false;
+        if let Some(last) = commands.revocations.last() {
+            session.revoked_through = last.claim().revision;
+        }
+        session.has_new_commands = commands.revocations.len() == Revocation::PAGE;
         session.responded_at = now;
         commands
     }
@@ -264,17 +283,6 @@ fn records_for(
         .groups_of(server)
         .flat_map(|group| registry.volumes_in(group.id).records(heard_in(group)));
     groups.chain(volumes).collect()
-}
-
-fn newest_revocation(records: &[SignedRecord]) -> u64 {
-    let revision = |record: &SignedRecord| {
-        if let SignedRecord::Revocation(it) = record {
-            it.claim().revision
-        } else {
-            0
-        }
-    };
-    records.iter().map(revision).max().unwrap_or(0)
 }
 
 /// The address goes into signed records and logs, so it must be short and printable.

@@ -53,4 +53,6 @@ pub(crate) enum Event {
     KeyRetired(PublicKey),
     /// The state has proved to be an old copy.
     FoundStale,
+    /// The revocation may be older than some that servers have been sent already.
+    RevocationRelearned,
 }

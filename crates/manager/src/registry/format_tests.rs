@@ -18,6 +18,7 @@ fn the_bytes_of_the_rows_are_pinned() {
         idempotency_key(),
         token_entry(),
         retired_key(),
+        LostValues::of(volume_entry().record.claim()),
     );
     let variants = (
         [Intent::Keep, Intent::Drain, Intent::Abandon],
@@ -33,7 +34,7 @@ fn the_bytes_of_the_rows_are_pinned() {
     );
 
     let hash = blake3::hash(&borsh::to_vec(&(entries, variants)).unwrap());
-    assert_eq!(&hash.to_hex()[..16], "5e72389eb4957747");
+    assert_eq!(&hash.to_hex()[..16], "9c1f64fb12f832aa");
 }
 
 fn signed<T: Record>(record: T) -> Signed<T> {
@@ -54,6 +55,7 @@ fn meta() -> Meta {
         last_revision: 10,
         is_recovering: true,
         resumed_at: 11,
+        term: 12,
     }
 }
 

@@ -95,7 +95,7 @@ fn after_a_recovery_only_the_first_step_of_a_fence_is_a_leap() {
 
     registry.move_fences(volume, true, false);
     let Generation(leapt) = registry.volume(volume).generation;
-    assert!(leapt > LEAP_32);
+    assert!(leapt > 1 << 16);
     registry.move_fences(volume, true, false);
     assert_eq!(registry.volume(volume).generation, Generation(leapt + 1));
 }

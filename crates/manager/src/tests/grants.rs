@@ -305,7 +305,7 @@ fn a_deleted_volume_is_fenced_even_at_a_server_that_was_away_and_its_id_is_not_r
     world.start(0);
     world.create("v", "4+2", GIB).unwrap();
     world.run(SECOND);
-    assert_eq!(world.volume().id, VolumeId(2));
+    assert!(world.volume().id > VolumeId(1));
     assert!(
         world
             .servers

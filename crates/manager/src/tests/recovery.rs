@@ -540,3 +540,95 @@ fn no_volume_takes_a_name_that_a_recovery_needs() {
     forget(&mut world, |world| world.create("w", "4+2", GIB).unwrap());
     assert_eq!(world.manager.registry().volume_names().len(), 3);
 }
+
+/// The manager is cut off from the servers while `since` is played. It then starts on a copy that
+/// was made before, which no server can tell from the newest.
+fn forget_unnoticed<T>(world: &mut World, since: impl FnOnce(&mut World) -> T) -> T {
+    pause_servers(world, true);
+    world.run(2 * SECOND);
+    let copy = world.copy_rows();
+    let outcome = since(world);
+    world.restart_manager_on(copy);
+    pause_servers(world, false);
+    world.run(SECOND);
+    assert!(world.manager.registry().may_sign());
+    outcome
+}
+
+#[test]
+fn an_old_copy_that_no_server_can_tell_makes_no_second_holder_of_a_generation() {
+    let mut world = World::with_volume(6);
+    // From the second time on, the lost generation is itself the result of a leap.
+    for _ in 0..3 {
+        world.restart_manager(SECOND);
+        world.run(SECOND);
+        let lost = forget_unnoticed(&mut world, |world| {
+            world.attach("a", Access::Exclusive, true).unwrap();
+            open(world, "a").unwrap()
+        });
+        world.attach("b", Access::Exclusive, true).unwrap();
+        let holder = open(&mut world, "b").unwrap();
+        assert!(is_fenced(&world, &lost) && holder.grant.claim().id > lost.grant.claim().id);
+        world.run(SECOND);
+    }
+}
+
+#[test]
+fn an_old_copy_that_no_server_can_tell_still_detaches_a_sharer_that_it_lacks() {
+    let mut world = World::with_volume(6);
+    let sharer = forget_unnoticed(&mut world, |world| {
+        world.attach("a", Access::Shared, false).unwrap();
+        open(world, "a").unwrap()
+    });
+    let detach = AdminRequest::Detach {
+        volume: "v".into(),
+        node: None,
+    };
+    world.admin(detach).unwrap();
+    assert!(is_fenced(&world, &sharer));
+}
+
+#[test]
+fn an_old_copy_is_noticed_however_much_it_has_signed_and_the_lost_growth_is_kept() {
+    let mut world = World::with_volume(6);
+    let lost = forget_unnoticed(&mut world, |world| {
+        grow(world);
+        world.manager.registry().volumes[&world.volume().id]
+            .record
+            .clone()
+    });
+    world.attach("a", Access::Exclusive, false).unwrap();
+    (0..20).for_each(|_| drop(open(&mut world, "a").unwrap()));
+    world.restart_manager(SECOND);
+    world.run(SECOND);
+
+    world
+        .manager
+        .learn_from_records([&SignedRecord::Volume(lost)]);
+    assert!(is_recovering(&world));
+    resume(&mut world, false).unwrap();
+    world.run(SECOND);
+    let id = world.volume().id;
+    assert!(
+        world
+            .servers
+            .iter()
+            .all(|it| it.volumes[&id].size_bytes == 8 * GIB)
+    );
+}
+
+#[test]
+fn a_start_needs_the_promises_of_m_members_and_no_admin() {
+    let mut world = World::with_volume(6);
+    world.kill(0);
+    world.servers[1].withholds_promise = true;
+    world.servers[2].withholds_promise = true;
+    world.restart_manager(SECOND);
+    world.run(10 * SECOND);
+    assert!(!world.manager.registry().may_sign());
+
+    world.servers[2].withholds_promise = false;
+    world.run(3 * SECOND);
+    world.attach("a", Access::Exclusive, false).unwrap();
+    open(&mut world, "a").unwrap();
+}

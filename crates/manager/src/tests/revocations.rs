@@ -181,3 +181,26 @@ fn a_key_that_a_restore_has_forgotten_can_be_revoked() {
         .admin(AdminRequest::Revoke { who, force: true })
         .unwrap_err();
 }
+
+#[test]
+fn a_revocation_that_is_relearned_late_reaches_servers_that_have_a_later_one() {
+    let mut world = World::with_volume(6);
+    let copy = world.copy_rows();
+    pause_servers(&mut world, true);
+    world.run(3 * SECOND);
+    revoke(&mut world, "a");
+    let record = SignedRecord::Revocation(world.manager.registry().revocations_after(0).remove(0));
+    world.restart_manager_on(copy);
+    pause_servers(&mut world, false);
+    revoke(&mut world, "b");
+    world.run(3 * SECOND);
+
+    world.manager.learn_from_records([&record]);
+    world.run(3 * SECOND);
+    assert!(
+        world
+            .servers
+            .iter()
+            .all(|it| it.revocations.iter().count() == 2)
+    );
+}

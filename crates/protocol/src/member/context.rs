@@ -22,6 +22,7 @@ use super::message::{Loopback, OWN_LINK, Output, ReplyTo};
 use super::metadata::{self, Key};
 use super::outbox::Outbox;
 use super::quota::{Load, Payer};
+use super::relay::{Relay, Withheld};
 use super::settings::Settings;
 use super::version_table::VersionTable;
 use crate::storage::{Sequence, Storage};
@@ -52,6 +53,7 @@ pub(super) struct MemberContext<S> {
     pub manager: PublicKey,
     pub settings: Settings,
     pub clock: Clock,
+    pub relay: Relay,
     /// The newest record of each volume. Only [`Self::index_volume`] changes this field and the
     /// next two.
     pub volumes: Volumes,
@@ -93,6 +95,7 @@ impl<S: Storage> MemberContext<S> {
             manager,
             settings,
             clock,
+            relay: Relay::default(),
             volumes: Volumes::default(),
             newest_volume: None,
             volumes_by_group: BTreeSet::new(),
@@ -228,12 +231,21 @@ impl<S: Storage> MemberContext<S> {
 
     // Volumes.
 
-    /// Learns a volume's record from anyone, if it is newer than the known one.
-    pub fn learn_signed_volume(&mut self, volume: &Signed<Volume>) -> Result<(), BadRecord> {
-        if self.is_news(volume.claim()) {
-            self.learn_volume(volume.clone().verify(&self.manager)?);
+    /// Learns a volume's record from anyone, if it is newer than the known one. Returns false if
+    /// the record is withheld, and then nothing that came with it may count.
+    pub fn learn_signed_volume(&mut self, volume: &Signed<Volume>) -> Result<bool, BadRecord> {
+        let claim = volume.claim();
+        if !self.is_news(claim) {
+            return Ok(true);
         }
-        Ok(())
+        // A volume's first record replaces nothing, and an empty disk needs it to catch up.
+        if self.volumes.contains_key(&claim.id) && !self.relay.accepts(claim.revision) {
+            self.relay
+                .withhold(Withheld::Volume(volume.clone()), &self.manager)?;
+            return Ok(false);
+        }
+        self.learn_volume(volume.clone().verify(&self.manager)?);
+        Ok(true)
     }
 
     pub fn learn_volume(&mut self, volume: Verified<Volume>) {

@@ -1,7 +1,7 @@
 //! Who may do what.
 
 use stonework_lab_sim::story::{Access, Error, Group};
-use stonework_protocol::wire::{Refusal, RequestBody, ResponseBody};
+use stonework_protocol::wire::{AuthRecords, Refusal, RequestBody, ResponseBody};
 use stonework_protocol::{Misbehaviour, Run};
 
 const INVALID: ResponseBody = ResponseBody::Refused(Refusal::Invalid);
@@ -118,4 +118,29 @@ fn a_revoked_key_is_refused_though_its_grant_is_at_the_fence() {
         assert!(matches!(answer, ResponseBody::Refused(Refusal::Revoked(_))));
     }
     assert!(!group.has_seen(Misbehaviour::Unauthorized));
+}
+
+#[test]
+fn a_lost_record_that_a_liar_hands_round_goes_to_the_manager_and_takes_no_effect() {
+    let mut group = Group::new("4+2");
+    group.write();
+    let lost = group.record_without_sources();
+    let (revision, _) = group.revision_and_withheld(0);
+    group.promise(revision + 100);
+
+    let liar = group.compromise(5);
+    let records = AuthRecords {
+        group: lost,
+        volume: None,
+        grant: None,
+    };
+    for server in 0..5 {
+        group.ask(
+            &liar,
+            server,
+            RequestBody::Authorize(Box::new(records.clone())),
+        );
+        assert_eq!(group.revision_and_withheld(server), (revision, 1));
+    }
+    assert_eq!(group.write(), group.read());
 }

@@ -1,0 +1,58 @@
+//! Which records a server takes from its peers and clients, and which only from the manager.
+//!
+//! **Problem.** A manager that was lost may have signed a record that only a liar holds. The next
+//! manager knows nothing of it, and signs another from the record before. If the liar could hand
+//! the lost record round just before that, a group would work with a member that its next record
+//! forgets, or a guest would write beyond a size that is then taken back.
+//!
+//! **Rule.** Each start of a manager begins a *term*, whose revisions are above all earlier ones.
+//! Once a server has heard of the term, it takes no earlier record from anyone but the manager. It
+//! shows the manager what it is offered, and the manager sends that back unless it has signed a
+//! later one. The manager signs for a group only after m members have made this promise, and the
+//! rest are too few to let a record take effect.
+
+use std::collections::VecDeque;
+
+use stonework_map::{BadRecord, Group, PublicKey, Signed, Volume};
+use stonework_mutant::mutant;
+
+/// Any more are dropped, and whoever has them offers them again.
+const MAX_WITHHELD: usize = 64;
+
+/// A true record of an earlier term, which is newer than the server's own.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Withheld {
+    Group(Signed<Group>),
+    Volume(Signed<Volume>),
+}
+
+#[derive(Default)]
+pub(super) struct Relay {
+    /// The lowest revision that is taken from anyone.
+    pub floor: u64,
+    withheld: VecDeque<Withheld>,
+}
+
+impl Relay {
+    pub fn accepts(&self, revision: u64) -> bool {
+        revision >= self.floor || mutant!(lost_records_are_relayed)
+    }
+
+    /// Keeps a record for the manager to see, if it has signed it.
+    pub fn withhold(&mut self, record: Withheld, manager: &PublicKey) -> Result<(), BadRecord> {
+        if self.withheld.len() == MAX_WITHHELD || self.withheld.contains(&record) {
+            return Ok(());
+        }
+        match record.clone() {
+            Withheld::Group(group) => drop(group.verify(manager)?),
+            Withheld::Volume(volume) => drop(volume.verify(manager)?),
+        }
+        self.withheld.push_back(record);
+        Ok(())
+    }
+
+    pub fn poll_withheld(&mut self) -> Option<Withheld> {
+        self.withheld.pop_front()
+    }
+}
