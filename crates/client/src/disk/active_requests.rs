@@ -21,6 +21,7 @@ use stonework_map::{GroupId, Volume, VolumeId};
 use stonework_protocol::{BlockSet, Run};
 
 use super::layout::{bytes_of, edges, overlap, runs, within};
+use super::merging::{Remainder, StartedMerge};
 use super::partial_write::PartialWrite;
 use super::request::{CheckedRequest, Data, Error, Reply, Request, RequestId, RequestIds};
 use super::search::{Search, SearchPurpose, Step};
@@ -52,16 +53,28 @@ struct ActiveRequest {
     ids: RequestIds,
     /// How many of its subrequests have not ended.
     subrequests: usize,
-    /// The first error of any subrequest.
+    /// The first error of any subrequest, other than a lack of room.
     error: Option<Error>,
+    /// Some subrequest has found no room. A trim goes on all the same, since the rest of it may be
+    /// what makes room.
+    was_refused: bool,
     reply: PartialReply,
 }
 
 enum PartialReply {
     Read { data: Data, rounds: u32 },
     Write,
+    MergedWrite(Box<StartedMerge>),
     Trim(Box<Search>),
     Status(Box<Search>),
+}
+
+/// What follows once all the subrequests of a request have ended.
+pub(super) enum Ending {
+    Reply(RequestIds, Result<Reply, Error>),
+    /// Some part of a merged write found no room. Each of its requests is to be given to
+    /// [`ActiveRequests::insert_remainder`].
+    Parted(Vec<(RequestId, Remainder)>),
 }
 
 /// One thread's requests in progress. Merged writes go by the first of their ids.
@@ -81,11 +94,10 @@ impl ActiveRequests {
             ids,
             request,
             bytes,
+            merged_lengths,
         } = checked;
         let id = ids[0];
 
-        let [head, whole, tail] = edges(volume, bytes.clone());
-        let partial = [head, tail].into_iter().filter(|edge| !edge.is_empty());
         let mut actions = SmallVec::new();
         let reply = match request {
             Request::Read { .. } => {
@@ -101,19 +113,18 @@ impl ActiveRequests {
                 let data = Data(smallvec![Bytes::new(); actions.len()]);
                 PartialReply::Read { data, rounds: 0 }
             }
-            Request::Write { data, .. } => {
-                for edge in partial {
-                    let data = data.slice(within(edge.clone(), bytes.start));
-                    actions.push(read_modify_write(id, volume, edge, Some(data)));
+            Request::Write { offset, data } => {
+                actions.extend(write_actions(id, volume, offset, &data, run_bytes));
+                if merged_lengths.is_empty() {
+                    PartialReply::Write
+                } else {
+                    let merge = StartedMerge::new(offset, data, merged_lengths);
+                    PartialReply::MergedWrite(Box::new(merge))
                 }
-                actions.extend(runs(volume, whole, run_bytes).map(|run| Action::Write {
-                    run,
-                    data: data.slice(within(bytes_of(volume, run), bytes.start)),
-                    superseded: Vec::new(),
-                }));
-                PartialReply::Write
             }
             Request::Trim { .. } => {
+                let [head, whole, tail] = edges(volume, bytes);
+                let partial = [head, tail].into_iter().filter(|edge| !edge.is_empty());
                 actions.extend(partial.map(|edge| read_modify_write(id, volume, edge, None)));
                 PartialReply::Trim(Box::new(Search::new(SearchPurpose::Trim, volume, whole)))
             }
@@ -122,16 +133,52 @@ impl ActiveRequests {
             }
         };
 
+        self.add(ids, volume, actions.len(), reply);
+        actions
+    }
+
+    /// The same for what is left of a write that had been merged.
+    pub fn insert_remainder(
+        &mut self,
+        id: RequestId,
+        remainder: &Remainder,
+        volume: &Volume,
+        run_bytes: u64,
+    ) -> SmallVec<[Action; 1]> {
+        let actions: SmallVec<_> = remainder
+            .iter()
+            .flat_map(|(offset, data)| write_actions(id, volume, *offset, data, run_bytes))
+            .collect();
+        self.add(smallvec![id], volume, actions.len(), PartialReply::Write);
+        actions
+    }
+
+    fn add(&mut self, ids: RequestIds, volume: &Volume, subrequests: usize, reply: PartialReply) {
+        let id = ids[0];
         let active = ActiveRequest {
             volume: volume.id,
             ids,
-            subrequests: actions.len(),
+            subrequests,
             error: None,
+            was_refused: false,
             reply,
         };
         let earlier = self.0.insert(id, active);
         assert!(earlier.is_none(), "a request was started twice");
-        actions
+    }
+
+    pub fn is_merged(&self, id: RequestId) -> bool {
+        self.0[&id].ids.len() > 1
+    }
+
+    /// Takes the result of a subrequest that has found no room for these bytes of the volume.
+    pub fn handle_subrequest_refused(&mut self, id: RequestId, bytes: Range<u64>) {
+        let request = self.get(id);
+        request.subrequests -= 1;
+        match &mut request.reply {
+            PartialReply::MergedWrite(merge) => merge.handle_refusal(bytes),
+            _ => request.was_refused = true,
+        }
     }
 
     pub fn handle_subrequest_ended(
@@ -192,19 +239,26 @@ impl ActiveRequests {
         Some(step)
     }
 
-    /// Removes the request and returns its result, if all its subrequests have ended.
-    pub fn take_if_ended(&mut self, id: RequestId) -> Option<(RequestIds, Result<Reply, Error>)> {
+    /// Removes the request, if all its subrequests have ended.
+    pub fn take_if_ended(&mut self, id: RequestId) -> Option<Ending> {
         let request = match self.0.entry(id) {
             Entry::Occupied(entry) if entry.get().subrequests == 0 => entry.remove(),
             _ => return None,
         };
         let result = match (request.error, request.reply) {
             (Some(error), _) => Err(error),
+            (None, _) if request.was_refused => Err(Error::Full),
+            (None, PartialReply::MergedWrite(merge)) => match merge.remainders() {
+                Some(parts) => {
+                    return Some(Ending::Parted(request.ids.into_iter().zip(parts).collect()));
+                }
+                None => Ok(Reply::Done),
+            },
             (None, PartialReply::Read { data, rounds }) => Ok(Reply::Read { data, rounds }),
             (None, PartialReply::Write | PartialReply::Trim(_)) => Ok(Reply::Done),
             (None, PartialReply::Status(search)) => Ok(Reply::Status(search.into_spans())),
         };
-        Some((request.ids, result))
+        Some(Ending::Reply(request.ids, result))
     }
 
     /// Abandons the requests of a volume, and returns their ids.
@@ -225,9 +279,31 @@ impl ActiveRequest {
     fn search(&mut self) -> Option<&mut Search> {
         match &mut self.reply {
             PartialReply::Trim(search) | PartialReply::Status(search) => Some(search),
-            PartialReply::Read { .. } | PartialReply::Write => None,
+            PartialReply::Read { .. } | PartialReply::Write | PartialReply::MergedWrite(_) => None,
         }
     }
+}
+
+fn write_actions(
+    id: RequestId,
+    volume: &Volume,
+    offset: u64,
+    data: &Bytes,
+    run_bytes: u64,
+) -> impl Iterator<Item = Action> {
+    let [head, whole, tail] = edges(volume, offset..offset + data.len() as u64);
+    let partial = [head, tail].into_iter().filter(|edge| !edge.is_empty());
+    let partial = partial.map(move |edge| {
+        let data = data.slice(within(edge.clone(), offset));
+        read_modify_write(id, volume, edge, Some(data))
+    });
+    partial.chain(
+        runs(volume, whole, run_bytes).map(move |run| Action::Write {
+            run,
+            data: data.slice(within(bytes_of(volume, run), offset)),
+            superseded: Vec::new(),
+        }),
+    )
 }
 
 /// The action that changes `edge`, which lies within one block, to `data` or else to zeros.
@@ -245,4 +321,36 @@ fn read_modify_write(
         data,
     };
     Action::read_modify_write(block, partial_write)
+}
+
+#[cfg(test)]
+mod tests {
+    use stonework_map::{Access, EXTENT_BYTES};
+
+    use super::*;
+    use crate::disk::fixtures::credentials;
+
+    #[test]
+    fn a_trim_goes_on_past_a_refusal_and_reports_it_at_the_end() {
+        let volume = credentials(Access::Exclusive).volume;
+        let trim = Request::Trim {
+            offset: 1,
+            length: EXTENT_BYTES - 1,
+        };
+        let checked = CheckedRequest::new(1, trim, &volume, Access::Exclusive).unwrap();
+        let mut requests = ActiveRequests::default();
+        assert_eq!(requests.insert(checked, &volume, EXTENT_BYTES).len(), 1);
+
+        requests.handle_subrequest_refused(1, 0..4096);
+        assert!(matches!(
+            requests.poll_step(1, &volume),
+            Some((Step::Probe(_), _))
+        ));
+        requests.handle_step_ended(1);
+        requests.handle_subrequest_ended(1, &volume, Ok(Output::Nothing));
+        assert!(matches!(
+            requests.take_if_ended(1),
+            Some(Ending::Reply(_, Err(Error::Full)))
+        ));
+    }
 }

@@ -9,14 +9,18 @@
 //! releases the held write first, so the order of requests is kept, and no write waits for one that
 //! has yet to arrive.
 //!
-//! **Invariant.** Merged requests end together, with the same result.
+//! **Invariant.** Merged requests end together, with the same result, unless the disks have no room
+//! for some part. Each then goes on by itself, so that an overwrite does not share the fate of a
+//! new block beside it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use smallvec::{SmallVec, smallvec};
 use stonework_map::{Volume, VolumeId};
 
+use super::layout::within;
 use super::request::{CheckedRequest, Request, RequestId, RequestIds};
 
 /// Beyond this, copying the data would cost more than the messages that it saves.
@@ -31,6 +35,50 @@ struct MergedWrite {
     ids: RequestIds,
     parts: SmallVec<[Bytes; 1]>,
     bytes: usize,
+}
+
+/// A merged write that has been started, with what it takes to part its requests again.
+pub(super) struct StartedMerge {
+    offset: u64,
+    data: Bytes,
+    lengths: Vec<usize>,
+    /// The bytes of the volume for which the disks had no room.
+    refused: Vec<Range<u64>>,
+}
+
+/// What is left to write of one request, as offsets with their data.
+pub(super) type Remainder = Vec<(u64, Bytes)>;
+
+impl StartedMerge {
+    pub fn new(offset: u64, data: Bytes, lengths: Vec<usize>) -> Self {
+        Self {
+            offset,
+            data,
+            lengths,
+            refused: Vec::new(),
+        }
+    }
+
+    pub fn handle_refusal(&mut self, bytes: Range<u64>) {
+        self.refused.push(bytes);
+    }
+
+    /// The remainder of each request, if anything was refused. What has been written is in none,
+    /// since a reader could see it twice.
+    pub fn remainders(&self) -> Option<Vec<Remainder>> {
+        let mut start = self.offset;
+        let remainder = |&length: &usize| {
+            let own = start..start + length as u64;
+            start = own.end;
+            let refused = self.refused.iter();
+            refused
+                .map(|refused| refused.start.max(own.start)..refused.end.min(own.end))
+                .filter(|bytes| !bytes.is_empty())
+                .map(|bytes| (bytes.start, self.data.slice(within(bytes, self.offset))))
+                .collect()
+        };
+        (!self.refused.is_empty()).then(|| self.lengths.iter().map(remainder).collect())
+    }
 }
 
 /// Holds a thread's last request, if that is a write which the next one could continue.
@@ -78,14 +126,18 @@ impl WriteMerger {
     pub fn take(&mut self) -> Option<(Arc<Volume>, CheckedRequest)> {
         let mut held = self.held.take()?;
         let offset = held.offset;
-        let data = match held.parts.len() {
-            1 => held.parts.remove(0),
-            _ => held.parts.concat().into(),
+        let (data, merged_lengths) = match held.parts.len() {
+            1 => (held.parts.remove(0), Vec::new()),
+            _ => (
+                held.parts.concat().into(),
+                held.parts.iter().map(Bytes::len).collect(),
+            ),
         };
         let request = CheckedRequest {
             ids: held.ids,
             request: Request::Write { offset, data },
             bytes: offset..offset + held.bytes as u64,
+            merged_lengths,
         };
         Some((held.volume, request))
     }
@@ -103,5 +155,26 @@ impl WriteMerger {
     /// How many writes have been merged into the one before them.
     pub fn merged_count(&self) -> u64 {
         self.merged_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_request_goes_on_with_only_its_own_refused_bytes() {
+        let mut merge = StartedMerge::new(100, Bytes::from_static(b"aabbbbcc"), vec![2, 4, 2]);
+        assert_eq!(merge.remainders(), None);
+
+        merge.handle_refusal(102..103);
+        merge.handle_refusal(105..200);
+        let part = |offset, text: &'static str| (offset, Bytes::from(text));
+        let expected = vec![
+            vec![],
+            vec![part(102, "b"), part(105, "b")],
+            vec![part(106, "cc")],
+        ];
+        assert_eq!(merge.remainders(), Some(expected));
     }
 }

@@ -56,6 +56,8 @@ pub(super) struct CheckedRequest {
     pub ids: RequestIds,
     pub request: Request,
     pub bytes: Range<u64>,
+    /// If it is a merged write, the length of each request in `ids`.
+    pub merged_lengths: Vec<usize>,
 }
 
 impl CheckedRequest {
@@ -93,6 +95,7 @@ impl CheckedRequest {
             ids: smallvec![id],
             request,
             bytes: offset..end,
+            merged_lengths: Vec::new(),
         })
     }
 
