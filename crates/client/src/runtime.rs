@@ -9,6 +9,7 @@
 //! **Invariant.** The thread waits for nothing but its poll. Calls on the manager, which block, are
 //! made on other threads.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
@@ -61,6 +62,16 @@ struct Handle {
     grant_refresher: GrantRefresher,
 }
 
+thread_local! {
+    static IS_IO_THREAD: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether this is the I/O thread of some runtime. Two of those that waited for room in each
+/// other's volumes would wait for ever.
+pub(crate) fn on_any_io_thread() -> bool {
+    IS_IO_THREAD.get()
+}
+
 /// Dropped after the sender of commands, so that the thread wakes to find that no more will come.
 struct WakeOnDrop(Arc<mio::Waker>);
 
@@ -109,7 +120,10 @@ impl Runtime {
         };
         let thread = thread::Builder::new()
             .name("stonework-io".into())
-            .spawn(|| driver.run())?
+            .spawn(|| {
+                IS_IO_THREAD.set(true);
+                driver.run()
+            })?
             .thread()
             .id();
 

@@ -16,7 +16,7 @@ use crate::disk::{Error, Reply, Request, Span};
 use crate::grant_refresher::ManagedAttachment;
 use crate::mutex::lock;
 use crate::open_error::OpenError;
-use crate::runtime::{NodeHandle, RuntimeCommand};
+use crate::runtime::{NodeHandle, RuntimeCommand, on_any_io_thread};
 
 /// A thread that starts a request waits while the volume has this much in flight.
 const MAX_IN_FLIGHT_BYTES: u64 = 64 << 20;
@@ -177,8 +177,8 @@ impl Volume {
     /// Starts a request, and has `done` called with its result. The caller waits first if 64 MiB
     /// are already in flight.
     ///
-    /// `done` runs on the runtime's thread, so it must be brief. It may submit, which then never
-    /// waits.
+    /// `done` runs on the runtime's thread, so it must be brief. It may submit, on any runtime,
+    /// which then never waits.
     pub fn submit(
         &self,
         request: Request,
@@ -190,7 +190,7 @@ impl Volume {
             in_flight,
         } = &*self.0;
         let weight_bytes = REQUEST_OVERHEAD_BYTES + request.data_bytes().min(MAX_IN_FLIGHT_BYTES);
-        let charge = Charge::new(in_flight, weight_bytes, || !node.on_io_thread());
+        let charge = Charge::new(in_flight, weight_bytes, || !on_any_io_thread());
 
         let done = move |result| {
             drop(charge);
