@@ -21,6 +21,9 @@ pub(crate) const WAKER: Token = Token(0);
 /// More connections than a guest needs to one volume.
 const FAIR_CONNECTIONS: usize = 16;
 
+/// The most connections that have large buffers, which is what `memory_bytes` allows for.
+const MAX_LARGE_CONNECTIONS: usize = 256;
+
 /// The attachment that a connection has opened, if any.
 type Owner = Option<AttachmentId>;
 
@@ -29,6 +32,7 @@ struct ConnectionTable {
     /// Each connection's worker. Tokens rise, so they are in order of age.
     owners: BTreeMap<Owner, BTreeMap<Token, usize>>,
     count: usize,
+    large_count: usize,
     issued_tokens: usize,
 }
 
@@ -70,6 +74,7 @@ impl Connections {
         ConnectionPermit {
             connections: self.clone(),
             owner: None,
+            has_large_buffers: false,
             token,
             only,
         }
@@ -101,6 +106,7 @@ impl Connections {
 pub(crate) struct ConnectionPermit {
     connections: Arc<Connections>,
     owner: Owner,
+    has_large_buffers: bool,
     /// Never reused.
     pub token: Token,
     /// The attachment whose own socket the client came by. The client may open no other.
@@ -108,27 +114,45 @@ pub(crate) struct ConnectionPermit {
 }
 
 impl ConnectionPermit {
-    /// Counts the connection as the attachment's, and says whether the attachment is within its
-    /// fair share.
+    /// Counts the connection as the attachment's, and says whether it may have large buffers. For
+    /// that, the attachment must be within its fair share.
     pub fn assign(&mut self, attachment: AttachmentId) -> bool {
         let mut table = self.connections.table();
         let Some(worker) = table.remove(self.owner, self.token) else {
             return false;
         };
         self.owner = Some(attachment);
-        table.insert(self.owner, self.token, worker) <= FAIR_CONNECTIONS
+        self.has_large_buffers = table.insert(self.owner, self.token, worker) <= FAIR_CONNECTIONS
+            && table.large_count < MAX_LARGE_CONNECTIONS;
+        table.large_count += usize::from(self.has_large_buffers);
+        self.has_large_buffers
     }
 }
 
 impl Drop for ConnectionPermit {
     fn drop(&mut self) {
-        self.connections.table().remove(self.owner, self.token);
+        let mut table = self.connections.table();
+        table.remove(self.owner, self.token);
+        table.large_count -= usize::from(self.has_large_buffers);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_so_many_connections_have_large_buffers_however_many_attachments_there_are() {
+        let connections = Arc::<Connections>::default();
+        let open = |attachment| {
+            let mut permit = connections.admit(0, None);
+            permit.assign(AttachmentId(attachment)).then_some(permit)
+        };
+        let mut large: Vec<_> = (0..1000).filter_map(open).collect();
+        assert_eq!(large.len(), MAX_LARGE_CONNECTIONS);
+        large.pop();
+        assert!(open(1000).is_some());
+    }
 
     #[test]
     fn whoever_has_most_gives_way_and_a_guests_own_connections_never_do() {

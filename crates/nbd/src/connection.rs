@@ -18,6 +18,7 @@ const NEGOTIATION_CHUNK_BYTES: usize = 4 << 10;
 const TRANSMISSION_CHUNK_BYTES: usize = 256 << 10;
 const SMALL_CHUNK_BYTES: usize = 8 << 10;
 /// No more is read from a client while it leaves this many chunks' worth of replies unread.
+/// The driver cannot charge a negotiation to anybody, so that may leave only one.
 const MAX_BACKLOG_CHUNKS: usize = 64;
 
 /// The server's side of one NBD connection. The [crate's documentation](crate) shows how to drive
@@ -75,9 +76,14 @@ impl Connection {
     /// Whether to read more. Polling and writing can each make this true again.
     pub fn wants_input(&self) -> bool {
         let chunk_bytes = self.chunk_bytes();
+        let backlog_chunks = if self.is_negotiating() {
+            1
+        } else {
+            MAX_BACKLOG_CHUNKS
+        };
         !self.ended
             && self.input.surplus() < chunk_bytes
-            && self.output.len() < MAX_BACKLOG_CHUNKS * chunk_bytes
+            && self.output.len() < backlog_chunks * chunk_bytes
     }
 
     /// The length of a write whose header has been polled and whose data is still on its way, or 0.

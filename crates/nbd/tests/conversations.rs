@@ -437,3 +437,12 @@ fn bytes_that_are_sent_ahead_are_the_start_of_whichever_reply_comes_next() {
         }
     }
 }
+
+#[test]
+fn a_client_that_negotiates_and_never_reads_is_owed_little() {
+    let mut client = Client::greeted(TlsPolicy::Off);
+    while client.server.wants_input() {
+        assert_eq!(client.send(&option_bytes(1000, b"")), None);
+    }
+    assert!(client.server.output_bytes() < 8 << 10);
+}
