@@ -172,7 +172,8 @@ class Guest:
                 # A range that is called zeros counts as a read of zeros. Any other says nothing.
                 extents = struct.iter_unpack(">II", data[4:])
                 value = [0 if flags & STATE_ZERO else None for size, flags in extents for _ in range(size // self.unit)]
-            if outcome != "open":
+            # A lost connection is no answer, or a call that is cut off again and again would never count as stalled.
+            if outcome not in ("open", "lost"):
                 Guest.last_answer = end
             line = [*self.attachment[:2], link.opened, kind, first, count, start, end, outcome, value]
             print(json.dumps(line), file=self.log)
