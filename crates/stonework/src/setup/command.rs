@@ -8,7 +8,7 @@ use anyhow::Result;
 use clap::Args;
 use stonework_control::{Kind, Role};
 
-use super::files::ConfigFile;
+use super::files::{ConfigFile, check_lasts_under_unit};
 use super::init::{Init, InitResult};
 use super::join::{Join, Joined};
 use super::server::Overrides;
@@ -82,6 +82,13 @@ impl Directory {
         self.path == Path::new(DIRECTORY)
     }
 
+    fn check_data_dir(&self, data_dir: &Path) -> Result<()> {
+        match self.has_units() {
+            true => check_lasts_under_unit(data_dir),
+            false => Ok(()),
+        }
+    }
+
     /// Returns the command that starts or restarts a node.
     fn command_to(
         &self,
@@ -108,6 +115,7 @@ pub fn init(
         directory,
     }: InitArguments,
 ) -> Result<()> {
+    directory.check_data_dir(&data_dir)?;
     let InitResult {
         manager_key,
         manager,
@@ -140,6 +148,9 @@ pub fn join(
         directory,
     }: JoinArguments,
 ) -> Result<()> {
+    if let Some(data_dir) = &data_dir {
+        directory.check_data_dir(data_dir)?;
+    }
     if token == "-" {
         token.clear();
         io::stdin()

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::{PermissionsExt, lchown};
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use nix::unistd::{Uid, User};
@@ -11,6 +11,8 @@ use stonework_control::{
 };
 use stonework_map::NodeKey;
 use toml::{Table, Value};
+
+const ERASED_BY_UNITS: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
 
 /// A node's configuration file, which is never written over.
 pub struct ConfigFile {
@@ -27,6 +29,30 @@ pub(crate) fn lock(directory: &Path) -> Result<File> {
     let file = File::open(directory)?;
     file.lock()?;
     Ok(file)
+}
+
+/// Refuses a data directory that a node's unit would lose. systemd gives the unit temporary
+/// directories of its own, and deletes those and the account's shared memory at every stop.
+pub(crate) fn check_lasts_under_unit(data_dir: &Path) -> Result<()> {
+    // The path may lead through links, and its end need not exist yet.
+    let mut resolved = PathBuf::new();
+    for component in std::path::absolute(data_dir)?.components() {
+        match component {
+            Component::ParentDir => _ = resolved.pop(),
+            name => resolved.push(name),
+        }
+        resolved = resolved.canonicalize().unwrap_or(resolved);
+    }
+
+    ensure!(
+        !ERASED_BY_UNITS
+            .iter()
+            .any(|erased| resolved.starts_with(erased)),
+        "{} would be erased whenever the node's systemd unit stops\nhint: choose a --data-dir outside {}",
+        resolved.display(),
+        ERASED_BY_UNITS.join(", ")
+    );
+    Ok(())
 }
 
 /// One node's configuration file, and the key beside it.

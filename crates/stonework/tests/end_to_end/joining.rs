@@ -10,7 +10,9 @@ use stonework_control::{RefusalKind, Token, TokenSecret};
 use stonework_map::NodeKey;
 use stonework_net::Connection;
 
-use crate::harness::{MIB, Region, Run, Site, TIMEOUT, connect, eventually, stonework};
+use crate::harness::{
+    MIB, Region, Run, Site, TIMEOUT, TestCluster, connect, eventually, stonework,
+};
 
 const SPENT: &str = "the token has expired, has been used, or has been withdrawn";
 
@@ -219,4 +221,22 @@ fn a_server_that_is_started_on_its_neighbours_disk_leaves_it_alone() {
     site.wait_ok();
     ["s2", "s3"].into_iter().for_each(|name| site.stop(name));
     region.check(&mut connect(site.nbd(), &site.export).unwrap());
+}
+
+/// The other arguments are wrong too, so that even a command without the check would write nothing.
+#[test]
+fn a_data_directory_that_the_units_would_erase_is_refused() {
+    let ground = TestCluster::empty();
+    std::os::unix::fs::symlink("/var/tmp", ground.path("link")).unwrap();
+    let paths = ["/tmp/new/disk", "/dev/shm/disk", "/usr/new/../../tmp"].map(PathBuf::from);
+    for path in paths.into_iter().chain([ground.path("link/disk")]) {
+        for words in [
+            "init --address 127.0.0.1 --web 192.0.2.1:80",
+            "join no-token",
+        ] {
+            stonework(&format!("{words} --data-dir"))
+                .arg(&path)
+                .fails_with("would be erased");
+        }
+    }
 }
