@@ -89,6 +89,9 @@ pub fn run(
         }
         Some(Command::Restore { file }) => {
             let config = Config::load(&manager_file?)?;
+            if config.etcd.is_none() {
+                crate::setup::prepare_restore(&config.data_dir, &config.key_file)?;
+            }
             let contents = stonework_manager::restore(&config, &file)?;
             crate::setup::hand_over_restored(&config.data_dir, &config.key_file)?;
             let next = "start the manager, and then run `stonework manager resume`";

@@ -118,6 +118,7 @@ pub fn init(
     directory.check_data_dir(&data_dir)?;
     let InitResult {
         manager_key,
+        admin_key,
         manager,
         admin,
     } = Init {
@@ -131,6 +132,14 @@ pub fn init(
     report_file(&manager);
     report_file(&admin);
     say!("the manager's key is {manager_key}");
+    // A back-up has no admin's key, so a restore on a new machine needs a new one.
+    if admin.is_new && !manager.is_new {
+        say!(
+            "for that admin to be let in, set this in {}:",
+            manager.path.display()
+        );
+        say!("admins = [\"{admin_key}\"]");
+    }
     say!(
         "start it with: {}",
         directory.command_to("enable --now", "manager", None, &manager)

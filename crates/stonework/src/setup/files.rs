@@ -125,7 +125,10 @@ impl Files {
         make_directory(path)?;
         fs::set_permissions(path, fs::Permissions::from_mode(0o700))?;
         let path = path.canonicalize()?;
-        self.hand_over(&path)?;
+        // The disk may come from a machine on which the account had another number.
+        if let Some(role) = self.role_with_unit {
+            hand_over_tree(&path, role)?;
+        }
         Ok(path)
     }
 
@@ -163,6 +166,28 @@ fn hand_over(path: &Path, role: &str) -> Result<()> {
     };
     lchown(path, Some(user.uid.as_raw()), Some(user.gid.as_raw()))
         .with_context(|| format!("cannot give {} to {name}", path.display()))
+}
+
+/// Hands over a directory with all that it holds, and follows no links.
+fn hand_over_tree(path: &Path, role: &str) -> Result<()> {
+    if path.symlink_metadata()?.is_dir() {
+        for entry in path.read_dir()? {
+            let entry = entry?;
+            if entry.file_name() != "lost+found" {
+                hand_over_tree(&entry.path(), role)?;
+            }
+        }
+    }
+    hand_over(path, role)
+}
+
+/// Makes the directories above the manager's files, so that its account can reach what a restore
+/// puts there.
+pub fn prepare_restore(data_dir: &Path, key_file: &Path) -> Result<()> {
+    [data_dir, key_file]
+        .into_iter()
+        .filter_map(Path::parent)
+        .try_for_each(make_directory)
 }
 
 /// Gives the files that root has restored to the account of the manager's unit.

@@ -34,6 +34,8 @@ pub struct Init {
 pub struct InitResult {
     /// The key that signs the map.
     pub manager_key: PublicKey,
+    /// The key in the first admin's key file.
+    pub admin_key: String,
     /// The manager's file.
     pub manager: ConfigFile,
     /// The first admin's file.
@@ -102,7 +104,7 @@ impl Init {
             listen = listen
             metrics = metrics
             data_dir = data_dir
-            admins = [admin_key]
+            admins = [(admin_key.clone())]
 
             [web]
             listen = web
@@ -110,6 +112,7 @@ impl Init {
         let admin = admin.write_node_config(&address, Table::new())?;
         Ok(InitResult {
             manager_key: address.key,
+            admin_key,
             manager,
             admin,
         })

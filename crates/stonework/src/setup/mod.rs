@@ -11,4 +11,4 @@ mod join;
 mod server;
 
 pub use command::{InitArguments, JoinArguments, init, join};
-pub use files::hand_over_restored;
+pub use files::{hand_over_restored, prepare_restore};

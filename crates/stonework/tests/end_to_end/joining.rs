@@ -240,3 +240,37 @@ fn a_data_directory_that_the_units_would_erase_is_refused() {
         }
     }
 }
+
+#[test]
+fn a_manager_is_restored_on_a_new_machine_from_its_back_up_and_its_configuration_alone() {
+    let mut site = Site::with_volume(6);
+    let (config, backup) = (site.path("first/manager.toml"), site.path("backup"));
+    let manager = |verb: &str| {
+        let mut command = stonework(&format!("manager {verb}"));
+        command.arg(&backup).arg("--config").arg(&config).succeeds()
+    };
+    manager("backup");
+    site.kill("manager");
+    fs::remove_dir_all(site.path("disks/manager")).unwrap();
+    for file in ["manager.key", "admin.key", "admin.toml"] {
+        fs::remove_file(site.path("first").join(file)).unwrap();
+    }
+
+    manager("restore");
+    let said = site.init_command().succeeds();
+    let is_admins = |line: &&str| line.starts_with("admins = ");
+    let new = said
+        .lines()
+        .find(is_admins)
+        .expect("init names the new admin");
+    let text = fs::read_to_string(&config).unwrap();
+    fs::write(
+        &config,
+        text.replace(text.lines().find(is_admins).unwrap(), new),
+    )
+    .unwrap();
+    site.start("manager");
+    eventually("the manager answers", || site.admin().status().is_ok());
+    site.command("manager resume").succeeds();
+    site.wait_ok();
+}
