@@ -27,6 +27,7 @@ mod listener;
 mod metrics;
 mod metrics_report;
 mod offload;
+mod readiness;
 mod session;
 mod socket;
 mod sockets;

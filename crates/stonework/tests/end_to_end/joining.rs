@@ -2,16 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
 
 use stonework_control::message::{MAX_UNKNOWN_PEER_REQUEST_BYTES, PROTOCOL, VERSION};
 use stonework_control::{RefusalKind, Token, TokenSecret};
-use stonework_map::NodeKey;
+use stonework_map::{Access, NodeKey};
 use stonework_net::Connection;
 
 use crate::harness::{
-    MIB, Region, Run, Site, TIMEOUT, TestCluster, connect, eventually, stonework,
+    Background, MIB, Region, Run, Site, TIMEOUT, TestCluster, connect, eventually, stonework,
 };
 
 const SPENT: &str = "the token has expired, has been used, or has been withdrawn";
@@ -273,4 +276,44 @@ fn a_manager_is_restored_on_a_new_machine_from_its_back_up_and_its_configuration
     eventually("the manager answers", || site.admin().status().is_ok());
     site.command("manager resume").succeeds();
     site.wait_ok();
+}
+
+#[test]
+fn systemd_starts_guests_only_once_the_gateway_has_made_their_sockets() {
+    let unit = include_str!("../../../../deploy/systemd/stonework-gateway.service");
+    assert!(unit.contains("\nType=notify\n"));
+
+    let site = Site::with_servers(6);
+    let metrics = format!("{}:9809", site.web().ip());
+    site.join("host", &site.token("gateway g"))
+        .args(["--metrics", &metrics])
+        .succeeds();
+    site.command("volume create vol0 --size 64M").succeeds();
+    site.admin()
+        .attach("vol0", "g", Access::Exclusive, false)
+        .unwrap();
+    // A socket's path must be short.
+    let sockets = PathBuf::from(format!("/tmp/stonework-{:x}", rand::random::<u64>()));
+    let config = site.path("host/gateway.toml");
+    let mut table: toml::Table = fs::read_to_string(&config).unwrap().parse().unwrap();
+    table.insert("socket_dir".into(), sockets.to_str().unwrap().into());
+    fs::write(&config, table.to_string()).unwrap();
+
+    let name = format!("stonework-{:x}", rand::random::<u64>());
+    let address = SocketAddr::from_abstract_name(&name).unwrap();
+    let systemd = UnixDatagram::bind_addr(&address).unwrap();
+    systemd.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let mut command = site.node("g");
+    command.env("NOTIFY_SOCKET", format!("@{name}"));
+    let gateway = Background(command.stderr(Stdio::null()).spawn().unwrap());
+
+    let mut message = [0; 7];
+    systemd.recv(&mut message).unwrap();
+    let entries = |path: PathBuf| fs::read_dir(path).into_iter().flatten().flatten();
+    let has_socket = entries(sockets.clone())
+        .flat_map(|directory| entries(directory.path()))
+        .any(|entry| entry.file_type().unwrap().is_socket());
+    drop(gateway);
+    fs::remove_dir_all(sockets).unwrap();
+    assert_eq!((&message, has_socket), (b"READY=1", true));
 }
