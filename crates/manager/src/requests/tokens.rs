@@ -158,6 +158,14 @@ pub(crate) fn join(
                 servers::add(registry, name.into(), key, domain).map(drop)?
             }
             Purpose::Node(role) => nodes::add(registry, name.into(), key, role)?,
+            // `join` shows its machine's present key first, and would go on to overwrite it.
+            Purpose::NewKey if registry.is_registered(&key) && registry.name_of(&key) != name => {
+                let owner = registry.name_of(&key);
+                let message = format!("the token is for {name}, and this key belongs to {owner}");
+                return Err(Refusal::new(RefusalKind::InUse, message).hint(format!(
+                    "use it on the machine of {name}, or in another --dir"
+                )));
+            }
             Purpose::NewKey => keys::change(registry, liveness, name, key)?,
         }
         registry.mark_token_used(name, key);

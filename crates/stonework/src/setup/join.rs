@@ -145,8 +145,15 @@ fn redeem(token: &Token, key: &NodeKey) -> Result<control::Joined, control::Erro
 fn change_key(token: &Token, files: &Files) -> Result<()> {
     // An earlier run may have finished already. The manager accepts the present key only if that is
     // the key which used this token.
-    if load_key(&files.key).is_ok_and(|present| redeem(token, &present).is_ok()) {
-        return files.hand_over(&files.key);
+    if let Ok(present) = load_key(&files.key) {
+        match redeem(token, &present) {
+            Ok(_) => return files.hand_over(&files.key),
+            Err(error) if error.refusal() == Some(RefusalKind::Exists) => {}
+            // An earlier run may have used the token, and then the new key will be accepted.
+            Err(error) if error.refusal() == Some(RefusalKind::Unauthorized) => {}
+            // The present key is another node's, or the manager has not said that it is not.
+            Err(error) => return Err(error.into()),
+        }
     }
     let new_key_file = files
         .key

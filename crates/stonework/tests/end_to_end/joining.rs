@@ -317,3 +317,20 @@ fn systemd_starts_guests_only_once_the_gateway_has_made_their_sockets() {
     fs::remove_dir_all(sockets).unwrap();
     assert_eq!((&message, has_socket), (b"READY=1", true));
 }
+
+#[test]
+fn a_token_for_a_new_key_overwrites_no_other_nodes_key() {
+    let site = Site::init();
+    site.join("host", &site.token("gateway g")).succeeds();
+    site.join("other", &site.token("gateway h")).succeeds();
+    site.join("other", &site.token("admin alice")).succeeds();
+
+    for (name, wrong_machine) in [("h", "host"), ("alice", "first")] {
+        let before = files(&site.path(wrong_machine));
+        let token = site.token(&format!("new-key {name}"));
+        site.join(wrong_machine, &token)
+            .fails_with("this key belongs to");
+        assert!(files(&site.path(wrong_machine)) == before);
+        site.join("other", &token).succeeds();
+    }
+}
