@@ -39,6 +39,9 @@ pub enum Error {
         /// The limit.
         limit: usize,
     },
+    /// The other end causes work that no frame needs.
+    #[error("the peer sends many tiny pieces that bring no message")]
+    Wasteful,
     /// The other end does not speak TLS as it should.
     #[error("the peer does not speak Stonework's TLS: {0}")]
     Tls(rustls::Error),

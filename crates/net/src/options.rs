@@ -13,6 +13,8 @@ pub struct Options {
     pub send_queue_bytes: usize,
     /// The most frames that one link delivers in one turn.
     pub turn_frames: usize,
+    /// Whether to send [`Event::Partial`](crate::Event::Partial).
+    pub reports_partial_reads: bool,
     /// The most handshake steps in one turn. Each costs as much as a hundred small frames.
     pub turn_handshakes: usize,
     /// No link is accepted while there are this many, so that the process keeps descriptors for its
@@ -49,6 +51,7 @@ impl Options {
             max_frame_bytes,
             send_queue_bytes: 32 << 20,
             turn_frames: 256,
+            reports_partial_reads: false,
             turn_handshakes: 8,
             max_links: 1 << 20,
             max_handshakes: 4096,

@@ -531,3 +531,38 @@ fn a_request_that_was_dropped_long_ago_does_not_cost_the_link() {
     pair.assert_echoes();
     assert_eq!(pair.at_caller.len(), 1);
 }
+
+#[test]
+fn a_read_that_ends_no_frame_is_reported() {
+    let reporting = Options {
+        reports_partial_reads: true,
+        ..options()
+    };
+    let mut pair = Pair::with(options(), reporting);
+    pair.send(&[], pattern(1 << 20)).unwrap();
+    pair.run_until(|pair| frames(&pair.at_server).len() == 1);
+    let is_partial = |event: &&Event| matches!(event, Event::Partial { .. });
+    assert!(pair.at_server.iter().filter(is_partial).count() >= 3);
+}
+
+#[test]
+fn a_server_whose_frames_are_costly_to_handle_gets_a_short_share() {
+    let mut pair = Pair::new();
+    pair.assert_echoes();
+    let (link, _) = pair.accepted();
+    (0..20).for_each(|_| pair.server.send(link, b"unasked", Bytes::new()).unwrap());
+    pair.server.flush(Instant::now());
+
+    let (mut seen, mut events) = (0, Events::with_capacity(64));
+    while seen < 20 {
+        pair.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+        events
+            .iter()
+            .for_each(|event| _ = pair.caller.handle_event(event));
+        let share = std::iter::from_fn(|| pair.caller.poll_event(Instant::now()))
+            .inspect(|_| std::thread::sleep(Duration::from_millis(1)))
+            .count();
+        assert!(share <= 1);
+        seen += share;
+    }
+}

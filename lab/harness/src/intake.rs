@@ -505,7 +505,7 @@ impl<'a> Feeder<'a> {
             id, body: answer, ..
         } = match event {
             Event::Frame { frame, .. } => Response::decode(frame)?,
-            Event::Up { .. } => return Ok(None),
+            Event::Up { .. } | Event::Partial { .. } => return Ok(None),
             Event::Down { error, .. } => bail!("the link to the server broke: {error}"),
         };
         match answer {

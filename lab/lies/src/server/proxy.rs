@@ -125,6 +125,7 @@ impl Proxy {
                         link, key, frame, ..
                     } => self.handle_frame(link, key, frame, now),
                     Event::Down { link, .. } => self.close_pair(link),
+                    Event::Partial { .. } => {}
                 }
             }
             self.release(now);
