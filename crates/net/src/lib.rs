@@ -19,6 +19,8 @@ mod blocking;
 mod deframer;
 mod dial;
 mod error;
+#[cfg(test)]
+mod half_handshakes;
 mod handshake;
 mod link;
 mod link_table;
@@ -30,6 +32,7 @@ mod read_half;
 mod record;
 mod resolver;
 mod socket;
+mod sources;
 #[cfg(test)]
 mod tests;
 pub mod tls;
