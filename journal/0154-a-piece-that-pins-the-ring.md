@@ -13,7 +13,7 @@ queued Prepares of versions that have been superseded. That kept it behind.
 
 **The tests.** `a_few_uncommitted_pieces_do_not_make_writers_wait_while_the_disk_is_idle` runs on the store's own clock.
 Without the fix its writes took 63.8 s, against 2.6 s without such pieces. `lab/reproducers/slow_rebuild.py` plays the
-audit's case. With the fix the server was in sync after 2 s. The script's limit is on speed, so it is run by hand.
+audit's case. Without the fix the server had done 61% after 60 s, and with it the server was in sync after 2 s. The script's limit is on speed, so it is run by hand.
 
 **The cost.** Under pressure, a piece whose Commit is slower than half a ring of other writes is written twice more. Until its
 Commit it also counts against its volume's allowance on a full disk.

@@ -64,6 +64,36 @@ pub struct Summary {
     pub has_holes: Option<bool>,
 }
 
+/// Versions that a writer wants a member to hold as pending ones.
+#[derive(Clone, Copy, Debug)]
+pub struct PendingRequest {
+    /// Their volume.
+    pub volume: VolumeId,
+    /// Their generation.
+    pub generation: Generation,
+    /// How many there are.
+    pub versions: usize,
+    /// The length of all their pieces.
+    pub piece_bytes: usize,
+    /// The caller says that other members hold them already, so that finishing the write makes room
+    /// there. A liar gains only what it could take by opening its volume again.
+    pub is_under_way: bool,
+}
+
+/// Whether a store has room for more pending versions, and if not, who has taken it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PendingRoom {
+    /// The versions may be stored.
+    Enough,
+    /// The writer [has taken its allowance](Storage::is_overdrawn).
+    Overdrawn,
+    /// The versions of all volumes together have taken the room.
+    Crowded {
+        /// Some of them are this volume's, so that a collection of the volume would make room.
+        by_volume: bool,
+    },
+}
+
 /// A server's disk. It has a record for each block, pieces by block and version, a summary for each
 /// extent, and some small entries of metadata.
 ///
@@ -142,6 +172,11 @@ pub trait Storage {
     /// Gives up an extent's records, its summary and the pieces of their committed versions.
     fn remove_extent(&mut self, extent: ExtentId);
 
+    /// Says that the volume whose extents and pieces are given up next has been deleted. Nobody
+    /// will ask for its data again, so a store that has run out of space may destroy that data
+    /// before its removal is durable. After a crash those blocks are then lost.
+    fn note_deleted(&mut self, _volume: VolumeId) {}
+
     /// Visits every entry of metadata, as key and value. The member calls this once, at the start.
     fn visit_metadata(&mut self, visit: &mut dyn FnMut(&[u8], &[u8]));
 
@@ -184,6 +219,25 @@ pub trait Storage {
     /// of the volume's writers together.
     fn is_overdrawn(&mut self, _volume: VolumeId, _generation: Generation) -> bool {
         false
+    }
+
+    /// Whether the store can take more pending versions. Any of them may be abandoned, and then
+    /// takes space of its own, even if it is an overwrite or a trim.
+    fn room_for_pending(&mut self, _request: PendingRequest) -> PendingRoom {
+        PendingRoom::Enough
+    }
+
+    /// Whether the volume's pending versions are among those that leave no room for the writes of
+    /// other volumes.
+    fn is_crowded_by(&self, _volume: VolumeId) -> bool {
+        false
+    }
+
+    /// Whether the store can give each block of the run the lasting space for a piece of this
+    /// length. This is the limit for pieces that [`has_room_for`](Storage::has_room_for) does not
+    /// foresee: longer ones than usual, and those that take the room for repairs.
+    fn has_room_to_grow(&self, _run: Run, _piece_bytes: usize) -> bool {
+        true
     }
 
     /// Whether the store can take pieces that it lacks, even if

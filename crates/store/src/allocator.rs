@@ -9,7 +9,8 @@
 //! system.
 //!
 //! **Invariant.** An allocation is taken again only when the frame that released it is durable, and
-//! no write to it is in flight. Before that, a crash could leave a table that still names it.
+//! no write to it is in flight. Before that, a crash could leave a table that still names it. The
+//! one exception is [the data of a deleted volume](Allocator::free_deleted), which may be lost.
 
 use std::collections::{BTreeMap, VecDeque, btree_map};
 use std::io;
@@ -75,6 +76,8 @@ pub(crate) struct Allocator {
     classes: BTreeMap<u16, SizeClass>,
     /// The allocations that have been given up, each with the frame that says so.
     released: VecDeque<(FrameNumber, Allocation)>,
+    /// The same for allocations that held the data of a deleted volume, or that no frame has named.
+    worthless: VecDeque<(FrameNumber, Allocation)>,
     /// The allocations that a write-back in flight may yet use.
     locked: HashSet<Allocation>,
     punching: Vec<(u16, Range<u32>)>,
@@ -196,7 +199,7 @@ impl Allocator {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.released.is_empty() && self.spare_bytes == 0 && self.punching.is_empty()
+        self.released_bytes == 0 && self.spare_bytes == 0 && self.punching.is_empty()
     }
 
     /// Takes the lowest spare allocation, or else the lowest hole, or else one at the end of the
@@ -240,6 +243,14 @@ impl Allocator {
         self.released.push_back((frame, allocation));
     }
 
+    /// As [`Allocator::release`], for an allocation whose contents nobody will ask for, even after
+    /// a crash.
+    pub fn release_worthless(&mut self, allocation: Allocation, frame: FrameNumber) {
+        self.used_bytes -= allocation.bytes() as u64;
+        self.released_bytes += allocation.bytes() as u64;
+        self.worthless.push_back((frame, allocation));
+    }
+
     /// Keeps an allocation from being reused while a write-back works on it, even if its extent is
     /// removed meanwhile.
     pub fn lock(&mut self, allocation: Allocation) {
@@ -254,17 +265,32 @@ impl Allocator {
 
     /// Frees what the frames before `durable` have given up.
     pub fn handle_durable(&mut self, durable: FrameNumber) {
-        let is_free = |(frame, allocation): &mut (FrameNumber, Allocation)| {
-            *frame < durable && !self.locked.contains(allocation)
-        };
-        while let Some((_, allocation)) = self.released.pop_front_if(is_free) {
-            let class = self
-                .classes
-                .get_mut(&allocation.pages)
-                .expect("an allocation that was in use has a class");
-            class.spare.insert(allocation.index..allocation.index + 1);
-            self.released_bytes -= allocation.bytes() as u64;
-            self.spare_bytes += allocation.bytes() as u64;
+        self.free(durable, durable);
+    }
+
+    /// Frees the worthless allocations without waiting for their frames. A frame that the file
+    /// system has refused would otherwise wait for the space that only its own deletion can free.
+    pub fn free_deleted(&mut self) {
+        self.free(0, FrameNumber::MAX);
+    }
+
+    fn free(&mut self, released_before: FrameNumber, worthless_before: FrameNumber) {
+        for (queue, before) in [
+            (&mut self.released, released_before),
+            (&mut self.worthless, worthless_before),
+        ] {
+            let is_free = |(frame, allocation): &mut (FrameNumber, Allocation)| {
+                *frame < before && !self.locked.contains(allocation)
+            };
+            while let Some((_, allocation)) = queue.pop_front_if(is_free) {
+                let class = self
+                    .classes
+                    .get_mut(&allocation.pages)
+                    .expect("an allocation that was in use has a class");
+                class.spare.insert(allocation.index..allocation.index + 1);
+                self.released_bytes -= allocation.bytes() as u64;
+                self.spare_bytes += allocation.bytes() as u64;
+            }
         }
     }
 

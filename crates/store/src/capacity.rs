@@ -5,6 +5,11 @@
 //!
 //! **Rule.** The store measures the file system at each tick, on another thread. It also keeps a
 //! file of *ballast*, which it removes when a write is refused, and makes again when there is room.
+//! Anything may take that space. So a second file of ballast is kept for starts alone, and a server
+//! that restarts on a full file system can still answer reads.
+//!
+//! Servers may also share a file system, and must not each promise its last free bytes to their own
+//! writers. So when little is free, a store counts only on its share.
 
 use std::io;
 use std::sync::Arc;
@@ -13,22 +18,31 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use crate::io::{Disk, Durability, Files, Owner, PAGE_BYTES, Task};
 
 pub(crate) const BALLAST: &str = "ballast";
+const BALLAST_FOR_STARTS: &str = "ballast-for-starts";
+/// The most that both files take together.
 const MAX_BALLAST_BYTES: u64 = 8 << 20;
+
+/// Stores that share a file system divide its free space once each of them has less than this.
+/// Until then, what they have promised and not yet written is small beside it.
+const MIN_UNDIVIDED_BYTES: u64 = 1 << 30;
 
 /// What the measuring thread has last found.
 #[derive(Default)]
 struct Measurement {
     occupied_bytes: AtomicU64,
     available_bytes: AtomicU64,
+    /// The stores on the file system, and what it had free when they were counted.
+    stores: AtomicU64,
+    counted_at_bytes: AtomicU64,
 }
 
 pub(crate) struct Capacity {
     limit_bytes: u64,
     measurement: Arc<Measurement>,
     is_measuring: bool,
-    /// What the store's files take, plus what the file system has free.
+    /// What the store's files take, plus `available_bytes`.
     reachable_bytes: u64,
-    /// What the file system has free.
+    /// The store's share of what the file system has free.
     available_bytes: u64,
 }
 
@@ -59,7 +73,7 @@ impl Capacity {
     pub fn ballast_bytes(&self) -> u64 {
         (self.bytes() / 256)
             .min(MAX_BALLAST_BYTES)
-            .next_multiple_of(PAGE_BYTES as u64)
+            .next_multiple_of(2 * PAGE_BYTES as u64)
     }
 
     /// Starts a task that removes or restores the ballast and then measures, unless one is in
@@ -78,7 +92,9 @@ impl Capacity {
             let result = if was_refused {
                 files.remove(BALLAST)
             } else {
-                restore_ballast(&*files, ballast_bytes)
+                [BALLAST, BALLAST_FOR_STARTS]
+                    .into_iter()
+                    .try_for_each(|name| restore_ballast(&*files, name, ballast_bytes / 2))
             };
             measure(&*files, &measurement);
             result
@@ -99,21 +115,59 @@ impl Capacity {
 }
 
 fn measure(files: &dyn Files, measurement: &Measurement) {
+    let occupied_bytes = files.occupied_bytes();
+    let free_bytes = files.available_bytes();
+
+    // Counting looks at every neighbour, so it is repeated only as the free space changes.
+    let counted_at_bytes = measurement.counted_at_bytes.load(Ordering::Acquire);
+    if free_bytes.abs_diff(counted_at_bytes) > counted_at_bytes / 16 {
+        measurement
+            .stores
+            .store(files.count_stores(), Ordering::Release);
+        measurement
+            .counted_at_bytes
+            .store(free_bytes, Ordering::Release);
+    }
+    let share_bytes = free_bytes / measurement.stores.load(Ordering::Acquire).max(1);
+    let available_bytes = if share_bytes < MIN_UNDIVIDED_BYTES {
+        share_bytes
+    } else {
+        free_bytes
+    };
+
     measurement
         .occupied_bytes
-        .store(files.occupied_bytes(), Ordering::Release);
+        .store(occupied_bytes, Ordering::Release);
     measurement
         .available_bytes
-        .store(files.available_bytes(), Ordering::Release);
+        .store(available_bytes, Ordering::Release);
 }
 
-/// Makes the ballast if it is missing, but not out of the space that its removal has just freed.
-fn restore_ballast(files: &dyn Files, bytes: u64) -> io::Result<()> {
-    if bytes == 0
-        || files.available_bytes() < 4 * bytes
-        || files.list()?.iter().any(|name| name == BALLAST)
-    {
+/// Makes a file of ballast if it is missing or too short, as a power cut or a lack of space may have
+/// left it. But it is not made out of the space that its removal has just freed.
+fn restore_ballast(files: &dyn Files, name: &str, bytes: u64) -> io::Result<()> {
+    if bytes == 0 || files.available_bytes() < 8 * bytes {
         return Ok(());
     }
-    files.open(BALLAST, Durability::OnSync)?.allocate(0, bytes)
+
+    // The capacity changes all the time, and the ballast need not follow it closely.
+    let file = files.open(name, Durability::OnSync)?;
+    if file.length()? < bytes - bytes / 8 {
+        file.allocate(0, bytes)?;
+        file.sync()?;
+    }
+    Ok(())
+}
+
+/// Gives half of the ballast for starts to the file system, and returns how much that is. The other
+/// half is for the starts that follow.
+pub(crate) fn halve_ballast_for_starts(files: &dyn Files) -> io::Result<u64> {
+    if !files.list()?.iter().any(|name| name == BALLAST_FOR_STARTS) {
+        return Ok(0);
+    }
+
+    let file = files.open(BALLAST_FOR_STARTS, Durability::OnSync)?;
+    let pages = file.length()? / PAGE_BYTES as u64;
+    file.truncate(pages / 2 * PAGE_BYTES as u64)?;
+    Ok(pages.div_ceil(2) * PAGE_BYTES as u64)
 }

@@ -24,13 +24,19 @@ use crate::format::{ExtentKey, Span};
 use crate::io::{Buffer, Disk, Durability, File, Files, Owner, PAGE_BYTES, Task, read_salvaging};
 use crate::journal::Journal;
 use crate::state::State;
-use crate::table::{Cursor, Table};
+use crate::table::{Cursor, SAVED_SPILLED_BYTES, Table};
 
 pub(crate) const FILE_PREFIX: &str = "catalog-";
 const COPIES: [&str; 2] = ["a", "b"];
 
 /// An edition ends when it is this many times as long as the table, plus one slice.
 const MAX_GROWTH: u64 = 2;
+/// The most that the files take for each byte of the table: both copies of an edition at its end,
+/// with the next edition beside it.
+const MAX_FILE_FACTOR: u64 = COPIES.len() as u64 * (MAX_GROWTH + 2);
+/// The most that the files take for one spilled piece, even that of a trim.
+pub(crate) const SPILLED_ENTRY_BYTES: u64 = MAX_FILE_FACTOR * SAVED_SPILLED_BYTES;
+
 const READ_AHEAD_BYTES: usize = 4 << 20;
 
 fn file_name(edition: u64, copy: &str) -> String {
@@ -164,10 +170,9 @@ impl Catalog {
         COPIES.len() as u64 * (self.edition_bytes + self.older_bytes.unwrap_or(0))
     }
 
-    /// The most that the files may take for this table: an edition at its end, with the next
-    /// edition beside it.
+    /// The most that the files may take for this table.
     pub fn max_file_bytes(&self, table: &Table) -> u64 {
-        COPIES.len() as u64 * ((MAX_GROWTH + 2) * table.saved_bytes() + 2 * self.slice_bytes as u64)
+        MAX_FILE_FACTOR * table.saved_bytes() + COPIES.len() as u64 * 2 * self.slice_bytes as u64
     }
 
     pub fn is_idle(&self) -> bool {

@@ -296,7 +296,7 @@ impl CellJob {
             && outcome.is_none()
             && let Some(unused) = self.target()
         {
-            state.allocator.release(unused, 0);
+            state.allocator.release_worthless(unused, 0);
         }
     }
 }

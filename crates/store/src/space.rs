@@ -10,14 +10,18 @@
 //! 1. When the *room* is taken, blocks that have no slot are refused.
 //! 2. When a little more is taken, so are the pieces that a rebuild brings.
 //! 3. What remains is the *reserve*, for cells that move or grow. When half of it is taken, new
-//!    records without data are refused, and so are volumes that go on enlarging their cells.
+//!    records without data are refused, and so is all else that would enlarge a cell.
+//! 4. The rest is for pending overwrites and trims, which take space only if they are spilled.
+//!    [One bound](SpaceBudget::has_room_for_pending) holds for those of all volumes together.
 //!
-//! **Invariant.** A full store still takes overwrites and trims of the data that it has, except
-//! from a volume that is [overdrawn](SpaceBudget::is_overdrawn).
+//! **Invariant.** All that the store has accepted fits its capacity, with room for the entries in
+//! the catalog. So the journal can always be emptied.
 
 use foldhash::HashSet;
-use stonework_map::{Generation, VolumeId};
+use stonework_map::{Generation, MAX_BLOCKS_IN_EXTENT, VolumeId};
+use stonework_protocol::storage::PendingRequest;
 
+use crate::catalog::SPILLED_ENTRY_BYTES;
 use crate::format::{Cell, CellShape, compact_bytes};
 use crate::io::PAGE_BYTES;
 
@@ -26,6 +30,13 @@ const MAX_RESERVE_BYTES: u64 = 1 << 30;
 /// A little more than the pieces of the longest write at 4+2. Any volume may have this much
 /// spilled, unless the reserve is very small.
 const LONG_WRITE_BYTES: u64 = 320 << 10;
+
+/// The most that one request's versions take if they are spilled: those of a whole extent's trim.
+const MAX_REQUEST_BYTES: u64 = MAX_BLOCKS_IN_EXTENT as u64 * SPILLED_ENTRY_BYTES;
+
+/// No request enlarges the cells by more than this. A trim of a whole extent can give each of its
+/// blocks a slot of the full length.
+const MAX_GROWTH_BYTES: u64 = 2 << 20;
 
 /// A writer is not charged for the spilled pieces of this many earlier generations. Without a
 /// limit, a holder that opened its volume in a loop could overfill the disk.
@@ -70,6 +81,49 @@ impl Reservation {
     }
 }
 
+/// What one volume's spilled pieces take, as a writer of one generation sees them.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Debt {
+    /// The part that this writer is charged for.
+    charged_bytes: u64,
+    /// The part that earlier generations have left, and that this writer is excused.
+    excused_bytes: u64,
+}
+
+impl Debt {
+    /// `spilled` has the space that the volume's spilled pieces take, for each generation that has
+    /// any. A new holder is excused its predecessors' pieces, since it can retire them only by
+    /// overwriting their blocks.
+    pub fn of(generation: Generation, spilled: impl Iterator<Item = (Generation, u64)>) -> Self {
+        let mut debt = Self::default();
+        let mut predecessors = 0;
+        for (payer, bytes) in spilled {
+            if payer < generation {
+                predecessors += 1;
+                debt.excused_bytes += bytes;
+            } else {
+                debt.charged_bytes += bytes;
+            }
+        }
+        if predecessors > MAX_EXCUSED_GENERATIONS {
+            debt.charged_bytes += std::mem::take(&mut debt.excused_bytes);
+        }
+        debt
+    }
+
+    pub fn bytes(self) -> u64 {
+        self.charged_bytes + self.excused_bytes
+    }
+}
+
+/// What the pending pieces of all volumes take.
+#[derive(Clone, Copy)]
+pub(crate) struct PendingBytes {
+    pub spilled: u64,
+    /// What those in the journal would take if they were spilled too.
+    pub unspilled: u64,
+}
+
 /// The limits on cells and spilled pieces, and the sum of all reservations.
 ///
 /// The allocator knows how much is allocated, so the methods that need that number take it as
@@ -82,6 +136,8 @@ pub(crate) struct SpaceBudget {
     repair_room_bytes: u64,
     /// The space beyond `repair_room_bytes`, which is kept for cells that move or grow.
     reserve_bytes: u64,
+    /// What the writes that make room may take although nothing is free.
+    overdraft_bytes: u64,
 
     /// The sum of the pages of all cells' reservations.
     reserved_pages: u64,
@@ -106,7 +162,13 @@ impl SpaceBudget {
     /// Divides the capacity. `overhead_bytes` of it go to the journal, the catalog and the ballast.
     pub fn set_limits(&mut self, capacity_bytes: u64, overhead_bytes: u64, min_reserve_bytes: u64) {
         self.reserve_bytes = (capacity_bytes / 128).clamp(min_reserve_bytes, MAX_RESERVE_BYTES);
-        self.repair_room_bytes = capacity_bytes.saturating_sub(overhead_bytes + self.reserve_bytes);
+        self.overdraft_bytes = min_reserve_bytes / 2;
+
+        // The overdraft and a cell that moves need space beyond the reserve. On a larger disk the
+        // ballast and the journal's margin have that much.
+        let margin_bytes = (2 * min_reserve_bytes).saturating_sub(self.reserve_bytes);
+        self.repair_room_bytes =
+            capacity_bytes.saturating_sub(overhead_bytes + margin_bytes + self.reserve_bytes);
         self.room_bytes = self.repair_room_bytes.saturating_sub(capacity_bytes / 96);
     }
 
@@ -164,6 +226,20 @@ impl SpaceBudget {
         self.taken_bytes(allocated_bytes) > self.repair_room_bytes + self.reserve_bytes / 2
     }
 
+    /// Whether cells may grow by `growth_bytes`, which is computed only if it could matter. The last
+    /// request before half of the reserve is gone must not take the other half.
+    pub fn has_room_to_grow(&self, growth_bytes: impl Fn() -> u64, allocated_bytes: u64) -> bool {
+        let taken_bytes = self.taken_bytes(allocated_bytes);
+        let limit_bytes = self.repair_room_bytes + self.reserve_bytes / 4 * 3;
+        let fits = |bytes| {
+            !self.has_used_half_of_reserve(allocated_bytes) && taken_bytes + bytes <= limit_bytes
+        };
+        fits(MAX_GROWTH_BYTES) || {
+            let bytes = growth_bytes();
+            bytes == 0 || fits(bytes)
+        }
+    }
+
     /// How much space the old allocations of moving cells may take until they are free again.
     pub fn max_moving_bytes(&self, allocated_bytes: u64) -> u64 {
         self.repair_room_bytes
@@ -177,8 +253,7 @@ impl SpaceBudget {
     /// A pending overwrite has no reservation, because its block already has a slot. If the writer
     /// abandons it, the piece is spilled and takes new space. The store cannot tell an abandoned
     /// overwrite from a slow one, so it judges a writer by its own spilled pieces, and only for as
-    /// long as they exist. A new holder is excused its predecessors' pieces, since it can retire
-    /// them only by overwriting their blocks.
+    /// long as they exist.
     pub fn is_overdrawn(
         &mut self,
         volume: VolumeId,
@@ -190,24 +265,48 @@ impl SpaceBudget {
             self.overdrawn.clear();
         }
 
-        let mut charged_bytes = 0;
-        let mut predecessors = 0;
-        let mut predecessors_bytes = 0;
-        for (payer, bytes) in spilled {
-            if payer < generation {
-                predecessors += 1;
-                predecessors_bytes += bytes;
-            } else {
-                charged_bytes += bytes;
-            }
-        }
-        if predecessors > MAX_EXCUSED_GENERATIONS {
-            charged_bytes += predecessors_bytes;
-        }
-
+        let Debt { charged_bytes, .. } = Debt::of(generation, spilled);
         let min_allowance_bytes = LONG_WRITE_BYTES.min(self.reserve_bytes / 3);
         let allowance_bytes = (self.free_bytes(allocated_bytes) / 4).max(min_allowance_bytes);
         self.overdrawn.contains(&volume) || charged_bytes > allowance_bytes
+    }
+
+    /// Whether a writer with this `debt` may add the request's pending versions.
+    ///
+    /// The volumes' allowances add up to more than any reserve. So once the spilled pieces of all
+    /// volumes take a quarter of the reserve, a writer may hold no more than it leaves free. The
+    /// free space then never runs out, and a short write passes when long ones have to wait.
+    ///
+    /// What is left, and the overdraft, are for the writes that make room: those of a new holder
+    /// with versions to retire, and those that other members hold already.
+    pub fn has_room_for_pending(
+        &self,
+        request: PendingRequest,
+        debt: Debt,
+        pending: PendingBytes,
+        allocated_bytes: u64,
+    ) -> bool {
+        let limit_bytes = self.repair_room_bytes + self.reserve_bytes;
+        let taken_bytes = self.taken_bytes(allocated_bytes) + pending.unspilled;
+        let more_bytes = request.piece_bytes as u64 + request.versions as u64 * SPILLED_ENTRY_BYTES;
+        let makes_room = (request.is_under_way || debt.excused_bytes > 0)
+            && debt.charged_bytes <= self.overdraft_bytes;
+
+        !self.is_much(pending.spilled)
+            || debt.charged_bytes + more_bytes <= limit_bytes.saturating_sub(taken_bytes) / 2
+            || makes_room
+                && taken_bytes + request.piece_bytes as u64 <= limit_bytes + self.overdraft_bytes
+    }
+
+    /// Whether the spilled pieces leave a writer that has none of them no room for a long request.
+    pub fn is_crowded(&self, spilled_bytes: u64, allocated_bytes: u64) -> bool {
+        self.is_much(spilled_bytes) && self.free_bytes(allocated_bytes) / 2 < MAX_REQUEST_BYTES
+    }
+
+    /// Whether spilled pieces are to blame for a lack of space. Overwrites go on when something else
+    /// has taken it, such as another program.
+    fn is_much(&self, spilled_bytes: u64) -> bool {
+        spilled_bytes > (self.reserve_bytes / 4).max(self.overdraft_bytes)
     }
 }
 

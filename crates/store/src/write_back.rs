@@ -81,7 +81,7 @@ impl SpillJob {
             log_spilled(state, key, Some(self.allocation), span);
         }
         if self.pieces.is_empty() {
-            state.allocator.release(self.allocation, 0);
+            state.allocator.release_worthless(self.allocation, 0);
         }
     }
 }

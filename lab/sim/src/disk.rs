@@ -5,7 +5,8 @@ use std::rc::Rc;
 
 use stonework_map::{BlockId, DiskId, ExtentId};
 use stonework_protocol::storage::{
-    BlockRecord, Damage, Lost, NoncurrentPiece, Sequence, Storage, Summary,
+    BlockRecord, Damage, Lost, NoncurrentPiece, PendingRequest, PendingRoom, Sequence, Storage,
+    Summary,
 };
 use stonework_protocol::{BlockSet, Rank, Revealed, Run, Version};
 
@@ -134,6 +135,8 @@ pub struct Disk {
     pub(crate) has_reserve: bool,
     /// It has no room even for the record of an unwritten block.
     pub(crate) is_overfull: bool,
+    /// The most noncurrent pieces for which the disk has room.
+    pub(crate) max_pending: Option<usize>,
     /// It has so much to read that background work has to wait for any extent's records.
     pub(crate) is_busy: bool,
     /// Its start has found the files damaged, and no scrub has ended since.
@@ -159,6 +162,7 @@ impl Disk {
             full: false,
             has_reserve: false,
             is_overfull: false,
+            max_pending: None,
             is_busy: false,
             suspects_damage: false,
         }
@@ -510,6 +514,16 @@ impl Storage for Disk {
             || run
                 .blocks()
                 .all(|block| self.record(block) != Ok(BlockRecord::UNWRITTEN))
+    }
+
+    fn room_for_pending(&mut self, request: PendingRequest) -> PendingRoom {
+        let max_pending = self.max_pending;
+        match max_pending {
+            Some(max) if self.noncurrent_pieces().len() + request.versions > max => {
+                PendingRoom::Crowded { by_volume: false }
+            }
+            _ => PendingRoom::Enough,
+        }
     }
 
     fn has_room_for_repairs(&self) -> bool {

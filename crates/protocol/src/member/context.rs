@@ -25,9 +25,9 @@ use super::quota::{Load, Payer};
 use super::relay::{Relay, Withheld};
 use super::settings::Settings;
 use super::version_table::VersionTable;
-use crate::storage::{Sequence, Storage};
+use crate::storage::{PendingRequest, PendingRoom, Sequence, Storage};
 use crate::tag::PairKeys;
-use crate::wire::{Request, Response, ResponseBody};
+use crate::wire::{Refusal, Request, Response, ResponseBody};
 use crate::{Accusation, Clock, Misbehaviour, Rank, Suspect, Time, TokenBucket};
 
 /// How far a rebuild may run ahead of its throttle, to make up for timers that fire late.
@@ -376,6 +376,27 @@ impl<S: Storage> MemberContext<S> {
     pub fn can_afford(&self, payer: &Payer, volume: VolumeId, rank: Rank, load: Load) -> bool {
         let quotas = self.version_table.pending.quotas();
         payer.can_afford(quotas, volume, rank.generation, load, &self.settings)
+    }
+
+    /// Checks that the disk has room for more pending versions. The steward is never refused, since
+    /// its rewrites are what makes room when the writers do not.
+    ///
+    /// Neither refusal says that the disk is full, because a writer that hears that gives up.
+    /// This one waits, and in the end asks for the steward if its volume has anything to collect.
+    pub fn check_room_for_pending(
+        &mut self,
+        payer: &Payer,
+        request: PendingRequest,
+    ) -> Result<(), Refusal> {
+        if payer.is_steward {
+            return Ok(());
+        }
+        let storage = &mut self.version_table.storage;
+        match storage.room_for_pending(request) {
+            PendingRoom::Enough => Ok(()),
+            PendingRoom::Overdrawn => Err(Refusal::OverQuota),
+            PendingRoom::Crowded { by_volume } => Err(Refusal::Crowded { by_volume }),
+        }
     }
 
     /// Whether background repair must wait, for the rebuild throttle or for the store.

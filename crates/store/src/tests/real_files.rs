@@ -152,3 +152,13 @@ fn a_store_opens_only_when_the_writes_of_its_predecessor_have_ended() {
         });
     }
 }
+
+#[test]
+fn the_stores_in_one_directory_are_counted() {
+    let directory = tempfile::tempdir().unwrap();
+    for name in ["a", "b", "c"] {
+        Store::open(&directory.path().join(name), &Options::default()).unwrap();
+    }
+    std::fs::create_dir(directory.path().join("manager")).unwrap();
+    assert_eq!(LocalFiles(directory.path().join("b")).count_stores(), 3);
+}
