@@ -56,7 +56,7 @@ pub struct VolumeView {
     /// The generation of its writers.
     pub generation: Generation,
     /// Enough servers have said that they hold the volume's newest record, so that no writer of an
-    /// earlier generation can get a new write acknowledged.
+    /// earlier generation can finish a write.
     pub fence_holds: bool,
     /// The volume's rate limits.
     pub limits: Limits,

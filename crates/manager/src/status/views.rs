@@ -60,8 +60,9 @@ impl Views<'_> {
         }
     }
 
-    /// A write needs all but f members. Of 2f+1 that say they have the fence, f+1 do have it. A
-    /// joiner does not count, since a writer with an old record of the group would not ask it.
+    /// A write that has its tags needs only m members for its Commit, which is all but 2f. Of 3f+1
+    /// that say they have the fence, 2f+1 do have it. A joiner does not count, since a writer with an
+    /// old record of the group would not ask it.
     fn fence_holds(&self, id: VolumeId) -> bool {
         let volume = self.registry.volume(id);
         volume.groups.iter().all(|group| {
@@ -70,7 +71,7 @@ impl Views<'_> {
                 !entry.joiners.contains(server)
                     && self.liveness[*server].received_through >= volume.revision
             });
-            fenced.count() > 2 * volume.code.faults()
+            fenced.count() > 3 * volume.code.faults()
         })
     }
 

@@ -451,3 +451,26 @@ fn a_new_manager_sends_a_server_only_the_deletions_that_it_has_missed() {
             .all(|id| world.servers[1].volumes[id].deleted)
     );
 }
+
+/// With one liar among them, three servers that claim the fence leave four that would commit.
+#[test]
+fn a_fence_holds_only_when_too_few_members_are_left_for_a_commit() {
+    let mut world = World::with_volume(6);
+    world.attach("a", Exclusive, false).unwrap();
+    world.open("a").unwrap();
+    world.run(SECOND);
+    (0..3).for_each(|server| world.kill(server));
+    let (volume, node) = ("v".into(), None);
+    world.admin(AdminRequest::Detach { volume, node }).unwrap();
+
+    let holds = |world: &mut World| {
+        world.run(5 * SECOND);
+        match world.admin(AdminRequest::ShowVolume { name: "v".into() }) {
+            Ok(Reply::Volume(view)) => view.fence_holds,
+            other => panic!("{other:?}"),
+        }
+    };
+    assert!(!holds(&mut world));
+    world.start(0);
+    assert!(holds(&mut world));
+}
