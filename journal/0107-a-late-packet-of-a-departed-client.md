@@ -11,7 +11,10 @@ a message that NBD does not have, since a server may send nothing unasked, and a
 **Fix.** The burden of proof is on the old connection, at the moment when it has a write, and so is owed a reply (`crates/gateway/src/disconnects.rs`). After another connection's first
 request, a connection starts no write until its client has been seen to be there. Over TCP, its host must acknowledge a byte that was sent after that request. A closed socket answers with a
 reset instead, and the write is dropped unanswered. If no reply is ready, the first byte of the next one is sent ahead: all replies begin alike. A new connection waits only for writes that
-have already begun, that overlap its request, and whose client has not been seen since. The rule about backlogs and the limit of 250 ms on a round trip are deleted.
+have already begun, and whose client has not been seen since. The rule about backlogs and the limit of 250 ms on a round trip are deleted.
+
+A first version let a new connection wait only for the writes that overlapped its request. No acknowledged write was replaced, but the check of the promises showed that this broke P45: a successor had an answer, and the dead
+write appeared later. That form is now used only beside a live connection that has no byte left to probe with.
 
 **Tests.** `lab/reproducers/reconnect_slow_tcp.py` fails without the fix and passes with it. `several_connections.py` has qemu-img and nbdcopy write beside a stream of new connections, and
 reads a block from a new connection while a live one's write to it is stalled.
@@ -20,12 +23,14 @@ reads a block from a new connection while a live one's write to it is stalled.
 
 - Each request takes one more lock of its attachment, and a write takes three.
 - After each new connection, every other TCP connection's next write waits for one round trip, the client's delayed acknowledgement, and up to 10 ms.
+- A new connection's first request waits for the other connections' writes in progress, or for their probes, which begin within 100 ms.
 - A client with structured replies may get an empty chunk where it got a simple reply. NBD allows both.
 - A client that shuts down its sending side with writes still unread, just after another connection has arrived, is taken for gone, and those writes are not made or answered.
-- Replies have six or seven bytes in common. A connection that uses them all up on one write, because each probe took over a second and another connection arrived in each, is hung up on.
+- Replies have six or seven bytes in common. A connection that uses them all up on one write, because each probe took over a second and another connection arrived in each, is hung up on. One that uses them up while its
+  writes are stalled starts no further write until one of its requests has ended.
 
 **Limits.** The proof comes from the TCP peer. A proxy between client and gateway that holds back a hang-up hides it. A successor is a connection that makes its first request after the old one has
 closed: a client that sends a write again on a connection that it was already using is not protected, as before.
 
-**Changed tests.** The unit test of the deleted barriers is replaced by three of the new rule. `the_writes_of_a_closed_connection_land_before_those_of_the_next` now waits until the gateway has taken all
+**Changed tests.** The unit test of the deleted barriers is replaced by four of the new rule. `the_writes_of_a_closed_connection_land_before_those_of_the_next` now waits until the gateway has taken all
 128 writes before it hangs up. It asserts that they all land, and a departed client's unread writes may now be dropped. Its assertions are unchanged.

@@ -3,7 +3,8 @@
 
 Over TCP each new connection makes the gateway probe the others, by sending a part of their next reply ahead of the rest.
 qemu-img, which takes structured replies, and nbdcopy with four connections must not notice. A write that is stalled on a
-live connection must not hold up a new connection's read of the same block either. With `tcp`, the gateway has a port.
+live connection must not hold up a new connection's read of the same block either, nor the reads of other blocks by more
+connections than it has bytes to probe with. With `tcp`, the gateway has a port.
 """
 
 from rig import *
@@ -35,5 +36,7 @@ with Cluster(tcp="tcp" in sys.argv) as c:
     writer.s.sendall(Nbd.head(WRITE, 0, 4096) + b"W" * 4096)
     time.sleep(1)
     found = Nbd(uri).read(0, 4096)
+    for _ in range(12):
+        Nbd(uri).read(M, 4096)
     c.resume("s0", "s1")
     verdict(found not in (before, b"W" * 4096) or writer.reply()[0], "a live connection's write has gone wrong")

@@ -24,7 +24,7 @@ def ends(connection, act, seconds=30):
 
 
 def stall_some_groups(c, uri):
-    """Pauses two servers that share some of the groups, and returns an extent that is stalled and one that is not."""
+    """Pauses two servers that share some of the groups. Returns a stalled extent, a healthy one, and the probes."""
     for other in range(1, 12):
         c.pause("s0", f"s{other}")
         probes = [Nbd(uri) for _ in range(16)]
@@ -38,7 +38,7 @@ def stall_some_groups(c, uri):
         works = [probe.s in answered() for probe in probes]
         say(f"without s0 and s{other}, these extents take writes:", "".join("y" if it else "-" for it in works))
         if any(works) and not all(works):
-            return works.index(False), works.index(True)
+            return works.index(False), works.index(True), probes
         c.resume("s0", f"s{other}")
     raise AssertionError("no two servers share only some of the groups")
 
@@ -47,7 +47,8 @@ with Cluster(servers=12, gateway_toml="workers = 1") as c:
     uri = c.volume("guest", "256M")
     groups = len(json.loads(c.sh("volume", "show", "guest", "--json"))["groups"])
     Nbd(uri).write_many(range(0, 16 * EXTENT, EXTENT), b"A" * 4096)
-    stalled, healthy = stall_some_groups(c, uri)
+    # The probes stay open, since a new connection waits for the writes of a closed one.
+    stalled, healthy, probes = stall_some_groups(c, uri)
 
     if "deep" in sys.argv:
         guest = Nbd(uri)
