@@ -1,0 +1,39 @@
+# 0153. H13: a move that only evened out the load stopped a group that had m good servers
+
+**How it showed.** A server was added, and the manager replaced a healthy member. Before the joining member had heard m peers, two other members stopped answering: both lost their power, or one died
+beside a silent liar. Three members voted, and the group served nothing, although four correct servers were up with all its data. `dead_servers_are_replaced_beside_a_liar` met this in about 3% of busy runs.
+
+**Cause.** There were two.
+
+1. The source lost its vote at once, and the joining member could get one only from m peers.
+2. If no other server was spare, only the source could take the dead member's shard. That needed a handover and a sync check, for which too few members were left. Without the move, the new server would have been that spare.
+
+**Fix.**
+
+1. A source that had caught up *stands in* for one of its successor's m peers (`stand_in.rs`). The successor then votes in its place.
+2. On the manager's request, the successor compares itself with the source, extent by extent (`succession.rs`). If it holds every version that the source holds, or has committed a higher one, the source may take another shard.
+
+Both apply to drains as well.
+
+**What was not taken.**
+
+- To undo the move. The source would come back as a joining member, and need m peers itself. Nor can the manager know that the joining member has given no tag.
+- To have the members answer a roll call first, or to let a new server settle. That only steers round the failures that have begun already.
+- To let the source stand in for any later successor, or for a later incarnation. Those may have acknowledged writes that the source has missed.
+- To trust a successor's word in a move that began beside other sources. One liar could then be counted twice: as a source that claims to hold nothing, and as the next successor.
+
+**Tests.** `two-down-no-reads.sh`, `move-strands-group.sh`, and the latter with `no-spares`, all of which fail without the fix. In the simulator, `stand_in::`, with three mutants. In the manager,
+`a_source_that_its_successor_has_superseded_takes_the_shard_of_a_dead_member`.
+
+**What is left.** In these cases a group with 2f failed members is still worse off for a move, until one of them is back. No answer is wrong.
+
+- The source or the joining member restarts or dies as well.
+- One of the m − 1 peers has missed a write. The joining member then stays a joining one, so the manager does not count it among the m from which it would rebuild.
+- No server is spare, and the source holds an unfinished write that its successor lacks, or the manager has restarted since the move began. Reads go on, and adding a server ends the wait.
+  `a_superseded_source_takes_a_shard_under_the_next_manager_too` is expected to fail.
+
+**Cost.** A listing has the pending versions of a source, and a member's status has one more flag. A sync check during a move makes the joining member and its source list their shard once more, under the rebuild
+throttle. Nothing was timed.
+
+**A check that changed.** The manager's test world let a source take a shard only after a sync check of all that stay. It now also allows that for a group's only source, if its successor is a server that the test
+has told to say that it has superseded the source. No older test tells one to.

@@ -1,0 +1,132 @@
+//! A move must not leave a group worse off than it was, if other members fail meanwhile.
+
+use stonework_lab_sim::story::{Access, Flaws, Group, Kind};
+use stonework_protocol::Positions;
+use stonework_protocol::member::SyncState;
+
+use crate::SECOND;
+
+#[test]
+fn a_move_beside_2f_dead_members_stops_no_read() {
+    for (code, data, width) in [("4+2", 4, 6), ("8+2", 8, 10), ("8+4", 8, 12)] {
+        let mut group = Group::new(code);
+        let value = group.write();
+        group.wait(SECOND);
+        (data..width).for_each(|server| group.silence(server));
+
+        group.begin_move(0, width);
+        assert_eq!(group.read(), value, "{code}");
+        group.wait(10 * SECOND);
+        assert!(group.lacks_nothing(width), "{code}");
+    }
+}
+
+#[test]
+fn nor_does_one_whose_joining_member_had_begun_to_catch_up() {
+    let mut group = Group::new("4+2");
+    let value = group.write();
+    group.wait(SECOND);
+    group.lose(|message| message.kind == Kind::ListVersions);
+    group.begin_move(0, 6);
+    group.wait(SECOND);
+    assert_eq!(group.sync_state(6), Some(SyncState::CatchingUp));
+
+    group.heal();
+    (4..6).for_each(|server| group.silence(server));
+    assert_eq!(group.read(), value);
+}
+
+/// Server 0 comes back on an old disk, and is replaced before it has caught up.
+#[test]
+fn a_source_on_an_old_disk_does_not_stand_in() {
+    let mut group = Group::new("4+2");
+    group.write();
+    group.wait(SECOND);
+    let old_disk = group.snapshot(0);
+    group.write();
+    group.wait(SECOND);
+
+    (4..6).for_each(|server| group.silence(server));
+    group.swap_disk(0, Some(old_disk));
+    group.begin_move(0, 6);
+    group.wait(10 * SECOND);
+    assert_eq!(group.sync_state(6), Some(SyncState::Starting));
+}
+
+#[test]
+fn a_source_does_not_stand_in_for_a_successor_that_has_lost_its_disk() {
+    let mut group = Group::new("4+2");
+    group.write();
+    group.begin_move(0, 6);
+    group.wait(10 * SECOND);
+    group.write();
+
+    (4..6).for_each(|server| group.silence(server));
+    group.swap_disk(6, None);
+    group.wait(10 * SECOND);
+    assert_eq!(group.sync_state(6), Some(SyncState::Starting));
+}
+
+/// Server 4 is silent and server 5 dead, and there is no other spare than the source.
+#[test]
+fn a_superseded_source_takes_the_place_of_a_dead_member_and_writes_go_on() {
+    let mut group = Group::with_extents("4+2", 3);
+    let value = group.write();
+    group.wait(SECOND);
+    (4..6).for_each(|server| group.silence(server));
+    group.begin_move(0, 6);
+    group.wait(10 * SECOND);
+    group.order_sync_check();
+    group.wait(10 * SECOND);
+    assert!(group.has_superseded_source(6));
+
+    group.begin_further_move(5, 0);
+    assert_eq!(group.read(), value);
+    let holder = group.attach(Access::Exclusive);
+    let value = group.write_as(holder).unwrap();
+    assert_eq!(group.read_as(holder), value);
+}
+
+#[test]
+fn a_write_that_was_stalled_before_the_move_does_not_keep_the_source_from_being_superseded() {
+    let mut group = Group::new("4+2");
+    let holder = group.attach(Access::Exclusive);
+    group.write_as(holder).unwrap();
+    group.wait(SECOND);
+    (4..6).for_each(|server| group.silence(server));
+    let value = group.begin_write(holder);
+    group.wait(SECOND);
+
+    group.begin_move(0, 6);
+    group.wait(10 * SECOND);
+    group.order_sync_check();
+    group.wait(30 * SECOND);
+    assert!(group.has_superseded_source(6));
+
+    group.begin_further_move(5, 0);
+    group.end(holder).unwrap();
+    assert_eq!(group.read_as(holder), value);
+}
+
+/// Only server 1 has committed the write, and the joining member does not hear that server.
+#[test]
+fn a_source_is_not_superseded_while_it_alone_holds_a_piece_for_its_position() {
+    let mut group = Group::new("4+2");
+    let flaws = Flaws {
+        skipped: Positions::only(5),
+        ..Flaws::default()
+    };
+    let (version, _) = group.lying_write(group.rank_in(1), flaws);
+    group.lying_commit(&version, 1);
+    group.silence(1);
+    group.begin_move(0, 6);
+    group.wait(5 * SECOND);
+    group.order_sync_check();
+    group.wait(5 * SECOND);
+    assert!(group.lacks_nothing(6) && !group.has_superseded_source(6));
+
+    // The handover gives the joining member its piece.
+    group.heal();
+    group.wait(30 * SECOND);
+    assert!(group.has_superseded_source(6));
+}
