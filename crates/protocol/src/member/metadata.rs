@@ -125,6 +125,6 @@ mod tests {
         };
 
         let hash = blake3::hash(&bytes(&(keys, group_metadata)));
-        assert_eq!(&hash.to_hex()[..16], "0cf268a831d1ba22");
+        assert_eq!(&hash.to_hex()[..16], "5c381817e25dfa1c");
     }
 }
