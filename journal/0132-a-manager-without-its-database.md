@@ -12,4 +12,10 @@ A file was chosen over a database that `init` creates, because a new cluster may
 
 **Tests.** `control_plane.py revoked-admin` and `empty-manager`, and `a_manager_without_a_database_obeys_no_admin_until_a_server_has_shown_its_records`. The tests and the lab's scripts that start a manager without `init` now make the file.
 
-**Cost.** With etcd, the manager that `init` has set up must be the first to start. Whoever writes a manager's files by hand must make `new-cluster` too.
+**The same on an old copy.** If no server reported for 4 s, an admin that was revoked after the copy could make another admin, for good. Now nobody makes an admin, or gives one a new key, until more than half of the groups are up to date.
+The test is `a_revoked_admin_makes_no_other_admin_while_the_servers_are_away`.
+
+**What is left.** That admin can still run `resume --force`, and then delete volumes or add hosts until a server reports. The manager has nothing by which to tell it from a true admin whose servers are gone for good, short of taking `--force` away.
+`a_revoked_admin_cannot_force_a_manager_on_an_old_copy_that_hears_no_server` is expected to fail.
+
+**Cost.** While most groups have not reported since the start, a new admin can be added only in the manager's file. With etcd, the manager that `init` has set up must be the first to start. Whoever writes a manager's files by hand must make `new-cluster` too.

@@ -20,7 +20,7 @@
 //! These are pure functions of the registry and of who has reported.
 
 use stonework_control::message::{AdminRequest, NodeRequest, Request};
-use stonework_control::{Refusal, RefusalKind};
+use stonework_control::{Purpose, Refusal, RefusalKind, Role};
 use stonework_map::{Group, ServerId, VolumeId};
 
 use crate::liveness::Liveness;
@@ -59,12 +59,39 @@ pub(crate) fn has_just_passed(registry: &Registry, liveness: &Liveness) -> bool 
     if !is_under_way(registry) {
         return false;
     }
-    let up_to_date = registry
+    let (up_to_date, all) = (count_up_to_date(registry, liveness), registry.groups.len());
+    up_to_date == all || !liveness.is_in_grace_period() && 2 * up_to_date > all
+}
+
+fn count_up_to_date(registry: &Registry, liveness: &Liveness) -> usize {
+    registry
         .all_groups()
         .filter(|group| is_known_up_to_date(registry, liveness, group))
-        .count();
+        .count()
+}
+
+/// The servers may know that the caller's key is revoked, and an admin that it made now would
+/// outlast that news. So not even `resume --force` lets anyone make an admin without them.
+fn check_may_make_admin(registry: &Registry, liveness: &Liveness) -> Result<(), Refusal> {
     let all = registry.groups.len();
-    up_to_date == all || !liveness.is_in_grace_period() && 2 * up_to_date > all
+    if all == 0 || 2 * count_up_to_date(registry, liveness) > all {
+        return Ok(());
+    }
+    Err(not_known_up_to_date("most groups")
+        .hint("bring them back first, or add the key to `admins` in the manager's file"))
+}
+
+fn makes_admin(registry: &Registry, request: &AdminRequest) -> bool {
+    let role = match request {
+        AdminRequest::AddNode { role, .. } => Some(*role),
+        AdminRequest::Invite(invitation) => match invitation.purpose {
+            Purpose::Node(role) => Some(role),
+            Purpose::NewKey => registry.nodes.get(&invitation.name).map(|node| node.role),
+            Purpose::Server(_) => None,
+        },
+        _ => None,
+    };
+    role == Some(Role::Admin)
 }
 
 pub(crate) fn is_under_way(registry: &Registry) -> bool {
@@ -116,7 +143,8 @@ pub(crate) fn check_server(
     })
 }
 
-/// Applies [`check_volume`] to the volume that the request would revise, if there is one.
+/// Applies [`check_volume`] to the volume that the request would revise, if there is one, and
+/// [`check_may_make_admin`] if the request would make one.
 pub(crate) fn check_request(
     registry: &Registry,
     liveness: &Liveness,
@@ -128,6 +156,7 @@ pub(crate) fn check_request(
         Request::Admin(request) | Request::Once(_, request) => match request {
             ResizeVolume { name, .. } | LimitVolume { name, .. } => name,
             Attach { volume, .. } | AttachStandby { volume, .. } | Detach { volume, .. } => volume,
+            _ if makes_admin(registry, request) => return check_may_make_admin(registry, liveness),
             _ => return Ok(()),
         },
         _ => return Ok(()),

@@ -1,7 +1,9 @@
 //! Keys that were revoked after the copy that a manager starts on.
 
 use stonework_control::message::{AdminRequest, Request};
-use stonework_control::{HeartbeatReport, RefusalKind, Revocation, Role, SignedRecord};
+use stonework_control::{
+    HeartbeatReport, Invitation, Purpose, RefusalKind, Revocation, Role, SignedRecord,
+};
 use stonework_map::{Access, NodeKey, Signed};
 
 use super::recovery::{change_key, forget, is_fenced, is_recovering, open, pause_servers, resume};
@@ -203,4 +205,65 @@ fn a_revocation_that_is_relearned_late_reaches_servers_that_have_a_later_one() {
             .iter()
             .all(|it| it.revocations.iter().count() == 2)
     );
+}
+
+/// An admin that was revoked after the copy has forced the manager on, while no server could report.
+fn resumed_by_a_thief() -> World {
+    let mut world = World::with_volume(6);
+    add(&mut world, "thief", Role::Admin);
+    let copy = world.copy_rows();
+    revoke(&mut world, "thief");
+    world.run(3 * SECOND);
+    pause_servers(&mut world, true);
+    world.restart_manager_on(copy);
+    world
+        .call(
+            "thief",
+            Request::Admin(AdminRequest::Resume { force: true }),
+        )
+        .unwrap();
+    world
+}
+
+#[test]
+fn a_revoked_admin_makes_no_other_admin_while_the_servers_are_away() {
+    let mut world = resumed_by_a_thief();
+    let invite = |name: &str, purpose| {
+        AdminRequest::Invite(Invitation {
+            name: name.into(),
+            purpose,
+            hash: [1; 32],
+            lifetime_seconds: 60,
+        })
+    };
+    for request in [
+        AdminRequest::AddNode {
+            name: "friend".into(),
+            key: key("friend"),
+            role: Role::Admin,
+        },
+        invite("friend", Purpose::Node(Role::Admin)),
+        invite("thief", Purpose::NewKey),
+    ] {
+        let refusal = world.call("thief", Request::Admin(request)).unwrap_err();
+        assert_eq!(refusal.kind, RefusalKind::Unavailable);
+    }
+
+    pause_servers(&mut world, false);
+    world.run(5 * SECOND);
+    assert!(is_refused(&world, "thief"));
+    add(&mut world, "heir", Role::Admin);
+}
+
+/// A known issue: nothing tells this manager from one whose servers are gone for good.
+#[test]
+#[should_panic(expected = "a revoked admin has deleted a volume")]
+fn a_revoked_admin_cannot_force_a_manager_on_an_old_copy_that_hears_no_server() {
+    let mut world = resumed_by_a_thief();
+    let delete = AdminRequest::DeleteVolume {
+        name: "v".into(),
+        force: true,
+    };
+    let response = world.call("thief", Request::Admin(delete));
+    assert!(response.is_err(), "a revoked admin has deleted a volume");
 }
