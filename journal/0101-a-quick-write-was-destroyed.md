@@ -45,7 +45,7 @@ format 5. A node refuses the old ones without changing them, and says to export 
 
 | test | change | why it is as strict |
 |---|---|---|
-| `failed_joiner::` | Commits are lost from the acknowledgement on, and no longer from before the write. | A write cannot be acknowledged without them. With this change it still fails at `70b0f0b`. |
+| `failed_joiner::` | The Commits are let through if the acknowledgement waits for them. | At `70b0f0b` it does not wait, so the schedule there is the same, and the story still fails. |
 | the stories and end-to-end tests named `quick_writes`, the model's four stories, and the mutants of quick writes | deleted | They tested deleted rules. Those that assert something else are kept: `writes_that_were_acknowledged_just_before_everything_was_killed_are_recovered`, `a_reader_that_joins_sees_every_acknowledged_write`, and the mutant `probe_ignores_pending` with a new story. |
 | the lie `false-quick` | is now `never-commit` | Its write used to be allowed to take effect, and now must not. |
 | the other lying clients | no longer keep to even timestamps | They may do more. |

@@ -42,9 +42,14 @@ fn story(has_failed_joiner: bool) {
     group.wait(SECOND);
     let begin_to_lie = record_server_5(&mut group);
 
-    // The gateway dies at the moment of the acknowledgement, and no later Commit of its arrives.
-    let acknowledged = group.write_as(holder).unwrap();
+    // The Commits are lost, unless the acknowledgement waits for them. Then the gateway dies.
     group.lose(move |it| it.requester.node == holder.node() && it.kind == Kind::Commit);
+    let acknowledged = group.begin_write(holder);
+    group.wait(SECOND / 10);
+    if group.is_waiting(holder) {
+        group.heal();
+    }
+    group.end(holder).unwrap();
     group.crash(holder);
     begin_to_lie(&mut group);
 
