@@ -3,6 +3,7 @@
 pub mod demo;
 pub mod fleet;
 pub mod measure;
+pub mod nbd_fuzz;
 pub mod nbd_load;
 pub mod performance;
 pub mod torture;

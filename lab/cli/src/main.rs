@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use stonework_lab::torture::{self, hot, manual, migrate};
-use stonework_lab::{demo, fleet, measure, nbd_load, performance};
+use stonework_lab::{demo, fleet, measure, nbd_fuzz, nbd_load, performance};
 use stonework_lab_harness::intake;
 
 /// Attacks and measures Stonework. Never run it against a cluster that holds data you need.
@@ -20,6 +20,7 @@ struct Arguments {
 enum Command {
     Demo(demo::Arguments),
     Bench(performance::lived_in::Arguments),
+    NbdFuzz(nbd_fuzz::Arguments),
     NbdLoad(nbd_load::Arguments),
     Measure(measure::Arguments),
     Intake(intake::Arguments),
@@ -42,6 +43,7 @@ fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Demo(arguments) => demo::run(&arguments),
         Command::Bench(arguments) => performance::lived_in::run(&arguments),
+        Command::NbdFuzz(arguments) => nbd_fuzz::run(&arguments),
         Command::NbdLoad(arguments) => nbd_load::run(&arguments),
         Command::Measure(arguments) => measure::run(&arguments),
         Command::Intake(arguments) => intake::run(&arguments),
