@@ -18,6 +18,12 @@ The other cure was to hold each grant back until servers have confirmed its revi
 **Tests.** `control_plane.py old-copy-reuses-id` and `old-copy-forgets-writer`. `an_old_copy_that_no_server_can_tell_makes_no_second_holder_of_a_generation` and its neighbours in `tests/recovery.rs`.
 `hostile_schedules` plays 40 seeds in each of two modes, and says how to play more. Its servers now keep their proof across a restart, as real ones do. Before lost records of volumes were merged, 1 of its 3,000 seeds in mode 99 shrank a volume.
 
+With the fix, 5,000 seeds pass in each of the modes 67 and 99.
+
+**What is left.** A lost deletion that turns up after the manager has signed a later record of the volume is not obeyed, since that would destroy what has been written meanwhile. The servers that had it have discarded the volume's old data, and
+are sent the live record. One of 5,000 seeds in mode 111 shows this (10773), and so does `a_deletion_that_only_an_absent_server_has_heard_of_is_not_undone`, which is expected to fail. A cure would have servers keep the data until m+f members
+of each group have the deletion. It was not tried.
+
 **Tests that changed.**
 - The servers of the manager's own tests learn their ids from the manager, since those leap too. The check that an epoch's first step after a recovery is a leap now applies to every term.
 - `a_deleted_volume_is_fenced_even_at_a_server_that_was_away_and_its_id_is_not_reused` asks for a higher id, and no longer for the id 2.

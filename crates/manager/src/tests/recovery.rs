@@ -632,3 +632,30 @@ fn a_start_needs_the_promises_of_m_members_and_no_admin() {
     world.attach("a", Access::Exclusive, false).unwrap();
     open(&mut world, "a").unwrap();
 }
+
+/// A known issue. To obey the deletion would destroy what has been written since.
+#[test]
+#[should_panic(expected = "a deleted volume is back")]
+fn a_deletion_that_only_an_absent_server_has_heard_of_is_not_undone() {
+    let mut world = World::with_volume(6);
+    let id = world.volume().id;
+    let deletion = forget_unnoticed(&mut world, |world| {
+        world
+            .admin(AdminRequest::DeleteVolume {
+                name: "v".into(),
+                force: false,
+            })
+            .unwrap();
+        world.manager.registry().volumes[&id].record.clone()
+    });
+    grow(&mut world);
+
+    world
+        .manager
+        .learn_from_records([&SignedRecord::Volume(deletion)]);
+    resume(&mut world, false).unwrap();
+    assert!(
+        world.manager.registry().volume(id).deleted,
+        "a deleted volume is back"
+    );
+}
