@@ -14,7 +14,7 @@ A liar can send notice after notice. So 16 cycles may be hurried, and then one i
 and rest as routine cycles do. Their resyncs hold up only the confirmation (`Duty::Confirmation`), and newer notices wait until those have ended.
 
 **Tests.** `successive_losses::` (five fail without the fix) and `lab/reproducers/successive_losses.py`, on real processes. The mutants are
-`confirms_without_comparing` and `in_sync_without_confirmations`.
+`confirms_without_comparing` and `in_sync_without_confirmations`. `endless_notices::` plays the liar, with the mutant `every_notice_is_hurried`.
 
 **Cost.**
 

@@ -1,0 +1,97 @@
+//! A move ends only when every member is in sync, and no other member of the group is replaced
+//! until the joining one is. So a tenant must not be able to keep a member out of sync.
+//!
+//! H15: it took only 40 writes of one block a second, with the default settings.
+
+use std::time::Duration;
+
+use stonework_lab_sim::story::{Flaws, Group};
+use stonework_protocol::Positions;
+
+const SECOND: Duration = Duration::from_secs(1);
+const EXTENTS: u32 = 300;
+const WRITES_PER_SECOND: u32 = 40;
+const JOINER: u32 = 6;
+
+/// A tenant writes one block in one extent after another, and sends the Commits to `committers`.
+/// Once a second it withholds a Prepare from the member at `position`, which brings that member's
+/// next comparison forward. Returns the seconds of the last 60 in which `server` was in sync.
+fn seconds_in_sync(moved: Option<u8>, committers: &[u32], position: u8, server: u32) -> usize {
+    let mut group = Group::with_extents("4+2", EXTENTS);
+    let mut extents = (0..EXTENTS).cycle();
+    let mut in_sync = 0;
+    for second in 0..100 {
+        if let Some(moved) = moved.filter(|_| second == 10) {
+            group.begin_move(moved, JOINER);
+        }
+        for (count, extent) in (0..WRITES_PER_SECOND).zip(extents.by_ref()) {
+            let flaws = Flaws {
+                skipped: Positions::from_iter((count == 0).then_some(position)),
+                ..Flaws::default()
+            };
+            let version = group.lying_write_in(extent, group.rank_in(0), flaws);
+            group.send_lying_commits(&version, committers);
+            group.wait(SECOND / WRITES_PER_SECOND - SECOND / 200);
+        }
+        in_sync += usize::from(second >= 40 && group.is_in_sync(server));
+    }
+    in_sync
+}
+
+#[test]
+fn control_with_commits_at_every_member() {
+    assert!(seconds_in_sync(None, &[0, 1, 2, 3, 4, 5], 0, 0) > 30);
+    assert!(seconds_in_sync(Some(5), &[0, 1, 2, 3, 4, JOINER], 5, JOINER) > 30);
+}
+
+#[test]
+fn a_tenant_cannot_keep_a_member_out_of_sync() {
+    assert_ne!(seconds_in_sync(None, &[0], 0, 0), 0);
+}
+
+#[test]
+fn a_tenant_cannot_keep_a_joining_member_from_ending_a_move() {
+    assert_ne!(seconds_in_sync(Some(5), &[JOINER], 5, JOINER), 0);
+}
+
+#[test]
+fn a_tenant_cannot_keep_a_member_from_ending_its_handover() {
+    assert_ne!(seconds_in_sync(Some(5), &[0], 0, 0), 0);
+}
+
+/// Twice a second the tenant lets server 0 commit a version without its piece. If `supersedes`, it
+/// then overwrites that at the others, so that the piece cannot be reconstructed. Returns in how
+/// many of 500 looks, over 50 s, the server was in sync.
+fn looks_in_sync(supersedes: bool) -> usize {
+    let mut group = Group::with_extents("4+2", 16);
+    let flaws = Flaws {
+        skipped: Positions::only(0),
+        ..Flaws::default()
+    };
+    let mut in_sync = 0;
+    for round in 0..120 {
+        let version = group.lying_write_in(round % 16, group.rank_in(0), flaws);
+        group.send_lying_commits(&version, &[0, 1, 2, 3, 4, 5]);
+        group.wait(SECOND / 200);
+        if supersedes {
+            let version = group.lying_write_in(round % 16, group.rank_in(0), flaws);
+            group.send_lying_commits(&version, &[1, 2, 3, 4, 5]);
+        }
+        for _ in 0..5 {
+            group.wait(SECOND / 10);
+            in_sync += usize::from(round >= 20 && group.is_in_sync(0));
+        }
+    }
+    in_sync
+}
+
+#[test]
+fn control_with_pieces_that_can_be_reconstructed() {
+    assert!(looks_in_sync(false) > 400);
+}
+
+#[test]
+fn four_writes_a_second_cannot_keep_a_member_out_of_sync_for_most_of_the_time() {
+    let looks = looks_in_sync(true);
+    assert!(looks > 250, "in sync in {looks} of 500 looks");
+}
