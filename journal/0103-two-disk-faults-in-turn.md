@@ -7,7 +7,7 @@ Server 0 is restored from a copy without B, and `status` says `ok`. Server 1 the
 restarted, and a peer that had missed the notice could still commit on the lost disk's tags.
 
 **Fix** (`member/confirmation.rs`). A member that has recorded a notice runs a cycle of anti-entropy that covers every Commit. When its resyncs
-have ended and the member lacks nothing, it confirms the notice. A server is `InSync` only when all its peers have confirmed, and until then
+have ended, and during a move the member lacks nothing, it confirms the notice. A server is `InSync` only when all its peers have confirmed, and until then
 `Unconfirmed`. `status`, `can-stop` and `server list` demand `InSync`. The planner accepts `Unconfirmed`, so a dead or lying peer stops no move.
 
 A liar can send notice after notice. So 16 cycles may be hurried, and then one in each usual interval. The others begin as after a missed write,
@@ -19,7 +19,8 @@ and rest as routine cycles do. Their resyncs hold up only the confirmation (`Dut
 **Cost.**
 
 - Each start of a server costs one cycle of digests at each peer. That was not timed.
-- While one member of a group is down or withholds its word, a peer that restarts or joins does not show as in sync.
+- While one member of a group is down or withholds its word, a peer that restarts or joins does not show as in sync
+  ([0200](0200-unconfirmed-beside-a-dead-peer.md)).
 - Formats: `IncarnationRecorded` has `is_confirmed`, `SyncState` has `Unconfirmed`, and the metric `server_groups` has the label `unconfirmed`.
 
 **Tests that changed.**

@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stonework_lab_sim::story::{Access, Flaws, Group, Kind, Node, Value};
+use stonework_map::ServerId;
 use stonework_protocol::wire::{RequestBody, ResponseBody};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -156,4 +157,45 @@ fn a_write_that_all_members_hold_outlasts_three_empty_disks_in_turn() {
         group.lying_commit(&version, server);
     }
     lose_a_disk_and_read(group, 2, &[acknowledged, late]);
+}
+
+/// The one member that has committed the dead write hears the notice, but cannot compare its data.
+#[test]
+fn a_member_confirms_no_start_before_it_has_compared_its_data() {
+    let mut group = Group::new("4+2");
+    leave_out_server_5(&mut group);
+    let acknowledged = group.write();
+    group.wait(SECOND);
+    let copy = group.snapshot(0);
+    let dead = group.start_write().commit_only_at([3]).crash();
+
+    group.lose(|it| it.kind == Kind::ListDigests && it.requester.node == Node::Server(ServerId(3)));
+    group.swap_disk(0, Some(copy));
+    await_recovery(&mut group, 0);
+    lose_a_disk_and_read(group, 1, &[acknowledged, dead]);
+}
+
+#[test]
+fn a_server_that_restarts_gets_in_sync_beside_a_full_peer() {
+    let mut group = Group::new("4+2");
+    group.fill_disk(1);
+    group.write();
+    group.wait(10 * SECOND);
+    group.restart(0);
+    group.wait(10 * SECOND);
+    assert!(group.is_in_sync(0) && !group.is_in_sync(1));
+}
+
+/// A known issue. Server 0 sees just what it sees in
+/// [`an_acknowledged_write_outlasts_them_while_one_link_is_down`], where it must not be in sync.
+#[test]
+#[should_panic(expected = "server 0 is still unconfirmed")]
+fn a_server_that_restarts_gets_in_sync_beside_a_dead_peer() {
+    let mut group = Group::new("4+2");
+    group.write();
+    group.silence(3);
+    group.restart(0);
+    group.wait(300 * SECOND);
+    assert!(group.lacks_nothing(0));
+    assert!(group.is_in_sync(0), "server 0 is still unconfirmed");
 }
