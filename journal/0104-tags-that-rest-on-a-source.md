@@ -15,8 +15,9 @@ from a Commit that raised the version, or from a commit repair. Otherwise it sta
 source that dies. Refusing the tag without the repair is safe, but a sharer with a slow clock then waits for the handover of the whole
 disk: that is the mutant `no_handover_out_of_turn`.
 
-**Tests.** `reused_source::a_source_that_takes_another_shard_takes_no_acknowledged_write_with_it` failed before the fix. Its mutant is
-`tags_rest_on_a_source`.
+**Tests.** `reused_source::a_source_that_takes_another_shard_takes_no_acknowledged_write_with_it` failed before the fix. Since
+[0108](0108-a-dead-sharers-write.md) its second write outranks V anyway, so the mutant `tags_rest_on_a_source` is caught by
+`nor_one_that_was_under_way_before_the_move`.
 
 **Cost.** During a handover, the first request for a version below a block's committed one takes a commit repair and a retransmission
 more. If that committed version can no longer be decoded, the member gives no tag below it until the block is written above it. A member

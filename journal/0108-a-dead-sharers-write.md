@@ -16,3 +16,10 @@ named. The liar therefore hoards a second time. Every assertion is kept, and tha
 
 **Cost.** Sharers whose writes to one block overlap make a second attempt more often. A Prepare looks up its blocks' pending versions.
 Neither was timed.
+
+**What is left.** A joining member knows nothing of the versions that are pending at its peers. So if m−2f of the dead write's holders are
+replaced before it is collected, and stay as sources, then the joiners, f members that missed it and f liars can make up a floor below it.
+The liars can later finish it from the sources' pieces. By the same count, a lost disk can stand in for one of the moves.
+`nor_one_whose_holders_have_been_replaced_beside_a_liar` shows that, and is expected to fail. No rule at the writer helps, since it can wait
+neither for all members nor for sources. A cure would have a member that catches up learn its peers' pending ranks too, which neither
+digests nor listings carry. That was not tried.

@@ -6,7 +6,7 @@ disk refuses the record. In the story the read had waited for ten minutes, and t
 **Cause.** One server's word listed a block, even when all the others had answered.
 
 **Fix.** `ListPending::union` leaves a block out if the servers that have not listed it are enough for a close by themselves. That is the
-rule for long lists, applied to each block.
+rule for long lists, applied to each block, so that rule and its mutant `long_lists_count` are gone. Its test is kept.
 
 **Tests.** `a_false_list_stops_no_read_on_full_disks` and `nor_beside_one_full_disk` failed before the fix. The mutant is
 `every_listed_block_counts`.

@@ -33,3 +33,4 @@ acknowledged, but that member is not in sync until the block is written.
 
 **What is left.** If three servers of a 4+2 group are missing, as members or as sources that are not dormant, a close still waits until m+f
 members are in sync. With a member down, that means the end of the joiner's rebuild.
+`a_volume_is_opened_beside_a_dead_member_while_two_dead_servers_are_being_replaced` is expected to fail.

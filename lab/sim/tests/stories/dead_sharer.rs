@@ -4,7 +4,10 @@
 //!
 //! No server lies or loses anything, and no client lies. One clock is, or once was, fast.
 
-use stonework_lab_sim::story::{Access, Group, Host, Kind};
+use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind};
+
+use stonework_protocol::wire::{RequestBody, ResponseBody};
+use stonework_protocol::{Incarnation, Positions, Rank};
 
 use crate::SECOND;
 use crate::used_up_timestamps::climb;
@@ -84,4 +87,43 @@ fn nor_in_a_block_whose_free_timestamps_a_liar_has_used_up() {
         let doomed = group.attach(Access::Shared);
         write_after_a_death(group, doomed);
     }
+}
+
+/// Two of the dead write's holders are replaced before it is collected, and stay as sources. The two
+/// joining members, server 5 and a liar then report low ranks, and the other two report late.
+#[test]
+#[should_panic(expected = "the dead write has replaced a later one")]
+fn nor_one_whose_holders_have_been_replaced_beside_a_liar() {
+    let mut group = Group::new("4+2");
+    group.write();
+    let flaws = Flaws {
+        skipped: Positions::only(5),
+        ..Flaws::default()
+    };
+    let (dead, _) = group.lying_write(group.rank_in(3600), flaws);
+    group.shard(0, 6);
+    group.shard(1, 7);
+
+    let low = ResponseBody::Tags {
+        incarnation: Incarnation(1),
+        macs: vec![[0; 16]; 6].into(),
+        highest: Some(Rank::default()),
+    };
+    group.play(4, move |request| match request.body {
+        RequestBody::Prepare { .. } => vec![(request.id, low.clone())],
+        _ => Vec::new(),
+    });
+    let liar = group.compromise(4);
+    group.delay(SECOND / 10, |it| {
+        it.kind == Kind::Prepare && (2..=3).contains(&it.server.0)
+    });
+    let survivor = group.attach(Access::Shared);
+    let acknowledged = group.write_as(survivor).unwrap();
+
+    crate::takeover::try_to_surface(&mut group, &liar, &dead, &[2, 3, 5, 6, 7]);
+    let read = group.read_as(survivor);
+    assert_eq!(
+        read, acknowledged,
+        "the dead write has replaced a later one"
+    );
 }

@@ -55,3 +55,25 @@ fn a_volume_is_opened_beside_a_dead_member_and_two_dead_sources() {
     let holder = group.attach(Access::Exclusive);
     assert_eq!(group.read_as(holder), value);
 }
+
+/// The sources cannot become dormant until m+f members are in sync.
+#[test]
+#[should_panic(expected = "the close has waited ten minutes")]
+fn a_volume_is_opened_beside_a_dead_member_while_two_dead_servers_are_being_replaced() {
+    let mut group = Group::new("4+2");
+    group.write();
+    group.silence(0);
+    group.shard(0, 6);
+    group.silence(1);
+    group.lose(|it| it.kind == Kind::Fetch && it.requester.node == Node::Server(ServerId(7)));
+    group.begin_move(1, 7);
+    group.wait(10 * SECOND);
+    group.silence(5);
+
+    let holder = group.attach(Access::Exclusive);
+    group.wait(600 * SECOND);
+    assert!(
+        group.has_closed_generation(holder),
+        "the close has waited ten minutes"
+    );
+}
