@@ -6,6 +6,7 @@ Then the manager has a dead sharer's write collected. It fences every reader and
 With the argument `control`, the liar is dead as well, and so answers no roll call.
 """
 
+import json
 import os
 import re
 import subprocess
@@ -25,13 +26,19 @@ def ends(uri, seconds, act):
         return False
 
 
+def count_up(cluster):
+    return sum(server["up"] for server in json.loads(cluster.sh("server", "list", "--json")))
+
+
 def put_proxy_before_s0(cluster):
     """Returns the words of a command that sets the proxy's lie."""
     front, back = (f"127.0.0.1:{cluster.port + offset}" for offset in (10, 50))
     cluster.kill("s0")
+    cluster.wait(lambda: count_up(cluster) == 5)
     addresses = f'listen = "{back}"\nadvertise = "{front}"\n'
     cluster.edit("s0", lambda text: addresses + re.sub(r"(?m)^(listen|advertise) .*", "", text))
     cluster.start("s0")
+    cluster.wait(lambda: count_up(cluster) == 6)
 
     config = cluster.config("s0")
     key = os.path.join(os.path.dirname(config), re.search(r'key_file = "(.*?)"', open(config).read())[1])
