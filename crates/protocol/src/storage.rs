@@ -195,6 +195,9 @@ pub trait Storage {
     /// The number of the latest change that a power cut would not undo.
     fn durable(&self) -> Sequence;
 
+    /// Whether the store refuses blocks of which it holds no data.
+    fn is_full(&self) -> bool;
+
     /// Whether the store can take a piece for each block of the run.
     ///
     /// One tenant that fills the disk must not stop the others, so a full store refuses only blocks

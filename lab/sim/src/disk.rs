@@ -505,6 +505,10 @@ impl Storage for Disk {
         self.durable
     }
 
+    fn is_full(&self) -> bool {
+        self.full
+    }
+
     fn has_room_for(&mut self, _run: Run) -> bool {
         !self.full
     }

@@ -1,46 +1,47 @@
 //! Writing to a group in which more than f members are full.
 //!
 //! Those members refuse a new block, and so the write fails. But the members that have room would
-//! keep its pieces as pending versions. A guest that went on trying would fill their disks and its
-//! own quota, and be accused of that.
+//! keep its pieces as pending versions. Only a trim removes those, and its record takes space at the
+//! full members for good. When they have none left, no close can end, and the block cannot be read.
+//! The same happens to a write that f full members refuse while another member is down.
 //!
-//! So while more than f members have lately been full, a Prepare goes to those members alone. The
-//! rest get it once all but f of the full ones have responded in any other way. No write could
-//! succeed with fewer, so this rule never stalls one. It costs an overwrite one more round, and f
-//! liars are too few to trigger it.
-
-use std::time::Duration;
+//! So every response says whether its server is full. While more than f members are full or down, a
+//! Prepare goes to those members alone. The rest get it once all but f of them have responded with
+//! anything but a refusal for lack of room. No write could succeed with fewer, so this rule never
+//! stalls one. It costs an overwrite one more round, and f liars alone are too few to trigger it.
 
 use stonework_map::Position;
+use stonework_mutant::mutant;
 
 use super::context::CallContext;
 use crate::Positions;
 use crate::wire::{Refusal, ResponseBody};
 
-/// How long a server counts as full after a refusal.
-const FULL_FOR: Duration = Duration::from_secs(60);
-
 /// The members from which one write's Prepare is held back. The default holds nothing back.
 #[derive(Default)]
 pub(super) struct FullMembersFirst {
-    /// The full members that may yet refuse the write.
+    /// The members that are full or down, and have yet to take the write.
     may_refuse: Positions,
     held_back: Positions,
 }
 
 impl FullMembersFirst {
     pub fn new(context: &mut CallContext) -> Self {
-        let now = context.clock.now;
-        let everyone = context.everyone();
-        if context.shared.any_full_until <= now {
+        if !context.shared.has_met_full_server || mutant!(asks_all_beside_full_members) {
             return Self::default();
         }
 
-        let may_refuse: Positions = everyone
+        let everyone = context.everyone();
+        let full: Positions = everyone
             .iter()
-            .filter(|&member| context.peer(member).full_until > now)
+            .filter(|&member| context.peer(member).is_full)
             .collect();
-        if may_refuse.len() <= context.code().faults() {
+        let down: Positions = everyone
+            .iter()
+            .filter(|&member| context.peer(member).is_down)
+            .collect();
+        let may_refuse = full | down;
+        if full.is_empty() || may_refuse.len() <= context.code().faults() {
             return Self::default();
         }
         Self {
@@ -57,15 +58,11 @@ impl FullMembersFirst {
     /// Takes a response to the Prepare, and returns the members that are no longer held back.
     pub fn handle_response(
         &mut self,
-        context: &mut CallContext,
+        context: &CallContext,
         from: Position,
         body: &ResponseBody,
     ) -> Positions {
-        if matches!(body, ResponseBody::Refused(Refusal::Full)) {
-            let until = context.clock.now + FULL_FOR;
-            context.peer(from).full_until = until;
-            context.shared.any_full_until = until;
-        } else {
+        if !matches!(body, ResponseBody::Refused(Refusal::Full)) {
             self.may_refuse.remove(from);
         }
 

@@ -153,6 +153,7 @@ impl<S: Storage> MemberContext<S> {
         let response = Response {
             id: to.id,
             epoch: to.epoch,
+            is_full: self.version_table.storage.is_full(),
             body,
         };
         match to.caller.link {

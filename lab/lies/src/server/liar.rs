@@ -156,6 +156,7 @@ impl Liar {
             Handling::Answer(answer) => encode(Response {
                 id: request.id,
                 epoch: request.epoch,
+                is_full: false,
                 body: answer,
             }),
         }

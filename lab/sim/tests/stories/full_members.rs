@@ -1,0 +1,74 @@
+//! Writes that full members refuse, and what they leave at the members that have room.
+
+use stonework_lab_sim::story::{Access, Group, Host};
+
+use crate::SECOND;
+
+/// A holder that has heard from every member, in a group whose first members have no room even for
+/// a record.
+fn holder_beside_full(members: u32) -> (Group, Host) {
+    let mut group = Group::new("4+2");
+    group.allow_refusals();
+    (0..members).for_each(|server| group.overfill(server));
+    let holder = group.attach(Access::Exclusive);
+    group.read_as(holder);
+    group.wait(SECOND);
+    (group, holder)
+}
+
+fn assert_that_the_next_holder_reads(group: &mut Group, holder: Host) {
+    group.wait(SECOND);
+    group.crash(holder);
+    let heir = group.attach(Access::Exclusive);
+    group.begin_read(heir);
+    group.wait(60 * SECOND);
+    assert!(!group.is_waiting(heir), "the new holder's read hangs");
+}
+
+#[test]
+fn a_holders_first_refused_write_leaves_nothing_to_collect() {
+    let (mut group, holder) = holder_beside_full(2);
+    group.begin_write(holder);
+    assert_that_the_next_holder_reads(&mut group, holder);
+}
+
+#[test]
+fn a_write_beside_a_full_member_and_a_dead_one_leaves_nothing_to_collect() {
+    let (mut group, holder) = holder_beside_full(1);
+    group.silence(5);
+    group.tell_of_link(holder, 5, false);
+    group.begin_write(holder);
+    assert_that_the_next_holder_reads(&mut group, holder);
+}
+
+/// H9: the writer cannot know yet that the members are full.
+#[test]
+#[should_panic(expected = "the new holder's read hangs")]
+fn a_block_is_read_whose_write_was_in_flight_as_the_disks_ran_out() {
+    let (mut group, holder) = holder_beside_full(0);
+    (0..2).for_each(|server| group.overfill(server));
+    group.begin_write(holder);
+    assert_that_the_next_holder_reads(&mut group, holder);
+}
+
+/// H8: the writer cannot know yet that the member is dead.
+#[test]
+#[should_panic(expected = "the new holder's read hangs")]
+fn a_block_is_read_whose_write_was_in_flight_as_a_member_died_beside_a_full_one() {
+    let (mut group, holder) = holder_beside_full(1);
+    group.silence(5);
+    group.begin_write(holder);
+    assert_that_the_next_holder_reads(&mut group, holder);
+}
+
+/// H8: only m members are left that have room for the block, and a write needs m+f.
+#[test]
+#[should_panic(expected = "the overwrite hangs")]
+fn a_block_that_was_written_past_a_full_member_is_overwritten_beside_a_dead_one() {
+    let (mut group, holder) = holder_beside_full(1);
+    group.write_as(holder).unwrap();
+    group.silence(5);
+    group.begin_write(holder);
+    group.wait(60 * SECOND);
+    assert!(!group.is_waiting(holder), "the overwrite hangs");
+}
