@@ -313,6 +313,16 @@ fn a_disk_that_garbles_a_torn_sector_loses_neighbours_and_says_so() {
     );
 }
 
+/// L27: a write in place rewrites its neighbours, which the journal no longer holds.
+#[test]
+#[should_panic(expected = "acknowledged blocks are lost")]
+fn a_disk_that_garbles_a_torn_sector_loses_no_acknowledged_block() {
+    let lost: usize = (0..10)
+        .map(|seed| cut_under_runs(seed, true, 64 << 10))
+        .sum();
+    assert!(lost == 0, "{lost} acknowledged blocks are lost");
+}
+
 #[test]
 fn a_failed_write_or_sync_stops_the_store_though_the_disk_works_again() {
     for failing in ["journal", "cells", "catalog", "sync"] {
