@@ -14,5 +14,9 @@ brought up to date in every turn, and no longer four times a second.
 **The tests.** `abandoned_trims_of_data_do_not_stop_a_full_disk` failed without the fix. It now asks the store what the member
 asks before a Prepare. With the fix the script passes, and 5 MiB stay free.
 
-**The cost.** On a full disk, a volume whose own abandoned versions take much of the free space has to wait with its trims too.
+**What failed first.** A trim was at first charged for its volume's spilled data too, and so could not collect it. That made
+`a_write_waits_for_room_while_its_volume_is_read_overwritten_and_trimmed` fail in 3 of about 35 runs. A trim is now charged only for other
+trims (`a_volume_whose_unfinished_writes_have_crowded_a_full_disk_can_still_trim`).
+
+**The cost.** On a full disk, a volume's trims wait while its own abandoned trims, or the versions of other volumes, have taken the room.
 A nearly full store is congested by fewer pending pieces than before.

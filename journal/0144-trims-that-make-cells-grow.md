@@ -14,6 +14,7 @@ now says how far it would enlarge its cells, and is refused if half of the reser
 (`SpaceBudget::has_room_to_grow`).
 
 **The tests.** `trims_of_data_do_not_make_cells_outgrow_a_full_disk` failed without the fix. With it the script passes, and all
-6,144 trims succeed. `no_writers_stop_a_full_store` covers the other two.
+6,144 trims succeed. `one_long_trim_does_not_take_the_rest_of_the_reserve` covers the limit on growth. The other two sums were found by reading: without that
+limit, 200 seeds of the random search stopped no store.
 
 **The cost.** A member with half of its reserve gone does not rebuild a piece that needs longer slots, until it has room.

@@ -28,7 +28,7 @@ member asks before a Prepare. The stories are in `crowded_disks.rs`. The script 
 
 `no_writers_stop_a_full_store` is a random search: up to 48 volumes on a full disk of 32 to 128 MiB, at every code and block
 size, whose writers abandon writes and trims, write past the member, bring long pieces and reopen. It repeats the member's
-rules on top of the real store, and does not run the member.
+rules on top of the real store, and does not run the member. Without the bound, 6 of its first 200 seeds stop the store.
 
 **The cost.** The data protocol has a new refusal. A disk below 256 MiB holds up to 1 MiB less. Lying tenants with several volumes can still make the others' overwrites of a
 full disk wait, until the manager fences them after `holder_grace_seconds`, and can then begin again. If they crowd no more than f members of a

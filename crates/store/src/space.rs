@@ -111,6 +111,15 @@ impl Debt {
         debt
     }
 
+    /// The same debt as a trim sees it, given the part that the volume's `trims` make up. A trim is
+    /// charged only for other trims, since it is what collects the pieces of refused writes.
+    pub fn for_trim(self, trims: Self) -> Self {
+        Self {
+            charged_bytes: trims.charged_bytes,
+            excused_bytes: self.bytes() - trims.charged_bytes,
+        }
+    }
+
     pub fn bytes(self) -> u64 {
         self.charged_bytes + self.excused_bytes
     }
@@ -278,7 +287,8 @@ impl SpaceBudget {
     /// free space then never runs out, and a short write passes when long ones have to wait.
     ///
     /// What is left, and the overdraft, are for the writes that make room: those of a new holder
-    /// with versions to retire, and those that other members hold already.
+    /// with versions to retire, trims of a volume with spilled data, and those that other members
+    /// hold already.
     pub fn has_room_for_pending(
         &self,
         request: PendingRequest,

@@ -346,8 +346,8 @@ fn no_writers_stop_a_full_store() {
     for_each_seed(0..20, search);
 }
 
-/// The overdraft once took the space that the catalog needed for its next edition.
+/// These seeds stop a store that has no bound for all volumes, or no margin for its overdraft.
 #[test]
-fn the_overdraft_leaves_room_for_the_catalog() {
-    search(499);
+fn no_writers_stop_a_full_store_with_the_seeds_that_go_furthest() {
+    [44, 57, 80, 499, 1556].into_iter().for_each(search);
 }
