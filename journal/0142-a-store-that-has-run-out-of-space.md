@@ -25,6 +25,7 @@ was considered and not tried: each step needs a checkpoint, and so space in the 
 **The tests.** `a_deletion_frees_space_though_the_write_back_is_stuck_for_lack_of_it` failed without the fix, and now calls
 `note_deleted` as the member does. `a_store_that_is_stuck_for_lack_of_space_makes_its_next_starts_durable` and
 `a_power_cut_after_a_deletion_that_was_not_durable_costs_only_the_deleted_volume` are new.
+`a_store_that_is_stuck_for_lack_of_space_starts_any_number_of_times` is expected to fail: with a disk of 64 MiB, 32 starts of one frame each were durable.
 
 **The cost.** Only half as much ballast is given up when another program fills the file system. There is one more file,
 `ballast-for-starts`.
