@@ -29,7 +29,8 @@ reads a block from a new connection while a live one's write to it is stalled.
 - Replies have six or seven bytes in common. A connection that uses them all up on one write, because each probe took over a second and another connection arrived in each, is hung up on. One that uses them up while its
   writes are stalled starts no further write until one of its requests has ended.
 
-**Limits.** The proof comes from the TCP peer. A proxy between client and gateway that holds back a hang-up hides it. A successor is a connection that makes its first request after the old one has
+**Limits.** The proof comes from the TCP peer. A proxy between client and gateway that holds back a hang-up hides it: `reconnect_behind_proxy.py` is expected to fail. The gateway then gets the very bytes that a live client with two
+connections would send, whose write must be made, so only refusing such clients could cure it. A successor is a connection that makes its first request after the old one has
 closed: a client that sends a write again on a connection that it was already using is not protected, as before.
 
 **Changed tests.** The unit test of the deleted barriers is replaced by four of the new rule. `the_writes_of_a_closed_connection_land_before_those_of_the_next` now waits until the gateway has taken all

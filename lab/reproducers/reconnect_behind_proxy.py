@@ -1,0 +1,25 @@
+#!/usr/bin/env python3
+"""L7: a client behind a TCP proxy sends a write and hangs up, and its successor writes the same block.
+
+The proxy passes the old write on late, and the hang-up later still. Its host acknowledges the gateway's probe meanwhile,
+so the gateway sees just what a live client with two connections would show it.
+"""
+
+from rig import *
+
+with Cluster(tcp=True) as c:
+    uri = c.volume("guest", "16M")
+    proxy = Nbd(uri)
+    old_client, old_at_proxy = socket.socketpair()
+    old_client.sendall(Nbd.head(WRITE, 0, 4096) + b"O" * 4096)
+    old_client.close()
+
+    new = Nbd(uri)
+    assert new.write(0, b"N" * 4096) == 0
+    proxy.s.sendall(old_at_proxy.recv(1 << 16))
+    try:
+        proxy.reply()
+    except EOFError:
+        say("the gateway has dropped the old write")
+    proxy.s.close()
+    verdict(new.read(0, 4) != b"NNNN", "a departed client's write replaced its successor's acknowledged one")
