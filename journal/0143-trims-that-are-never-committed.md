@@ -16,7 +16,11 @@ asks before a Prepare. With the fix the script passes, and 5 MiB stay free.
 
 **What failed first.** A trim was at first charged for its volume's spilled data too, and so could not collect it. That made
 `a_write_waits_for_room_while_its_volume_is_read_overwritten_and_trimmed` fail in 3 of about 35 runs. A trim is now charged only for other
-trims (`a_volume_whose_unfinished_writes_have_crowded_a_full_disk_can_still_trim`).
+trims (`a_volume_whose_unfinished_writes_have_crowded_a_full_disk_can_still_trim`). On a very busy machine that test still failed in more than a
+quarter of its runs: the client had more trims in flight than a disk of 48 MiB has room for, and they waited for each other. So where the file system has space
+beyond `capacity_bytes`, the first 16 MiB of spilled trims, as counted, are not charged (`pending_trims_may_pass_a_configured_capacity_by_a_bounded_amount`). And
+a write of new blocks is refused as full, and does not wait. On a file system that is itself so small, such trims can still wait for each other, until the
+holder asks for the steward after 30 s.
 
-**The cost.** On a full disk, a volume's trims wait while its own abandoned trims, or the versions of other volumes, have taken the room.
+**The cost.** Pending trims can take a store past its `capacity_bytes`, by up to 16 MiB. On a full disk, a volume's trims wait while its own abandoned trims, or the versions of other volumes, have taken the room.
 A nearly full store is congested by fewer pending pieces than before.

@@ -66,6 +66,11 @@ impl Capacity {
         self.limit_bytes.min(self.reachable_bytes)
     }
 
+    /// What the file system has beyond the configured limit.
+    pub fn excess_bytes(&self) -> u64 {
+        self.reachable_bytes - self.bytes()
+    }
+
     pub fn available_bytes(&self) -> u64 {
         self.available_bytes
     }
