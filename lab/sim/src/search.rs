@@ -20,6 +20,11 @@ pub const FIRST_MIGRATING_SEED: u64 = 1_000_000_000;
 /// In all runs from this seed up, members change their keys instead.
 pub const FIRST_REKEYING_SEED: u64 = 2_000_000_000;
 
+/// In all runs from this seed up, the liars are stubborn instead: each run's liars mostly repeat one
+/// refusal, and hide extents from scans. Volumes lie on several groups, and many calls are trims and
+/// block status.
+pub const FIRST_STUBBORN_SEED: u64 = 3_000_000_000;
+
 /// The failures that a search lists before it gives up.
 const MAX_FAILURES: usize = 1000;
 
@@ -51,8 +56,9 @@ pub struct Summary {
 pub fn simulate(code: Code, seed: u64, is_traced: bool) -> Outcome {
     let played = catch_unwind(AssertUnwindSafe(|| {
         let mut rng = SimRng::new(seed);
-        let mut plan = Plan::draw(code, &mut rng);
+        let mut plan = Plan::draw(code, seed >= FIRST_STUBBORN_SEED, &mut rng);
         match seed {
+            FIRST_STUBBORN_SEED.. => {}
             FIRST_REKEYING_SEED.. => plan.key_changes = 0.1,
             FIRST_MIGRATING_SEED.. => plan.migrates = true,
             _ => {}

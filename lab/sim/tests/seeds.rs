@@ -1,6 +1,8 @@
 //! A share of the random runs. `stonework-lab sim` runs as many as one has time for.
 
-use stonework_lab_sim::{FIRST_MIGRATING_SEED, FIRST_REKEYING_SEED, Mark, search, simulate};
+use stonework_lab_sim::{
+    FIRST_MIGRATING_SEED, FIRST_REKEYING_SEED, FIRST_STUBBORN_SEED, Mark, search, simulate,
+};
 
 fn cores() -> usize {
     std::thread::available_parallelism()
@@ -44,6 +46,13 @@ fn no_seed_breaks_a_promise_while_members_change_their_keys() {
     for (code, seeds) in [("4+2", 3_000), ("8+4", 300)] {
         let marks = run(code, FIRST_REKEYING_SEED..FIRST_REKEYING_SEED + seeds).marks;
         assert!(marks.count(Mark::OldMap) > seeds / 2);
+    }
+}
+
+#[test]
+fn no_seed_breaks_a_promise_beside_liars_that_repeat_one_refusal() {
+    for (code, seeds) in [("4+2", 1_000), ("8+4", 100)] {
+        run(code, FIRST_STUBBORN_SEED..FIRST_STUBBORN_SEED + seeds);
     }
 }
 
