@@ -27,6 +27,7 @@ more stories in `used_up_timestamps` show the interplay with pending ranks, each
 - The lie `largest-stamp` now counts a tag for the largest timestamp as a breach, and then takes the largest steps that are allowed.
 - The lie `never-commit` asked for its close as a sharer. It now has another sharer attached and detached, which causes the same close.
 - The simulator's lying writer takes such steps too, beside its old choices. That changes what the seeds draw.
+- The seeds no longer have to reach the mark `Exhausted`. Sharers reached it, which was this bug. For holders, stories assert it.
 - Torture no longer excuses a stall after `largest-stamp`.
 
 **Cost.** The format changes: a Prepare has a list of endorsements, which is 4 bytes when empty, and there is a new refusal. In a block

@@ -21,7 +21,11 @@ fn run(code: &str, seeds: std::ops::Range<u64>) -> stonework_lab_sim::Summary {
 #[test]
 fn no_seed_breaks_a_promise_at_4_plus_2_and_they_reach_every_mark() {
     let marks = run("4+2", 0..10_000).marks;
-    for &(mark, text) in Mark::ALL {
+    // A holder asks for a generation only after 30 s without quota, which only the stories play.
+    for &(mark, text) in Mark::ALL
+        .iter()
+        .filter(|(mark, _)| *mark != Mark::Exhausted)
+    {
         assert!(marks.count(mark) > 0, "in no run {text}");
     }
 }
