@@ -203,9 +203,9 @@ mod tests {
             };
             let purpose = Purpose::Node(Role::Gateway);
             let requests = [
-                add_server("spare"),
+                add_server(&format!("spare{round}")),
                 AdminRequest::RemoveServer {
-                    name: "spare".into(),
+                    name: format!("spare{round}"),
                     force: false,
                 },
                 AdminRequest::Invite(Invitation {
