@@ -26,12 +26,13 @@ on quick writes, and were run only with the fix. `quota.rs` and `abandoned.rs` h
 
 ## What is left
 
-None of this was played.
+None of this was played on real processes.
 
 - Until the hoarders are fenced, which takes a holder's grace, other hosts have only their guarantee at those servers. Large writes that
   run at once can each take it at different members, and then wait for that fence.
 - Hosts that commit each version within 15 s, and prepare others, abandon nothing. They are not named, and keep the others at their guarantee.
-- With about a hundred hoarders, a victim's stalled writes can be as large as each hoard.
+- With about a hundred hoarders, a victim's stalled writes can be as large as each hoard. It is then accused with them, and may be fenced.
+  `two_hundred_small_hoards_do_not_make_their_victim_a_hoarder` shows that, and is expected to fail.
 - A server that restarts forgets which keys hoarded. It can still have their volumes fenced, but cannot name the hosts for what they left before.
 
 ## The cost
