@@ -159,7 +159,7 @@ fn a_write_that_all_members_hold_outlasts_three_empty_disks_in_turn() {
     lose_a_disk_and_read(group, 2, &[acknowledged, late]);
 }
 
-/// The one member that has committed the dead write hears the notice, but cannot compare its data.
+/// The peers hear the notice, but cannot compare their data.
 #[test]
 fn a_member_confirms_no_start_before_it_has_compared_its_data() {
     let mut group = Group::new("4+2");
@@ -169,7 +169,7 @@ fn a_member_confirms_no_start_before_it_has_compared_its_data() {
     let copy = group.snapshot(0);
     let dead = group.start_write().commit_only_at([3]).crash();
 
-    group.lose(|it| it.kind == Kind::ListDigests && it.requester.node == Node::Server(ServerId(3)));
+    group.lose(|it| it.kind == Kind::ListDigests && it.requester.node != Node::Server(ServerId(0)));
     group.swap_disk(0, Some(copy));
     await_recovery(&mut group, 0);
     lose_a_disk_and_read(group, 1, &[acknowledged, dead]);
