@@ -12,6 +12,8 @@ A source that was itself still joining has missed everything, and is no witness.
 **Tests.** Two of `move_beside_an_old_disk::` fail without the fix. `beyond_the_bound::` expected the stale value, and now demands the right one.
 The mutants are `joiner_believes_old_disks` and `joiners_are_witnesses`.
 
+Random runs with f+1 faults still have no moves. In one trial with them, 8,000 seeds gave no wrong answer, and in four a call never ended. Those were not looked into.
+
 **Cost.**
 
 - A new wait, at 4+2. If the source and one member are both silent, and another member restarts before the joining one has caught up, then neither catches up
