@@ -531,7 +531,8 @@ impl Storage for Disk {
     }
 
     fn has_room_for_repairs(&self) -> bool {
-        !self.full || self.has_reserve
+        // A store bounds its pending versions only when it has no room for repairs.
+        (!self.full || self.has_reserve) && self.max_pending.is_none()
     }
 
     fn suspects_damage(&self) -> bool {
