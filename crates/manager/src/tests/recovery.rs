@@ -7,7 +7,7 @@ use stonework_control::{
 };
 use stonework_map::{Access, Group, NodeKey, ServerId, Signed, Volume};
 
-use super::world::{GIB, GRACE, SECOND, World, key, manager_key};
+use super::world::{GIB, GRACE, SECOND, World, key, manager_key, new_rows};
 
 pub fn resume(world: &mut World, force: bool) -> Response {
     world.run(5 * SECOND);
@@ -631,6 +631,62 @@ fn a_start_needs_the_promises_of_m_members_and_no_admin() {
     world.run(3 * SECOND);
     world.attach("a", Access::Exclusive, false).unwrap();
     open(&mut world, "a").unwrap();
+}
+
+/// Whether the server would be told to destroy its key.
+fn is_told_of_removal(world: &World, server: &str) -> bool {
+    let answer = world.manager.registry().check_registered(&key(server));
+    answer.is_err_and(|refusal| refusal.kind == RefusalKind::Removed)
+}
+
+#[test]
+fn a_server_that_was_added_again_to_an_old_copy_keeps_its_key_and_its_shards() {
+    let mut world = World::new(5);
+    let copy = world.copy_rows();
+    world.add_server("rack-5");
+    world.run(5 * SECOND);
+    world.create("v", "4+2", GIB).unwrap();
+    world.run(5 * SECOND);
+
+    pause_servers(&mut world, true);
+    world.restart_manager_on(copy);
+    world.run(5 * SECOND);
+    let add = AdminRequest::AddServer {
+        name: "s5".into(),
+        key: key("s5"),
+        domain: "rack-5".into(),
+    };
+    world.admin(add).unwrap();
+    pause_servers(&mut world, false);
+    world.run(5 * SECOND);
+    assert!(!is_told_of_removal(&world, "s5"));
+
+    resume(&mut world, false).unwrap();
+    world.run(5 * SECOND);
+    assert_eq!(world.status().health, Health::Ok);
+}
+
+#[test]
+fn servers_that_a_second_new_cluster_has_numbered_otherwise_keep_their_keys() {
+    let mut world = World::with_volume(6);
+    pause_servers(&mut world, true);
+    world.restart_manager_on(new_rows());
+    let names = ["s5", "s4", "s3", "s2", "s1", "s0"];
+    for name in names {
+        let add = AdminRequest::AddServer {
+            name: name.into(),
+            key: key(name),
+            domain: name.into(),
+        };
+        world.admin(add).unwrap();
+    }
+    pause_servers(&mut world, false);
+    world.run(5 * SECOND);
+    assert_eq!(names.map(|it| is_told_of_removal(&world, it)), [false; 6]);
+
+    resume(&mut world, false).unwrap();
+    world.run(5 * SECOND);
+    assert_eq!(world.status().health, Health::Ok);
 }
 
 /// A known issue. To obey the deletion would destroy what has been written since.
