@@ -4,6 +4,7 @@
 //! its threads and its statistics meanwhile.
 
 use mio::{Poll, Token};
+use stonework_control::Revocations;
 use stonework_map::NodeKey;
 use stonework_net::Links;
 
@@ -29,8 +30,10 @@ pub(crate) struct Node {
     pub(crate) links: Links,
     pub(crate) receive_workers: ReceiveWorkers,
     pub(crate) heartbeat: Heartbeat,
-    /// It outlasts the starts of the member.
+    /// It outlasts the starts of the member, but not the data directory.
     pub(crate) promise: Promise,
+    /// They outlast even that, since the manager sends them only once on each link.
+    pub(crate) revocations: Revocations,
     pub(crate) accusations: AccusationLog,
     pub(crate) metrics: Metrics,
     /// The HTTP server for the metrics, which stops when it is dropped.

@@ -70,6 +70,10 @@ impl PromiseFile {
     /// Saves the promise under which the report was made, and shows it there. If that fails, the
     /// report shows the last one that was saved, and no page of records.
     pub(crate) fn keep_and_show_in(&mut self, promise: Promise, report: &mut HeartbeatReport) {
+        // The directory may have been emptied.
+        if !self.path.exists() {
+            self.saved = Promise::default();
+        }
         if promise != self.saved {
             let written = self.write(&promise);
             match &written {
