@@ -10,6 +10,9 @@
 //! shows the manager what it is offered, and the manager sends that back unless it has signed a
 //! later one. The manager signs for a group only after m members have made this promise, and the
 //! rest are too few to let a record take effect.
+//!
+//! A server may have taken a lost record just before its promise. So whenever the manager sends an
+//! older record than the server's own, the server shows the manager its own.
 
 use std::collections::VecDeque;
 
@@ -19,7 +22,7 @@ use stonework_mutant::mutant;
 /// Any more are dropped, and whoever has them offers them again.
 const MAX_WITHHELD: usize = 64;
 
-/// A true record of an earlier term, which is newer than the server's own.
+/// A true record that the manager may lack.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub enum Withheld {
@@ -50,6 +53,14 @@ impl Relay {
         }
         self.withheld.push_back(record);
         Ok(())
+    }
+
+    /// Keeps a record of the server's own, of which the manager has sent an older revision. It goes
+    /// first, since the manager acts on the promise in the very next report.
+    pub fn show(&mut self, record: Withheld) {
+        mutant!(lost_records_stay_hidden => return);
+        self.withheld.truncate(MAX_WITHHELD - 1);
+        self.withheld.push_front(record);
     }
 
     pub fn poll_withheld(&mut self) -> Option<Withheld> {

@@ -5,10 +5,12 @@ mod rig;
 use std::io::Write;
 use std::net::TcpStream;
 
-use rig::{CURSOR, Caller, Rig, VOLUME, fenced, grant_of, key};
-use stonework_control::{Cursor, ManagerCommands};
-use stonework_map::{Epoch, ExtentId};
-use stonework_protocol::wire::{MAX_MESSAGE_BYTES, Refusal, RequestBody, ResponseBody};
+use rig::{CURSOR, Caller, Rig, VOLUME, fenced, grant_of, key, manager_key};
+use stonework_control::{Cursor, ManagerCommands, RevisionProof, Revocation, SignedRecord};
+use stonework_map::{Epoch, ExtentId, Group, GroupId, Signed};
+use stonework_protocol::wire::{
+    AuthRecords, MAX_MESSAGE_BYTES, Refusal, RequestBody, ResponseBody,
+};
 use stonework_protocol::{Accusation, Misbehaviour, Suspect, Version};
 use stonework_server::{Config, Server, relay};
 
@@ -226,4 +228,91 @@ fn a_data_directory_that_vanishes_is_an_empty_disk() {
     assert_eq!((first.cursor, first.groups.len()), (Cursor::default(), 0));
     reports.wait_for(|report| report.groups.len() == 1);
     rig.client(&key(1));
+}
+
+/// What a manager says after a restart: its term is later than all of the rig's records.
+fn commands_of_a_later_term(rig: &Rig) -> ManagerCommands {
+    let proof = RevisionProof {
+        revision: 100,
+        term: 100,
+    };
+    ManagerCommands {
+        groups: vec![rig.group()],
+        revision_proof: Some(Signed::new(proof, &manager_key())),
+        ..ManagerCommands::default()
+    }
+}
+
+#[test]
+fn a_server_whose_directory_vanishes_needs_no_manager_to_learn_its_groups_again() {
+    let mut rig = Rig::start(|_| {});
+    let reports = rig.start_manager(commands_of_a_later_term(&rig));
+    reports.wait_for(|report| report.cursor == CURSOR);
+    reports.stop_manager();
+    rig.lose_disk();
+    rig.client(&key(1));
+}
+
+#[test]
+fn a_server_whose_directory_vanishes_still_refuses_a_revoked_key() {
+    let mut rig = Rig::start(|_| {});
+    let revocation = Revocation {
+        revision: 2,
+        key: key(1).public(),
+        name: "thief".into(),
+        server: None,
+    };
+    let reports = rig.start_manager(ManagerCommands {
+        revocations: vec![Signed::new(revocation, &manager_key())],
+        ..ManagerCommands::default()
+    });
+    reports.wait_for(|report| report.cursor == CURSOR);
+    // A manager sends a revocation only once on each link, so it would not help.
+    reports.stop_manager();
+    rig.lose_disk();
+
+    let mut thief = rig.dial(&key(1));
+    thief.ask(rig.auth_records(&key(1))).unwrap();
+    let answer = thief.ask(fetch()).unwrap();
+    assert!(
+        matches!(answer, ResponseBody::Refused(Refusal::Revoked(_))),
+        "{answer:?}"
+    );
+}
+
+#[test]
+fn an_emptied_directory_into_which_the_promise_was_written_is_an_empty_disk() {
+    Rig::start(|config| {
+        std::fs::create_dir(&config.data_dir).unwrap();
+        std::fs::write(config.data_dir.join("revision"), [0, 0]).unwrap();
+    });
+}
+
+/// A liar has handed the server a lost record just before the manager's first response, and that
+/// brings a later record of another group.
+#[test]
+fn a_record_that_the_manager_lacks_is_shown_though_the_server_has_a_later_one() {
+    let mut rig = Rig::start(|_| {});
+    let revised = |id, revision| {
+        let group = Group {
+            id: GroupId(id),
+            revision,
+            ..rig.group().claim().clone()
+        };
+        Signed::new(group, &manager_key())
+    };
+    let (lost, later) = (revised(1, 2), revised(2, 100));
+    for group in [&lost, &later] {
+        let records = AuthRecords {
+            group: group.clone(),
+            volume: None,
+            grant: None,
+        };
+        let authorize = RequestBody::Authorize(Box::new(records));
+        rig.dial(&key(101)).ask(authorize).unwrap();
+    }
+
+    let reports = rig.start_manager(commands_of_a_later_term(&rig));
+    let promising = reports.wait_for(|report| report.cursor == CURSOR);
+    assert!(promising.newest.contains(&SignedRecord::Group(lost)));
 }

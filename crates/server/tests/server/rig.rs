@@ -35,7 +35,7 @@ pub fn grant_of(client: &NodeKey) -> GrantId {
     GrantId(client.seed()[0].into())
 }
 
-fn manager_key() -> NodeKey {
+pub fn manager_key() -> NodeKey {
     key(200)
 }
 
@@ -93,7 +93,7 @@ impl Rig {
             cursor: CURSOR,
             ..commands
         };
-        std::thread::spawn(move || {
+        let thread = std::thread::spawn(move || {
             for stream in listener.incoming() {
                 let config = tls::server_config(&manager_key(), message::PROTOCOL);
                 let link = Connection::accept(stream.unwrap(), config, TIMEOUT);
@@ -105,7 +105,15 @@ impl Rig {
                 }
             }
         });
-        Reports(reports)
+        Reports(reports, thread)
+    }
+
+    /// Takes the data directory from the running server, and waits until that has noticed.
+    pub fn lose_disk(&self) {
+        let mut caller = self.client(&key(99));
+        let data_dir = &self.config.data_dir;
+        std::fs::rename(data_dir, data_dir.with_file_name("gone")).unwrap();
+        caller.assert_dropped();
     }
 
     pub fn dial(&self, key: &NodeKey) -> Caller {
@@ -246,9 +254,15 @@ fn answer_reports(
     }
 }
 
-pub struct Reports(Receiver<HeartbeatReport>);
+pub struct Reports(Receiver<HeartbeatReport>, JoinHandle<()>);
 
 impl Reports {
+    /// Ends the manager. By then the server has applied every response that it was sent.
+    pub fn stop_manager(self) {
+        drop(self.0);
+        self.1.join().unwrap();
+    }
+
     pub fn wait_for(&self, wanted: impl Fn(&HeartbeatReport) -> bool) -> HeartbeatReport {
         let deadline = Instant::now() + TIMEOUT;
         let next = || {

@@ -144,3 +144,20 @@ fn a_lost_record_that_a_liar_hands_round_goes_to_the_manager_and_takes_no_effect
     }
     assert_eq!(group.write(), group.read());
 }
+
+#[test]
+fn a_lost_record_that_was_taken_before_the_promise_goes_to_the_manager_too() {
+    let mut group = Group::new("4+2");
+    let (revision, _) = group.revision_and_withheld(0);
+    let records = AuthRecords {
+        group: group.record_without_sources(),
+        volume: None,
+        grant: None,
+    };
+    let liar = group.compromise(5);
+    group.ask(&liar, 0, RequestBody::Authorize(Box::new(records)));
+
+    group.promise(revision + 100);
+    group.resend_group(0);
+    assert_eq!(group.revision_and_withheld(0), (revision + 1, 1));
+}
