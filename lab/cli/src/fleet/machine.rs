@@ -82,6 +82,9 @@ impl<'a> Machine<'a> {
     /// Starts those of its nodes that are stopped, but for the spares that have never run.
     pub fn start(&self) -> Result<()> {
         if self.is_first() {
+            if !self.file(MANAGER, "key").exists() {
+                stonework_control::NewClusterMark::of(&self.directory.join(MANAGER)).set()?;
+            }
             let admin = self.plan.key("admin").public().to_string();
             let listen = listening(self.plan.address(0, 0)?);
             self.launch(MANAGER, MANAGER, listen, toml! { admins = [admin] })?;
