@@ -12,6 +12,8 @@ ways as it came into the project:
 - The lying sharer `false-quick` is now `never-commit`.
 - The control waits 5 s, and not 40, for the reads that m−1 servers must never answer.
 - `--short`, which CI plays, has a patience of 240 s instead of 40, because a test may assert nothing on speed. The whole check keeps 40 s.
+- A lost connection no longer restarts the patience, as an answer does.
+- The `two_sources` stories go on after a replacement has failed to get in sync, if it lacks only its peers' word. The verdict on P27 stands.
 
 These runs are new. Each was played on the binaries of 70b0f0b, with quick writes off so that they hide nothing.
 
