@@ -20,9 +20,18 @@ The other cure was to hold each grant back until servers have confirmed its revi
 
 With the fix, 5,000 seeds pass in each of the modes 67 and 99.
 
-**What is left.** A lost deletion that turns up after the manager has signed a later record of the volume is not obeyed, since that would destroy what has been written meanwhile. The servers that had it have discarded the volume's old data, and
-are sent the live record. One of 5,000 seeds in mode 111 shows this (10773), and so does `a_deletion_that_only_an_absent_server_has_heard_of_is_not_undone`, which is expected to fail. A cure would have servers keep the data until m+f members
-of each group have the deletion. It was not tried.
+**Deletions.** A lost deletion that turns up after the manager has signed a later record of the volume is not obeyed, since that would destroy what has been written meanwhile. But the servers that had it had
+discarded the data of a volume that was live again. So a deletion now takes two records.
+
+- The first fences every grant, and frees the name. Members go on keeping and repairing the data.
+- The second lets them discard it. The manager signs that once m+f members of each of the volume's groups have reported the first. Any m members then include a correct one that has it.
+- A server that the admin has removed by force counts among the m+f, or a group that has lost too many would hold the space for good.
+
+`a_volume_whose_deletion_is_undone_has_all_its_data` and `a_deleted_volume_is_discarded_once_enough_members_have_heard_or_are_gone_for_good` failed without this. The members' part is in the story
+`a_deletion_that_may_yet_be_undone_fences_every_grant_and_keeps_the_data`, with the mutant `deletions_discard_at_once`.
+
+**What is left.** Such a volume is back, though whole, for which `a_deletion_that_only_an_absent_server_has_heard_of_is_not_undone` is expected to fail. A server reports a record before it has synced it,
+so a power cut in that moment can leave fewer with the first record. The proof on their disks then still makes an old copy recover, and only `resume --force` goes on without the others.
 
 **Tests that changed.**
 - The servers of the manager's own tests learn their ids from the manager, since those leap too. The check that an epoch's first step after a recovery is a leap now applies to every term.
@@ -34,4 +43,5 @@ of each group have the deletion. It was not tried.
 - Each server writes and syncs one sector for each new revision that it hears of, on the heartbeat's thread. If it cannot, it does not count towards m.
 - Ids, epochs and generations are large after a restart. Those with 32 bits last for about two million starts, and a recovery counts as 64.
 - Ending an attachment from an earlier term moves its fence, even if it was never opened.
+- A deleted volume's space comes back up to half a second later, and not at all while one of its groups has more than f members away. A volume's record has one more byte.
 - The formats of the proof, of the manager's commands and of its database have changed, and servers have a new file, `revision`.

@@ -158,6 +158,7 @@ mod tests {
             read_generation: Generation(1),
             limits: Default::default(),
             deleted: false,
+            keeps_data: false,
         };
         let volumes: Vec<_> = (1..=400)
             .map(|number| Signed::new(volume(number * 77 % 401), &manager))

@@ -61,6 +61,7 @@ pub(crate) static FIXTURES: LazyLock<Fixtures> = LazyLock::new(|| {
         read_generation: generation,
         limits: Default::default(),
         deleted: false,
+        keeps_data: false,
     };
     // The first client is a sharer, and the second is the holder of the next generation.
     let credentials = |(index, access, number): (usize, Access, u32)| {

@@ -127,6 +127,7 @@ impl Manager {
             read_generation: Generation(1),
             limits: Default::default(),
             deleted: false,
+            keeps_data: false,
         };
         let (groups, volumes) = if plan.is_story {
             (vec![sign(group)], vec![sign(volume)])

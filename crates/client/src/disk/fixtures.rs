@@ -49,6 +49,7 @@ pub fn credentials(access: Access) -> Credentials {
         read_generation: Generation(1),
         limits: Limits::default(),
         deleted: false,
+        keeps_data: false,
     };
     let grant = Grant {
         id: GrantId(access as u64),

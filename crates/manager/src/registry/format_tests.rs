@@ -34,7 +34,7 @@ fn the_bytes_of_the_rows_are_pinned() {
     );
 
     let hash = blake3::hash(&borsh::to_vec(&(entries, variants)).unwrap());
-    assert_eq!(&hash.to_hex()[..16], "9c1f64fb12f832aa");
+    assert_eq!(&hash.to_hex()[..16], "a8dd377837f251a6");
 }
 
 fn signed<T: Record>(record: T) -> Signed<T> {
@@ -158,6 +158,7 @@ fn volume() -> Volume {
         read_generation: Generation(8),
         limits: Limits::default(),
         deleted: false,
+        keeps_data: false,
     }
 }
 

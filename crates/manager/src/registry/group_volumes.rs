@@ -10,7 +10,7 @@ use super::events::RecordRef;
 #[derive(Default)]
 pub(crate) struct GroupVolumes {
     pub(crate) live: BTreeSet<VolumeId>,
-    /// The deleted volumes, by the revision that deleted them. Their number only grows, so nothing
+    /// The deleted volumes, by the revisions of their records. Their number only grows, so nothing
     /// frequent may walk them all.
     deleted: BTreeMap<u64, VolumeId>,
     /// The group's share of the sizes of the live volumes.
@@ -31,6 +31,7 @@ impl GroupVolumes {
     pub(super) fn remove(&mut self, volume: &Volume) {
         self.bytes -= share_bytes(volume);
         self.live.remove(&volume.id);
+        self.deleted.remove(&volume.revision);
     }
 
     /// The records to send to a member that has heard of all deletions up to a revision.

@@ -13,7 +13,7 @@ use crate::audit::audit;
 use crate::liveness::Liveness;
 use crate::names;
 use crate::planner::Planner;
-use crate::registry::{Registry, members};
+use crate::registry::{Intent, Registry, members};
 
 pub(crate) fn create(
     registry: &mut Registry,
@@ -188,6 +188,33 @@ pub(crate) fn delete(
         "deleted a volume"
     );
     Ok(())
+}
+
+/// Lets the servers discard each deleted volume that no later manager can take for a live one.
+///
+/// That is so once m+f members of each of its groups have the deletion, since a manager signs for a
+/// volume only when it has heard m members of one of them. A server that the admin has removed by
+/// force counts, or a group that has lost too many would hold the space for good.
+pub(crate) fn discard_deleted(registry: &mut Registry, liveness: &Liveness) {
+    if !registry.may_sign() {
+        return;
+    }
+    let is_known = |id: &VolumeId| {
+        let volume = registry.volume(*id);
+        // What a server has received in an earlier term may be of another history.
+        let revision = volume.revision.max(registry.meta.term);
+        let knows = |&server: &ServerId| {
+            liveness[server].received_through >= revision
+                || registry.servers[&server].intent == Intent::Abandon
+        };
+        let mut groups = volume.groups.iter().map(|&id| registry.group(id));
+        !registry.lost_values.contains_key(id)
+            && groups.all(|it| members(it).filter(knows).count() >= it.code.durability_quorum())
+    };
+    let known = registry.kept_volumes().iter().copied().filter(is_known);
+    for id in known.collect::<Vec<_>>() {
+        registry.discard_volume(id);
+    }
 }
 
 fn check_size(size_bytes: u64, block_bytes: u32) -> Result<(), Refusal> {

@@ -1,11 +1,13 @@
 //! A manager that starts on an old copy of its rows.
 
+use std::ops::Range;
+
 use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request, Response};
 use stonework_control::{
     AttachmentProof, Health, HeartbeatReport, Invitation, Purpose, RefusalKind, Role,
     SignedOpenAttachment, SignedRecord, TokenSecret,
 };
-use stonework_map::{Access, Group, NodeKey, ServerId, Signed, Volume};
+use stonework_map::{Access, Group, NodeKey, ServerId, Signed, Volume, VolumeId};
 
 use super::world::{GIB, GRACE, SECOND, World, key, manager_key, new_rows};
 
@@ -689,7 +691,81 @@ fn servers_that_a_second_new_cluster_has_numbered_otherwise_keep_their_keys() {
     assert_eq!(world.status().health, Health::Ok);
 }
 
-/// A known issue. To obey the deletion would destroy what has been written since.
+fn delete(world: &mut World) {
+    let (name, force) = ("v".into(), false);
+    world
+        .admin(AdminRequest::DeleteVolume { name, force })
+        .unwrap();
+}
+
+fn count_discarding(world: &World, id: VolumeId) -> usize {
+    let records = world.servers.iter().filter_map(|it| it.volumes.get(&id));
+    records.filter(|volume| volume.is_discarded()).count()
+}
+
+#[test]
+fn a_volume_whose_deletion_is_undone_has_all_its_data() {
+    let mut world = World::with_volume(6);
+    let id = world.volume().id;
+    let pause_all_but = |world: &mut World, running: Range<usize>| {
+        for (index, server) in world.servers.iter_mut().enumerate() {
+            server.paused = !running.contains(&index);
+        }
+    };
+    pause_all_but(&mut world, 0..2);
+    world.run(2 * SECOND);
+    let copy = world.copy_rows();
+    delete(&mut world);
+    world.run(10 * SECOND);
+    assert!(world.servers[0].volumes[&id].deleted);
+
+    world.restart_manager_on(copy);
+    pause_all_but(&mut world, 2..6);
+    world.run(SECOND);
+    grow(&mut world);
+    assert_eq!(count_discarding(&world, id), 0, "a live volume lacks data");
+}
+
+#[test]
+fn a_deleted_volume_is_discarded_once_enough_members_have_heard_or_are_gone_for_good() {
+    for is_gone in [false, true] {
+        let mut world = World::with_volume(6);
+        let id = world.volume().id;
+        (0..2).for_each(|index| world.kill(index));
+        delete(&mut world);
+        world.run(SECOND);
+        world.restart_manager(SECOND);
+        world.run(10 * SECOND);
+        assert_eq!(count_discarding(&world, id), 0);
+
+        if is_gone {
+            world.add_server("rack-6");
+            world.remove(0, true).unwrap();
+        } else {
+            world.start(0);
+        }
+        world.run(2 * SECOND);
+        assert!(count_discarding(&world, id) >= 4);
+    }
+}
+
+#[test]
+fn a_volume_that_another_history_has_kept_does_not_take_the_name_of_its_successor() {
+    let mut world = World::with_volume(6);
+    let (unheard, successor) = forget_unnoticed(&mut world, |world| {
+        delete(world);
+        world.create("v", "4+2", GIB).unwrap();
+        (world.copy_rows(), world.volume().id)
+    });
+    grow(&mut world);
+
+    world.restart_manager_on(unheard);
+    resume(&mut world, false).unwrap();
+    assert_eq!(world.volume().id, successor);
+    assert_eq!(world.manager.registry().volume_names().len(), 2);
+}
+
+/// A known issue. To obey the deletion would destroy what has been written since. No data is lost.
 #[test]
 #[should_panic(expected = "a deleted volume is back")]
 fn a_deletion_that_only_an_absent_server_has_heard_of_is_not_undone() {

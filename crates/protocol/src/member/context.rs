@@ -266,7 +266,7 @@ impl<S: Storage> MemberContext<S> {
     pub fn index_volume(&mut self, volume: Verified<Volume>) {
         self.volumes_by_group
             .extend(volume.groups.iter().map(|&group| (group, volume.id)));
-        if volume.deleted {
+        if volume.is_discarded() || mutant!(deletions_discard_at_once) {
             self.discard_from = Some(ExtentId::default());
         }
         if self
@@ -290,11 +290,11 @@ impl<S: Storage> MemberContext<S> {
         volumes.next().map(|&(_, volume)| volume)
     }
 
-    /// The extent's volume, if it is not deleted and `group` holds that extent of it.
+    /// The extent's volume, if it is not discarded and `group` holds that extent of it.
     pub fn volume_of(&self, extent: ExtentId, group: GroupId) -> Option<&Verified<Volume>> {
         self.volumes
             .get(&extent.volume)
-            .filter(|volume| !volume.deleted && volume.group_of(extent.index) == group)
+            .filter(|volume| !volume.is_discarded() && volume.group_of(extent.index) == group)
     }
 
     /// How many blocks the extent has, or zero if it has no volume in the sense of

@@ -165,7 +165,8 @@ impl Succession {
         let Some(&extent) = comparison.extents.front() else {
             return;
         };
-        let is_deleted = (context.volumes.get(&extent.volume)).is_some_and(|volume| volume.deleted);
+        let is_deleted =
+            (context.volumes.get(&extent.volume)).is_some_and(|volume| volume.is_discarded());
         let blocks = context.blocks_in(extent, membership.id());
         let is_superseded = is_deleted
             || CheckedListing::new(listing, blocks)

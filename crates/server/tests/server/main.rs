@@ -316,3 +316,24 @@ fn a_record_that_the_manager_lacks_is_shown_though_the_server_has_a_later_one() 
     let promising = reports.wait_for(|report| report.cursor == CURSOR);
     assert!(promising.newest.contains(&SignedRecord::Group(lost)));
 }
+
+/// A known issue: the server cannot tell a recovering manager that has died from one that resumes.
+#[test]
+#[should_panic(expected = "a new holder waits for the manager")]
+fn a_server_takes_records_from_clients_after_a_recovering_manager_has_died() {
+    let mut rig = Rig::start(|_| {});
+    let mut client = rig.client(&key(1));
+    let reports = rig.start_manager(ManagerCommands {
+        is_recovering: true,
+        ..ManagerCommands::default()
+    });
+    reports.wait_for(|report| report.cursor == CURSOR);
+    reports.stop_manager();
+
+    client.ask(fenced(rig.auth_records(&key(1)))).unwrap();
+    let answer = client.ask(fetch()).unwrap();
+    assert!(
+        matches!(answer, ResponseBody::Refused(Refusal::Fenced(_))),
+        "a new holder waits for the manager"
+    );
+}

@@ -187,6 +187,7 @@ impl Rig {
             read_generation: generation,
             limits: Default::default(),
             deleted: false,
+            keeps_data: false,
         };
         let grant = Grant {
             id: grant_of(client),

@@ -1,5 +1,7 @@
 //! Who may do what.
 
+use std::time::Duration;
+
 use stonework_lab_sim::story::{Access, Error, Group};
 use stonework_protocol::wire::{AuthRecords, Refusal, RequestBody, ResponseBody};
 use stonework_protocol::{Misbehaviour, Run};
@@ -160,4 +162,26 @@ fn a_lost_record_that_was_taken_before_the_promise_goes_to_the_manager_too() {
     group.promise(revision + 100);
     group.resend_group(0);
     assert_eq!(group.revision_and_withheld(0), (revision + 1, 1));
+}
+
+#[test]
+fn a_deletion_that_may_yet_be_undone_fences_every_grant_and_keeps_the_data() {
+    let mut group = Group::new("4+2");
+    let value = group.write();
+    let reader = group.ephemeral(Access::ReadOnly);
+    group.tell_of_volume(0, 1, |it| (it.deleted, it.keeps_data) = (true, true));
+    group.wait(Duration::from_secs(1));
+    assert!(matches!(
+        group.ask(&reader, 0, read(&group)),
+        ResponseBody::Refused(Refusal::Fenced(_))
+    ));
+    assert_eq!(group.pieces(0), 1);
+
+    // Even an empty disk gets it back.
+    group.swap_disk(1, None);
+    group.wait_until_in_sync();
+    assert_eq!(group.pieces(1), 1);
+
+    (0..6).for_each(|server| group.tell_of_volume(server, 2, |_| {}));
+    assert_eq!(group.read(), value);
 }
