@@ -1,6 +1,10 @@
 //! Reads go on with 2f members down, as far as any rule can let them (H22).
 
-use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind};
+use std::cell::Cell;
+use std::rc::Rc;
+
+use stonework_lab_sim::story::{Access, Envelope, Flaws, Group, Host, Kind, Node};
+use stonework_map::ServerId;
 use stonework_protocol::Positions;
 
 use crate::SECOND;
@@ -89,6 +93,53 @@ fn no_block_is_read_early_that_one_of_the_m_members_has_pending() {
 #[test]
 fn nor_one_whose_dead_write_a_source_could_help_to_finish() {
     a_dead_write_surfaces(Positions::from_iter([2, 4, 5]), &[(3, 6)]);
+}
+
+/// Member 4 is rebuilding the dead write for a Vouch, and has the pieces of 0 and 3. Member 3 is
+/// rolled back, and is in sync again. Then member 2 lies to the new holder, who cannot reach 0 and 1.
+/// The four report nothing pending, but member 4 is about to get its last piece (N340).
+#[test]
+fn a_piece_that_its_sender_has_lost_brings_no_dead_write_back() {
+    let mut group = Group::new("4+2");
+    let old = group.write();
+    group.wait(SECOND);
+    let copy = group.snapshot(3);
+    let flaws = Flaws {
+        skipped: Positions::from_iter([2, 4, 5]),
+        ..Flaws::default()
+    };
+    let (version, _) = group.lying_write(group.rank_in(1), flaws);
+
+    let is_fetch = |it: &Envelope, server| it.kind == Kind::Fetch && it.server.0 == server;
+    group.delay(SECOND, move |it| is_fetch(it, 1) && !it.is_request);
+    let is_slow = Rc::new(Cell::new(true));
+    let still = is_slow.clone();
+    group.lose(move |it| is_fetch(it, 2) && still.get());
+    let client = group.ephemeral(Access::ReadOnly);
+    group.try_to_ask(&client, 4, group.vouch(&version));
+
+    // In catching up, member 3 hears of the write from one peer only.
+    group.lose(|it| {
+        let is_comparison = matches!(it.kind, Kind::ListDigests | Kind::ListVersions);
+        is_comparison && it.requester.node == Node::Server(ServerId(3)) && it.server.0 == 1
+    });
+    group.swap_disk(3, Some(copy));
+    group.wait(SECOND * 2 / 5);
+    assert!(group.is_in_sync(3));
+
+    is_slow.set(false);
+    let liar = crate::takeover::hide(&mut group, 2, &version);
+    group.lose(|it| matches!(it.requester.node, Node::Host(_)) && it.server.0 <= 1);
+    let holder = group.attach(Access::Exclusive);
+    assert_eq!(group.read_as(holder), old);
+    group.wait(2 * SECOND);
+
+    // The lists stay late.
+    group.heal();
+    group.lose(|it| it.kind == Kind::ListPending);
+    crate::takeover::try_to_surface(&mut group, &liar, &version, &[0, 1, 3, 4, 5]);
+    group.heal();
+    assert_eq!(group.read_as(holder), old, "the block has changed");
 }
 
 /// No write may wait for the sixth member, so only three of the four that are left have a piece.
