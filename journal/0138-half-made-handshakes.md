@@ -12,7 +12,7 @@ was dropped after 500 ms, even if it was waiting for the server. So every link w
 
 ## The fix
 
-- A handshake is dropped only if its *peer* has been silent for 500 ms since its last step.
+- A handshake is dropped only if its *peer* has been silent for 500 ms. Its silences add up ([0310](0310-trickled-handshakes.md)).
 - A handshake may take 32 steps, so that a peer cannot keep its place by trickling bytes. A step without cryptography counts as an
   eighth of one, and so does accepting a connection.
 - When there is no room, an address with more than 128 handshakes gives way: its new connections are closed at once, which keeps the

@@ -129,3 +129,20 @@ fn a_host_that_floods_and_trickles_handshakes_keeps_no_other_host_out() {
         siege.sockets.truncate(10 * MAX_HANDSHAKES);
     });
 }
+
+/// No address has enough handshakes to give way, and no peer is ever silent for long.
+#[test]
+fn many_hosts_that_trickle_a_few_handshakes_each_keep_no_gateway_out() {
+    let mut siege = Siege::new();
+    siege.hello = vec![22, 3, 3, 0x3f, 0];
+    let mut turn = 0;
+    siege.assert_gateway_gets_in(|siege| {
+        if turn < 40 {
+            siege.begin_handshakes(Ipv4Addr::new(127, 0, 1, turn as u8 + 1), 20);
+        }
+        for socket in siege.sockets.iter_mut().skip(turn % 4).step_by(4) {
+            _ = socket.write_all(&[0]);
+        }
+        turn += 1;
+    });
+}
