@@ -31,6 +31,8 @@ None of this was played on real processes.
 - Until the hoarders are fenced, which takes a holder's grace, other hosts have only their guarantee at those servers. Large writes that
   run at once can each take it at different members, and then wait for that fence.
 - Hosts that commit each version within 15 s, and prepare others, abandon nothing. They are not named, and keep the others at their guarantee.
+  Writes that have split it then wait for as long as that lasts, which breaks P10. `two_writes_that_arrive_in_different_orders_end_beside_churning_hoarders`
+  shows that, and is expected to fail. A larger guarantee would only make the split rarer. A cure must always admit a key's oldest write, and has not been tried.
 - With about a hundred hoarders, a victim's stalled writes can be as large as each hoard. It is then accused with them, and may be fenced.
   `two_hundred_small_hoards_do_not_make_their_victim_a_hoarder` shows that, and is expected to fail.
 - A server that restarts forgets which keys hoarded. It can still have their volumes fenced, but cannot name the hosts for what they left before.

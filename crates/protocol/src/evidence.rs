@@ -83,6 +83,9 @@ pub enum Misbehaviour {
     /// Uncertain: the server may have missed writes, or whole writes may overtake the request.
     #[error("keeps reporting other versions than the other members")]
     Outvoted,
+    /// Uncertain: the client's writes may have stalled, because it cannot reach a quorum.
+    #[error("holds much of a server's budget with writes that it has not committed")]
+    Crowding,
 }
 
 impl Misbehaviour {
@@ -116,6 +119,7 @@ impl Misbehaviour {
             Self::Flooding => "flooding",
             Self::Slow => "slow",
             Self::Outvoted => "outvoted",
+            Self::Crowding => "crowding",
         }
     }
 }

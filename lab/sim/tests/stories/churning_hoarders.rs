@@ -1,0 +1,70 @@
+//! What is left of S7. Hosts use up every server's budget for pending versions, but commit each version
+//! after 10 s, so that none is abandoned. Every other key then has only its guarantee, which is one
+//! request. If two requests of a key take it at different members, neither gets m+f tags.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use stonework_lab_sim::story::{Access, Group, Host, Kind};
+use stonework_protocol::Misbehaviour;
+use stonework_protocol::member::Settings;
+
+use crate::SECOND;
+
+/// With the victim, they have all the keys that the simulator gives to hosts.
+const HOARDERS: usize = 5;
+
+/// Each hoarder in turn begins another write, in a block of its own, just after its last one has ended.
+fn churn(group: &mut Group, hoarders: &[Host], span: Duration) {
+    let steps = span.as_secs() as usize * HOARDERS / 10;
+    for (extent, &hoarder) in hoarders.iter().enumerate().cycle().take(steps) {
+        assert!(!group.is_waiting(hoarder));
+        group.begin_write_in(hoarder, extent);
+        group.wait(10 * SECOND / HOARDERS as u32);
+    }
+}
+
+fn story(is_reordered: bool) {
+    // Four versions fit the budget.
+    let settings = Settings {
+        total_pending_bytes: 6_200,
+        ..Settings::default()
+    };
+    let mut group = Group::with_extents_and("4+2", HOARDERS as u32 + 2, settings);
+    let victim = group.attach(Access::Shared);
+    let hoarders = [(); HOARDERS].map(|()| group.attach(Access::Shared));
+    group.wait(SECOND);
+    group.delay(SECOND * 99 / 10, move |it| {
+        let is_hoarders = hoarders.iter().any(|host| host.node() == it.requester.node);
+        is_hoarders && it.kind == Kind::Commit && it.is_request
+    });
+    churn(&mut group, &hoarders, 20 * SECOND);
+
+    // The first write is slow on its way to half of the servers if `is_reordered`.
+    let is_early = Rc::new(Cell::new(true));
+    let seen = is_early.clone();
+    group.delay(SECOND / 10, move |it| {
+        is_reordered && seen.get() && it.kind == Kind::Prepare && it.server.0 < 3
+    });
+    group.begin_write_in(victim, HOARDERS);
+    group.wait(SECOND / 500);
+    is_early.set(false);
+    group.begin_write_in(victim, HOARDERS + 1);
+
+    // That is longer than a holder's grace.
+    churn(&mut group, &hoarders, 200 * SECOND);
+    assert!(!group.has_seen(Misbehaviour::Crowding));
+    assert!(!group.is_waiting(victim), "the victim's writes never end");
+}
+
+#[test]
+fn two_writes_that_arrive_in_one_order_end_beside_churning_hoarders() {
+    story(false);
+}
+
+#[test]
+#[should_panic(expected = "the victim's writes never end")]
+fn two_writes_that_arrive_in_different_orders_end_beside_churning_hoarders() {
+    story(true);
+}
