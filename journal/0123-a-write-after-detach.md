@@ -5,7 +5,7 @@
 **Cause.** The command returned when the manager had signed the new fence. The servers and the gateway heard of it a moment later, or much later if their links were slow.
 
 **Fix.** A server's report already says through which revision it has had its records. A volume's view now says `fence_holds` when 3f+1 members of each of its groups, joiners aside, have had its newest record. Then 2f+1
-correct members refuse the old writer, and even a Commit needs all but 2f. A first version asked for 2f+1, which beside a liar stops only writes that have no tags yet. `volume detach` waits for that, and so does `volume attach --force` to a library client. An attach to a gateway already waited for the gateway to serve.
+correct members refuse the old writer, and even a Commit needs all but 2f. A first version asked for 2f+1, which beside a liar stops only writes that have no tags yet. `volume detach` waits for that, and so does `volume attach --force` to a library client. An attach to a gateway waited only for the gateway to serve, which is [not enough](0360-commands-that-did-not-wait-for-the-fence.md).
 
 **Tests.** `write_after_detach.py`, for both commands, fails without the fix and passes with it. `a_fence_holds_only_when_too_few_members_are_left_for_a_commit` fails with 2f+1.
 

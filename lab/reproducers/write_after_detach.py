@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """L23: once `volume detach` has succeeded, no write that the old guest sends is acknowledged.
 
-The network delays all that the manager sends: to the gateway for good, and to the servers for 3 s. With the argument
-`takeover`, the volume is given to a library client with `volume attach --force` instead.
+The network delays all that the manager sends: to the gateway for good, and to the servers for 3 s. An argument names
+another command that ends the attachment: `takeover` gives the volume to a library client with `volume attach --force`, and
+`standby` to a gateway that already serves it as a standby (N360). `revoke` and `remove` end the gateway itself (N360).
 """
 
 from rig import *
@@ -40,20 +41,32 @@ def route(c, names, port):
     return is_open
 
 
-with Cluster() as c:
+COMMANDS = {
+    "detach": "volume detach guest",
+    "takeover": "volume attach guest --node program --force",
+    "standby": "volume attach guest --node g1 --force",
+    "revoke": "revoke g0",
+    "remove": "node remove g0 --force",
+}
+mode = (sys.argv[1:] or ["detach"])[0]
+
+with Cluster(gateways=2) as c:
     to_servers, to_gateway = route(c, [f"s{i}" for i in range(6)], c.port + 8), route(c, ["g0"], c.port + 9)
+    to_standby = route(c, ["g1"], c.port + 5)
     c.sh("status", "--wait-ok", 60)
     c.sh("join", c.token("client", "program"), "--dir", f"{c.d}/program")
     guest = Nbd(c.volume("guest", "16M"))
     assert guest.write(0, b"A" * 4096) == 0
 
+    if mode == "standby":
+        c.attach("guest", 1, "--standby")
+        # Otherwise it would soon pass the fence on to the servers itself.
+        to_standby.clear()
     to_servers.clear()
     to_gateway.clear()
     threading.Timer(3, to_servers.set).start()
-    if "takeover" in sys.argv:
-        c.sh("volume", "attach", "guest", "--node", "program", "--force")
-    else:
-        c.sh("volume", "detach", "guest")
+    threading.Timer(3, to_standby.set).start()
+    c.sh(*COMMANDS[mode].split())
     say("the command has succeeded")
 
     try:

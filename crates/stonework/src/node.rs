@@ -8,6 +8,7 @@ use stonework_map::PublicKey;
 
 use crate::admin::Admin;
 use crate::output::{say, table};
+use crate::volume::fence_node;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -39,6 +40,9 @@ enum Command {
         /// Remove it even if volumes are attached to it, and detach them
         #[arg(long)]
         force: bool,
+        /// How long to wait until the servers refuse its writes; 0 does not wait
+        #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+        wait: u64,
     },
 }
 
@@ -58,8 +62,8 @@ pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
                 nodes.iter().map(row),
             );
         }),
-        Command::Remove { name, force } => {
-            manager.remove_node(&name, force)?;
+        Command::Remove { name, force, wait } => {
+            fence_node(&mut manager, &name, wait, |it| it.remove_node(&name, force))?;
             admin.print(&json!({ "name": name, "removed": true }), |_| {
                 say!("removed {name}")
             })

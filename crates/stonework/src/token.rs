@@ -10,6 +10,7 @@ use stonework_control::{Purpose, Role};
 
 use crate::admin::Admin;
 use crate::output::say;
+use crate::volume::fence_node;
 
 #[derive(Args)]
 #[command(
@@ -81,13 +82,26 @@ pub struct Revoke {
     /// revoke another node even if the servers of its volumes have not reported
     #[arg(long)]
     force: bool,
+    /// How long to wait until the servers refuse the node's writes; 0 does not wait [default: 60,
+    /// or 0 with --force]
+    #[arg(long, value_name = "SECONDS")]
+    wait: Option<u64>,
     #[command(flatten)]
     admin: Admin,
 }
 
-pub fn revoke(Revoke { who, force, admin }: Revoke) -> Result<()> {
+pub fn revoke(
+    Revoke {
+        who,
+        force,
+        wait,
+        admin,
+    }: Revoke,
+) -> Result<()> {
     let mut manager = admin.connect()?;
-    manager.revoke(&who, force)?;
+    // `force` is for when the servers are away.
+    let wait = wait.unwrap_or(if force { 0 } else { 60 });
+    fence_node(&mut manager, &who, wait, |it| it.revoke(&who, force))?;
     let servers = manager.list_servers()?;
     admin.print(&json!({ "name": who, "revoked": true }), |_| {
         say!("revoked {who}");

@@ -221,13 +221,37 @@ fn await_fence(
         ensure!(
             started.elapsed().as_secs() < wait_seconds,
             "the change to {} is made, but too few servers have confirmed it in {wait_seconds} s, so an earlier writer may still write\n\
-             hint: see `stonework status`, and run this command again when they are back",
+             hint: see `stonework status`; each server confirms it as soon as it is back",
             volume.name
         );
         pause_before_asking_again(started);
         volume = manager.show_volume(&volume.name)?;
     }
     Ok(volume)
+}
+
+/// Has `end` do away with the node that has this name or key, and waits for the fences of the
+/// volumes that were attached to it.
+pub fn fence_node(
+    manager: &mut ManagerClient,
+    who: &str,
+    wait_seconds: u64,
+    end: impl FnOnce(&mut ManagerClient) -> Result<(), stonework_control::Error>,
+) -> Result<()> {
+    let is_meant = |node: &NodeView| node.name == who || who.parse().ok() == Some(node.key);
+    let node = manager.list_nodes()?.into_iter().find(is_meant);
+    let mut volumes = Vec::new();
+    if let Some(node) = node.filter(|node| node.volumes > 0 && wait_seconds > 0) {
+        volumes = manager.list_volumes()?;
+        volumes.retain(|volume| volume.attachments.iter().any(|it| it.node == node.name));
+    }
+
+    end(manager)?;
+    for volume in volumes {
+        let volume = manager.show_volume(&volume.name)?;
+        await_fence(manager, volume, wait_seconds)?;
+    }
+    Ok(())
 }
 
 fn pause_before_asking_again(started: Instant) {
@@ -263,11 +287,12 @@ fn attach(
     } else {
         manager.attach(&name, &node, access, force)?
     };
-    // A library client opens the volume when it likes, so there is only the fence to wait for.
-    let waits = wait > 0 && gateways.iter().any(|gateway| gateway.name == node);
-    if force && !waits {
+    // That the node serves the volume shows no fence, since it may have done so as a standby.
+    if force {
         volume = await_fence(manager, volume, wait)?;
     }
+    // A library client opens the volume when it likes.
+    let waits = wait > 0 && gateways.iter().any(|gateway| gateway.name == node);
     let started = Instant::now();
     loop {
         let attachment = volume
