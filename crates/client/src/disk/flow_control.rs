@@ -70,6 +70,11 @@ impl FlowWindow {
             .then(|| self.window_bytes.load(Relaxed))
     }
 
+    /// When the window lapses, unless it is set again.
+    pub fn until(&self) -> Time {
+        Time::from_nanos(self.until_ns.load(Relaxed))
+    }
+
     pub fn is_narrow(&self, now: Time) -> bool {
         self.window_bytes(now)
             .is_some_and(|bytes| bytes <= NARROW_WINDOW_BYTES)
