@@ -25,13 +25,13 @@ reads a block from a new connection while a live one's write to it is stalled.
 - After each new connection, every other TCP connection's next write waits for one round trip, the client's delayed acknowledgement, and up to 10 ms.
 - A new connection's first request waits for the other connections' writes in progress, or for their probes, which begin within 100 ms.
 - A client with structured replies may get an empty chunk where it got a simple reply. NBD allows both.
-- A client that shuts down its sending side with writes still unread, just after another connection has arrived, is taken for gone, and those writes are not made or answered.
+- A client that shuts down its sending side with writes still unread, when another connection has arrived since its last write, however long ago, is taken for gone, and those writes are not made or answered.
 - Replies have six or seven bytes in common. A connection that uses them all up on one write, because each probe took over a second and another connection arrived in each, is hung up on. One that uses them up while its
   writes are stalled starts no further write until one of its requests has ended.
 
 **Limits.** The proof comes from the TCP peer. A proxy between client and gateway that holds back a hang-up hides it: `reconnect_behind_proxy.py` is expected to fail. The gateway then gets the very bytes that a live client with two
 connections would send, whose write must be made, so only refusing such clients could cure it. A successor is a connection that makes its first request after the old one has
-closed: a client that sends a write again on a connection that it was already using is not protected, as before.
+closed: a client that sends a write again on a connection that it was already using is [N362](0362-a-write-sent-again-on-another-connection.md).
 
 **Changed tests.** The unit test of the deleted barriers is replaced by four of the new rule. `the_writes_of_a_closed_connection_land_before_those_of_the_next` now waits until the gateway has taken all
 128 writes before it hangs up. It asserts that they all land, and a departed client's unread writes may now be dropped. Its assertions are unchanged.
