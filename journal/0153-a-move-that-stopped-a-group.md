@@ -29,8 +29,10 @@ Both apply to drains as well.
 
 - The source or the joining member restarts or dies as well.
 - One of the m − 1 peers has missed a write. The joining member then stays a joining one, so the manager does not count it among the m from which it would rebuild.
-- No server is spare, and the source holds an unfinished write that its successor lacks, or the manager has restarted since the move began. Reads go on, and adding a server ends the wait.
-  `a_superseded_source_takes_a_shard_under_the_next_manager_too` is expected to fail.
+- The source holds an unfinished write that its successor lacks, or one of an older generation ([0320](0320-a-stand-in-hid-a-dead-write.md)). The joining member then stays a joining one too.
+- No server is spare, and the manager has restarted since the move began. Reads go on, and adding a server ends the wait.
+
+The four `stand_in::a_read_ends_if_…` and `a_superseded_source_takes_a_shard_under_the_next_manager_too` are expected to fail.
 
 **Cost.** A listing has the pending versions of a source, and a member's status has one more flag. A sync check during a move makes the joining member and its source list their shard once more, under the rebuild
 throttle. Nothing was timed.

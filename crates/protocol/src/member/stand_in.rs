@@ -13,6 +13,11 @@
 //! successor's peers and either the source or the successor. A member in its first incarnation has
 //! lost nothing, so it has any version that it acknowledged. For any other, the 2f that did not and
 //! f liars are fewer than m.
+//!
+//! **Unfinished writes.** A close need not hear the source, and counts on its successor to overlook
+//! fewer than 2f peers. So the source does not stand in for a block in which it has a higher version
+//! pending, unless the successor holds that version too, and knows of no later generation. The
+//! successor then lists it to any closer (`Resync::left_at_source`).
 
 use stonework_map::{Epoch, Group, GroupId, Position, PublicKey};
 use stonework_mutant::mutant;

@@ -130,3 +130,66 @@ fn a_source_is_not_superseded_while_it_alone_holds_a_piece_for_its_position() {
     group.wait(30 * SECOND);
     assert!(group.has_superseded_source(6));
 }
+
+/// Servers 4 and 5 fall silent after `before`. Then server 0 is replaced if the story `has_move`, and
+/// `during` follows.
+fn read_beside_2f_dead(has_move: bool, before: fn(&mut Group), during: fn(&mut Group)) {
+    let mut group = Group::new("4+2");
+    group.write();
+    group.wait(SECOND);
+    before(&mut group);
+    (4..6).for_each(|server| group.silence(server));
+    if has_move {
+        group.begin_move(0, 6);
+        during(&mut group);
+    }
+
+    let reader = group.attach(Access::ReadOnly);
+    group.begin_read(reader);
+    group.wait(600 * SECOND);
+    assert!(!group.is_waiting(reader), "the read has waited ten minutes");
+}
+
+fn miss_a_commit(group: &mut Group) {
+    group.start_write().commit_only_at([0, 1, 2, 4, 5]).crash();
+}
+
+fn leave_a_write_unfinished(group: &mut Group) {
+    group.lying_write(group.rank_in(1), Flaws::default());
+}
+
+#[test]
+fn control_of_the_stalls_that_are_left() {
+    read_beside_2f_dead(true, |_| (), |_| ());
+    read_beside_2f_dead(false, miss_a_commit, |_| ());
+    read_beside_2f_dead(false, leave_a_write_unfinished, |_| ());
+}
+
+/// This and the next three are known issues (H13).
+#[test]
+#[should_panic(expected = "the read has waited ten minutes")]
+fn a_read_ends_if_the_source_restarts() {
+    read_beside_2f_dead(true, |_| (), |group| group.restart(0));
+}
+
+#[test]
+#[should_panic(expected = "the read has waited ten minutes")]
+fn a_read_ends_if_the_successor_restarts() {
+    let restart = |group: &mut Group| {
+        group.wait(10 * SECOND);
+        group.restart(6);
+    };
+    read_beside_2f_dead(true, |_| (), restart);
+}
+
+#[test]
+#[should_panic(expected = "the read has waited ten minutes")]
+fn a_read_ends_if_a_peer_has_missed_a_commit() {
+    read_beside_2f_dead(true, miss_a_commit, |_| ());
+}
+
+#[test]
+#[should_panic(expected = "the read has waited ten minutes")]
+fn a_read_ends_if_the_source_holds_an_unfinished_write() {
+    read_beside_2f_dead(true, leave_a_write_unfinished, |_| ());
+}
