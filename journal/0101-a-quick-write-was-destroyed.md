@@ -28,6 +28,7 @@ A timestamp's lowest bit means nothing any more.
 **Old disks are refused.** A disk of `70b0f0b` may hold writes that were acknowledged and never committed, even after a clean stop.
 This build would take those for a dead host's leftovers, and destroy them. So the store's format is now `slots-5`, and the manager's rows have
 format 5. A node refuses the old ones without changing them, and says to export the volumes with the old build and import them into a new cluster.
+Opening the manager's file does change some of its bytes, but the old build still runs on it. An old back-up is refused too.
 
 ## Attempts that failed
 

@@ -26,7 +26,8 @@ on quick writes, and were run only with the fix. `quota.rs` and `abandoned.rs` h
 
 ## What is left
 
-None of this was played on real processes.
+Only the first was played on real processes, once, with a grace of 5 s. Twenty hosts hoarded at all six servers, and a gateway with four workers wrote 1 MiB at a
+time on twelve connections. Its longest write took 12.7 s, it kept its generation, and only hoarders were named.
 
 - Until the hoarders are fenced, which takes a holder's grace, other hosts have only their guarantee at those servers. Large writes that
   run at once can each take it at different members, and then wait for that fence.
