@@ -11,7 +11,8 @@ and the block changed under its holder.
 | The peers had lost their disks, or been replaced, while the server was down. | Members pass on all starts, and take that of a silent member from f+1 that agree. |
 | The disk's last start had ended before a peer heard of it, and the other disk took the same number. | A notice has a nonce. A disk remembers the last start in which it rejoined, and the nonces since. |
 
-The rule is in `member/starts.rs`. Incarnations, and so tags, work as before.
+The rule is in `member/starts.rs`. Incarnations, and so tags, work as before. The last two fixes had holes, and have been replaced
+([0330](0330-starts-that-were-cut-short.md)).
 
 **Considered, and not taken.** Taking an odd number first, and serving under the next even one, needs no nonce. But by reading it still fails if a disk makes
 two unheard starts. Showing a server the notice under its former key fails, by reading, if the other disk ran under the new key and so has a lower number.

@@ -7,9 +7,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use stonework_map::{BlockId, ExtentId, Group, GroupId, Signed, Volume, VolumeId};
 
-use super::starts::StoredStarts;
 use crate::storage::Storage;
-use crate::{IncarnationNotice, Version};
+use crate::{IncarnationNotice, Start, Version};
 
 /// A member's durable state in one group.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -18,7 +17,7 @@ pub(super) struct GroupMetadata {
     /// The latest notice of each member, this one included. It is empty if the server is not a
     /// member.
     pub notices: Vec<IncarnationNotice>,
-    pub starts: StoredStarts,
+    pub starts: Vec<Start>,
     /// The member took its shard with an empty or a stale disk, and has not caught up since. For
     /// a source, that was so when it was replaced.
     pub is_joining: bool,
@@ -119,12 +118,12 @@ mod tests {
         let group_metadata = GroupMetadata {
             record,
             notices: vec![IncarnationNotice::default()],
-            starts: StoredStarts::default(),
+            starts: vec![Start::default()],
             is_joining: true,
             is_stale: false,
         };
 
         let hash = blake3::hash(&bytes(&(keys, group_metadata)));
-        assert_eq!(&hash.to_hex()[..16], "5c381817e25dfa1c");
+        assert_eq!(&hash.to_hex()[..16], "aff4a03d2355f067");
     }
 }

@@ -9,7 +9,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use stonework_lab_sim::Disk;
-use stonework_lab_sim::story::{Access, Flaws, Group, Kind, Node};
+use stonework_lab_sim::story::{Access, Envelope, Flaws, Group, Kind, Node};
 use stonework_map::ServerId;
 use stonework_protocol::member::SyncState;
 use stonework_protocol::wire::{Found, RequestBody, ResponseBody};
@@ -91,37 +91,102 @@ fn a_stale_disk_is_noticed_after_a_change_of_key() {
     });
 }
 
+/// Three peers lose their disks while the server is down. It comes back, and does not hear server 5.
+fn after_three_peers_were_emptied(group: &mut Group, server: u32, disk: Disk) {
+    group.silence(server);
+    for peer in [2, 3, 4] {
+        group.swap_disk(peer, None);
+        group.wait(3 * SECOND);
+        assert!(group.sync_state(peer) > Some(SyncState::Rebuilding));
+    }
+    group.swap_disk(server, Some(disk));
+    group.heal();
+    group.lose(|message| message.kind == Kind::AnnounceIncarnation && message.server.0 == 5);
+    group.wait(SECOND);
+    group.heal();
+}
+
 #[test]
 fn a_stale_disk_is_noticed_by_peers_that_have_lost_their_own_while_it_was_down() {
-    play(nothing, |group, server, disk| {
-        group.silence(server);
-        for peer in [2, 3, 4] {
-            group.swap_disk(peer, None);
-            group.wait(3 * SECOND);
-            assert!(group.sync_state(peer) > Some(SyncState::Rebuilding));
+    play(nothing, after_three_peers_were_emptied);
+}
+
+/// Picks the requests that carry the notice of the server's next start. The first five only ask what
+/// the peers have on record.
+fn next_notices(server: u32) -> impl Fn(&Envelope) -> bool {
+    let (sent, sender) = (Cell::new(0), Cell::new(None));
+    move |it| {
+        let is_counted = it.is_request
+            && it.kind == Kind::AnnounceIncarnation
+            && it.requester.node == Node::Server(ServerId(server))
+            && sender.get().is_none_or(|link| link == it.requester);
+        if is_counted {
+            sender.set(Some(it.requester));
+            sent.set(sent.get() + 1);
         }
-        group.swap_disk(server, Some(disk));
-        group.heal();
-        group.lose(|message| message.kind == Kind::AnnounceIncarnation && message.server.0 == 5);
-        group.wait(SECOND);
-        group.heal();
-    });
+        is_counted && sent.get() > 5
+    }
+}
+
+fn start_briefly(group: &mut Group, server: u32) {
+    group.restart(server);
+    group.wait(SECOND / 20);
+    assert_eq!(group.sync_state(server), Some(SyncState::Starting));
+}
+
+fn start_unheard(group: &mut Group, server: u32) {
+    group.lose(next_notices(server));
+    start_briefly(group, server);
+}
+
+fn start_heard_by(group: &mut Group, server: u32, peers: Positions) {
+    let is_notice = next_notices(server);
+    group.lose(move |it| is_notice(it) && !peers.contains(it.server.0 as u8));
+    start_briefly(group, server);
 }
 
 #[test]
 fn a_stale_disk_is_noticed_though_no_peer_heard_of_its_last_start() {
-    let start_unheard = |group: &mut Group, server: u32| {
-        // Its first five requests only ask what the peers have on record.
-        let sent = Cell::new(0);
-        group.lose(move |it| {
-            let is_counted = it.is_request
-                && it.kind == Kind::AnnounceIncarnation
-                && it.requester.node == Node::Server(ServerId(server));
-            sent.set(sent.get() + u32::from(is_counted));
-            is_counted && sent.get() > 5
-        });
-        group.restart(server);
-        group.wait(SECOND / 20);
-    };
     play(start_unheard, simply);
+}
+
+/// N330: the notice of a second such start has a higher number than that of the other disk.
+#[test]
+fn a_stale_disk_is_noticed_though_its_last_notice_arrives_late() {
+    let start_twice = |group: &mut Group, server: u32| {
+        start_unheard(group, server);
+        group.heal();
+        group.delay(300 * SECOND * (server + 1), next_notices(server));
+        start_briefly(group, server);
+    };
+    play(start_twice, |group, server, disk| {
+        group.silence(server);
+        group.wait(300 * SECOND);
+        group.swap_disk(server, Some(disk));
+        group.heal();
+    });
+}
+
+/// N330: the other disk's last starts were cut short, so no two peers have the same notice.
+#[test]
+fn a_stale_disk_is_noticed_though_its_peers_have_heard_of_different_starts() {
+    play(nothing, |group, server, disk| {
+        for peer in [1 - server as u8, 3, 4] {
+            start_heard_by(group, server, Positions::only(peer));
+        }
+        after_three_peers_were_emptied(group, server, disk);
+    });
+}
+
+#[test]
+fn a_start_that_was_cut_short_does_not_make_a_good_disk_stale() {
+    let mut group = Group::new("4+2");
+    group.write();
+    group.lying_write(group.rank_in(1), Flaws::default());
+    let pieces = group.pieces(0);
+
+    start_heard_by(&mut group, 0, Positions::from_iter([1, 2, 3]));
+    group.restart(0);
+    group.wait_until_in_sync();
+    assert_eq!(group.pieces(0), pieces);
 }
