@@ -202,11 +202,13 @@ impl World {
         };
         self.marks.note_if(is_liar, Mark::LiarAccused);
         self.checker.accusations.insert(accusation);
-        // Only a lie or a loss of data explains these two.
-        let is_contradiction = matches!(
-            accusation.misbehaviour,
-            Misbehaviour::Forgot | Misbehaviour::Invented
-        );
+        // Only a lie or a loss of data explains these two. A version that more than f faults have
+        // destroyed cannot be told from an invented one.
+        let is_contradiction = match accusation.misbehaviour {
+            Misbehaviour::Forgot => true,
+            Misbehaviour::Invented => self.faults.ever_destroyed.is_empty(),
+            _ => false,
+        };
         if !is_liar && (accusation.misbehaviour.is_certain() || is_contradiction) {
             self.fail(Violation::FalseAccusation(reporter, accusation));
         }
