@@ -33,3 +33,9 @@ rules on top of the real store, and does not run the member. Without the bound, 
 **The cost.** The data protocol has a new refusal. A disk below 256 MiB holds up to 1 MiB less. Lying tenants with several volumes can still make the others' overwrites of a
 full disk wait, until the manager fences them after `holder_grace_seconds`, and can then begin again. If they crowd no more than f members of a
 group, the manager does not fence them, and writes need all the other members. Honest writes that still wait for each other pay with a fence.
+
+**What is left.** Each of those three stalls breaks P35, and has a test that is expected to fail:
+`a_liar_with_eight_volumes_leaves_room_for_a_bystanders_overwrite` on a real store, and the last two stories of `crowded_disks.rs`. The stories' disks only
+count pending pieces and keep no overdraft, so they show what a client does once the members refuse, and not how much it takes to get there. No cure was
+tried. The first needs room that is set aside for each tenant, the second would let f lying servers have any holder fenced, and the third needs a way to take a
+Prepare back. A member also believes any writer who says that others hold its write. To check those tags would not help, since a liar can get true ones.

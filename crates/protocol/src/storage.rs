@@ -231,8 +231,8 @@ pub trait Storage {
     }
 
     /// Whether the volume's pending versions are among those that leave no room for the writes of
-    /// other volumes.
-    fn is_crowded_by(&self, _volume: VolumeId) -> bool {
+    /// other volumes, or leave none for its own writers of `generation`.
+    fn is_crowded_by(&self, _volume: VolumeId, _generation: Generation) -> bool {
         false
     }
 

@@ -30,6 +30,8 @@ const MIN_UNDIVIDED_BYTES: u64 = 1 << 30;
 #[derive(Default)]
 struct Measurement {
     occupied_bytes: AtomicU64,
+    /// The part of `occupied_bytes` that is ballast.
+    ballast_bytes: AtomicU64,
     available_bytes: AtomicU64,
     /// The stores on the file system, and what it had free when they were counted.
     stores: AtomicU64,
@@ -40,7 +42,7 @@ pub(crate) struct Capacity {
     limit_bytes: u64,
     measurement: Arc<Measurement>,
     is_measuring: bool,
-    /// What the store's files take, plus `available_bytes`.
+    /// What the store's files take without any surplus of ballast, plus `available_bytes`.
     reachable_bytes: u64,
     /// The store's share of what the file system has free.
     available_bytes: u64,
@@ -116,11 +118,16 @@ impl Capacity {
         self.available_bytes = self.measurement.available_bytes.load(Ordering::Acquire);
         self.reachable_bytes =
             self.measurement.occupied_bytes.load(Ordering::Acquire) + self.available_bytes;
+
+        // The ballast may have been made for a larger capacity. Its surplus cannot hold any data.
+        let ballast_bytes = self.measurement.ballast_bytes.load(Ordering::Acquire);
+        self.reachable_bytes -= ballast_bytes.saturating_sub(self.ballast_bytes());
     }
 }
 
 fn measure(files: &dyn Files, measurement: &Measurement) {
     let occupied_bytes = files.occupied_bytes();
+    let ballast_bytes = measure_ballast(files).unwrap_or(0).min(occupied_bytes);
     let free_bytes = files.available_bytes();
 
     // Counting looks at every neighbour, so it is repeated only as the free space changes.
@@ -146,6 +153,18 @@ fn measure(files: &dyn Files, measurement: &Measurement) {
     measurement
         .available_bytes
         .store(available_bytes, Ordering::Release);
+    measurement
+        .ballast_bytes
+        .store(ballast_bytes, Ordering::Release);
+}
+
+fn measure_ballast(files: &dyn Files) -> io::Result<u64> {
+    files
+        .list()?
+        .iter()
+        .filter(|name| [BALLAST, BALLAST_FOR_STARTS].contains(&name.as_str()))
+        .map(|name| files.open(name, Durability::OnSync)?.length())
+        .sum()
 }
 
 /// Makes a file of ballast if it is missing or too short, as a power cut or a lack of space may have

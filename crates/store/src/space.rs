@@ -274,10 +274,14 @@ impl SpaceBudget {
             self.overdrawn.clear();
         }
 
-        let Debt { charged_bytes, .. } = Debt::of(generation, spilled);
+        self.overdrawn.contains(&volume)
+            || self.exceeds_allowance(Debt::of(generation, spilled), allocated_bytes)
+    }
+
+    /// Whether a writer's spilled pieces take more than any one volume's may.
+    pub fn exceeds_allowance(&self, debt: Debt, allocated_bytes: u64) -> bool {
         let min_allowance_bytes = LONG_WRITE_BYTES.min(self.reserve_bytes / 3);
-        let allowance_bytes = (self.free_bytes(allocated_bytes) / 4).max(min_allowance_bytes);
-        self.overdrawn.contains(&volume) || charged_bytes > allowance_bytes
+        debt.charged_bytes > (self.free_bytes(allocated_bytes) / 4).max(min_allowance_bytes)
     }
 
     /// Whether a writer with this `debt` may add the request's pending versions.
@@ -308,9 +312,10 @@ impl SpaceBudget {
                 && taken_bytes + request.piece_bytes as u64 <= limit_bytes + self.overdraft_bytes
     }
 
-    /// Whether the spilled pieces leave a writer that has none of them no room for a long request.
-    pub fn is_crowded(&self, spilled_bytes: u64, allocated_bytes: u64) -> bool {
-        self.is_much(spilled_bytes) && self.free_bytes(allocated_bytes) / 2 < MAX_REQUEST_BYTES
+    /// Whether the spilled pieces leave a writer with this `debt` no room for a long request.
+    pub fn is_crowded(&self, debt: Debt, spilled_bytes: u64, allocated_bytes: u64) -> bool {
+        self.is_much(spilled_bytes)
+            && self.free_bytes(allocated_bytes) / 2 < debt.charged_bytes + MAX_REQUEST_BYTES
     }
 
     /// Whether spilled pieces are to blame for a lack of space. Overwrites go on when something else

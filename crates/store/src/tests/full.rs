@@ -328,7 +328,10 @@ fn search(seed: u64) {
     if !search.write(own, &new) {
         let store = &mut search.rig.store;
         let crowding: Vec<_> = (search.pending.iter())
-            .filter(|(block, _)| store.is_crowded_by(block.extent.volume))
+            .filter(|(block, _)| {
+                let Volume { generation, .. } = search.volumes[block.extent.volume.0 as usize];
+                store.is_crowded_by(block.extent.volume, Generation(generation))
+            })
             .collect();
         for (block, versions) in crowding {
             for abandoned in versions {

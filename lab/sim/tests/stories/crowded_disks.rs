@@ -45,3 +45,69 @@ fn a_holder_asks_for_the_steward_only_if_its_own_write_is_in_the_way() {
     group.wait(40 * SECOND);
     assert_eq!(group.count(Mark::Exhausted), 1);
 }
+
+/// N351: the write has waited for the two members, and not for room.
+#[test]
+fn an_outage_does_not_count_as_a_wait_for_room() {
+    let mut group = Group::new("4+2");
+    let holder = group.attach(Access::Exclusive);
+    group.write_as(holder).unwrap();
+    group.wait(10 * SECOND);
+
+    group.silence(0);
+    group.silence(1);
+    group.crowd(2, 0);
+    group.begin_write(holder);
+    group.wait(5 * SECOND);
+    group.crowd(2, 1);
+    group.wait(60 * SECOND);
+
+    // Other guests' writes are the first to reach the members that come back.
+    (0..2).for_each(|server| group.crowd(server, 0));
+    group.heal();
+    group.wait(15 * SECOND);
+    (0..2).for_each(|server| group.crowd(server, 1));
+    group.end(holder).unwrap();
+    assert_eq!(group.count(Mark::Exhausted), 0);
+}
+
+/// H5: the manager fences no tenant on the word of f members, so such a member stays crowded.
+#[test]
+#[should_panic(expected = "the overwrite hangs")]
+fn a_member_that_another_tenant_has_crowded_does_not_stop_overwrites_beside_a_dead_one() {
+    let mut group = Group::new("4+2");
+    let holder = group.attach(Access::Exclusive);
+    group.write_as(holder).unwrap();
+    group.wait(10 * SECOND);
+
+    group.crowd(0, 0);
+    group.silence(5);
+    group.begin_write(holder);
+    group.wait(20 * SECOND);
+    assert!(!group.is_waiting(holder), "the overwrite hangs");
+}
+
+/// H5: each write has taken the last room of three members, and only a close takes it back.
+#[test]
+#[should_panic(expected = "the writes wait for each other")]
+fn two_writes_that_each_reach_half_of_the_crowded_members_first_both_succeed() {
+    let mut group = Group::new("4+2");
+    let [first, second] = [Access::Shared; 2].map(|access| group.attach(access));
+    group.write_as(first).unwrap();
+    group.wait(10 * SECOND);
+    (0..6).for_each(|server| group.crowd(server, 1));
+
+    for (host, others) in [(first, 3..6), (second, 0..3)] {
+        group.lose(move |message| {
+            message.requester.node == host.node() && others.contains(&message.server.0)
+        });
+        group.begin_write(host);
+    }
+    group.wait(SECOND);
+    group.heal();
+    group.wait(20 * SECOND);
+    assert!(
+        !group.is_waiting(first) && !group.is_waiting(second),
+        "the writes wait for each other"
+    );
+}
