@@ -18,4 +18,5 @@ Random runs with f+1 faults still have no moves. In one trial with them, 8,000 s
 
 - A new wait, at 4+2. If the source and one member are both silent, and another member restarts before the joining one has caught up, then neither catches up
   until one of the two answers. The joining member cannot tell this from the schedule above. With the source up, such a group recovers.
+  `a_member_restarts_while_a_dead_server_is_replaced_beside_a_silent_one` shows the wait, and is expected to fail.
 - Formats: `Digests` has `is_caught_up`, and a listing has `behind`. A source answers `ListDigests`.

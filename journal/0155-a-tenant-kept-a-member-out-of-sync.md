@@ -13,8 +13,9 @@ replaces the version ends that. The other work keeps its place in the queues. Sa
 
 **Cost.** A member that has only missed Prepares no longer shows as rebuilding, unless it lacks room or a sync check finds that.
 
-**What is left,** by reading. Adopted versions count, because a handover may rely on their pieces. So a member that is left out of more writes than its throttle
+**What is left.** Adopted versions count, because a handover may rely on their pieces. So a member that is left out of more writes than its throttle
 lets it rebuild stays out of sync for as long as that lasts, as one does that is too slow for its load.
+`a_tenant_that_outruns_the_throttle_cannot_keep_a_move_from_ending` shows it with a throttle of 80 KiB/s, and is expected to fail. No fix has been tried.
 
 **A test that changed.** `a_member_is_not_whole_until_what_it_rebuilt_is_durable` made its member lack a piece by losing a Prepare, which no longer counts. The piece
 now rots instead, and the assertions are the same.

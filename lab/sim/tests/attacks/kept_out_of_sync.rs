@@ -95,3 +95,42 @@ fn four_writes_a_second_cannot_keep_a_member_out_of_sync_for_most_of_the_time() 
     let looks = looks_in_sync(true);
     assert!(looks > 250, "in sync in {looks} of 500 looks");
 }
+
+/// A tenant leaves the joining member out of ten writes a second, but for one Commit that brings
+/// its next comparison forward. The move begins after 50 of its `writes`.
+fn join_under_a_throttle(bytes_per_second: u64, writes: u32) {
+    let mut group = Group::with_extents("4+2", 50);
+    let flaws = Flaws {
+        skipped: Positions::only(5),
+        ..Flaws::default()
+    };
+    group.set_rebuild_rate(JOINER, bytes_per_second);
+    let mut has_been_in_sync = false;
+    for count in 0..1200 {
+        if count == 50 {
+            group.begin_move(5, JOINER);
+        }
+        if count < writes {
+            let version = group.lying_write_in(count % 50, group.rank_in(0), flaws);
+            let committers = [0, 1, 2, 3, 4, JOINER];
+            let is_told = count >= 50 && count % 10 == 0;
+            group.send_lying_commits(&version, &committers[..5 + usize::from(is_told)]);
+        }
+        group.wait(SECOND / 10);
+        has_been_in_sync |= count >= 50 && group.lacks_nothing(JOINER);
+    }
+    assert!(has_been_in_sync, "the move could never end");
+}
+
+#[test]
+fn control_with_a_faster_throttle_or_an_idle_tenant() {
+    join_under_a_throttle(1 << 20, u32::MAX);
+    join_under_a_throttle(80 << 10, 50);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the move could never end")]
+fn a_tenant_that_outruns_the_throttle_cannot_keep_a_move_from_ending() {
+    join_under_a_throttle(80 << 10, u32::MAX);
+}

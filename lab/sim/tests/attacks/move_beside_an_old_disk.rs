@@ -83,3 +83,41 @@ fn a_group_that_restarts_during_a_move_catches_up_beside_a_silent_member() {
     group.wait_until_in_sync();
     assert_eq!(group.read(), value);
 }
+
+/// Server 0 is dead and being replaced, and server 5 is silent. No disk is old, and m servers that
+/// have all the data are up.
+fn replace_a_dead_server(restarts: bool) {
+    let mut group = Group::new("4+2");
+    let value = group.write();
+    group.wait(SECOND);
+    group.silence(0);
+    group.silence(5);
+    group.lose(|message| message.kind == Kind::ListDigests);
+    group.begin_move(0, 6);
+    if restarts {
+        group.restart(1);
+    }
+    group.heal();
+    group.silence(0);
+    group.silence(5);
+
+    group.wait(300 * SECOND);
+    assert!(
+        group.lacks_nothing(6),
+        "the joining member has not caught up"
+    );
+    assert_eq!(group.read(), value);
+}
+
+#[test]
+fn control_without_a_restart() {
+    replace_a_dead_server(false);
+}
+
+/// A known issue. The joining member sees just what it sees in
+/// [`a_move_beside_two_old_disks_returns_no_older_value`], if the source is slow there.
+#[test]
+#[should_panic(expected = "the joining member has not caught up")]
+fn a_member_restarts_while_a_dead_server_is_replaced_beside_a_silent_one() {
+    replace_a_dead_server(true);
+}
