@@ -49,6 +49,19 @@ fn health_follows_the_members_and_names_the_cause() {
 }
 
 #[test]
+fn a_peer_that_withholds_its_confirmation_is_named() {
+    let mut world = World::with_volume(6);
+    world.servers[0].unconfirmed_by = world.manager.registry().find_server("s3").ok();
+    world.run(3 * SECOND);
+    assert_eq!(
+        world.status().reasons,
+        [
+            "s0 is waiting for all its peers to confirm its start in 8 groups, and says that s3 did not"
+        ]
+    );
+}
+
+#[test]
 fn a_disk_that_hovers_at_its_limit_is_named_between_its_refusals_too() {
     let mut world = World::with_volume(6);
     world.servers[1].usage = Usage {
