@@ -280,7 +280,7 @@ class Server(Node):
         return self.caught_up and (self.committed == UNWRITTEN or self.committed in self.held and is_confirmed)
 
     def tick(self):
-        """Compares with the peers, follows 2f+1 of them upwards, and finishes the versions that only a few have
+        """Compares with the peers, follows 3f of them upwards, and finishes the versions that only a few have
         committed.
         """
         world = self.world
@@ -289,7 +289,7 @@ class Server(Node):
         theirs = [its_reports[-1].committed for its_reports in self.reports.values()]
         for version in sorted({*theirs, *self.at_sources.values(), self.committed} & world.revealed):
             if version > self.committed and theirs.count(version) > (
-                world.f if world.without("follow_f_plus_1", "drop_when_closed") else 2 * world.f
+                world.f if world.without("follow_f_plus_1", "drop_when_closed") else 3 * world.f - 1
             ):
                 self.commit(version)
             if version >= self.committed and version != UNWRITTEN and not self.is_in_sync():

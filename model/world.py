@@ -134,7 +134,7 @@ class World:
         top = max(server.committed for server in servers)
         if top != UNWRITTEN and self.kind != "excess" and holders(top) < self.m:
             assert self.last_to_lose_disk and not self.waits_for_health, "a committed version has too few holders"
-            # This is a stated limit: disks lost in quick turn can leave too few holders of a cut-off member's commit.
+            # The model has no confirmations, so disks lost in quick turn can leave too few holders of a lone commit.
             self.coverage.add("too few holders")
         # After a close, whatever the liars and the fenced host do next, only one older version can ever be read.
         floors = [UNWRITTEN] * sum(it in self.members for it in self.liars) + sorted(
