@@ -1,0 +1,52 @@
+//! An old disk must not make a member use the sources that a close has left out (N322).
+//!
+//! Sources are dropped, or become dormant, without a new epoch. So a member that has forgotten that
+//! record is not refused by its peers.
+
+use stonework_lab_sim::story::{Access, Flaws, Group, Kind, Node};
+use stonework_protocol::Positions;
+
+use crate::SECOND;
+use crate::takeover::{hide, try_to_surface};
+
+/// Servers 0, 1, 2 and 5 hold a dead write. The faults come in turn: the old disks of servers 3 and
+/// 6, and then the lies of server 4.
+#[test]
+fn a_member_that_has_forgotten_that_sources_are_dormant_brings_no_dead_write_back() {
+    let mut group = Group::with_spares("4+2", 3);
+    let old = group.write();
+    let flaws = Flaws {
+        skipped: Positions::from_iter([3, 4]),
+        ..Flaws::default()
+    };
+    let (version, _) = group.lying_write(group.rank_in(1), flaws);
+    group.shard(0, 6);
+    group.shard(1, 7);
+    group.shard(2, 8);
+    let (old_record, old_disks) = (group.record(), [3, 6].map(|it| (it, group.snapshot(it))));
+    group.make_sources_dormant();
+
+    group.lose(|it| it.kind == Kind::ListPending && [0, 1, 2, 5].contains(&it.server.0));
+    let holder = group.attach(Access::Exclusive);
+    assert_eq!(group.read_as(holder), old);
+
+    let client = group.ephemeral(Access::Exclusive);
+    for (server, disk) in old_disks {
+        group.lose(move |it| {
+            it.kind == Kind::Authorize
+                && it.server.0 == server
+                && matches!(it.requester.node, Node::Server(_))
+        });
+        group.swap_disk_untold(server, Some(disk));
+        group.wait(3 * SECOND);
+        group.try_to_ask_under(&old_record, &client, server, group.vouch(&version));
+        group.wait(SECOND);
+        group.heal();
+        group.wait(30 * SECOND);
+        assert!(group.is_in_sync(server));
+    }
+
+    let liar = hide(&mut group, 4, &version);
+    try_to_surface(&mut group, &liar, &version, &[3, 5, 6, 7, 8]);
+    assert_eq!(group.read_as(holder), old);
+}
