@@ -24,7 +24,7 @@ use stonework_mutant::mutant;
 
 use super::rejoin::FIRST_INCARNATION;
 use super::replica::GroupReplica;
-use crate::IncarnationNotice;
+use crate::{IncarnationNotice, Start};
 
 /// What a source remembers in order to stand in. It is not on disk, since any start may be from an
 /// old one.
@@ -34,6 +34,8 @@ pub(super) struct StandIn {
     successor: (PublicKey, Epoch),
     /// The latest notice that the successor has sent.
     notice: IncarnationNotice,
+    /// The members' starts, which the successor must learn as it would from a peer (see `starts`).
+    starts: Vec<Start>,
 }
 
 impl StandIn {
@@ -48,6 +50,7 @@ impl StandIn {
             position,
             successor: (successor.endpoint.key, successor.since),
             notice: IncarnationNotice::default(),
+            starts: replaced.rejoin().starts().latest().to_vec(),
         })
     }
 
@@ -55,6 +58,20 @@ impl StandIn {
     pub fn holds_in(&self, group: &Group) -> bool {
         let member = group.members.get(usize::from(self.position));
         member.is_some_and(|member| (member.endpoint.key, member.since) == self.successor)
+    }
+
+    /// Forgets the starts of the servers that have been replaced, its own among them.
+    pub fn forget_replaced(mut self, group: &Group) -> Self {
+        for (member, start) in group.members.iter().zip(&mut self.starts) {
+            if member.since >= self.successor.1 {
+                *start = Start::default();
+            }
+        }
+        self
+    }
+
+    pub fn starts(&self) -> &[Start] {
+        &self.starts
     }
 
     /// Records the notice in a request from the member at `peer`. If the source stands in for that

@@ -190,3 +190,29 @@ fn a_start_that_was_cut_short_does_not_make_a_good_disk_stale() {
     group.wait_until_in_sync();
     assert_eq!(group.pieces(0), pieces);
 }
+
+/// N335: of the m servers that a joining member hears, the source is one of the f+1 that know the
+/// last start of server 1. The others that do are silent, or could be lying.
+#[test]
+fn a_source_that_stands_in_passes_on_the_starts_that_it_knows() {
+    let mut group = Group::new("4+2");
+    group.lose(|it| {
+        let is_from = |server| it.requester.node == Node::Server(ServerId(server));
+        let is_comparison = matches!(it.kind, Kind::ListDigests | Kind::ListVersions);
+        is_from(3) || is_from(5) || is_from(1) && is_comparison && [3, 5].contains(&it.server.0)
+    });
+    group.restart(1);
+    group.wait(SECOND);
+    group.silence(1);
+    group.silence(4);
+    group.begin_move(0, 6);
+    group.wait(3 * SECOND);
+    assert!(group.lacks_nothing(6));
+
+    let (peer, notice) = (group.compromise(2), Default::default());
+    let answer = group.ask(&peer, 6, RequestBody::AnnounceIncarnation { notice });
+    let ResponseBody::IncarnationRecorded { starts, .. } = answer else {
+        panic!("{answer:?}")
+    };
+    assert_eq!(starts[1].incarnation.0, 2);
+}
