@@ -22,3 +22,4 @@ A store's free space is at most what its file system has free.
 moves and fences nothing for that. A gateway does not say which volume's request hangs, so all of its volumes count. No format changes.
 
 **Not seen by the manager:** the calls of a program that uses the library, which reports no traffic, and the guests of a gateway that is down or cannot reach the manager.
+`library-call-hangs.sh` shows the first, and is expected to fail. No cure was tried.
