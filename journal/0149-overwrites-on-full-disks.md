@@ -10,6 +10,6 @@ This is the client's part of H9.
 had superseded. A trim goes on past a refusal, and reports it at the end.
 
 **Tests.** `lab/reproducers/overwrite_on_full_disks.py` fails without the fix and passes with it. The unit tests `each_request_goes_on_with_only_its_own_refused_bytes` and `a_trim_goes_on_past_a_refusal_and_reports_it_at_the_end` cover
-the parts. The giving back of superseded writes has no test of its own.
+the parts. The script also plays an unaligned merge, and the giving back of a superseded write.
 
 **Cost.** One more attempt for merged writes on full disks. A merged write's data, and that of superseded writes, is kept until the write has ended.

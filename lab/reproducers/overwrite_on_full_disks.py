@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """H9: on full disks, an overwrite arrives together with a write of the next block, which is new.
 
-The gateway merges the two, and the overwrite must succeed all the same.
+The gateway merges the two, and the overwrite must succeed all the same. So must a write of part of a block, which a longer
+write supersedes that goes on into a new block.
 """
 
 from rig import *
@@ -23,13 +24,21 @@ with Cluster(capacity=[96 * M] * 6, gateway_toml="wait_for_room_seconds = 2") as
         d.write(0, b"B" * 4096),
     )
     failed = False
-    for name, first, second in [("apart", 65536, 65536 + 8192), ("adjacent", 131072, 131072 + 4096)]:
+    for name, (first, first_bytes), (second, second_bytes) in [
+        ("apart", (65536, 4096), (65536 + 8192, 4096)),
+        ("adjacent", (131072, 4096), (131072 + 4096, 4096)),
+        ("unaligned", (196608 + 512, 1024), (196608 + 1536, 8192)),
+        ("superseded", (262144 + 512, 512), (262144, 8192)),
+    ]:
         began = time.time()
-        d.s.sendall(Nbd.head(WRITE, first, 4096, 1) + b"B" * 4096 + Nbd.head(WRITE, second, 4096, 2) + b"C" * 4096)
+        overwrite = Nbd.head(WRITE, first, first_bytes, 1) + b"B" * first_bytes
+        d.s.sendall(overwrite + Nbd.head(WRITE, second, second_bytes, 2) + b"C" * second_bytes)
         for _ in range(2):
             errno, cookie = d.reply()
             failed |= cookie == 1 and errno != 0
             say(
                 f"{name}: the {['', 'overwrite', 'new block'][cookie]} got errno {errno} after {time.time() - began:.2f} s"
             )
+        allowed = [b"B" * first_bytes] + [b"C" * first_bytes] * (name == "superseded")
+        assert failed or d.read(first, first_bytes) in allowed, "an acknowledged overwrite was not made"
     verdict(failed, "an overwrite of a block that holds data failed with ENOSPC")
