@@ -61,7 +61,7 @@ fn a_move_is_announced_to_the_leaver_and_gives_the_target_every_record() {
 fn a_restart_rebuilds_the_indexes_and_may_not_sign_until_it_is_confirmed() {
     let (mut registry, group, volume) = with_volume();
     let attachment = registry.attach(volume, "a".into(), Access::Exclusive, false);
-    registry.note_applied(42, Vec::new());
+    registry.note_applied(0, 42, Vec::new());
     registry.take_events();
     let rows: Vec<_> = registry
         .take_changes()

@@ -4,7 +4,8 @@ use stonework_control::RefusalKind;
 use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request, Stamp};
 use stonework_map::Access::{Exclusive, ReadOnly};
 
-use super::world::{GIB, World};
+use super::recovery::is_recovering;
+use super::world::{GIB, SECOND, World};
 
 impl World {
     /// The request as a command would make it now.
@@ -112,6 +113,38 @@ fn a_late_change_is_refused_only_if_a_later_one_concerns_the_same_thing() {
         let refusal = world.deliver("admin", stamped).err();
         let expected = is_overtaken.then_some(RefusalKind::Overtaken);
         assert_eq!(refusal, expected, "{late:?} after {later:?}");
+    }
+}
+
+#[test]
+fn a_late_delete_is_refused_though_a_restore_has_set_the_count_back() {
+    let mut world = World::with_volume(6);
+    let copy = world.copy_rows();
+    for _ in 0..4 {
+        world.command(attach("a", ReadOnly, false));
+    }
+    world.open("a").unwrap();
+    world.command(detach(None));
+    let late = world.stamp(delete());
+    world.run(3 * SECOND);
+    world.restart_manager_on(copy);
+    world.run(8 * SECOND);
+    assert!(is_recovering(&world));
+
+    // The response to this is lost, so it is sent again.
+    let resumption = world.stamp(AdminRequest::Resume { force: false });
+    for _ in 0..2 {
+        world.deliver("admin", resumption.clone()).unwrap();
+    }
+    world.run(5 * SECOND);
+    world.command(delete());
+    world.create("v", "4+2", GIB).unwrap();
+
+    for _ in 0..10 {
+        let refusal = world.deliver("admin", late.clone());
+        assert_eq!(refusal, Err(RefusalKind::Overtaken));
+        let bytes_per_second = None;
+        world.command(AdminRequest::SetRebuildRate { bytes_per_second });
     }
 }
 
