@@ -204,5 +204,5 @@ fn has_superseded<S: Storage>(
         && (mutant!(succession_ignores_pending)
             || listing
                 .pending()
-                .all(|(index, version)| covers(index, version)))
+                .all(|(index, version)| version.is_placeholder() || covers(index, version)))
 }

@@ -2,12 +2,12 @@
 //! replace a write that began after the sharer had died, so a write has to outrank more than the
 //! *completed* ones (L8).
 //!
-//! No server lies or loses anything, and no client lies. One clock is, or once was, fast.
+//! In the first stories no server lies or loses anything. One clock is, or once was, fast.
 
-use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind};
-
-use stonework_protocol::wire::{RequestBody, ResponseBody};
-use stonework_protocol::{Incarnation, Positions, Rank};
+use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind, Value};
+use stonework_protocol::member::Settings;
+use stonework_protocol::wire::{Found, RequestBody, ResponseBody};
+use stonework_protocol::{Incarnation, Incarnations, Positions, Rank, RunVersion, Secret, Version};
 
 use crate::SECOND;
 use crate::used_up_timestamps::climb;
@@ -89,41 +89,197 @@ fn nor_in_a_block_whose_free_timestamps_a_liar_has_used_up() {
     }
 }
 
-/// Two of the dead write's holders are replaced before it is collected, and stay as sources. The two
-/// joining members, server 5 and a liar then report low ranks, and the other two report late.
-#[test]
-#[should_panic(expected = "the dead write has replaced a later one")]
-fn nor_one_whose_holders_have_been_replaced_beside_a_liar() {
+/// The dead write is held by members 0 to 3, and member 4 has only said so. Then `lose_holders` takes
+/// it from members 0 and 1, or their positions. Those two, server 5 and the liar answer the next
+/// writer or trimmer first. If all four seemed to know of no write, the liar could finish the dead
+/// one afterwards.
+fn change_after_losses(
+    is_trim: bool,
+    lose_holders: impl Fn(&mut Group, &dyn Fn(&mut Group)) -> [u32; 2],
+) {
     let mut group = Group::new("4+2");
-    group.write();
+    if !is_trim {
+        group.write();
+    }
+    group.wait(SECOND);
+    let copy = group.snapshot(0);
     let flaws = Flaws {
-        skipped: Positions::only(5),
+        skipped: Positions::from_iter([4, 5]),
         ..Flaws::default()
     };
     let (dead, _) = group.lying_write(group.rank_in(3600), flaws);
-    group.shard(0, 6);
-    group.shard(1, 7);
+    let roll_back = |group: &mut Group| group.swap_disk(0, Some(copy.clone()));
+    let [first, second] = lose_holders(&mut group, &roll_back);
 
+    let reader = group.ephemeral(Access::ReadOnly);
+    let read = RequestBody::Read {
+        run: dead.run(),
+        with_pieces: false,
+    };
+    let report = group.ask(&reader, 4, read);
+    let pieces = group.piece(&dead, 4);
+    let fetched = ResponseBody::Fetched {
+        incarnations: Incarnations::default(),
+        found: vec![Found {
+            piece_bytes: Some(pieces.len() as u32),
+            reached: false,
+        }],
+        pieces,
+    };
     let low = ResponseBody::Tags {
         incarnation: Incarnation(1),
         macs: vec![[0; 16]; 6].into(),
         highest: Some(Rank::default()),
     };
-    group.play(4, move |request| match request.body {
-        RequestBody::Prepare { .. } => vec![(request.id, low.clone())],
-        _ => Vec::new(),
+    let ResponseBody::Reports { incarnations, .. } = report.clone() else {
+        panic!("the member has not reported");
+    };
+    let nothing = ResponseBody::Scanned {
+        incarnations,
+        extents: Vec::new(),
+    };
+    group.play(4, move |request| {
+        let answer = match request.body {
+            RequestBody::Prepare { .. } => &low,
+            RequestBody::Scan { .. } => &nothing,
+            RequestBody::Read { .. } => &report,
+            RequestBody::Fetch { .. } => &fetched,
+            _ => return Vec::new(),
+        };
+        vec![(request.id, answer.clone())]
     });
     let liar = group.compromise(4);
-    group.delay(SECOND / 10, |it| {
-        it.kind == Kind::Prepare && (2..=3).contains(&it.server.0)
-    });
-    let survivor = group.attach(Access::Shared);
-    let acknowledged = group.write_as(survivor).unwrap();
 
-    crate::takeover::try_to_surface(&mut group, &liar, &dead, &[2, 3, 5, 6, 7]);
+    let survivor = group.attach(Access::Shared);
+    group.delay(SECOND / 10, move |it| {
+        it.requester.node == survivor.node() && (2..=3).contains(&it.server.0)
+    });
+    let acknowledged = if is_trim {
+        group.begin_trim(survivor);
+        Value::Zeros
+    } else {
+        group.begin_write(survivor)
+    };
+    group.end(survivor).unwrap();
+
+    crate::takeover::try_to_surface(&mut group, &liar, &dead, &[2, 3, 5, first, second]);
     let read = group.read_as(survivor);
     assert_eq!(
         read, acknowledged,
         "the dead write has replaced a later one"
     );
+}
+
+fn replace_two(group: &mut Group, _: &dyn Fn(&mut Group)) -> [u32; 2] {
+    group.shard(0, 6);
+    group.shard(1, 7);
+    [6, 7]
+}
+
+/// The joining member then needs member 0 as its second witness of the write.
+fn replace_without_hearing_3(group: &mut Group) {
+    group.lose(|it| it.kind == Kind::ListVersions && it.server.0 == 3);
+    group.shard(1, 7);
+    group.heal();
+}
+
+#[test]
+fn nor_one_whose_holders_have_been_replaced_beside_a_liar() {
+    change_after_losses(false, replace_two);
+}
+
+#[test]
+fn nor_does_a_trim_then_skip_the_block() {
+    change_after_losses(true, replace_two);
+}
+
+#[test]
+fn nor_if_the_new_members_restart() {
+    change_after_losses(false, |group, roll_back| {
+        let joiners = replace_two(group, roll_back);
+        joiners.iter().for_each(|&joiner| group.restart(joiner));
+        group.wait_until_in_sync();
+        joiners
+    });
+}
+
+#[test]
+fn nor_if_one_holder_is_rolled_back_and_another_replaced() {
+    change_after_losses(false, |group, roll_back| {
+        roll_back(group);
+        group.wait_until_in_sync();
+        replace_without_hearing_3(group);
+        [0, 7]
+    });
+}
+
+#[test]
+fn nor_if_one_holders_piece_rots_and_another_is_replaced() {
+    change_after_losses(false, |group, _| {
+        group.rot_noncurrent_pieces(0);
+        group.wait_until_in_sync();
+        replace_without_hearing_3(group);
+        [0, 7]
+    });
+}
+
+/// Only the record of an unwritten block can lack room, so this story ends with a trim.
+#[test]
+#[should_panic(expected = "the dead write has replaced a later one")]
+fn nor_if_a_member_had_no_room_for_its_placeholder() {
+    change_after_losses(true, |group, roll_back| {
+        roll_back(group);
+        group.overfill(0);
+        group.wait_until_in_sync();
+        group.set_full(0, false);
+        replace_without_hearing_3(group);
+        [0, 7]
+    });
+}
+
+/// Each pair of members holds another block's version, and the budget is too small for two.
+#[test]
+fn placeholders_stay_within_the_volumes_budget() {
+    let settings = Settings {
+        quota_bytes: 300,
+        ..Settings::default()
+    };
+    let mut group = Group::with_two_blocks_and("4+2", settings);
+    let sharer = group.ephemeral(Access::Shared);
+    for server in 1..5 {
+        let version = RunVersion {
+            first: group.block().extent.block(server % 2),
+            rank: group.rank_in(1),
+            secret_hash: Secret([1; 16]).hash(),
+            digests: vec![Version::UNWRITTEN.digest],
+        };
+        let prepare = RequestBody::Prepare {
+            version,
+            endorsements: Vec::new(),
+            pieces: Default::default(),
+        };
+        group.ask(&sharer, server.into(), prepare);
+        assert_eq!(group.counters(server.into()).pending_versions, 1);
+    }
+    group.lose(|it| matches!(it.kind, Kind::ListDigests | Kind::ListVersions) && it.server.0 == 5);
+    group.begin_move(0, 6);
+    group.wait(5 * SECOND);
+    assert_eq!(group.placeholders(6), 1);
+}
+
+/// That one could be a liar, and the rank the largest.
+#[test]
+fn no_placeholder_rests_on_the_word_of_one_peer() {
+    let mut group = Group::new("4+2");
+    group.write();
+    let flaws = Flaws {
+        skipped: Positions::all(6) - Positions::only(1),
+        ..Flaws::default()
+    };
+    group.lying_write(group.rank_in(3600), flaws);
+    group.lose(|it| it.kind == Kind::ListVersions && it.server.0 == 5);
+    group.begin_move(0, 6);
+    group.wait(5 * SECOND);
+    assert!(group.committed(6).is_some());
+    assert_eq!(group.placeholders(6), 0);
 }

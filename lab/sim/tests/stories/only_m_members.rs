@@ -64,7 +64,10 @@ fn a_dead_write_surfaces(skipped: Positions, moved: &[(u8, u32)]) {
     };
     let (version, _) = group.lying_write(group.rank_in(1), flaws);
     for &(position, joiner) in moved {
+        // The joiner hears only one holder, and so keeps no placeholder.
+        group.lose(|it| it.kind == Kind::ListVersions && it.server.0 == 1);
         group.shard(position, joiner);
+        group.heal();
     }
     let liar = crate::takeover::hide(&mut group, 2, &version);
     lose_two_members(&mut group);
