@@ -205,7 +205,10 @@ impl World {
         // Only a lie or a loss of data explains these two. A version that more than f faults have
         // destroyed cannot be told from an invented one.
         let is_contradiction = match accusation.misbehaviour {
-            Misbehaviour::Forgot => true,
+            Misbehaviour::Forgot => !matches!(
+                accusation.suspect,
+                Suspect::Server(server) if self.faults.ever_forgetful.contains(&server)
+            ),
             Misbehaviour::Invented => self.faults.ever_destroyed.is_empty(),
             _ => false,
         };
