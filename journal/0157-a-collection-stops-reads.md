@@ -17,3 +17,6 @@
   status, and needs an argument of its own for sources. It has not been tried.
 
 The health is now `unavailable` during such a wait ([0172](0172-ok-while-guests-hang.md)).
+
+The same wait needs no liar if 2f servers go down just after a collection's roll call, or are down when a sharer is detached. The audit's `storms` met the first. `lab/reproducers/close_beside_2f_dead.py` plays the second,
+and is expected to fail.
