@@ -124,3 +124,109 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [0094](0094-catching-up-on-cold-disks.md) | Catching up on cold disks; a sync check that stops no writes; a check of the simulator that was wrong |
 | [0095](0095-power-cuts-and-the-last-audit.md) | Power cuts of the present store, and the last repeat of the audit |
 | [0096](0096-the-renaming-and-the-readers.md) | Renaming the tree in one step, and what two new readers then misunderstood |
+| [0100](0100-the-bugs-at-70b0f0b.md) | The bugs at 70b0f0b |
+| [0101](0101-a-quick-write-was-destroyed.md) | L1: an acknowledged quick write was destroyed, so quick writes are gone |
+| [0102](0102-a-refused-write-replaced-a-zeroing.md) | L2: a write that got ENOSPC replaced a later, acknowledged zeroing |
+| [0103](0103-two-disk-faults-in-turn.md) | L3: two disk faults in turn destroyed an acknowledged write |
+| [0104](0104-tags-that-rest-on-a-source.md) | L4: giving a source another shard destroyed an acknowledged write |
+| [0105](0105-the-thirteenth-source.md) | L5: a group's thirteenth source pushed out the one that had the data |
+| [0106](0106-a-departed-clients-write-lands-last.md) | L6: a departed client's write replaced its successor's |
+| [0107](0107-a-late-packet-of-a-departed-client.md) | L7: over TCP, a departed client's late packet replaced its successor's write |
+| [0108](0108-a-dead-sharers-write.md) | L8: a dead sharer's write replaced a later, acknowledged one |
+| [0109](0109-a-late-delete.md) | L9: a late `volume delete` deleted the next volume of that name |
+| [0110](0110-a-killed-servers-late-write.md) | L10: a killed server's write lands after its successor's |
+| [0111](0111-a-stopped-recovery.md) | L11: a manager that was stopped while it recovered resumed on stale state |
+| [0112](0112-a-lost-record-handed-round.md) | L12: after a restore, one server's late record made a group lose a write |
+| [0113](0113-every-start-is-a-term.md) | L13: an old copy of the manager passed, so every start now begins a term |
+| [0114](0114-a-forced-revocation-shrank-a-volume.md) | L14: `revoke --force` after a restore shrank a volume |
+| [0115](0115-a-host-outran-the-leap.md) | L15: a host outran a recovery's leap |
+| [0116](0116-a-late-adoption-escapes-a-close.md) | L16: at 8+4, a dead write escaped a close beside two liars |
+| [0117](0117-a-dead-write-escaped-after-lost-disks.md) | L17: a dead write escaped a close after lost disks |
+| [0118](0118-stale-disks-that-went-unnoticed.md) | L18: a stale disk went unnoticed, in three ways |
+| [0119](0119-a-record-that-is-lost-twice.md) | L19: a record that was lost twice gave a stale read |
+| [0120](0120-a-joiner-and-an-old-disk.md) | L20: a joining member and an old disk caught up from each other |
+| [0121](0121-a-damaged-database-is-refused.md) | L21: a flipped bit in the manager's database was signed |
+| [0122](0122-import-and-export.md) | L22: a truncated image, half an image, and text at the end of an image |
+| [0123](0123-a-write-after-detach.md) | L23: a write was acknowledged after `volume detach` had returned |
+| [0124](0124-no-data-in-temporary-directories.md) | L24: a `data_dir` under /tmp was erased at every stop |
+| [0125](0125-past-members.md) | L25: past members answer a client that has an old record |
+| [0126](0126-a-standby-and-a-dead-holder.md) | L26: a standby reads A, and later a dead holder's B |
+| [0127](0127-a-garbled-sector.md) | L27: a sector that a power cut garbles takes a neighbour's block |
+| [0131](0131-a-revoked-host-went-on-writing.md) | S1: a revoked host went on reading and writing after a restore |
+| [0132](0132-a-manager-without-its-database.md) | S2: a manager without its database trusted itself |
+| [0133](0133-proofs-of-attachments.md) | S3: proofs of attachments were believed |
+| [0134](0134-two-volumes-with-one-name.md) | S4: one host made the manager abort at every request for its metrics |
+| [0135](0135-a-gateways-memory.md) | S5: one NBD client took the gateway past its memory |
+| [0136](0136-bytes-that-bring-no-frame.md) | S6: a stranger stopped a server with TLS records that end no frame |
+| [0137](0137-hoarders-and-the-servers-budget.md) | S7: hoarding hosts used up a server's budget, and their victim was fenced |
+| [0138](0138-half-made-handshakes.md) | S8: half-made handshakes let no new link into a busy server |
+| [0139](0139-a-new-database-is-named-last.md) | S9: a power cut left a new database that never opened |
+| [0140](0140-unfinished-requests-and-the-wrong-machines-key.md) | S10: a key could pin 256 MiB of the manager, and `join` could overwrite a key |
+| [0141](0141-blocks-that-waited-after-a-crash.md) | H1: after a crash beside f dead or lying servers, blocks could not be read |
+| [0142](0142-a-store-that-has-run-out-of-space.md) | H2: a store that has run out of space cannot delete, and after a restart cannot read |
+| [0143](0143-trims-that-are-never-committed.md) | H3: one client stops a full cluster with trims that it never commits |
+| [0144](0144-trims-that-make-cells-grow.md) | H4: trims make cells grow on a full disk |
+| [0145](0145-one-bound-for-all-volumes.md) | H5: an outage of two servers stops a full cluster |
+| [0146](0146-servers-that-share-a-file-system.md) | H6: servers that share a file system fill it |
+| [0147](0147-the-steward-on-full-disks.md) | H7: on full disks the steward fenced a healthy shared volume, and never finished |
+| [0148](0148-a-full-server-and-a-dead-one.md) | H8: one full server and one dead one |
+| [0149](0149-overwrites-on-full-disks.md) | H9: on full disks, an overwrite failed with the write beside it |
+| [0150](0150-a-false-list-on-full-disks.md) | H10: a liar's false list made reads hang on full disks |
+| [0151](0151-a-late-or-unanswered-open.md) | H11: one late or unanswered Open closed a volume for good |
+| [0152](0152-dead-sources-block-a-close.md) | H12: dead sources blocked every close |
+| [0153](0153-a-move-that-stopped-a-group.md) | H13: a move that only evened out the load stopped a group that had m good servers |
+| [0154](0154-a-piece-that-pins-the-ring.md) | H14: one uncommitted piece stops a store's writers |
+| [0155](0155-a-tenant-kept-a-member-out-of-sync.md) | H15: a tenant kept any member out of sync |
+| [0156](0156-a-piece-stayed-in-quarantine.md) | H16: a crash left a committed piece in quarantine |
+| [0157](0157-a-collection-stops-reads.md) | H17: a collection stops all reads of a shared volume |
+| [0158](0158-used-up-timestamps.md) | H18: a lying sharer used up a block's timestamps |
+| [0159](0159-writes-stalled-after-a-sync-check.md) | H19: writes stalled after a sync check |
+| [0160](0160-a-cancelled-vote.md) | H20: one false incarnation stalled a read |
+| [0161](0161-a-stalled-group.md) | H21: a stalled group stopped the volume's other groups, and stalled writes stopped reads |
+| [0162](0162-reads-with-2f-servers-down.md) | H22: reads hung with 2f servers down |
+| [0163](0163-eio-in-a-takeover.md) | H23: reads failed with EIO during a live migration |
+| [0164](0164-a-fence-gave-io-errors.md) | H24: a fence by the steward gave the guest I/O errors |
+| [0165](0165-sharers-without-a-manager.md) | H25: sharers hang if the manager dies just after a fence has moved |
+| [0166](0166-callbacks-across-runtimes.md) | H26: the library's callbacks deadlocked across runtimes |
+| [0167](0167-feigned-progress.md) | H27: a liar that feigned progress held up a drain for 40 hours |
+| [0171](0171-yes-too-early.md) | T1: `can-stop` and `status --wait-ok` said yes too early |
+| [0172](0172-ok-while-guests-hang.md) | T2: the health was `ok` or `degraded` while guests hung |
+| [0173](0173-delay-is-no-evidence.md) | T3: correct servers were accused of lies, for being late or cut off |
+| [0174](0174-no-leader-in-one-of-several-clusters.md) | T4: `StoneworkNoLeader` did not fire for one of several clusters |
+| [0175](0175-recoveries-that-work-as-written.md) | T5: documented recoveries failed when they were followed |
+| [0176](0176-an-empty-ballast.md) | T6: a power cut leaves the ballast empty for good |
+| [0177](0177-import-beside-a-liar.md) | T6: beside a liar, import refused an empty volume |
+| [0200](0200-unconfirmed-beside-a-dead-peer.md) | A server is not in sync beside a peer that cannot confirm its start |
+| [0201](0201-a-trim-larger-than-a-quota.md) | The simulator still sends no trim that is larger than a small quota |
+| [0210](0210-a-loss-beyond-the-bound-judged-as-within.md) | The simulator judged two faults at once as one |
+| [0250](0250-refused-writes-use-up-a-full-store.md) | H9: refused writes use up a full store, and their blocks cannot be read |
+| [0260](0260-libvirt-waits-for-the-sockets.md) | T6: libvirt started before the gateway's sockets existed |
+| [0270](0270-a-check-that-excuses-nothing.md) | A check of the promises that excuses nothing |
+| [0280](0280-a-server-that-did-forget.md) | The simulator took a true accusation of a server that had lost its disk for a false one |
+| [0300](0300-a-recovery-retired-the-keys-of-members.md) | N300: a recovery retired the keys of correct members |
+| [0301](0301-a-directory-that-vanishes.md) | N301: a server whose directory vanished kept its promise, and lost its revocations |
+| [0302](0302-a-later-record-hid-a-lost-one.md) | N302: a later record hid a lost one from the manager |
+| [0303](0303-a-revived-volume-took-a-name.md) | N303: a revived volume took the name of its successor |
+| [0304](0304-a-recovering-manager-that-dies.md) | N304: servers wait for a recovering manager that has died |
+| [0310](0310-trickled-handshakes.md) | N310: a trickle of handshakes from many addresses kept new links out |
+| [0311](0311-an-outage-is-no-hoarding.md) | N311: an outage had correct hosts accused, and fenced at its end |
+| [0320](0320-a-stand-in-hid-a-dead-write.md) | N320: a dead write escaped a close beside a source that stood in |
+| [0321](0321-dormant-sources-before-the-fence.md) | N321: joining members brought a dead write back from dormant sources |
+| [0322](0322-an-old-disk-forgot-dormant-sources.md) | N322: an old disk forgot that sources were dormant, and brought a dead write back |
+| [0330](0330-starts-that-were-cut-short.md) | N330: starts that were cut short still hid a stale disk |
+| [0331](0331-a-destroyed-version-looks-invented.md) | The simulator took a true report of a destroyed version for a false accusation |
+| [0332](0332-status-names-who-has-not-confirmed.md) | N332: `status` blamed a correct server for a liar's silence |
+| [0334](0334-two-liars-in-turn-made-a-disk-stale.md) | N334: two liars in turn could have a good disk set aside |
+| [0335](0335-a-stand-in-passed-on-no-starts.md) | N335: a source that stood in passed on no starts |
+| [0340](0340-a-piece-outlived-its-disk.md) | N340: a block changed after an early read |
+| [0341](0341-an-early-read-beside-a-rewrite.md) | N341: an early read could be answered after the close had begun to rewrite |
+| [0350](0350-a-ballast-from-better-days.md) | N350: a store promised the space of a ballast that was made for a larger disk |
+| [0351](0351-an-outage-counted-as-a-wait-for-room.md) | N351: a correct holder asked to be fenced as soon as an outage ended |
+| [0352](0352-sharers-behind-their-own-garbage.md) | N352: on full disks, nobody collected the garbage that kept a volume's sharers out |
+| [0353](0353-trims-beyond-the-capacity.md) | N353: unfinished trims take a store past its configured capacity |
+| [0360](0360-commands-that-did-not-wait-for-the-fence.md) | N360: three more commands returned before their fence held |
+| [0361](0361-a-half-closed-client.md) | N361: the write of a half-closed TCP client was dropped |
+| [0362](0362-a-write-sent-again-on-another-connection.md) | N362: a write that was sent again on a connection already in use |
+| [0363](0363-a-flow-window-full-of-stalled-writes.md) | N363: a read waited for good behind a flow window that had lapsed |
+| [0364](0364-a-restore-set-the-count-back.md) | N364: a late command got past a restore |
+| [0365](0365-a-fence-that-is-not-yet-durable.md) | N365: a server reports a fence that is not yet durable |

@@ -1,4 +1,4 @@
-# 0176. T6: beside a liar, import refused an empty volume
+# 0177. T6: beside a liar, import refused an empty volume
 
 **How it showed.** Beside one `overlist` liar, `volume import` said that a new volume "holds data".
 
