@@ -203,21 +203,34 @@ pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
         Command::Export(arguments) => image::export(&admin, arguments),
         Command::Detach { name, node, wait } => {
             let volume = manager.detach(&name, node.as_deref())?;
-            let volume = await_fence(&mut manager, volume, wait)?;
+            let is_detached = |it: &str| node.as_deref().is_none_or(|node| node == it);
+            let volume = await_fence(&mut manager, volume, is_detached, wait)?;
             admin.print(&volume, |_| say!("detached {name}"))
         }
     }
 }
 
 /// The manager has only signed the new fence, and the servers go on serving the old writers until
-/// they hear of it.
+/// they hear of it. Until then a manager on an old copy can undo the change, and would say that the
+/// fence before it holds.
 fn await_fence(
     manager: &mut ManagerClient,
     mut volume: VolumeView,
+    is_detached: impl Fn(&str) -> bool,
     wait_seconds: u64,
 ) -> Result<VolumeView> {
-    let started = Instant::now();
-    while !volume.fence_holds && wait_seconds > 0 {
+    let (started, generation) = (Instant::now(), volume.generation);
+    loop {
+        let is_back = volume.attachments.iter().any(|it| is_detached(&it.node));
+        ensure!(
+            volume.generation >= generation && !is_back,
+            "the change to {0} is not in force: the manager has put it off or lost it, or another command has undone it\n\
+             hint: see `stonework volume show {0}`, and run the command again",
+            volume.name
+        );
+        if volume.fence_holds || wait_seconds == 0 {
+            return Ok(volume);
+        }
         ensure!(
             started.elapsed().as_secs() < wait_seconds,
             "the change to {} is made, but too few servers have confirmed it in {wait_seconds} s, so an earlier writer may still write\n\
@@ -227,7 +240,6 @@ fn await_fence(
         pause_before_asking_again(started);
         volume = manager.show_volume(&volume.name)?;
     }
-    Ok(volume)
 }
 
 /// Has `end` do away with the node that has this name or key, and waits for the fences of the
@@ -241,7 +253,7 @@ pub fn fence_node(
     let is_meant = |node: &NodeView| node.name == who || who.parse().ok() == Some(node.key);
     let node = manager.list_nodes()?.into_iter().find(is_meant);
     let mut volumes = Vec::new();
-    if let Some(node) = node.filter(|node| node.volumes > 0 && wait_seconds > 0) {
+    if let Some(node) = (node.as_ref()).filter(|node| node.volumes > 0 && wait_seconds > 0) {
         volumes = manager.list_volumes()?;
         volumes.retain(|volume| volume.attachments.iter().any(|it| it.node == node.name));
     }
@@ -249,7 +261,8 @@ pub fn fence_node(
     end(manager)?;
     for volume in volumes {
         let volume = manager.show_volume(&volume.name)?;
-        await_fence(manager, volume, wait_seconds)?;
+        let is_detached = |it: &str| node.as_ref().is_some_and(|node| node.name == it);
+        await_fence(manager, volume, is_detached, wait_seconds)?;
     }
     Ok(())
 }
@@ -289,7 +302,7 @@ fn attach(
     };
     // That the node serves the volume shows no fence, since it may have done so as a standby.
     if force {
-        volume = await_fence(manager, volume, wait)?;
+        volume = await_fence(manager, volume, |_| false, wait)?;
     }
     // A library client opens the volume when it likes.
     let waits = wait > 0 && gateways.iter().any(|gateway| gateway.name == node);

@@ -1,0 +1,14 @@
+# 0420. N420: `volume detach` succeeded though its change had been lost
+
+**How it showed.** The servers were down, and `volume detach` waited for them. The manager was started on a copy from before the command, and the servers came back. The command said "detached", and the volume was still attached.
+
+**Cause.** The [wait](0123-a-write-after-detach.md) asked only whether the servers hold the volume's newest record. On the old copy that was the record from before the command.
+
+**Fix.** The wait fails if the volume's generation has fallen, or if a node that the command has detached is attached. `volume attach --force`, `revoke` and `node remove` share it.
+
+**Tests.** `lab/reproducers/detach_lost_with_manager.py`, also with `reopened`, fails without the fix and passes with it. The other three commands were not played in this schedule.
+
+**Cost.** The command also fails if someone attaches the volume to such a node while it waits. For a `volume detach` without `--node`, that is any node.
+`revoke --force --wait` fails at once if the manager has put off the removal.
+
+**Limit.** `volume attach --force` goes by the generation and by its own attachment. So it misses a lost takeover by a standby, if the old holder has opened the volume again since.
