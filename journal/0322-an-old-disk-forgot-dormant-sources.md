@@ -8,8 +8,8 @@ A member that starts learned its fences from m peers, but not its group's record
 
 **Fix.** A peer's response to `AnnounceIncarnation` carries its record of the group. A member serves no Vouch until m peers have responded, and a correct one of those has the record that the close went by.
 
-**Test.** `forgotten_record::a_member_that_has_forgotten_that_sources_are_dormant_brings_no_dead_write_back` failed before the fix. The mutant is `no_relearned_sources`. No story plays the same with dropped sources.
+**Test.** `forgotten_record::a_member_that_has_forgotten_that_sources_are_dormant_brings_no_dead_write_back` failed before the fix. The mutant is `no_relearned_sources`. `nor_one_that_has_forgotten_that_they_were_dropped` plays the same with dropped sources.
 
 **Cost.** The format of `IncarnationRecorded` changes, and each is longer by one record.
 
-**Not covered.** A server takes no record from a peer that is older than its promise to the manager. So a copy that has the promise of a later manager, and yet lacks the record, learns it only from that manager.
+A server that may take the record only from the manager is the subject of [0410](0410-a-record-that-is-left-to-the-manager.md).

@@ -10,9 +10,8 @@ use crate::SECOND;
 use crate::takeover::{hide, try_to_surface};
 
 /// Servers 0, 1, 2 and 5 hold a dead write. The faults come in turn: the old disks of servers 3 and
-/// 6, and then the lies of server 4.
-#[test]
-fn a_member_that_has_forgotten_that_sources_are_dormant_brings_no_dead_write_back() {
+/// 6, and then the lies of server 4. A server that `has_promised` takes no record from a peer.
+fn play(are_dropped: bool, has_promised: bool) {
     let mut group = Group::with_spares("4+2", 3);
     let old = group.write();
     let flaws = Flaws {
@@ -24,7 +23,11 @@ fn a_member_that_has_forgotten_that_sources_are_dormant_brings_no_dead_write_bac
     group.shard(1, 7);
     group.shard(2, 8);
     let (old_record, old_disks) = (group.record(), [3, 6].map(|it| (it, group.snapshot(it))));
-    group.make_sources_dormant();
+    if are_dropped {
+        group.drop_sources_untold();
+    } else {
+        group.make_sources_dormant();
+    }
 
     group.lose(|it| it.kind == Kind::ListPending && [0, 1, 2, 5].contains(&it.server.0));
     let holder = group.attach(Access::Exclusive);
@@ -38,10 +41,17 @@ fn a_member_that_has_forgotten_that_sources_are_dormant_brings_no_dead_write_bac
                 && matches!(it.requester.node, Node::Server(_))
         });
         group.swap_disk_untold(server, Some(disk));
+        if has_promised {
+            group.promise(group.record().revision + 1);
+            group.tell_of_volume(server, 0, |_| {});
+        }
         group.wait(3 * SECOND);
         group.try_to_ask_under(&old_record, &client, server, group.vouch(&version));
         group.wait(SECOND);
         group.heal();
+        if has_promised {
+            group.resend_group(server);
+        }
         group.wait(30 * SECOND);
         assert!(group.is_in_sync(server));
     }
@@ -49,4 +59,25 @@ fn a_member_that_has_forgotten_that_sources_are_dormant_brings_no_dead_write_bac
     let liar = hide(&mut group, 4, &version);
     try_to_surface(&mut group, &liar, &version, &[3, 5, 6, 7, 8]);
     assert_eq!(group.read_as(holder), old);
+}
+
+#[test]
+fn a_member_that_has_forgotten_that_sources_are_dormant_brings_no_dead_write_back() {
+    play(false, false);
+}
+
+#[test]
+fn nor_one_that_has_forgotten_that_they_were_dropped() {
+    play(true, false);
+}
+
+/// N410: the manager has sent the volume's record, and not yet the group's.
+#[test]
+fn nor_one_that_may_take_the_record_only_from_the_manager() {
+    play(false, true);
+}
+
+#[test]
+fn nor_such_a_one_whose_sources_were_dropped() {
+    play(true, true);
 }
