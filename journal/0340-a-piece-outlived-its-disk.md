@@ -17,4 +17,4 @@ is in sync only after every member has done so.
 
 **Suspected, and not tested.** The early read's check has one round, where a close has two. So a member may confirm, and then rebuild B for a
 lying member's Vouch. If the peer that served it loses its piece, gets in sync and confirms too, all within the check's 3 s, the block can
-still change. The liar would have to lie before and after that loss, and behave in between.
+still change. The liar would have to lie before and after that loss, and behave in between. It has since been played without that, and fixed: see [0400](0400-an-early-check-of-one-round.md).

@@ -20,7 +20,7 @@ use stonework_protocol::client::Call;
 use super::request::RequestId;
 use super::subrequest::RunRead;
 
-/// The lists usually come sooner than this, and an early read takes three rounds.
+/// The lists usually come sooner than this, and an early read takes four rounds.
 const DELAY: Duration = Duration::from_millis(200);
 
 /// The most early calls of one volume at a time. Each reads at most one run.

@@ -9,8 +9,14 @@
 //! get B only from m servers that do. So B can never appear if the other members, the sources and f
 //! liars are together fewer than m. Without sources, m members are enough for that.
 //!
+//! That must hold of all those members at one moment, or B could move to a member that has reported
+//! from one that has yet to, and loses it first. So, as in a close, a member counts only if it has
+//! reported both before and after a common moment, in the same incarnation.
+//!
 //! A call that cannot show this gives up after a while, and says so.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use stonework_map::Position;
@@ -25,8 +31,10 @@ use crate::{Incarnations, Positions, Revealed, Run, Time};
 /// A block that cannot be read early must not keep other reads waiting for longer than this.
 const MAX_DURATION: Duration = Duration::from_secs(3);
 
-/// The step of the check's requests. Those of the read have higher ones.
+/// The step of the check's first round. Those of the read have higher ones.
 const CHECK_STEP: u32 = 0;
+/// The check's second rounds have the steps above this one, which the read never gets near.
+const SECOND_ROUND_STEPS: u32 = 1 << 31;
 
 pub(super) struct EarlyRead {
     run: Run,
@@ -38,7 +46,12 @@ pub(super) struct EarlyRead {
     sources: usize,
     /// The members that have stored that record or a later one, and so use no other source.
     authorized: Positions,
-    /// The members that have then confirmed the read, and the incarnations that each has named.
+    /// The members that have then confirmed the read once, each with its incarnation at that time.
+    first_round: BTreeMap<Position, u32>,
+    /// The step of the latest second round.
+    second_step: u32,
+    /// The members that have confirmed it again in that round, and the incarnations that each has
+    /// named.
     confirmed: Positions,
     incarnations: Vec<Incarnations>,
 }
@@ -52,6 +65,8 @@ impl EarlyRead {
             result: None,
             sources: 0,
             authorized: Positions::default(),
+            first_round: BTreeMap::new(),
+            second_step: SECOND_ROUND_STEPS,
             confirmed: Positions::default(),
             incarnations: vec![Incarnations::default(); context.code().width()],
         }
@@ -60,8 +75,16 @@ impl EarlyRead {
     fn begin_check(&mut self, context: &mut CallContext) {
         self.sources = context.group.sources.len();
         self.authorized = Positions::default();
+        self.first_round.clear();
         self.confirmed = Positions::default();
         self.send_checks(context, context.everyone());
+    }
+
+    /// The members that a second round asks. There is none until enough have confirmed once.
+    fn second_round(&self, context: &CallContext) -> Positions {
+        let are_enough = self.first_round.len() >= context.code().decision_quorum();
+        let members = self.first_round.keys().copied();
+        members.filter(|_| are_enough).collect()
     }
 
     fn send_checks(&self, context: &mut CallContext, members: Positions) {
@@ -69,7 +92,9 @@ impl EarlyRead {
             run: self.run,
             with_pieces: false,
         };
-        context.send_to(members & self.authorized, CHECK_STEP, &read);
+        let again = members & self.second_round(context);
+        context.send_to(again, self.second_step, &read);
+        context.send_to((members & self.authorized) - again, CHECK_STEP, &read);
         let records = context.auth_records();
         context.send_to(members - self.authorized, CHECK_STEP, &records);
     }
@@ -82,6 +107,30 @@ impl EarlyRead {
         self.result.as_ref().is_some_and(|(_, versions)| {
             reports.len() == versions.len() && reports.iter().zip(versions).all(is_same)
         })
+    }
+
+    fn handle_confirmation(
+        &mut self,
+        context: &mut CallContext,
+        from: Position,
+        step: u32,
+        incarnations: Incarnations,
+    ) {
+        let incarnation = incarnations.of(from);
+        let is_second = step == self.second_step
+            && self.first_round.get(&from) == Some(&incarnation)
+            || mutant!(early_read_has_one_round);
+        if is_second {
+            self.confirmed.insert(from);
+            self.incarnations[usize::from(from)] = incarnations;
+        } else if let Entry::Vacant(entry) = self.first_round.entry(from) {
+            // A member that comes late needs a new common moment. It has only one such turn, so a
+            // liar cannot keep the check from ending.
+            entry.insert(incarnation);
+            self.second_step += 1;
+            self.confirmed = Positions::default();
+            self.send_checks(context, self.second_round(context));
+        }
     }
 
     fn is_confirmed(&self, context: &CallContext) -> bool {
@@ -116,7 +165,7 @@ impl Operation for EarlyRead {
             return self.read.handle_response(context, from, step, body);
         }
         match body {
-            _ if step != CHECK_STEP => {}
+            _ if step != CHECK_STEP && step != self.second_step => {}
             ResponseBody::Authorized if !self.authorized.contains(from) => {
                 self.authorized.insert(from);
                 self.send_checks(context, Positions::only(from));
@@ -126,8 +175,7 @@ impl Operation for EarlyRead {
                 reports,
                 ..
             } if self.authorized.contains(from) && self.confirms(&reports) => {
-                self.confirmed.insert(from);
-                self.incarnations[usize::from(from)] = incarnations;
+                self.handle_confirmation(context, from, step, incarnations)
             }
             _ => {}
         }

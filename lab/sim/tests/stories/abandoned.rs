@@ -3,8 +3,8 @@
 
 use stonework_lab_sim::story::{Access, Flaws, Group, Kind};
 use stonework_protocol::member::Settings;
-use stonework_protocol::wire::{Refusal, ResponseBody};
-use stonework_protocol::{Misbehaviour, Positions};
+use stonework_protocol::wire::{Refusal, RequestBody, ResponseBody};
+use stonework_protocol::{Misbehaviour, Positions, RunVersion, Version};
 
 use crate::SECOND;
 
@@ -253,4 +253,60 @@ fn a_member_takes_back_its_tags_for_a_pending_piece_that_rots() {
         group.lying_commit(&version, 1),
         ResponseBody::Refused(Refusal::TooFewTags { .. })
     ));
+}
+
+/// Members 0 to 2 report garbage, and the steward's close must rid them of it. Otherwise the manager
+/// would call the steward again and again, and fence the sharers each time.
+fn a_close_collects_placeholders(mut group: Group) {
+    group.wait(30 * SECOND);
+    for server in 0..3 {
+        assert_eq!(group.placeholders(server), 1);
+        assert_eq!(group.counters(server).abandoned_versions, 1);
+    }
+
+    group.close_by_steward();
+    group.wait(2 * SECOND);
+    assert!(
+        (0..6).all(|server| group.counters(server).pending_versions == 0),
+        "the close has left garbage"
+    );
+}
+
+#[test]
+fn placeholders_that_have_outlived_their_write_are_collected() {
+    let mut group = Group::new("4+2");
+    group.write();
+    let flaws = Flaws {
+        skipped: Positions::from_iter(3..6),
+        ..Flaws::default()
+    };
+    group.lying_write(group.rank_in(1), flaws);
+    for server in 0..3 {
+        group.rot_noncurrent_pieces(server);
+        group.wait_until_in_sync();
+    }
+    a_close_collects_placeholders(group);
+}
+
+#[test]
+fn so_are_those_that_a_lying_sharer_has_prepared() {
+    let mut group = Group::new("4+2");
+    group.write();
+    let sharer = group.ephemeral(Access::Shared);
+    let placeholder = Version::placeholder(group.rank_in(1));
+    for server in 0..6 {
+        let version = RunVersion {
+            first: group.block(),
+            rank: placeholder.rank,
+            secret_hash: placeholder.secret_hash,
+            digests: vec![placeholder.digest],
+        };
+        let prepare = RequestBody::Prepare {
+            version,
+            endorsements: Vec::new(),
+            pieces: Default::default(),
+        };
+        group.ask(&sharer, server, prepare);
+    }
+    a_close_collects_placeholders(group);
 }

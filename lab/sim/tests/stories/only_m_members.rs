@@ -145,6 +145,57 @@ fn a_piece_that_its_sender_has_lost_brings_no_dead_write_back() {
     assert_eq!(group.read_as(holder), old, "the block has changed");
 }
 
+/// Members 0 to 3 hold the dead write. Member 4 reports nothing pending, and then finishes rebuilding
+/// it. Member 3 is rolled back and is in sync again, and then member 2 lies. So each of the four that
+/// the holder can reach has reported nothing pending, but never all at one moment (N400).
+#[test]
+fn a_dead_write_that_moves_between_members_during_the_check_is_not_missed() {
+    let mut group = Group::new("4+2");
+    group.write();
+    group.wait(SECOND);
+    let copy = group.snapshot(3);
+    let flaws = Flaws {
+        skipped: Positions::from_iter([4, 5]),
+        ..Flaws::default()
+    };
+    let (version, _) = group.lying_write(group.rank_in(1), flaws);
+    group.delay(SECOND / 2, |it| it.kind == Kind::Fetch && it.server.0 == 1);
+    let client = group.ephemeral(Access::ReadOnly);
+    group.try_to_ask(&client, 4, group.vouch(&version));
+
+    // The check reaches members 2 and 3 late.
+    let is_slow = Rc::new(Cell::new(true));
+    let still = is_slow.clone();
+    group.lose(move |it| {
+        let is_late = it.kind == Kind::Authorize && !it.is_request && still.get();
+        matches!(it.requester.node, Node::Host(_))
+            && (it.server.0 <= 1 || it.server.0 <= 3 && is_late)
+    });
+    let holder = group.attach(Access::Exclusive);
+    group.begin_read(holder);
+    group.wait(SECOND / 2);
+    assert_eq!(group.counters(4).pending_versions, 0);
+    group.wait(SECOND * 3 / 5);
+    assert_eq!(group.counters(4).pending_versions, 1);
+
+    group.swap_disk(3, Some(copy));
+    group.wait(SECOND * 2 / 5);
+    assert!(group.is_in_sync(3));
+    let liar = crate::takeover::hide(&mut group, 2, &version);
+    is_slow.set(false);
+    group.wait(2 * SECOND);
+
+    // The lists stay late.
+    group.heal();
+    group.lose(|it| it.kind == Kind::ListPending);
+    crate::takeover::try_to_surface(&mut group, &liar, &version, &[0, 1, 3, 4, 5]);
+    group.heal();
+    group.end(holder).unwrap();
+
+    // The checks judge the two reads together.
+    group.read_as(holder);
+}
+
 /// No write may wait for the sixth member, so only three of the four that are left have a piece.
 #[test]
 #[should_panic(expected = "the read has waited ten minutes")]
