@@ -4,6 +4,9 @@
 //!
 //! In the first stories no server lies or loses anything. One clock is, or once was, fast.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind, Value};
 use stonework_protocol::member::Settings;
 use stonework_protocol::wire::{Found, RequestBody, ResponseBody};
@@ -109,15 +112,23 @@ fn change_after_losses(
     };
     let (dead, _) = group.lying_write(group.rank_in(3600), flaws);
     let roll_back = |group: &mut Group| group.swap_disk(0, Some(copy.clone()));
-    let [first, second] = lose_holders(&mut group, &roll_back);
+    let others = lose_holders(&mut group, &roll_back);
+    change_beside_a_liar(group, &dead, is_trim, others);
+}
 
+fn change_beside_a_liar(
+    mut group: Group,
+    dead: &RunVersion,
+    is_trim: bool,
+    [first, second]: [u32; 2],
+) {
     let reader = group.ephemeral(Access::ReadOnly);
     let read = RequestBody::Read {
         run: dead.run(),
         with_pieces: false,
     };
     let report = group.ask(&reader, 4, read);
-    let pieces = group.piece(&dead, 4);
+    let pieces = group.piece(dead, 4);
     let fetched = ResponseBody::Fetched {
         incarnations: Incarnations::default(),
         found: vec![Found {
@@ -162,7 +173,7 @@ fn change_after_losses(
     };
     group.end(survivor).unwrap();
 
-    crate::takeover::try_to_surface(&mut group, &liar, &dead, &[2, 3, 5, first, second]);
+    crate::takeover::try_to_surface(&mut group, &liar, dead, &[2, 3, 5, first, second]);
     let read = group.read_as(survivor);
     assert_eq!(
         read, acknowledged,
@@ -235,6 +246,68 @@ fn nor_if_a_member_had_no_room_for_its_placeholder() {
         replace_without_hearing_3(group);
         [0, 7]
     });
+}
+
+/// Member 0 gives its tag, is rolled back, and catches up before any peer has the Prepare. So it keeps
+/// no placeholder, and yet the writer counts its tag and reveals the write (N401).
+#[test]
+#[should_panic(expected = "the dead write has replaced a later one")]
+fn nor_if_a_holder_was_rolled_back_before_the_others_had_the_write() {
+    let mut group = Group::new("4+2");
+    group.write();
+    group.wait(SECOND);
+    let copy = group.snapshot(0);
+    let flaws = Flaws {
+        skipped: Positions::from_iter(1..6),
+        ..Flaws::default()
+    };
+    let (dead, _) = group.lying_write(group.rank_in(3600), flaws);
+    group.swap_disk(0, Some(copy));
+    group.wait_until_in_sync();
+
+    let writer = group.ephemeral(Access::Shared);
+    for position in 1..4 {
+        let prepare = RequestBody::Prepare {
+            version: dead.clone(),
+            endorsements: Vec::new(),
+            pieces: group.whole_piece(&dead, position),
+        };
+        group.ask(&writer, position.into(), prepare);
+    }
+    replace_without_hearing_3(&mut group);
+    change_beside_a_liar(group, &dead, false, [0, 7]);
+}
+
+/// The cause of that, with a correct writer. Member 5 hears nothing, and member 0 only the first
+/// Prepare.
+#[test]
+#[should_panic(expected = "the writer has counted a withdrawn tag")]
+fn no_write_is_revealed_on_a_tag_that_has_been_withdrawn() {
+    let mut group = Group::new("4+2");
+    group.write();
+    group.wait(SECOND);
+    let copy = group.snapshot(0);
+    let writer = group.attach(Access::Shared);
+    group.lose(move |it| it.requester.node == writer.node() && it.server.0 > 0);
+    group.begin_write(writer);
+    group.wait(SECOND / 10);
+    group.lose(move |it| it.requester.node == writer.node());
+    group.swap_disk(0, Some(copy));
+    group.wait_until_in_sync();
+
+    group.heal();
+    let has_revealed = Rc::new(Cell::new(false));
+    let seen = has_revealed.clone();
+    group.lose(move |it| {
+        let is_writers = it.requester.node == writer.node();
+        seen.set(seen.get() || is_writers && it.kind == Kind::Commit);
+        is_writers && [0, 5].contains(&it.server.0)
+    });
+    group.wait(10 * SECOND);
+    assert!(
+        !has_revealed.get(),
+        "the writer has counted a withdrawn tag"
+    );
 }
 
 /// Each pair of members holds another block's version, and the budget is too small for two.
