@@ -33,7 +33,7 @@ These runs are new. Each was played on the binaries of 70b0f0b, with quick write
 `power_cuts` plays `lab/audit/power/cuts.py`, which has controls of its own. One first result was an error of the check: `restores` wrote past the size that
 its connection had been told, just after `volume resize`. It now waits for a connection to see the new size, and demands that one does.
 
-**A revoked host must not be accused as `unauthorized`.** A trial fix for S1 did that, and the check objected under P33. The check is right. That kind is `certain`, which means that no
+**A revoked host must not be accused as `unauthorized`.** A first fix for S1 did that, and the check objected under P33. The check is right. That kind is `certain`, which means that no
 correct node ever does it, and a correct gateway that is cut off from the manager cannot know that its key was revoked. The kind `fenced` exists for such a host.
 
 ## Excuses that are gone
