@@ -32,3 +32,6 @@ and rest as routine cycles do. Their resyncs hold up only the confirmation (`Dut
   member beside a full, cut-off or silent peer, for the same reason.
 - `missed_notice::` waited until the server was in sync while a link was down, and then saw its old tags refused. It now demands that the server is
   *not* in sync while the link is down, and that the tags are refused once it is.
+
+**Later attacks.** `losses_after_recovery::` mixes missed Prepares, full peers, lone commits, broken links, a move and two turns of f damaged disks, and empties f more disks as soon as all members are in sync.
+It keeps 500 such stories. One run of 20,000 at 4+2 and 4,000 at 8+4 lost nothing.

@@ -13,6 +13,7 @@ mod fence_and_moves;
 mod filled_quota;
 mod hidden_piece;
 mod kept_out_of_sync;
+mod losses_after_recovery;
 mod missed_notice;
 mod move_beside_an_old_disk;
 mod old_disk_returns;
