@@ -9,11 +9,12 @@
 //! that restarts on a full file system can still answer reads.
 //!
 //! Servers may also share a file system, and must not each promise its last free bytes to their own
-//! writers. So when little is free, a store counts only on its share.
+//! writers. So when little is free, a store counts only on its share. That share shrinks as the
+//! neighbours keep their promises, so the store also keeps the last of it from new blocks.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use crate::io::{Disk, Durability, Files, Owner, PAGE_BYTES, Task};
 
@@ -26,6 +27,9 @@ const MAX_BALLAST_BYTES: u64 = 8 << 20;
 /// Until then, what they have promised and not yet written is small beside it.
 const MIN_UNDIVIDED_BYTES: u64 = 1 << 30;
 
+/// The most of a share that is kept from new blocks. See [`Capacity::headroom_bytes`].
+const MAX_HEADROOM_BYTES: u64 = 8 << 20;
+
 /// What the measuring thread has last found.
 #[derive(Default)]
 struct Measurement {
@@ -33,6 +37,8 @@ struct Measurement {
     /// The part of `occupied_bytes` that is ballast.
     ballast_bytes: AtomicU64,
     available_bytes: AtomicU64,
+    /// Whether `available_bytes` is only a share of what is free.
+    is_divided: AtomicBool,
     /// The stores on the file system, and what it had free when they were counted.
     stores: AtomicU64,
     counted_at_bytes: AtomicU64,
@@ -46,6 +52,7 @@ pub(crate) struct Capacity {
     reachable_bytes: u64,
     /// The store's share of what the file system has free.
     available_bytes: u64,
+    is_divided: bool,
 }
 
 impl Capacity {
@@ -57,6 +64,7 @@ impl Capacity {
             is_measuring: true,
             reachable_bytes: 0,
             available_bytes: 0,
+            is_divided: false,
         };
         measure(files, &capacity.measurement);
         capacity.handle_measured();
@@ -71,6 +79,19 @@ impl Capacity {
     /// What the file system has beyond the configured limit.
     pub fn excess_bytes(&self) -> u64 {
         self.reachable_bytes - self.bytes()
+    }
+
+    /// How much sooner than on a disk of its own the store must refuse new blocks.
+    ///
+    /// Shares rise and fall with the neighbours' work, so the members of a group refuse different
+    /// writes. What those leave behind is spilled, and the trims that collect it must still fit.
+    pub fn headroom_bytes(&self) -> u64 {
+        if !self.is_divided {
+            return 0;
+        }
+        (self.bytes() / 8)
+            .min(MAX_HEADROOM_BYTES)
+            .saturating_sub(self.excess_bytes())
     }
 
     pub fn available_bytes(&self) -> u64 {
@@ -115,6 +136,7 @@ impl Capacity {
 
     pub fn handle_measured(&mut self) {
         self.is_measuring = false;
+        self.is_divided = self.measurement.is_divided.load(Ordering::Acquire);
         self.available_bytes = self.measurement.available_bytes.load(Ordering::Acquire);
         self.reachable_bytes =
             self.measurement.occupied_bytes.load(Ordering::Acquire) + self.available_bytes;
@@ -147,6 +169,9 @@ fn measure(files: &dyn Files, measurement: &Measurement) {
         free_bytes
     };
 
+    measurement
+        .is_divided
+        .store(available_bytes < free_bytes, Ordering::Release);
     measurement
         .occupied_bytes
         .store(occupied_bytes, Ordering::Release);

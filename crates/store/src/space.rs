@@ -181,6 +181,11 @@ impl SpaceBudget {
         self.room_bytes = self.repair_room_bytes.saturating_sub(capacity_bytes / 96);
     }
 
+    /// Takes `bytes` from the room for new blocks, until the limits are set again.
+    pub fn keep_from_new_blocks(&mut self, bytes: u64) {
+        self.room_bytes = self.room_bytes.saturating_sub(bytes);
+    }
+
     pub fn room_bytes(&self) -> u64 {
         self.room_bytes
     }
