@@ -229,7 +229,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [0362](0362-a-write-sent-again-on-another-connection.md) | N362: a write that was sent again on a connection already in use |
 | [0363](0363-a-flow-window-full-of-stalled-writes.md) | N363: a read waited for good behind a flow window that had lapsed |
 | [0364](0364-a-restore-set-the-count-back.md) | N364: a late command got past a restore |
-| [0365](0365-a-fence-that-is-not-yet-durable.md) | N365: a server reports a fence that is not yet durable |
+| [0365](0365-a-fence-that-is-not-yet-durable.md) | N365: a server reported a fence that was not yet durable |
 | [0400](0400-an-early-check-of-one-round.md) | N400: a block changed after an early read whose check had one round |
 | [0401](0401-a-write-revealed-on-a-withdrawn-tag.md) | N401: a write is revealed on a tag that has been withdrawn |
 | [0420](0420-a-detach-that-was-lost-while-it-waited.md) | N420: `volume detach` succeeded though its change had been lost |

@@ -81,6 +81,9 @@ impl Garbage {
 pub struct HeartbeatReport {
     /// The cursor of the last commands that this process applied.
     pub cursor: Cursor,
+    /// A power cut would undo no record up to this revision. It follows the cursor's
+    /// `received_through` as the store syncs.
+    pub durable_through: u64,
     /// The `host:port` at which others reach the server.
     pub address: String,
     /// The id of the server's store, which changes when the disk is wiped or swapped.

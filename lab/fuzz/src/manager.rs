@@ -61,6 +61,7 @@ static CLUSTER: LazyLock<Cluster> = LazyLock::new(|| {
         std::thread::spawn(move || {
             while let Ok(orders) = server.heartbeat(HeartbeatReport {
                 cursor,
+                durable_through: cursor.received_through,
                 ..plain_report(index)
             }) {
                 cursor = orders.cursor;

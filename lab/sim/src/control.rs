@@ -431,6 +431,7 @@ impl World {
         let proof = self.control().sessions[&server].proof.clone();
         let mut report = HeartbeatReport {
             cursor,
+            durable_through: cursor.received_through,
             newest: proof.map(SignedRecord::RevisionProof).into_iter().collect(),
             address: format!("{}:1", server_name(server)),
             usage,

@@ -182,9 +182,12 @@ impl Heartbeats {
                 liveness[server].has_passed(group, session.sync_check)
                     && liveness[server].is_confirmed(group)
             });
-        if !is_idle {
-            return now
-                + (now.duration_since(session.active_at) / 4).clamp(MIN_INTERVAL, BUSY_INTERVAL);
+        // A command may be waiting to hear that a fence is durable.
+        let busy_since = liveness[server]
+            .syncing_since
+            .max((!is_idle).then_some(session.active_at));
+        if let Some(since) = busy_since {
+            return now + (now.duration_since(since) / 4).clamp(MIN_INTERVAL, BUSY_INTERVAL);
         }
 
         let due = now + IDLE_INTERVAL + BURST_INTERVAL / 4;

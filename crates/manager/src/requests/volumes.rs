@@ -204,7 +204,7 @@ pub(crate) fn discard_deleted(registry: &mut Registry, liveness: &Liveness) {
         // What a server has received in an earlier term may be of another history.
         let revision = volume.revision.max(registry.meta.term);
         let knows = |&server: &ServerId| {
-            liveness[server].received_through >= revision
+            liveness[server].has_done_its_best_to_keep(revision)
                 || registry.servers[&server].intent == Intent::Abandon
         };
         let mut groups = volume.groups.iter().map(|&id| registry.group(id));

@@ -69,7 +69,7 @@ impl Views<'_> {
             let entry = &self.registry.groups[group];
             let fenced = members(entry.record.claim()).filter(|server| {
                 !entry.joiners.contains(server)
-                    && self.liveness[*server].received_through >= volume.revision
+                    && self.liveness[*server].durable_through >= volume.revision
             });
             fenced.count() > 3 * volume.code.faults()
         })

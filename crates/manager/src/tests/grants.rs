@@ -474,3 +474,28 @@ fn a_fence_holds_only_when_too_few_members_are_left_for_a_commit() {
     world.start(0);
     assert!(holds(&mut world));
 }
+
+#[test]
+fn a_fence_holds_only_when_it_is_durable() {
+    let mut world = World::with_volume(6);
+    world.attach("a", Exclusive, false).unwrap();
+    world.open("a").unwrap();
+    world.run(SECOND);
+    let revision = world.volume().revision;
+    for server in &mut world.servers[..3] {
+        server.syncs_only_through = Some(revision);
+    }
+    let (volume, node) = ("v".into(), None);
+    world.admin(AdminRequest::Detach { volume, node }).unwrap();
+
+    let holds_after = |world: &mut World, time| {
+        world.run(time);
+        match world.admin(AdminRequest::ShowVolume { name: "v".into() }) {
+            Ok(Reply::Volume(view)) => view.fence_holds,
+            other => panic!("{other:?}"),
+        }
+    };
+    assert!(!holds_after(&mut world, 20 * SECOND));
+    world.servers[0].syncs_only_through = None;
+    assert!(holds_after(&mut world, SECOND / 2));
+}

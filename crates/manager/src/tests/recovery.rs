@@ -750,6 +750,27 @@ fn a_deleted_volume_is_discarded_once_enough_members_have_heard_or_are_gone_for_
 }
 
 #[test]
+fn a_deleted_volume_is_discarded_once_its_deletion_is_durable_or_the_stores_are_stuck() {
+    for is_stuck in [false, true] {
+        let mut world = World::with_volume(6);
+        let (id, revision) = (world.volume().id, world.volume().revision);
+        world.run(SECOND);
+        for server in &mut world.servers {
+            server.syncs_only_through = Some(revision);
+        }
+        delete(&mut world);
+        world.run(3 * SECOND);
+        assert_eq!(count_discarding(&world, id), 0);
+
+        for server in &mut world.servers {
+            server.syncs_only_through.take_if(|_| !is_stuck);
+        }
+        world.run(if is_stuck { 4 * SECOND } else { SECOND });
+        assert_eq!(count_discarding(&world, id), 6);
+    }
+}
+
+#[test]
 fn a_volume_that_another_history_has_kept_does_not_take_the_name_of_its_successor() {
     let mut world = World::with_volume(6);
     let (unheard, successor) = forget_unnoticed(&mut world, |world| {
