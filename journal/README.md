@@ -232,4 +232,6 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [0365](0365-a-fence-that-is-not-yet-durable.md) | N365: a server reported a fence that was not yet durable |
 | [0400](0400-an-early-check-of-one-round.md) | N400: a block changed after an early read whose check had one round |
 | [0401](0401-a-write-revealed-on-a-withdrawn-tag.md) | N401: a write is revealed on a tag that has been withdrawn |
+| [0410](0410-a-record-that-is-left-to-the-manager.md) | N410: an old disk rejoined without the record that its peers had shown it |
 | [0420](0420-a-detach-that-was-lost-while-it-waited.md) | N420: `volume detach` succeeded though its change had been lost |
+| [0430](0430-no-room-to-collect-the-last-writes.md) | N430: no room to collect the last writes of a full file system |

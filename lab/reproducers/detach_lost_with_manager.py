@@ -3,13 +3,18 @@
 
 The servers are down, and the command waits for them. The manager is then started on a copy of its state from before the
 command, and the servers come back. With `reopened`, the gateway is back too, and takes a later generation than the lost one.
+With `standby` besides, the command is `volume attach --force` to the gateway of a standby.
 """
 
 from rig import *
 
-with Cluster() as c:
+is_takeover = "standby" in sys.argv
+with Cluster(gateways=1 + is_takeover) as c:
     uri = c.volume("guest", "16M")
     assert Nbd(uri).write(0, b"A" * 4096) == 0
+    if is_takeover:
+        c.attach("guest", 1, "--standby")
+        c.kill("g1")
     show = lambda: c.sh("volume", "show", "guest", "--json", check=False)
     servers = [f"s{i}" for i in range(6)]
 
@@ -20,9 +25,10 @@ with Cluster() as c:
     c.pause("g0")
     for name in servers:
         c.kill(name)
-    command = ["stonework", "volume", "detach", "guest", "--wait", "150"]
+    words = ["attach", "guest", "--node", "g1", "--force"] if is_takeover else ["detach", "guest"]
+    command = ["stonework", "volume", *words, "--wait", "150"]
     c.p["command"] = detach = subprocess.Popen(command, env=c.env(), stdout=-1, stderr=-2, text=True)
-    c.wait(lambda: not json.loads(show())["attachments"])
+    c.wait(lambda: len(json.loads(show())["attachments"]) == is_takeover)
     time.sleep(3)
     c.pause("command")
 
@@ -32,12 +38,15 @@ with Cluster() as c:
     os.rename(f"{c.d}/copy", f"{c.d}/mgr")
     for name in ["manager", *servers]:
         c.start(name)
-    if sys.argv[1:] == ["reopened"]:
+    if "reopened" in sys.argv:
         c.start("g0")
         c.wait(lambda: '"serving": true' in show())
+    if is_takeover:
+        c.start("g1")
+        c.wait(lambda: show().count('"serving": true') == 2)
     c.wait(lambda: '"fence_holds": true' in show())
 
     c.resume("command")
     say("the command says:", detach.communicate()[0].strip())
-    assert json.loads(show())["attachments"], "the change was meant to be lost"
-    verdict(detach.returncode == 0, "the command has succeeded, though the volume is attached")
+    assert len(json.loads(show())["attachments"]) == 1 + is_takeover, "the change was meant to be lost"
+    verdict(detach.returncode == 0, "the command has succeeded, though the old holder is attached")

@@ -314,6 +314,11 @@ fn attach(
             .find(|attachment| attachment.node == node);
         let attachment = attachment
             .with_context(|| format!("{name} was detached from {node} by someone else"))?;
+        ensure!(
+            standby || !attachment.standby,
+            "{node} is a standby for {name}: the manager has lost the change, or another command has undone it\n\
+             hint: see `stonework volume show {name}`, and run the command again"
+        );
         if attachment.serving || !waits {
             return admin.print(&volume, |_| match &attachment.uri {
                 Some(uri) => say!("{uri}"),
