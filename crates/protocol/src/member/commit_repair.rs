@@ -186,8 +186,15 @@ impl CommitRepairs {
         let repair = self.0.get_mut(&task)?;
         match response {
             ResponseBody::Tags {
-                incarnation, macs, ..
-            } => _ = repair.phase.handle_tags(from, incarnation, macs),
+                incarnation,
+                macs,
+                incarnations,
+                ..
+            } => {
+                _ = repair
+                    .phase
+                    .handle_tags(from, incarnation, macs, incarnations)
+            }
             ResponseBody::Committed { incarnations } => {
                 repair.phase.handle_acknowledgement(from, incarnations)
             }

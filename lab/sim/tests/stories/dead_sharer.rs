@@ -116,6 +116,22 @@ fn change_after_losses(
     change_beside_a_liar(group, &dead, is_trim, others);
 }
 
+/// What `liar` says so that its response counts beside any other.
+pub(crate) fn disputing_nobody(liar: usize) -> Incarnations {
+    let mut incarnations = vec![0; 6];
+    incarnations[liar] = Incarnations::UNKNOWN;
+    Incarnations(incarnations.into())
+}
+
+fn false_tags(incarnations: Incarnations) -> ResponseBody {
+    ResponseBody::Tags {
+        incarnation: Incarnation(1),
+        macs: vec![[0; 16]; 6].into(),
+        highest: Some(Rank::default()),
+        incarnations,
+    }
+}
+
 fn change_beside_a_liar(
     mut group: Group,
     dead: &RunVersion,
@@ -137,11 +153,7 @@ fn change_beside_a_liar(
         }],
         pieces,
     };
-    let low = ResponseBody::Tags {
-        incarnation: Incarnation(1),
-        macs: vec![[0; 16]; 6].into(),
-        highest: Some(Rank::default()),
-    };
+    let low = false_tags(disputing_nobody(4));
     let ResponseBody::Reports { incarnations, .. } = report.clone() else {
         panic!("the member has not reported");
     };
@@ -249,39 +261,61 @@ fn nor_if_a_member_had_no_room_for_its_placeholder() {
 }
 
 /// Member 0 gives its tag, is rolled back, and catches up before any peer has the Prepare. So it keeps
-/// no placeholder, and yet the writer counts its tag and reveals the write (N401).
+/// no placeholder, and the writer must ask it again before it reveals the write (N401). Member 4 gives
+/// a tag and keeps nothing, and member 5 hears nothing.
 #[test]
-#[should_panic(expected = "the dead write has replaced a later one")]
 fn nor_if_a_holder_was_rolled_back_before_the_others_had_the_write() {
     let mut group = Group::new("4+2");
     group.write();
     group.wait(SECOND);
     let copy = group.snapshot(0);
-    let flaws = Flaws {
-        skipped: Positions::from_iter(1..6),
-        ..Flaws::default()
-    };
-    let (dead, _) = group.lying_write(group.rank_in(3600), flaws);
+    let writer = group.attach(Access::Shared);
+    group.skew(writer, 3600);
+
+    let prepared = Rc::new(Cell::new(None));
+    let seen = prepared.clone();
+    group.play(4, move |request| {
+        let RequestBody::Prepare { version, .. } = &request.body else {
+            return Vec::new();
+        };
+        seen.set(Some(version.clone()));
+        vec![(request.id, false_tags(disputing_nobody(4)))]
+    });
+    group.lose(move |it| it.requester.node == writer.node() && ![0, 4].contains(&it.server.0));
+    group.begin_write(writer);
+    group.wait(SECOND / 10);
+    let dead = prepared.take().expect("the liar has seen the Prepare");
+
+    group.lose(move |it| it.requester.node == writer.node());
+    group.reform(4);
+    group.wait_until_in_sync();
     group.swap_disk(0, Some(copy));
     group.wait_until_in_sync();
 
-    let writer = group.ephemeral(Access::Shared);
-    for position in 1..4 {
-        let prepare = RequestBody::Prepare {
-            version: dead.clone(),
-            endorsements: Vec::new(),
-            pieces: group.whole_piece(&dead, position),
-        };
-        group.ask(&writer, position.into(), prepare);
-    }
+    group.heal();
+    let has_revealed = Rc::new(Cell::new(false));
+    let seen = has_revealed.clone();
+    group.lose(move |it| {
+        let is_writers = it.requester.node == writer.node();
+        let is_commit = is_writers && it.kind == Kind::Commit;
+        seen.set(seen.get() || is_commit);
+        is_commit || is_writers && it.server.0 >= 4
+    });
+    let is_in_time = (0..100).any(|_| {
+        group.wait(SECOND / 10);
+        has_revealed.get()
+    });
+    assert!(is_in_time, "the writer has not asked member 0 again");
+    group.crash(writer);
+    group.heal();
+
     replace_without_hearing_3(&mut group);
     change_beside_a_liar(group, &dead, false, [0, 7]);
 }
 
-/// The cause of that, with a correct writer. Member 5 hears nothing, and member 0 only the first
+/// If the writer cannot ask again, it waits. Member 5 hears nothing, and member 0 only the first
 /// Prepare.
 #[test]
-#[should_panic(expected = "the writer has counted a withdrawn tag")]
 fn no_write_is_revealed_on_a_tag_that_has_been_withdrawn() {
     let mut group = Group::new("4+2");
     group.write();
@@ -308,6 +342,23 @@ fn no_write_is_revealed_on_a_tag_that_has_been_withdrawn() {
         !has_revealed.get(),
         "the writer has counted a withdrawn tag"
     );
+}
+
+/// The write needs the tag of every correct member, and the liar calls some or all of them withdrawn.
+#[test]
+fn a_liar_that_disputes_tags_does_not_stall_a_sharer() {
+    for disputed in 1..=5 {
+        let mut group = Group::new("4+2");
+        let writer = group.attach(Access::Shared);
+        let mut incarnations = disputing_nobody(5);
+        incarnations.0[..disputed].fill(Incarnations::UNKNOWN);
+        group.play(5, move |request| {
+            let is_prepare = matches!(request.body, RequestBody::Prepare { .. });
+            Vec::from_iter(is_prepare.then(|| (request.id, false_tags(incarnations.clone()))))
+        });
+        let value = group.write_as(writer).unwrap();
+        assert_eq!(group.read_as(writer), value);
+    }
 }
 
 /// Each pair of members holds another block's version, and the budget is too small for two.
