@@ -421,8 +421,11 @@ impl ManagerClient {
             volume,
             grant,
         };
-        self.node(NodeRequest::ProveAttachment(Box::new(proof)))
-            .map(drop)
+        let reply = self.node(NodeRequest::ProveAttachment(Box::new(proof)));
+
+        // The manager may not have known this key, and no response to a proof says so.
+        self.link = None;
+        reply.map(drop)
     }
 
     /// Tells the manager of this gateway's work. Returns how soon it would like to hear again.

@@ -1,7 +1,7 @@
 //! The manager on a real socket and a real database.
 
 use std::io::Write;
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -75,10 +75,8 @@ impl Running {
     }
 }
 
-#[test]
-fn generations_rise_across_a_restart() {
-    let directory = tempfile::tempdir().unwrap();
-    let manager = Running::start(directory.path());
+/// Makes the volume `v`, and attaches it to the gateway. Returns the admin's client.
+fn attach_a_volume(manager: &Running) -> ManagerClient {
     let mut admin = manager.client(ADMIN);
     let mut servers: Vec<_> = (0..6).map(|number| manager.client(number)).collect();
     for number in 0..6 {
@@ -111,6 +109,14 @@ fn generations_rise_across_a_restart() {
         .add_node("g", key(GATEWAY).public(), Role::Gateway)
         .unwrap();
     admin.attach("v", "g", Access::Exclusive, false).unwrap();
+    admin
+}
+
+#[test]
+fn generations_rise_across_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let manager = Running::start(directory.path());
+    let mut admin = attach_a_volume(&manager);
     let first = manager.client(GATEWAY).open("v").unwrap();
     manager.stop();
     assert!(
@@ -272,5 +278,45 @@ fn unknown_peers_and_garbage_get_nothing_and_harm_nothing() {
         assert_eq!(response.unwrap_err().kind, RefusalKind::Invalid);
     }
     assert!(manager.client(ADMIN).list_volumes().unwrap().is_empty());
+    manager.stop();
+}
+
+/// Starts a relay that does not tell its clients when the other end closes. Returns its address.
+fn start_relay_that_hides_closes(target: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    std::thread::spawn(move || {
+        let mut kept_open = Vec::new();
+        for near in listener.incoming().flatten() {
+            let far = TcpStream::connect(&target).unwrap();
+            for (from, to) in [(&near, &far), (&far, &near)] {
+                let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+                std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+            }
+            kept_open.push(near);
+        }
+    });
+    address
+}
+
+#[test]
+fn a_request_after_a_proof_does_not_wait_for_the_manager_to_close_the_link() {
+    let directory = tempfile::tempdir().unwrap();
+    let manager = Running::start(directory.path());
+    attach_a_volume(&manager);
+    let opened = manager.client(GATEWAY).open("v").unwrap();
+
+    let relay = start_relay_that_hides_closes(manager.address.addresses[0].clone());
+    let address = ManagerAddress {
+        addresses: vec![relay],
+        ..manager.address.clone()
+    };
+    let mut unknown = ManagerClient::new(key(9), address).with_timeout(TIMEOUT);
+    for _ in 0..2 {
+        let error = unknown
+            .prove_attachment(&opened, Role::Gateway)
+            .unwrap_err();
+        assert_eq!(error.refusal(), Some(RefusalKind::NotAttached), "{error}");
+    }
     manager.stop();
 }
