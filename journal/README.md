@@ -235,3 +235,4 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [0410](0410-a-record-that-is-left-to-the-manager.md) | N410: an old disk rejoined without the record that its peers had shown it |
 | [0420](0420-a-detach-that-was-lost-while-it-waited.md) | N420: `volume detach` succeeded though its change had been lost |
 | [0430](0430-no-room-to-collect-the-last-writes.md) | N430: no room to collect the last writes of a full file system |
+| [0440](0440-proofs-came-five-seconds-apart.md) | N440: a gateway's proofs to a restored manager came 5 s apart |

@@ -3,17 +3,17 @@
 
 The servers are down, and the command waits for them. The manager is then started on a copy of its state from before the
 command, and the servers come back. With `reopened`, the gateway is back too, and takes a later generation than the lost one.
-With `standby` besides, the command is `volume attach --force` to the gateway of a standby.
+With `standby` besides, the command is `volume attach --force` to the gateway of a standby, and with `reader` to that of a reader.
 """
 
 from rig import *
 
-is_takeover = "standby" in sys.argv
+is_takeover = "standby" in sys.argv or "reader" in sys.argv
 with Cluster(gateways=1 + is_takeover) as c:
     uri = c.volume("guest", "16M")
     assert Nbd(uri).write(0, b"A" * 4096) == 0
     if is_takeover:
-        c.attach("guest", 1, "--standby")
+        c.attach("guest", 1, *(["--standby"] if "standby" in sys.argv else ["--mode", "read-only"]))
         c.kill("g1")
     show = lambda: c.sh("volume", "show", "guest", "--json", check=False)
     servers = [f"s{i}" for i in range(6)]
@@ -47,6 +47,8 @@ with Cluster(gateways=1 + is_takeover) as c:
     c.wait(lambda: '"fence_holds": true' in show())
 
     c.resume("command")
-    say("the command says:", detach.communicate()[0].strip())
+    said = detach.communicate()[0].strip()
+    say("the command says:", said)
+    assert detach.returncode == 0 or "lost" in said, "the command has failed for another reason"
     assert len(json.loads(show())["attachments"]) == 1 + is_takeover, "the change was meant to be lost"
     verdict(detach.returncode == 0, "the command has succeeded, though the old holder is attached")

@@ -314,9 +314,15 @@ fn attach(
             .find(|attachment| attachment.node == node);
         let attachment = attachment
             .with_context(|| format!("{name} was detached from {node} by someone else"))?;
+        let is_as_asked = if standby {
+            // A standby may have taken over by now.
+            attachment.standby || attachment.access == Access::Exclusive
+        } else {
+            !attachment.standby && attachment.access == access
+        };
         ensure!(
-            standby || !attachment.standby,
-            "{node} is a standby for {name}: the manager has lost the change, or another command has undone it\n\
+            is_as_asked,
+            "{name} is attached to {node} in another mode: the manager has lost the change, or another command has undone it\n\
              hint: see `stonework volume show {name}`, and run the command again"
         );
         if attachment.serving || !waits {
