@@ -6,9 +6,9 @@
 
 **Fix.** The wait fails if the volume's generation has fallen, or if a node that the command has detached is attached. `volume attach --force`, `revoke` and `node remove` share it.
 `volume attach` also fails if its node is attached in another mode than it asked for, which is all that shows of a lost takeover once the old holder has opened the volume anew.
-A first version looked only for a standby, and so missed a takeover by a reader.
+A first version looked only for a standby, and so missed a takeover by a reader. A second took an old holder for a standby that had taken over.
 
-**Tests.** `lab/reproducers/detach_lost_with_manager.py`, also with `reopened`, `reopened standby` and `reopened reader`, fails without the fix and passes with it. `revoke` and `node remove` were not played in this schedule.
+**Tests.** `lab/reproducers/detach_lost_with_manager.py`, also with `reopened`, `reopened standby`, `reopened reader` and `reopened demoted`, fails without the fix and passes with it. `revoke` and `node remove` were not played in this schedule.
 
 **Cost.** The command also fails if someone attaches the volume to such a node while it waits. For a `volume detach` without `--node`, that is any node.
-`revoke --force --wait` fails at once if the manager has put off the removal.
+`volume attach --standby` fails if the standby takes over before the command ends. `revoke --force --wait` fails at once if the manager has put off the removal.

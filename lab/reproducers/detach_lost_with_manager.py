@@ -4,12 +4,14 @@
 The servers are down, and the command waits for them. The manager is then started on a copy of its state from before the
 command, and the servers come back. With `reopened`, the gateway is back too, and takes a later generation than the lost one.
 With `standby` besides, the command is `volume attach --force` to the gateway of a standby, and with `reader` to that of a reader.
+With `demoted`, the volume first moves away, which is lost too, and the command makes the old holder a standby.
 """
 
 from rig import *
 
 is_takeover = "standby" in sys.argv or "reader" in sys.argv
-with Cluster(gateways=1 + is_takeover) as c:
+is_demotion = "demoted" in sys.argv
+with Cluster(gateways=1 + (is_takeover or is_demotion)) as c:
     uri = c.volume("guest", "16M")
     assert Nbd(uri).write(0, b"A" * 4096) == 0
     if is_takeover:
@@ -26,13 +28,18 @@ with Cluster(gateways=1 + is_takeover) as c:
     for name in servers:
         c.kill(name)
     words = ["attach", "guest", "--node", "g1", "--force"] if is_takeover else ["detach", "guest"]
+    if is_demotion:
+        c.sh("volume", "attach", "guest", "--node", "g1", "--force", "--wait", "0")
+        words = ["attach", "guest", "--node", "g0", "--standby"]
     command = ["stonework", "volume", *words, "--wait", "150"]
     c.p["command"] = detach = subprocess.Popen(command, env=c.env(), stdout=-1, stderr=-2, text=True)
-    c.wait(lambda: len(json.loads(show())["attachments"]) == is_takeover)
+    c.wait(lambda: len(json.loads(show())["attachments"]) == is_takeover + 2 * is_demotion)
     time.sleep(3)
     c.pause("command")
 
     c.kill("g0")
+    if is_demotion:
+        c.kill("g1")
     c.kill("manager")
     shutil.rmtree(f"{c.d}/mgr")
     os.rename(f"{c.d}/copy", f"{c.d}/mgr")

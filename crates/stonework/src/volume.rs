@@ -314,14 +314,8 @@ fn attach(
             .find(|attachment| attachment.node == node);
         let attachment = attachment
             .with_context(|| format!("{name} was detached from {node} by someone else"))?;
-        let is_as_asked = if standby {
-            // A standby may have taken over by now.
-            attachment.standby || attachment.access == Access::Exclusive
-        } else {
-            !attachment.standby && attachment.access == access
-        };
         ensure!(
-            is_as_asked,
+            attachment.standby == standby && (standby || attachment.access == access),
             "{name} is attached to {node} in another mode: the manager has lost the change, or another command has undone it\n\
              hint: see `stonework volume show {name}`, and run the command again"
         );
