@@ -1,20 +1,40 @@
 # 0126. L26: a standby reads A, and later a dead holder's B
 
-**How it shows.** A holder dies while its Commits of B are on their way. A standby reads A, the Commits arrive, and the standby takes over
+**How it showed.** A holder dies while its Commits of B are on their way. A standby reads A, the Commits arrive, and the standby takes over
 and reads B. The history is linearizable, since B was in progress. But the same client has seen the block change without a write of its own.
 
-**The first argument, and its gap.** If the holder is only slow, B is acknowledged, and everybody else receives the same messages. So the
-second read must return B. That is right, but it assumes that the *first* read returns A, and it need not. B is pending at m correct members
-by then, so a standby that returned a block only when m members have nothing pending would wait, and read B.
+**Cause.** A standby read like any reader, and so passed over pending versions.
 
-**The whole argument.** If the holder's Commits are lost, B stays pending, its secret is gone, and only a writer can remove it. The standby
-cannot tell that from Commits that are late. So it either returns A after some time, and later Commits bring the change, or it waits until
-the manager has fenced the holder. No rule gives both this guarantee and reads that end while no manager runs (P7, P43). A limit on the wait
-only moves the problem to later Commits.
+**Fix.** A report names the member's highest pending rank, where it had a flag. A standby's floor is the m-th lowest of what the members have
+committed *or* hold as pending in the present generation, and its read returns only a version at or above that.
 
-**State.** Open, and nothing is changed. The rule that waits was not built. It would make a standby's read hang beside a holder that is
-dead, paused or lying, and starve on a block that is written all the time. What it would prevent needs a source that dies with a write in
-flight, while QEMU drains its writes before the switch-over, or a guest that is booted from a standby, which GUESTS forbids.
+**Why that is enough.** A dead holder's B can take effect only if its secret was revealed, so m+f members gave tags before the read began. A
+Prepare that is late belongs to a write that was revealed without it, or never will be. At most f members lack B and f lie, and 2f < m, so the
+m-th lowest report reaches B: 4 > 2 at 4+2, and 8 > 4 at 8+4. A member that joins or loses its disk reports a placeholder, as it does for a
+sharer's floor ([0108](0108-a-dead-sharers-write.md)). Older generations were closed before the standby got its grant.
 
-**Tests.** `standby_and_a_dead_holder::a_dead_holders_write_does_not_appear_over_what_the_standby_has_read` is expected to fail. Its two
-controls are the two other schedules.
+**Why it ends.** The floor rests on each member's first response, so later writes do not raise it. Beside f faulty members it is above the
+answer only if f+1 correct ones hold a pending version. A live holder commits that version, or collects it. For a dead one it is confirmed
+garbage, so the steward fences the holder after its grace. The standby's own takeover ends the wait too. The manager's rules are unchanged.
+
+**What no rule can prevent.** A holder that is alive when the members answer may write afterwards and then die. The standby cannot tell that
+from a holder whose write is acknowledged.
+
+**Tests.** `standby_and_a_dead_holder::a_dead_holders_write_does_not_appear_over_what_the_standby_has_read` was expected to fail, and now passes.
+The module's other stories cover liars at both codes, and each thing that the read must not wait for. The mutants are `standby_ignores_pending`,
+`standby_awaits_closed_generations` and `standby_awaits_lost_versions`. On real processes:
+`a_standbys_read_waits_for_a_dead_holders_write_until_the_steward_has_settled_it`.
+
+**Changed tests.** Four stories had a standby read A beside a pending B, which is the bug.
+
+- `control_an_acknowledged_write_must_appear` demands B twice, where it demanded A and then B.
+- `control_the_first_read_must_end_though_the_commits_never_come` is now `if_the_commits_never_come_a_close_ends_the_read`. It demands the wait,
+  and A after either kind of close.
+- `a_standby_that_reads_an_unfinished_write_does_not_disturb_its_writer` demands the new value, once the Commits get through.
+- In `a_dead_write_does_not_surface_over_what_a_standby_read_before_it_took_over` one read comes before the dead write, and another waits across
+  the takeover. Its final assertion is the same.
+
+**Cost.** The wire format changes: a report with a pending version grows by 12 bytes. A standby's read that meets a write in flight waits for a
+retransmission, at least 20 ms. Beside a dead holder whose Commits are lost, a read of that block waits for 15 s and the grace of 180 s, and for as
+long as no manager runs, which is an exception to P43. It also waits while a live holder's write of that block is stalled, as with 2f servers
+down, and a lying holder can make it wait until the takeover. Other readers are as they were. Nothing was timed.

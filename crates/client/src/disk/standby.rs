@@ -7,6 +7,9 @@
 //! the VM has moved. That write asks the manager for the next generation, and waits for it. From
 //! then on the standby is a holder like any other, and begins by closing the generation.
 //!
+//! The old host may die with a write in flight, which must not appear over what the new one has
+//! read. So a standby's read of a block waits for the writes that are pending there.
+//!
 //! **Invariant.** A standby keeps no data and no map of holes, so nothing that it read before the
 //! takeover can be stale afterwards. It asks for the takeover at most once.
 

@@ -102,7 +102,7 @@ impl EarlyRead {
     fn confirms(&self, reports: &[BlockReport]) -> bool {
         let is_same = |(report, read): (&BlockReport, &Revealed)| {
             report.committed.version == read.version
-                && (!report.has_pending || mutant!(early_read_ignores_pending))
+                && (report.pending.is_none() || mutant!(early_read_ignores_pending))
         };
         self.result.as_ref().is_some_and(|(_, versions)| {
             reports.len() == versions.len() && reports.iter().zip(versions).all(is_same)

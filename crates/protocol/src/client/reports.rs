@@ -6,11 +6,13 @@
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use stonework_map::Position;
+use stonework_map::{Code, Generation, Position};
+use stonework_mutant::mutant;
 use stonework_seal::Offer;
 
+use crate::commit_phase::floor;
 use crate::wire::BlockReport;
-use crate::{Incarnations, Positions, Revealed, SmallList};
+use crate::{Incarnations, Positions, Revealed, SmallList, Version};
 
 /// One member's response to a Read. It has a report for each block, and exactly the piece bytes
 /// that the reports announce.
@@ -99,6 +101,36 @@ impl Tally {
         self.memo = (Positions::default(), 0);
     }
 
+    /// Takes a further response from a member. If a pending version has gone with the member's
+    /// disk, and no commit has replaced it, the member no longer holds up the floor.
+    pub fn withdraw_pending(&mut self, from: Position, later: &Reports) {
+        let Some(first) = &mut self.responses[usize::from(from)] else {
+            return;
+        };
+        for (first, later) in first.reports.iter_mut().zip(later.reports.iter()) {
+            let highest = later.pending.max(Some(later.committed.version.rank));
+            first.pending = first.pending.min(highest);
+        }
+    }
+
+    /// The lowest version of the block that a read may return. A standby counts the pending versions
+    /// from the generation `pending_from` on as if they were committed.
+    pub fn floor(&self, code: Code, offset: usize, pending_from: Option<Generation>) -> Version {
+        let highest = |(_, reports): (Position, &Reports)| {
+            let BlockReport {
+                committed, pending, ..
+            } = *reports.report(offset);
+            let pending = pending.filter(|rank| {
+                pending_from.is_some_and(|from| {
+                    rank.generation >= from || mutant!(standby_awaits_closed_generations)
+                })
+            });
+            let pending = pending.map_or(Version::UNWRITTEN, Version::placeholder);
+            committed.version.max(pending)
+        };
+        floor(code, self.iter().map(highest)).unwrap_or(Version::HIGHEST)
+    }
+
     pub fn responded(&self) -> Positions {
         self.responded
     }
@@ -131,7 +163,7 @@ impl Tally {
                 let report = self.of(member).report(offset);
                 if report.committed == committed {
                     vote.voters.insert(member);
-                    vote.has_pending |= report.has_pending;
+                    vote.has_pending |= report.pending.is_some();
                 }
             }
             if vote.voters.len() >= quorum {

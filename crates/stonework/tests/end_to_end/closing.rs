@@ -166,6 +166,42 @@ fn the_leftovers_of_a_killed_gateway_are_collected_and_it_gets_its_volume_back()
 }
 
 #[test]
+fn a_standbys_read_waits_for_a_dead_holders_write_until_the_steward_has_settled_it() {
+    let cluster = cluster("holder_grace_seconds = 2");
+    let (node, holder) = node(
+        &cluster,
+        &Runtime::new().unwrap(),
+        "holder",
+        Access::Exclusive,
+    );
+    holder.write(0, vec![1; 4096]).unwrap();
+    cluster
+        .command("volume attach vol0 --node gateway-0 --standby")
+        .succeeds();
+    let mut standby = cluster.disk();
+    assert_eq!(standby.read(0, 4096).unwrap(), [1; 4096]);
+    eventually("nothing is pending", || pending_versions(&cluster) == 0);
+
+    let generation = holder.credentials().grant.generation;
+    let is_holder_fenced = || {
+        let volume = cluster.admin().unwrap().show_volume(VOLUME).unwrap();
+        volume.generation > generation
+    };
+    node.avoid(holder.servers_at(0).into_iter().take(2));
+    let (offset, data) = (0, vec![2; 4096].into());
+    let _write = holder.start(Request::Write { offset, data });
+    eventually("four servers hold the write", || {
+        pending_versions(&cluster) == 4 || is_holder_fenced()
+    });
+    holder.close();
+
+    assert_eq!(standby.read(0, 4096).unwrap(), [1; 4096]);
+    assert!(is_holder_fenced(), "the read did not wait");
+    standby.write(4096, &[3; 4096]).unwrap();
+    assert_eq!(standby.read(0, 4096).unwrap(), [1; 4096]);
+}
+
+#[test]
 fn a_reader_that_joins_sees_every_acknowledged_write() {
     let cluster = TestCluster::up("--servers 6");
     attach_exclusively(&cluster);

@@ -1,6 +1,6 @@
 //! A standby is a reader, and then a closer. From its takeover on, no block changes under it.
 
-use stonework_lab_sim::story::{Access, Envelope, Flaws, Group, Host, Kind, Value};
+use stonework_lab_sim::story::{Access, Envelope, Flaws, Group, Host, Kind};
 
 use crate::SECOND;
 
@@ -15,9 +15,10 @@ fn take_over(group: &mut Group, standby: Host) {
 fn a_dead_write_does_not_surface_over_what_a_standby_read_before_it_took_over() {
     let mut group = Group::with_two_blocks("4+2");
     let old = group.write();
-    let (dead, _) = group.lying_write(group.rank_in(1), Flaws::default());
     let standby = group.attach_standby();
     assert_eq!(group.read_as(standby), old);
+    let (dead, _) = group.lying_write(group.rank_in(1), Flaws::default());
+    group.begin_read(standby);
     take_over(&mut group, standby);
     let reader = group.ephemeral(Access::ReadOnly);
     (0..6).for_each(|server| _ = group.commit_as(&reader, &dead, server));
@@ -52,10 +53,12 @@ fn a_standby_that_reads_an_unfinished_write_does_not_disturb_its_writer() {
     group.lose(|message| message.kind == Kind::Commit);
     let new = group.begin_write(holder);
     group.wait(SECOND / 10);
-    assert_eq!(group.read_as(standby), Value::Zeros);
+    group.begin_read(standby);
+    group.wait(SECOND / 10);
     group.answer_standby();
     group.heal();
     group.end(holder).unwrap();
+    assert_eq!(group.end_read(standby), new);
     assert_eq!(group.read_as(standby), new);
     take_over(&mut group, standby);
     assert!(group.write_as(holder).is_err());

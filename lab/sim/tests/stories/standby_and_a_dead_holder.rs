@@ -1,13 +1,10 @@
-//! A standby reads A, takes over, and reads B, although the holder that wrote B had died before the
-//! first read (L26).
-//!
-//! The controls show why no rule can prevent that, if reads are to end without the manager. In one,
-//! the holder's Commits are lost, so the first read must return A. Until the Commits arrive, the
-//! standby and the servers see the same as in that story. In the other, the holder is only slow, and
-//! B is acknowledged. They see the same as in that story throughout, so the second read must return
-//! B.
+//! A standby must not read A, take over, and read B, if the holder that wrote B had died before the
+//! first read (L26). So its read waits for the writes that are pending when it begins, and for
+//! nothing else.
 
-use stonework_lab_sim::story::{Access, Group, Kind, Value};
+use stonework_lab_sim::story::{Access, Flaws, Group, Kind, Value};
+use stonework_protocol::wire::RequestBody;
+use stonework_protocol::{Positions, Run};
 
 use crate::SECOND;
 
@@ -38,28 +35,134 @@ fn story(holder_dies: bool) -> ([Value; 2], [Value; 2]) {
     ([a, b], [before, group.read_as(standby)])
 }
 
-#[test]
-fn control_an_acknowledged_write_must_appear() {
-    let (written, read) = story(false);
-    assert_eq!(read, written);
+/// A write that only these servers have, of the six.
+fn prepare_only_at(group: &mut Group, servers: &[u8]) {
+    let skipped = Positions::all(6) - servers.iter().copied().collect();
+    let flaws = Flaws {
+        skipped,
+        ..Flaws::default()
+    };
+    group.lying_write(group.rank_in(1), flaws);
 }
 
 #[test]
-fn control_the_first_read_must_end_though_the_commits_never_come() {
-    let mut group = Group::with_two_blocks("4+2");
-    let (holder, standby) = (group.attach(Access::Exclusive), group.attach_standby());
-    let a = group.write_as(holder).unwrap();
+fn control_an_acknowledged_write_must_appear() {
+    let ([_, b], read) = story(false);
+    assert_eq!(read, [b, b]);
+}
 
-    group.lose(move |it| it.requester.node == holder.node() && it.kind == Kind::Commit);
-    group.begin_write(holder);
-    group.wait(SECOND / 100);
-    group.crash(holder);
+#[test]
+fn a_dead_holders_write_does_not_appear_over_what_the_standby_has_read() {
+    let (_, [before, after]) = story(true);
+    assert_eq!(before, after, "the dead holder's write has appeared");
+}
+
+#[test]
+fn if_the_commits_never_come_a_close_ends_the_read() {
+    for by_steward in [false, true] {
+        let mut group = Group::with_two_blocks("4+2");
+        let (holder, standby) = (group.attach(Access::Exclusive), group.attach_standby());
+        let a = group.write_as(holder).unwrap();
+
+        group.lose(move |it| it.requester.node == holder.node() && it.kind == Kind::Commit);
+        group.begin_write(holder);
+        group.wait(SECOND / 100);
+        group.crash(holder);
+        assert_eq!(group.read(), a, "a plain reader waits for nothing");
+
+        group.begin_read(standby);
+        group.wait(10 * SECOND);
+        assert!(group.is_waiting(standby));
+        if by_steward {
+            group.close_by_steward();
+            group.renew_credentials(standby);
+        } else {
+            group.begin_write_elsewhere(standby);
+            group.answer_standby();
+        }
+        group.end(standby).unwrap();
+        assert_eq!(group.read_as(standby), a);
+    }
+}
+
+/// Only m correct members have B, and the liars say that they have nothing pending.
+#[test]
+fn liars_cannot_hide_the_write_from_a_standby() {
+    for (code, width, faults) in [("4+2", 6, 1), ("8+4", 12, 2)] {
+        let mut group = Group::new(code);
+        group.write();
+        let (reader, first) = (group.ephemeral(Access::ReadOnly), group.block());
+        let read = RequestBody::Read {
+            run: Run { first, count: 1 },
+            with_pieces: true,
+        };
+        let old = group.ask(&reader, 0, read);
+        let flaws = Flaws {
+            skipped: (width - faults as u8..width).collect(),
+            ..Flaws::default()
+        };
+        let (version, b) = group.lying_write(group.rank_in(1), flaws);
+        for liar in 0..faults {
+            let old = old.clone();
+            group.play(liar, move |request| vec![(request.id, old.clone())]);
+        }
+
+        let standby = group.attach_standby();
+        group.begin_read(standby);
+        group.wait(SECOND);
+        assert!(group.is_waiting(standby));
+        group.send_lying_commits(&version, &[faults, faults + 1, faults + 2]);
+        assert_eq!(group.end_read(standby), b);
+    }
+}
+
+#[test]
+fn a_standby_does_not_wait_for_a_write_that_m_members_lack() {
+    let mut group = Group::new("4+2");
+    let a = group.write();
+    prepare_only_at(&mut group, &[0, 1]);
+    let standby = group.attach_standby();
     assert_eq!(group.read_as(standby), a);
 }
 
 #[test]
-#[should_panic(expected = "the dead holder's write has appeared")]
-fn a_dead_holders_write_does_not_appear_over_what_the_standby_has_read() {
-    let (_, [before, after]) = story(true);
-    assert_eq!(before, after, "the dead holder's write has appeared");
+fn a_standby_does_not_wait_for_a_later_write() {
+    let mut group = Group::new("4+2");
+    let standby = group.attach_standby();
+    let (first, b) = group.lying_write(group.rank_in(1), Flaws::default());
+    group.begin_read(standby);
+    group.wait(SECOND);
+    group.lying_write(group.rank_in(2), Flaws::default());
+    group.send_lying_commits(&first, &[0, 1, 2, 3, 4, 5]);
+    assert_eq!(group.end_read(standby), b);
+}
+
+#[test]
+fn a_standby_does_not_wait_for_what_a_close_has_left() {
+    let mut group = Group::new("4+2");
+    let a = group.write();
+    prepare_only_at(&mut group, &[0]);
+    group.attach(Access::Exclusive);
+    group.wait(SECOND);
+    assert_eq!(group.pieces(0), 2);
+
+    group.silence(4);
+    group.silence(5);
+    let standby = group.attach_standby();
+    assert_eq!(group.read_as(standby), a);
+}
+
+#[test]
+fn a_standby_does_not_wait_for_a_write_that_is_lost() {
+    let mut group = Group::new("4+2");
+    let a = group.write();
+    prepare_only_at(&mut group, &[0, 1]);
+    group.silence(5);
+    let standby = group.attach_standby();
+    group.begin_read(standby);
+    group.wait(SECOND);
+    assert!(group.is_waiting(standby));
+
+    group.swap_disk(0, None);
+    assert_eq!(group.end_read(standby), a);
 }
