@@ -25,13 +25,12 @@ discarded the data of a volume that was live again. So a deletion now takes two 
 
 - The first fences every grant, and frees the name. Members go on keeping and repairing the data.
 - The second lets them discard it. The manager signs that once m+f members of each of the volume's groups have reported the first. Any m members then include a correct one that has it.
-- A server that the admin has removed by force counts among the m+f, or a group that has lost too many would hold the space for good.
+- A server that the admin has removed by force counts among the m+f, but [3f+1 must really have it](0541-a-forced-removal-and-a-deletion.md).
 
 `a_volume_whose_deletion_is_undone_has_all_its_data` and `a_deleted_volume_is_discarded_once_enough_members_have_heard_or_are_gone_for_good` failed without this. The members' part is in the story
 `a_deletion_that_may_yet_be_undone_fences_every_grant_and_keeps_the_data`, with the mutant `deletions_discard_at_once`.
 
-**What is left.** Such a volume is back, though whole, for which `a_deletion_that_only_an_absent_server_has_heard_of_is_not_undone` is expected to fail. A server whose store is stuck counts [without having synced the record](0365-a-fence-that-is-not-yet-durable.md),
-so a power cut can then leave fewer with the first record. The proof on their disks then still makes an old copy recover, and only `resume --force` goes on without the others.
+Such a volume was still back, though `volume delete` had succeeded. So the command now [waits until its deletion is confirmed](0540-acknowledged-before-it-was-safe.md), and only a deletion that was never acknowledged can be undone.
 
 **Tests that changed.**
 - The servers of the manager's own tests learn their ids from the manager, since those leap too. The check that an epoch's first step after a recovery is a leap now applies to every term.

@@ -4,6 +4,7 @@
 The network delays all that the manager sends: to the gateway for good, and to the servers for 3 s. An argument names
 another command that ends the attachment: `takeover` gives the volume to a library client with `volume attach --force`, and
 `standby` to a gateway that already serves it as a standby (N360). `revoke` and `remove` end the gateway itself (N360).
+`delete` ends the volume, and `new-key` the gateway's key (N540). With `read` besides, the guest must not be able to read.
 """
 
 from rig import *
@@ -47,6 +48,7 @@ COMMANDS = {
     "standby": "volume attach guest --node g1 --force",
     "revoke": "revoke g0",
     "remove": "node remove g0 --force",
+    "delete": "volume delete guest --force",
 }
 mode = (sys.argv[1:] or ["detach"])[0]
 
@@ -66,8 +68,19 @@ with Cluster(gateways=2) as c:
     to_gateway.clear()
     threading.Timer(3, to_servers.set).start()
     threading.Timer(3, to_standby.set).start()
-    c.sh(*COMMANDS[mode].split())
+    if mode == "new-key":
+        c.sh("join", c.token("new-key", "g0"), "--dir", f"{c.d}/g0")
+    else:
+        c.sh(*COMMANDS[mode].split())
     say("the command has succeeded")
+
+    if "read" in sys.argv:
+        try:
+            data = guest.read(0, 4096)
+        except (EOFError, OSError) as error:
+            assert not isinstance(error, TimeoutError), "the read hangs"
+            data = None
+        verdict(data, "a read that was sent afterwards has been answered")
 
     try:
         is_acknowledged = guest.write(0, b"B" * 4096) == 0

@@ -9,7 +9,7 @@
 use std::io;
 use std::time::{Duration, Instant};
 
-use stonework_map::{Access, BadRecord, Limits, NodeKey, PublicKey};
+use stonework_map::{Access, BadRecord, Limits, NodeKey, PublicKey, VolumeId};
 use stonework_net::{self as net, Connection};
 use stonework_protocol::Accusation;
 
@@ -523,13 +523,22 @@ impl ManagerClient {
         )
     }
 
-    /// Destroys a volume and its data. One that is attached takes `force`.
-    pub fn delete_volume(&mut self, name: &str, force: bool) -> Result<(), Error> {
-        self.admin(AdminRequest::DeleteVolume {
-            name: name.into(),
-            force,
-        })
-        .map(drop)
+    /// Begins to destroy a volume and its data, and returns its id. One that is attached takes
+    /// `force`. Until [`Self::check_deletion`] succeeds, hosts may still use the volume, and a loss of
+    /// the manager's database may bring it back.
+    pub fn delete_volume(&mut self, name: &str, force: bool) -> Result<VolumeId, Error> {
+        let name = name.into();
+        reply!(
+            self.admin(AdminRequest::DeleteVolume { name, force }),
+            Number
+        )
+        .map(VolumeId)
+    }
+
+    /// Succeeds if the volume is gone for good. The refusal is [`RefusalKind::Unconfirmed`] while too
+    /// few servers know of that.
+    pub fn check_deletion(&mut self, volume: VolumeId) -> Result<(), Error> {
+        self.admin(AdminRequest::CheckDeletion(volume)).map(drop)
     }
 
     /// Lets a node open a volume. `force` revokes the writers that are in the way. Repeating it
@@ -721,13 +730,19 @@ impl ManagerClient {
 
     /// For admins: ends every right of a node's key, for good, and withdraws the name's token.
     /// `who` is a name or a key. A server without which some group could not take writes needs
-    /// `force`.
+    /// `force`. The servers refuse the key once [`Self::check_revocation`] succeeds.
     pub fn revoke(&mut self, who: &str, force: bool) -> Result<(), Error> {
         self.admin(AdminRequest::Revoke {
             who: who.into(),
             force,
         })
         .map(drop)
+    }
+
+    /// For admins: succeeds if the key is refused for good. The refusal is
+    /// [`RefusalKind::Unconfirmed`] while too few servers know of that.
+    pub fn check_revocation(&mut self, key: PublicKey) -> Result<(), Error> {
+        self.admin(AdminRequest::CheckRevocation(key)).map(drop)
     }
 }
 

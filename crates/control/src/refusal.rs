@@ -41,6 +41,8 @@ pub enum RefusalKind {
     Removed,
     /// A client may still take the server that is to be removed for a member. Ask again.
     OldRecords,
+    /// The change is made, but too few servers have it on their disks. Ask again.
+    Unconfirmed,
 }
 
 /// Why the manager refuses, and what to do about it.

@@ -39,6 +39,7 @@ impl Revocations {
     /// Adds the newest revocation to a report. In a recovery, the revocations also take the place
     /// of the report's page of records, until all have been shown.
     pub fn show_in(&self, report: &mut HeartbeatReport) {
+        report.revoked_through = self.0.keys().next_back().copied().unwrap_or(0);
         report.newest.extend(
             self.iter()
                 .next_back()

@@ -8,7 +8,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use borsh::{BorshDeserialize, BorshSerialize};
 use stonework_map::PublicKey;
 
-use crate::{ManagerAddress, Role};
+use crate::{ManagerAddress, Refusal, Role};
 
 const PREFIX: &str = "stonework";
 const FORMAT: &str = "1";
@@ -66,6 +66,8 @@ pub struct Invitation {
 pub struct Joined {
     /// The keys that a server has had, by which it knows its own disk.
     pub former_keys: Vec<PublicKey>,
+    /// After a change of key: why the old key is not yet safely refused. Ask again.
+    pub unconfirmed: Option<Refusal>,
 }
 
 /// The part of a token that the manager sees only when it is used, and never stores.

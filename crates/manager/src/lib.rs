@@ -10,6 +10,7 @@ mod audit;
 mod backup;
 mod closing;
 mod config;
+mod confirmation;
 mod database;
 mod heartbeats;
 mod liveness;

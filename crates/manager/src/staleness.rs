@@ -205,6 +205,8 @@ pub(crate) fn needs_newest_state(request: &Request) -> bool {
                 | Rename { .. }
                 | StartSyncCheck
                 | CountChanges
+                | CheckDeletion(_)
+                | CheckRevocation(_)
                 | Resume { .. }
         ),
         _ => true,

@@ -10,7 +10,7 @@ use stonework_control::{Purpose, Role};
 
 use crate::admin::Admin;
 use crate::output::say;
-use crate::volume::fence_node;
+use crate::volume::{await_confirmation, fence_node};
 
 #[derive(Args)]
 #[command(
@@ -82,7 +82,7 @@ pub struct Revoke {
     /// revoke another node even if the servers of its volumes have not reported
     #[arg(long)]
     force: bool,
-    /// How long to wait until the servers refuse the node's writes; 0 does not wait [default: 60,
+    /// How long to wait until the servers refuse the key for good; 0 does not wait [default: 60,
     /// or 0 with --force]
     #[arg(long, value_name = "SECONDS")]
     wait: Option<u64>,
@@ -101,7 +101,16 @@ pub fn revoke(
     let mut manager = admin.connect()?;
     // `force` is for when the servers are away.
     let wait = wait.unwrap_or(if force { 0 } else { 60 });
+    let (servers, nodes) = (manager.list_servers()?, manager.list_nodes()?);
+    let mut keys = (servers.iter().map(|it| (&it.name, it.key)))
+        .chain(nodes.iter().map(|it| (&it.name, it.key)));
+    let named = keys.find_map(|(name, key)| (*name == who).then_some(key));
+
     fence_node(&mut manager, &who, wait, |it| it.revoke(&who, force))?;
+    // A token has no key.
+    if let Some(key) = named.or(who.parse().ok()) {
+        await_confirmation(wait, || manager.check_revocation(key))?;
+    }
     let servers = manager.list_servers()?;
     admin.print(&json!({ "name": who, "revoked": true }), |_| {
         say!("revoked {who}");

@@ -8,7 +8,8 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
 use stonework_control::{
-    AttachmentView, ManagerClient, NodeView, Placement, Role, Size, VolumeSpec, VolumeView,
+    AttachmentView, ManagerClient, NodeView, Placement, RefusalKind, Role, Size, VolumeSpec,
+    VolumeView,
 };
 use stonework_map::{Access, Code};
 
@@ -79,13 +80,17 @@ enum Command {
         #[command(flatten)]
         limits: limits::Arguments,
     },
-    /// Destroy a volume and all its data
+    /// Destroy a volume and all its data. Once this has succeeded, no host can use it, and it
+    /// cannot come back
     Delete {
         /// The volume
         name: String,
         /// Delete it even if it is attached
         #[arg(long)]
         force: bool,
+        /// How long to wait for the servers to confirm that; 0 does not wait
+        #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+        wait: u64,
     },
     /// Let a gateway serve a volume, and print its secret URI; or let a library client open it
     Attach(Attach),
@@ -192,8 +197,9 @@ pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
                 say!("{name}: {}", limits::describe(volume))
             })
         }
-        Command::Delete { name, force } => {
-            manager.delete_volume(&name, force)?;
+        Command::Delete { name, force, wait } => {
+            let id = manager.delete_volume(&name, force)?;
+            await_confirmation(wait, || manager.check_deletion(id))?;
             admin.print(&json!({ "name": name, "deleted": true }), |_| {
                 say!("deleted {name}")
             })
@@ -265,6 +271,28 @@ pub fn fence_node(
         await_fence(manager, volume, is_detached, wait_seconds)?;
     }
     Ok(())
+}
+
+/// Repeats `check` for as long as it says that too few servers have confirmed a change.
+pub fn await_confirmation(
+    wait_seconds: u64,
+    mut check: impl FnMut() -> Result<(), stonework_control::Error>,
+) -> Result<()> {
+    if wait_seconds == 0 {
+        return Ok(());
+    }
+    let started = Instant::now();
+    loop {
+        match check() {
+            Err(error)
+                if error.refusal() == Some(RefusalKind::Unconfirmed)
+                    && started.elapsed().as_secs() < wait_seconds =>
+            {
+                pause_before_asking_again(started)
+            }
+            outcome => return Ok(outcome?),
+        }
+    }
 }
 
 fn pause_before_asking_again(started: Instant) {

@@ -17,6 +17,7 @@ use crate::registry::{Registry, Target};
 /// What the response to a request shows. A request that was applied before gets that as it is now.
 pub(crate) enum Subject {
     Volume(String),
+    DeletedVolume(String),
     Server(String),
     Nothing,
 }
@@ -35,8 +36,8 @@ pub(crate) fn subject(request: &AdminRequest) -> Option<Subject> {
         AdminRequest::AddServer { name, .. } | AdminRequest::DrainServer { name, .. } => {
             Subject::Server(name.clone())
         }
-        AdminRequest::DeleteVolume { .. }
-        | AdminRequest::RemoveServer { .. }
+        AdminRequest::DeleteVolume { name, .. } => Subject::DeletedVolume(name.clone()),
+        AdminRequest::RemoveServer { .. }
         | AdminRequest::AddNode { .. }
         | AdminRequest::RemoveNode { .. }
         | AdminRequest::Revoke { .. }
@@ -110,7 +111,9 @@ pub(crate) fn targets(request: &AdminRequest) -> Vec<Target> {
         | StartSyncCheck
         | StartScrub
         | Overview
-        | CountChanges => Vec::new(),
+        | CountChanges
+        | CheckDeletion(_)
+        | CheckRevocation(_) => Vec::new(),
     }
 }
 

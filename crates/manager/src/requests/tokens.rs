@@ -16,8 +16,8 @@ use stonework_map::PublicKey;
 use super::{keys, nodes, servers};
 use crate::audit::audit;
 use crate::liveness::Liveness;
-use crate::names;
 use crate::registry::{Registry, TokenEntry};
+use crate::{confirmation, names};
 
 const MAX_UNUSED_TOKENS: usize = 16384;
 const MAX_LIFETIME_SECONDS: u64 = 30 * 24 * 60 * 60;
@@ -148,6 +148,7 @@ pub(crate) fn join(
         .filter(|token| token.hash == secret.hash())
         .ok_or_else(refusal)?;
 
+    let is_new_key = token.purpose == Purpose::NewKey;
     let is_repeated = token.used_by == Some(key) && registry.is_registered(&key);
     if !is_repeated {
         if !is_usable(registry, token, wall_clock_seconds) {
@@ -178,5 +179,8 @@ pub(crate) fn join(
         .filter(|(_, retired)| server.is_some() && retired.server == server);
     Ok(Joined {
         former_keys: former.map(|(&key, _)| key).collect(),
+        unconfirmed: is_new_key
+            .then(|| confirmation::check_old_keys(registry, liveness, name).err())
+            .flatten(),
     })
 }

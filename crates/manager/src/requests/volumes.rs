@@ -10,10 +10,10 @@ use stonework_control::{Placement, Refusal, RefusalKind, Size, VolumeSpec};
 use stonework_map::{Limits, PublicKey, ServerId, Volume, VolumeId};
 
 use crate::audit::audit;
-use crate::liveness::Liveness;
-use crate::names;
+use crate::liveness::{Liveness, ServerLiveness};
 use crate::planner::Planner;
 use crate::registry::{Intent, Registry, members};
+use crate::{confirmation, names};
 
 pub(crate) fn create(
     registry: &mut Registry,
@@ -164,11 +164,17 @@ pub(crate) fn set_limits(
 
 pub(crate) fn delete(
     registry: &mut Registry,
+    liveness: &Liveness,
     admin: PublicKey,
     name: &str,
     force: bool,
-) -> Result<(), Refusal> {
-    let id = registry.find_volume(name)?;
+) -> Result<VolumeId, Refusal> {
+    let id = registry.find_volume(name).map_err(|refusal| {
+        if confirmation::has_unconfirmed_deletion(registry, liveness, name) {
+            return refusal.hint("it is deleted, but too few servers have confirmed that yet");
+        }
+        refusal
+    })?;
     if !force && registry.attached(id).next().is_some() {
         let nodes = names::list(registry.attached(id).map(|(_, entry)| entry.node.as_str()));
         return Err(
@@ -187,29 +193,37 @@ pub(crate) fn delete(
         force,
         "deleted a volume"
     );
-    Ok(())
+    Ok(id)
+}
+
+/// The newest of the deleted volumes that had the name.
+pub(crate) fn last_deleted(registry: &Registry, name: &str) -> Result<VolumeId, Refusal> {
+    let mut volumes = registry.volumes.iter();
+    volumes
+        .rfind(|(_, entry)| entry.name == name && entry.record.claim().deleted)
+        .map(|(&id, _)| id)
+        .ok_or_else(|| names::not_found("volume", name))
 }
 
 /// Lets the servers discard each deleted volume that no later manager can take for a live one.
 ///
-/// That is so once m+f members of each of its groups have the deletion, since a manager signs for a
-/// volume only when it has heard m members of one of them. A server that the admin has removed by
-/// force counts, or a group that has lost too many would hold the space for good.
+/// That needs the quorum of a [confirmation] in each of its groups. For a margin, it also waits for
+/// m+f members, among which a server that the admin has removed by force counts. Such a server does
+/// not count towards the quorum, since a manager on an old copy would not know of its removal.
 pub(crate) fn discard_deleted(registry: &mut Registry, liveness: &Liveness) {
-    if !registry.may_sign() {
-        return;
-    }
-    let is_known = |id: &VolumeId| {
-        let volume = registry.volume(*id);
-        // What a server has received in an earlier term may be of another history.
-        let revision = volume.revision.max(registry.meta.term);
-        let knows = |&server: &ServerId| {
-            liveness[server].has_done_its_best_to_keep(revision)
-                || registry.servers[&server].intent == Intent::Abandon
+    let is_known = |&id: &VolumeId| {
+        let Some(revision) = confirmation::awaited_revision(registry, id) else {
+            return false;
         };
-        let mut groups = volume.groups.iter().map(|&id| registry.group(id));
-        !registry.lost_values.contains_key(id)
-            && groups.all(|it| members(it).filter(knows).count() >= it.code.durability_quorum())
+        let knows = |server: &ServerLiveness| server.has_done_its_best_to_keep(revision);
+        let is_not_awaited = |&server: &ServerId| {
+            knows(&liveness[server]) || registry.servers[&server].intent == Intent::Abandon
+        };
+        registry.volume(id).groups.iter().all(|&id| {
+            let group = registry.group(id);
+            confirmation::has_quorum(registry, liveness, id, knows)
+                && members(group).filter(is_not_awaited).count() >= group.code.durability_quorum()
+        })
     };
     let known = registry.kept_volumes().iter().copied().filter(is_known);
     for id in known.collect::<Vec<_>>() {

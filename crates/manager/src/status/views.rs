@@ -7,10 +7,10 @@ use stonework_control::{
 use stonework_map::{ServerId, VolumeId};
 
 use crate::liveness::Liveness;
-use crate::names;
 use crate::planner::Planner;
-use crate::registry::{AttachmentEntry, Intent, Registry, members};
+use crate::registry::{AttachmentEntry, Intent, Registry};
 use crate::watchers::Watchers;
+use crate::{confirmation, names};
 
 /// A page of the list of volumes ends once it has this many volumes and attachments.
 const MAX_PAGE_ROWS: usize = 1024;
@@ -49,7 +49,7 @@ impl Views<'_> {
             block_bytes: volume.block_bytes,
             code: volume.code,
             generation: volume.generation,
-            fence_holds: self.fence_holds(id),
+            fence_holds: confirmation::is_confirmed(self.registry, self.liveness, id),
             limits: volume.limits,
             groups: volume.groups.clone(),
             attachments: self
@@ -58,21 +58,6 @@ impl Views<'_> {
                 .map(|(id, entry)| self.attachment(id, entry))
                 .collect(),
         }
-    }
-
-    /// A write that has its tags needs only m members for its Commit, which is all but 2f. Of 3f+1
-    /// that say they have the fence, 2f+1 do have it. A joiner does not count, since a writer with an
-    /// old record of the group would not ask it.
-    fn fence_holds(&self, id: VolumeId) -> bool {
-        let volume = self.registry.volume(id);
-        volume.groups.iter().all(|group| {
-            let entry = &self.registry.groups[group];
-            let fenced = members(entry.record.claim()).filter(|server| {
-                !entry.joiners.contains(server)
-                    && self.liveness[*server].durable_through >= volume.revision
-            });
-            fenced.count() > 3 * volume.code.faults()
-        })
     }
 
     fn attachment(&self, id: AttachmentId, entry: &AttachmentEntry) -> AttachmentView {

@@ -70,6 +70,12 @@ pub fn pause_servers(world: &mut World, paused: bool) {
         .for_each(|server| server.paused = paused);
 }
 
+pub fn pause_all_but(world: &mut World, running: Range<usize>) {
+    for (index, server) in world.servers.iter_mut().enumerate() {
+        server.paused = !running.contains(&index);
+    }
+}
+
 /// Plays `since`, and then recovers from a copy that was made before it.
 pub fn forget<T>(world: &mut World, since: impl FnOnce(&mut World) -> T) -> T {
     let copy = world.copy_rows();
@@ -707,11 +713,6 @@ fn count_discarding(world: &World, id: VolumeId) -> usize {
 fn a_volume_whose_deletion_is_undone_has_all_its_data() {
     let mut world = World::with_volume(6);
     let id = world.volume().id;
-    let pause_all_but = |world: &mut World, running: Range<usize>| {
-        for (index, server) in world.servers.iter_mut().enumerate() {
-            server.paused = !running.contains(&index);
-        }
-    };
     pause_all_but(&mut world, 0..2);
     world.run(2 * SECOND);
     let copy = world.copy_rows();
@@ -786,29 +787,131 @@ fn a_volume_that_another_history_has_kept_does_not_take_the_name_of_its_successo
     assert_eq!(world.manager.registry().volume_names().len(), 2);
 }
 
-/// A known issue. To obey the deletion would destroy what has been written since. No data is lost.
+/// Of the servers that say that they have the deletion, the first lies, and forgets it.
 #[test]
-#[should_panic(expected = "a deleted volume is back")]
 fn a_deletion_that_only_an_absent_server_has_heard_of_is_not_undone() {
+    for (code, width, faults) in [("4+2", 6, 1), ("8+4", 12, 2)] {
+        for heard in 0..=width {
+            let mut world = World::new(width);
+            world.create("v", code, GIB).unwrap();
+            world.run(5 * SECOND);
+            let id = world.volume().id;
+            pause_all_but(&mut world, 0..heard);
+            world.run(2 * SECOND);
+            let copy = world.copy_rows();
+            delete(&mut world);
+            world.run(5 * SECOND);
+            let deletion = world.manager.registry().volumes[&id].record.clone();
+            let confirmation = world.admin(AdminRequest::CheckDeletion(id));
+            if heard <= 3 * faults {
+                assert_eq!(confirmation.unwrap_err().kind, RefusalKind::Unconfirmed);
+                continue;
+            }
+            confirmation.unwrap();
+
+            world.restart_manager_on(copy);
+            pause_all_but(&mut world, heard..width);
+            for liar in 0..faults {
+                world.kill(liar);
+                world.start(liar);
+            }
+            resume(&mut world, true).unwrap();
+            world.run(5 * SECOND);
+            let _ = world.attach("a", Access::Exclusive, false);
+            let _ = open(&mut world, "a");
+
+            world
+                .manager
+                .learn_from_records([&SignedRecord::Volume(deletion)]);
+            assert!(
+                world.manager.registry().volume(id).deleted,
+                "a deleted volume is back"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_deletion_that_is_lost_before_it_is_confirmed_is_never_confirmed() {
     let mut world = World::with_volume(6);
     let id = world.volume().id;
-    let deletion = forget_unnoticed(&mut world, |world| {
-        world
-            .admin(AdminRequest::DeleteVolume {
-                name: "v".into(),
-                force: false,
-            })
-            .unwrap();
+    forget_unnoticed(&mut world, delete);
+    world.run(5 * SECOND);
+    let refusal = world.admin(AdminRequest::CheckDeletion(id)).unwrap_err();
+    assert_eq!(refusal.kind, RefusalKind::Overtaken);
+}
+
+#[test]
+fn servers_that_were_removed_by_force_cannot_bring_back_a_volume_without_its_data() {
+    let mut world = World::with_volume(6);
+    let id = world.volume().id;
+    pause_all_but(&mut world, 0..2);
+    world.run(5 * SECOND);
+    let copy = world.copy_rows();
+    delete(&mut world);
+    for index in 2..5 {
+        world.add_server(&format!("rack-{index}"));
+        world.run(SECOND);
+        world.remove(index, true).unwrap();
+    }
+    world.run(10 * SECOND);
+
+    world.restart_manager_on(copy);
+    pause_all_but(&mut world, 2..6);
+    world.run(SECOND);
+    grow(&mut world);
+    assert_eq!(count_discarding(&world, id), 0, "a live volume lacks data");
+}
+
+/// The servers have synced more than the fence's revision, but in another history.
+#[test]
+fn a_fence_that_no_server_has_does_not_hold_while_the_manager_recovers() {
+    let mut world = World::with_volume(6);
+    world.attach("a", Access::Exclusive, false).unwrap();
+    open(&mut world, "a").unwrap();
+    world.run(SECOND);
+    let detached = forget_unnoticed(&mut world, |world| {
+        let (volume, node) = ("v".into(), None);
+        world.admin(AdminRequest::Detach { volume, node }).unwrap();
+        world.copy_rows()
+    });
+    world.run(3 * SECOND);
+
+    world.restart_manager_on(detached);
+    for _ in 0..30 {
+        world.run(SECOND / 10);
+        let (id, generation) = (world.volume().id, world.volume().generation);
+        let is_fenced = world.servers[0].volumes[&id].generation == generation;
+        assert!(is_fenced || !world.manager.views().volume(id).fence_holds);
+    }
+}
+
+/// At 8+4, seven members confirm a fence, but it takes eight to sign the volume's record anew.
+#[test]
+fn a_fence_does_not_hold_while_the_volumes_record_is_held_back() {
+    let mut world = World::new(12);
+    world.create("v", "8+4", GIB).unwrap();
+    world.run(5 * SECOND);
+    let id = world.volume().id;
+    let lost = forget_unnoticed(&mut world, |world| {
+        grow(world);
         world.manager.registry().volumes[&id].record.clone()
     });
-    grow(&mut world);
+    world.attach("a", Access::Exclusive, false).unwrap();
+    open(&mut world, "a").unwrap();
+    world.run(SECOND);
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    let (volume, node) = ("v".into(), None);
+    world.admin(AdminRequest::Detach { volume, node }).unwrap();
 
+    world.restart_manager(SECOND);
     world
         .manager
-        .learn_from_records([&SignedRecord::Volume(deletion)]);
-    resume(&mut world, false).unwrap();
-    assert!(
-        world.manager.registry().volume(id).deleted,
-        "a deleted volume is back"
-    );
+        .learn_from_records([&SignedRecord::Volume(lost)]);
+    pause_all_but(&mut world, 0..7);
+    resume(&mut world, true).unwrap();
+    world.run(5 * SECOND);
+    assert!(world.servers[0].volumes[&id].generation < world.volume().generation);
+    assert!(!world.manager.views().volume(id).fence_holds);
 }

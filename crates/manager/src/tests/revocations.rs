@@ -6,7 +6,9 @@ use stonework_control::{
 };
 use stonework_map::{Access, NodeKey, Signed};
 
-use super::recovery::{change_key, forget, is_fenced, is_recovering, open, pause_servers, resume};
+use super::recovery::{
+    change_key, forget, is_fenced, is_recovering, open, pause_all_but, pause_servers, resume,
+};
 use super::world::{GRACE, SECOND, World, key};
 
 fn add(world: &mut World, name: &str, role: Role) {
@@ -205,6 +207,35 @@ fn a_revocation_that_is_relearned_late_reaches_servers_that_have_a_later_one() {
             .iter()
             .all(|it| it.revocations.iter().count() == 2)
     );
+}
+
+#[test]
+fn a_revocation_is_confirmed_only_when_no_old_copy_can_miss_it() {
+    let mut world = World::with_volume(6);
+    add(&mut world, "thief", Role::Admin);
+    pause_all_but(&mut world, 0..3);
+    world.run(2 * SECOND);
+    let copy = world.copy_rows();
+    revoke(&mut world, "thief");
+    let refusal = |world: &mut World| {
+        world.run(5 * SECOND);
+        let response = world.admin(AdminRequest::CheckRevocation(key("thief")));
+        response.err().map(|it| it.kind)
+    };
+    assert_eq!(refusal(&mut world), Some(RefusalKind::Unconfirmed));
+    pause_all_but(&mut world, 0..4);
+    assert_eq!(refusal(&mut world), None);
+
+    // The first server lies, and says that it has no records.
+    world.restart_manager_on(copy);
+    pause_all_but(&mut world, 4..6);
+    world.kill(0);
+    world.start(0);
+    assert_eq!(refusal(&mut world), Some(RefusalKind::Overtaken));
+    assert!(!world.manager.registry().may_sign());
+    world.servers[3].paused = false;
+    world.run(SECOND);
+    assert!(is_refused(&world, "thief"));
 }
 
 /// An admin that was revoked after the copy has forced the manager on, while no server could report.

@@ -13,6 +13,7 @@ use super::init::{Init, InitResult};
 use super::join::{Join, Joined};
 use super::server::Overrides;
 use crate::output::say;
+use crate::volume::await_confirmation;
 
 const DIRECTORY: &str = "/etc/stonework";
 const MAX_TOKEN_BYTES: u64 = 64 << 10;
@@ -64,6 +65,10 @@ pub struct JoinArguments {
     /// port; for a gateway, port 9809 of the address that faces the manager]
     #[arg(long, value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
+    /// After a change of key, how long to wait until the servers refuse the old one for good; 0 does
+    /// not wait
+    #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+    wait: u64,
     #[command(flatten)]
     directory: Directory,
 }
@@ -154,6 +159,7 @@ pub fn join(
         address,
         listen,
         metrics,
+        wait,
         directory,
     }: JoinArguments,
 ) -> Result<()> {
@@ -179,11 +185,12 @@ pub fn join(
     let Joined {
         config,
         server_paths,
+        key,
     } = join.run(&directory.path)?;
     let name = join.token.name.as_str();
     let kind = join.token.kind;
     let (next, verb) = if join.token.is_for_new_key {
-        say!("the {kind} {name} has a new key, and its old one no longer works");
+        say!("the {kind} {name} has a new key");
         ("restart", "restart")
     } else {
         say!("joined as the {kind} {name}");
@@ -206,6 +213,10 @@ pub fn join(
             "{next} it with: {}",
             directory.command_to(verb, &kind.to_string(), instance, &config)
         );
+    }
+    if join.token.is_for_new_key && wait > 0 {
+        await_confirmation(wait, || join.check_old_key(&key))?;
+        say!("its old key no longer works");
     }
     Ok(())
 }

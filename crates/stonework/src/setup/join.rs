@@ -34,6 +34,8 @@ pub struct Joined {
     pub config: ConfigFile,
     /// Set only for a server whose configuration file is new.
     pub server_paths: Option<ServerPaths>,
+    /// The node's key.
+    pub key: NodeKey,
 }
 
 impl Join {
@@ -76,7 +78,14 @@ impl Join {
         Ok(Joined {
             config: files.write_node_config(&token.manager, settings)?,
             server_paths,
+            key: load_key(&files.key)?,
         })
+    }
+
+    /// After a change of key, succeeds if the servers refuse the old key for good.
+    pub fn check_old_key(&self, new_key: &NodeKey) -> Result<(), control::Error> {
+        let unconfirmed = redeem(&self.token, new_key)?.unconfirmed;
+        unconfirmed.map_or(Ok(()), |refusal| Err(refusal.into()))
     }
 
     fn check_overrides(&self) -> Result<()> {

@@ -284,13 +284,16 @@ fn a_request_that_is_sent_again_to_the_next_leader_acts_once() {
         };
         link.send(&message::encode(&Request::Once(stamp, request)))
             .unwrap();
-        assert_eq!(answer(&mut link), Some(Reply::Done));
+        let Some(Reply::Number(deleted)) = answer(&mut link) else {
+            panic!("the deletion is refused")
+        };
+        deleted
     };
     cluster.command("volume create v --size 4M").succeeds();
-    delete();
+    let deleted = delete();
     cluster.stop(cluster.manager_that_leads()).unwrap();
     a_new_volume_works(&cluster, "v");
-    delete();
+    assert_eq!(delete(), deleted);
     cluster.command("volume show v").succeeds();
 }
 

@@ -112,7 +112,7 @@ pub fn prove(
     })?;
     let proof = prove_on(target, &volume, mode, in_league, duration, seed);
     let deleted = target.admin()?.delete_volume(&volume, true);
-    proof.and_then(|proof| Ok(deleted.map(|()| proof)?))
+    proof.and_then(|proof| Ok(deleted.map(|_| proof)?))
 }
 
 fn prove_on(

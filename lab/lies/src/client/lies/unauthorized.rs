@@ -66,7 +66,8 @@ pub(super) fn other_volume(client: &mut LyingClient) -> Result<()> {
     write_unauthorized(client, "a grant shown with another volume's record")?;
     client.volume = own.volume;
     write_unauthorized(client, "a grant for another volume")?;
-    Ok(admin.delete_volume(&name, true)?)
+    admin.delete_volume(&name, true)?;
+    Ok(())
 }
 
 pub(super) fn no_grant(client: &mut LyingClient) -> Result<()> {

@@ -1,0 +1,154 @@
+//! When a change is *confirmed*: it is in force at the servers, and no manager on an old copy can
+//! undo it.
+//!
+//! The manager responds to a change as soon as its own database has it. The servers go on serving
+//! by the old record until they hear of the new one, and if the database is lost meanwhile, so is
+//! the change. So a command that takes a right away asks until its change is confirmed.
+//!
+//! **Rule.** 3f+1 members of a group must say that they have the change on their disks. Then 2f+1
+//! do have it, and any m members include one of those. A Commit and a read need m members, and so
+//! does a later manager before it signs. A joiner does not count, since a client or a manager with
+//! an old record of the group would not ask it.
+//!
+//! These are pure functions of the registry and of the servers' reports.
+
+use stonework_control::{Refusal, RefusalKind};
+use stonework_map::{GroupId, PublicKey, VolumeId};
+
+use crate::liveness::{Liveness, ServerLiveness};
+use crate::registry::{Principal, Registry, members};
+
+/// Whether `has_change` is true of enough members of the group.
+pub(crate) fn has_quorum(
+    registry: &Registry,
+    liveness: &Liveness,
+    group: GroupId,
+    has_change: impl Fn(&ServerLiveness) -> bool,
+) -> bool {
+    let entry = &registry.groups[&group];
+    let group = entry.record.claim();
+    let settled = members(group).filter(|server| !entry.joiners.contains(server));
+    settled.filter(|&it| has_change(&liveness[it])).count() > 3 * group.code.faults()
+}
+
+/// The revision that a server must report for the manager to know that it has the volume's record.
+/// It is `None` while the manager may not be sending that record.
+pub(crate) fn awaited_revision(registry: &Registry, id: VolumeId) -> Option<u64> {
+    // What a server has received in an earlier term may be of another history.
+    let revision = registry.volume(id).revision.max(registry.meta.term);
+    (registry.may_sign() && !registry.lost_values.contains_key(&id)).then_some(revision)
+}
+
+/// Whether the volume's newest record is confirmed in all its groups.
+pub(crate) fn is_confirmed(registry: &Registry, liveness: &Liveness, id: VolumeId) -> bool {
+    awaited_revision(registry, id).is_some_and(|revision| {
+        let mut groups = registry.volume(id).groups.iter();
+        groups.all(|&group| {
+            has_quorum(registry, liveness, group, |it| {
+                it.durable_through >= revision
+            })
+        })
+    })
+}
+
+/// Whether a deleted volume that had this name may yet come back.
+pub(crate) fn has_unconfirmed_deletion(
+    registry: &Registry,
+    liveness: &Liveness,
+    name: &str,
+) -> bool {
+    let mut kept = registry.kept_volumes().iter();
+    kept.any(|id| registry.volumes[id].name == name && !is_confirmed(registry, liveness, *id))
+}
+
+/// Refuses unless the volume is deleted for good, and so is any other that had its name.
+pub(crate) fn check_deletion(
+    registry: &Registry,
+    liveness: &Liveness,
+    id: VolumeId,
+) -> Result<(), Refusal> {
+    let entry = registry.volumes.get(&id);
+    let Some(entry) = entry.filter(|it| it.record.claim().deleted) else {
+        return Err(lost("deletion"));
+    };
+    if is_confirmed(registry, liveness, id)
+        && !has_unconfirmed_deletion(registry, liveness, &entry.name)
+    {
+        return Ok(());
+    }
+    Err(unconfirmed(&format!(
+        "{} is deleted, but that is not safe yet: too few servers have confirmed it, so a host may \
+         still use the volume, and it would be back if the manager's database were lost now",
+        entry.name
+    )))
+}
+
+/// Refuses unless the key is refused for good.
+pub(crate) fn check_revocation(
+    registry: &Registry,
+    liveness: &Liveness,
+    key: &PublicKey,
+) -> Result<(), Refusal> {
+    let name = match (registry.retired_keys.get(key), registry.principal(key)) {
+        (Some(retired), _) => &retired.name,
+        // A server that was revoked before is listed under a key that nobody has.
+        (_, Some(&Principal::Server(id))) if registry.is_revoked(id) => &registry.servers[&id].name,
+        _ => return Err(lost("revocation")),
+    };
+    check_old_keys(registry, liveness, name)
+}
+
+/// Refuses unless the revocations of the name's keys are confirmed in every group. A restore may have
+/// forgotten some of their grants, so the manager cannot tell which groups matter.
+pub(crate) fn check_old_keys(
+    registry: &Registry,
+    liveness: &Liveness,
+    name: &str,
+) -> Result<(), Refusal> {
+    let mut revocations = registry.revocations.iter();
+    let Some((&revision, _)) = revocations.rfind(|(_, it)| it.claim().name == name) else {
+        return Ok(());
+    };
+    let has_revocation = |server: &ServerLiveness| {
+        server.has_promised(registry.meta.term) && server.revoked_through >= revision
+    };
+    let mut groups = registry.groups.keys();
+    if groups.all(|&group| has_quorum(registry, liveness, group, has_revocation)) {
+        return Ok(());
+    }
+    Err(unconfirmed(&format!(
+        "the manager refuses the old key of {name}, but that is not safe yet: too few servers have \
+         confirmed it, so the key may still work there, and would be good again if the manager's \
+         database were lost now"
+    )))
+}
+
+fn unconfirmed(message: &str) -> Refusal {
+    Refusal::new(RefusalKind::Unconfirmed, message)
+        .hint("see `stonework status`; each server confirms it as soon as it is back")
+}
+
+fn lost(change: &str) -> Refusal {
+    let message = format!("the {change} is not in force: the manager has lost it");
+    Refusal::new(RefusalKind::Overtaken, message).hint("run the command again")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use stonework_map::ServerId;
+
+    use super::*;
+    use crate::registry::tests::with_volume;
+
+    #[test]
+    fn a_second_revocation_of_a_server_waits_for_the_first() {
+        let (mut registry, ..) = with_volume();
+        let liveness = Liveness::new(&registry, Instant::now());
+        registry.revoke_server(ServerId(1));
+        let listed = registry.servers[&ServerId(1)].key;
+        let refusal = check_revocation(&registry, &liveness, &listed).unwrap_err();
+        assert_eq!(refusal.kind, RefusalKind::Unconfirmed);
+    }
+}
