@@ -9,7 +9,7 @@ A third lacked only changes that no server had heard of, and gave two hosts excl
 
 - The 64-bit counters leap at the start, and hold the term's number in their upper half. The manager remembers which revisions it has leapt over, and a true record with one of those begins a recovery, however late.
 - Epochs and generations leap at their next step, by 2,048 for each term since they last moved. A constant leap would not do: the lost value may itself be the result of a leap.
-- A server saves the proof of the term before it shows it, in place and within one sector, so that a full disk is no obstacle. A group counts as up to date once m members have shown it.
+- A server saves the proof of the term before it shows it, in place, so that a full disk is no obstacle. A group counts as up to date once m members have shown it.
 - A lost record of a volume may turn up after the manager has signed a later one. The manager then signs a third, with the larger size and the higher fences. A server is sent no records until it has shown its own.
 - A revocation that is relearned late is older than some that servers have. So the manager now sends all revocations once on each link, and does not go by the newest that a server shows.
 
@@ -39,7 +39,7 @@ Such a volume was still back, though `volume delete` had succeeded. So the comma
 
 **Cost.**
 - A start takes one more exchange with the servers, and a synced write at each. The first servers to report are no longer kept waiting for their records while the rest reconnect. Neither was measured at scale.
-- Each server writes and syncs one sector for each new revision that it hears of, on the heartbeat's thread. If it cannot, it does not count towards m.
+- Each server writes and syncs one page for each new revision that it hears of, on the heartbeat's thread. If it cannot, it does not count towards m.
 - Ids, epochs and generations are large after a restart. Those with 32 bits last for about two million starts, and a recovery counts as 64.
 - Ending an attachment from an earlier term moves its fence, even if it was never opened.
 - A deleted volume's space comes back up to half a second later, and not at all while one of its groups has more than f members away. A volume's record has one more byte.

@@ -5,8 +5,9 @@
 //! must make them forget neither.
 //!
 //! **Rule.** A report shows only the promise that is on the disk. The file is overwritten in place,
-//! within one sector, so that a full disk does not keep the manager from starting. If it is missing
-//! or damaged it counts as empty.
+//! so that a full disk does not keep the manager from starting. A power cut can garble the sector
+//! that is being written, so the file has two pages, and a write never touches the one with the
+//! latest promise. If both are missing or damaged the file counts as empty.
 
 use std::fs::{File, OpenOptions};
 use std::io;
@@ -41,9 +42,28 @@ impl Promise {
     }
 }
 
+const PAGE_BYTES: usize = 4096;
+
+/// A page is a checksum, the number of the write, the promise, and zeros.
+fn encode_page(number: u64, promise: &Promise) -> io::Result<Vec<u8>> {
+    let mut page = borsh::to_vec(&(0u32, number, promise))?;
+    page.resize(PAGE_BYTES, 0);
+    let checksum = crc_fast::crc32_iscsi(&page[4..]);
+    page[..4].copy_from_slice(&checksum.to_le_bytes());
+    Ok(page)
+}
+
+fn parse_page(page: &[u8]) -> Option<(u64, Promise)> {
+    let (checksum, mut body) = page.split_first_chunk()?;
+    let is_intact = crc_fast::crc32_iscsi(body) == u32::from_le_bytes(*checksum);
+    is_intact.then(|| BorshDeserialize::deserialize(&mut body).ok())?
+}
+
 pub(crate) struct PromiseFile {
     path: PathBuf,
     saved: Promise,
+    /// The writes that have succeeded. They take turns between the two pages.
+    writes: u64,
     has_failed: bool,
 }
 
@@ -51,14 +71,24 @@ impl PromiseFile {
     pub(crate) fn load(data_dir: &Path, manager: &PublicKey) -> Self {
         let path = data_dir.join("revision");
         let is_signed = |proof: &Signed<RevisionProof>| proof.clone().verify(manager).is_ok();
-        let saved = std::fs::read(&path)
-            .ok()
-            .and_then(|bytes| Promise::deserialize(&mut &bytes[..]).ok())
-            .filter(|promise| promise.proof.iter().all(is_signed))
+
+        // A process that was killed may have left a write that is visible but not durable.
+        let file = File::open(&path).and_then(|file| file.sync_data().map(|()| file));
+        let read = |offset| {
+            let mut page = [0; PAGE_BYTES];
+            file.as_ref().ok()?.read_exact_at(&mut page, offset).ok()?;
+            parse_page(&page)
+        };
+        let (writes, saved) = [0, PAGE_BYTES as u64]
+            .into_iter()
+            .filter_map(read)
+            .filter(|(_, promise)| promise.proof.iter().all(is_signed))
+            .max_by_key(|(number, _)| *number)
             .unwrap_or_default();
         Self {
             path,
             saved,
+            writes,
             has_failed: false,
         }
     }
@@ -72,12 +102,12 @@ impl PromiseFile {
     pub(crate) fn keep_and_show_in(&mut self, promise: Promise, report: &mut HeartbeatReport) {
         // The directory may have been emptied.
         if !self.path.exists() {
-            self.saved = Promise::default();
+            (self.saved, self.writes) = (Promise::default(), 0);
         }
         if promise != self.saved {
             let written = self.write(&promise);
             match &written {
-                Ok(()) => self.saved = promise,
+                Ok(()) => (self.saved, self.writes) = (promise, self.writes + 1),
                 Err(error) => {
                     if !self.has_failed {
                         tracing::warn!(%error, "cannot write {}", self.path.display());
@@ -92,14 +122,20 @@ impl PromiseFile {
     }
 
     fn write(&self, promise: &Promise) -> io::Result<()> {
-        let is_new = !self.path.exists();
         let file = OpenOptions::new()
             .write(true)
             .create(true)
             .truncate(false)
             .mode(0o600)
             .open(&self.path)?;
-        file.write_all_at(&borsh::to_vec(promise)?, 0)?;
+
+        // The first write takes the space for both pages.
+        let is_new = self.writes == 0;
+        let mut bytes = encode_page(self.writes + 1, promise)?;
+        if is_new {
+            bytes.resize(2 * PAGE_BYTES, 0);
+        }
+        file.write_all_at(&bytes, self.writes % 2 * PAGE_BYTES as u64)?;
         file.sync_data()?;
         match self.path.parent() {
             Some(directory) if is_new => File::open(directory)?.sync_all(),
@@ -139,5 +175,40 @@ mod tests {
         assert_eq!(shown(directory.path()), 1);
         let restarted = PromiseFile::load(directory.path(), &manager.public());
         assert_eq!(restarted.saved().relay_floor(), 7);
+    }
+
+    /// L27: each write in turn is cut short, and leaves noise in every sector that it has changed.
+    #[test]
+    fn a_write_that_a_power_cut_garbles_leaves_the_promise_that_was_shown() {
+        let directory = tempfile::tempdir().unwrap();
+        let manager = NodeKey::from_seed([1; 32]);
+        let load = || PromiseFile::load(directory.path(), &manager.public());
+        let keep = |term| {
+            let proof = RevisionProof {
+                revision: term,
+                term,
+            };
+            let promise = Promise {
+                proof: Some(Signed::new(proof, &manager)),
+                is_recovering: false,
+            };
+            load().keep_and_show_in(promise, &mut HeartbeatReport::default());
+            std::fs::read(load().path).unwrap()
+        };
+
+        for term in 1..5 {
+            keep(term);
+            for _ in 0..2 {
+                let before = std::fs::read(load().path).unwrap();
+                let mut after = keep(term + 1);
+                assert_eq!(after.len(), before.len(), "a write needs no space");
+                let sectors = after.chunks_mut(512).zip(before.chunks(512));
+                sectors
+                    .filter(|(new, old)| new != old)
+                    .for_each(|(new, _)| new.fill(0x5a));
+                std::fs::write(load().path, after).unwrap();
+                assert_eq!(load().saved().relay_floor(), term);
+            }
+        }
     }
 }

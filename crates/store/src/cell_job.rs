@@ -9,8 +9,8 @@
 //! *moves*: it is written whole, in its smallest shape, to a new allocation.
 //!
 //! **Invariants.** A slot is overwritten only with a record that is durable in the journal, so a
-//! replay repairs a torn write. A neighbour's bytes are rewritten exactly as they were, so a torn
-//! write does not harm the neighbour.
+//! replay repairs a torn write. A neighbour's bytes are rewritten exactly as they were, and only
+//! while [the double-write file](crate::double_write) has them too.
 
 use std::io;
 use std::ops::Range;
@@ -19,11 +19,12 @@ use smallvec::SmallVec;
 use stonework_protocol::Revealed;
 
 use crate::format::frame::Entry;
+use crate::format::saved_page::SavedPage;
 use crate::format::{
-    Allocation, Cell, CellIdentity, CellKey, CellLocation, CellShape, Contents, SecretHashes, Trim,
-    set_bits,
+    Allocation, Cell, CellIdentity, CellKey, CellLocation, CellShape, Contents, FrameNumber,
+    SecretHashes, Trim, set_bits,
 };
-use crate::io::Buffer;
+use crate::io::{Buffer, PAGE_BYTES};
 use crate::memory::ResidentCell;
 use crate::state::State;
 
@@ -39,6 +40,11 @@ pub(crate) struct CellJob {
     identity: CellIdentity,
     /// The pages to write in place, as bytes from the start of the cell. `None` if the cell moves.
     in_place: Option<Range<usize>>,
+    /// The written blocks that the journal could not restore when the job began. It keeps the others
+    /// until the job ends, even if they change meanwhile.
+    neighbours: u32,
+    /// The first frame that was not durable when the job began.
+    frame: FrameNumber,
     /// The cell as the job will leave it. It is known once the write has been prepared.
     outcome: Option<Cell>,
     failed_reads: u8,
@@ -77,7 +83,7 @@ impl CellJob {
             // The other slots in these pages must keep their bytes, which need no read only if all
             // of those slots are clean and cached.
             Some(pages) => {
-                let (inside, overlapping) = slots_in(shape, pages);
+                let (inside, overlapping) = shape.slots_in(pages);
                 let neighbours = overlapping & written & !(ready & inside);
                 let cached = resident.known(neighbours & !resident.dirty, true);
                 (cached != neighbours).then(|| pages.clone())
@@ -96,6 +102,8 @@ impl CellJob {
         let job = Self {
             identity,
             in_place,
+            neighbours: written & !ready,
+            frame: state.journal.durable_frames(),
             outcome: None,
             failed_reads,
             fulfilled_pages: 0,
@@ -139,9 +147,67 @@ impl CellJob {
             .is_some_and(|now| now.has_not_moved_since(&self.identity))
     }
 
+    /// The pages that must be saved before the write, each with its offset in the write.
+    pub fn pages_to_save(&self) -> Vec<(SavedPage, usize)> {
+        let CellIdentity { key, salt, cell } = self.identity;
+        let pages = self.in_place.clone().unwrap_or_default();
+        let shape = cell.location.shape().unwrap_or_default();
+        let to_save = |start: usize| {
+            let (_, overlapping) = shape.slots_in(&(start..start + PAGE_BYTES));
+            let saved = SavedPage {
+                key,
+                salt,
+                moves: cell.moves,
+                location: cell.location,
+                page: (start / PAGE_BYTES) as u16,
+                neighbours: overlapping & self.neighbours,
+                frame: self.frame,
+            };
+            (saved.neighbours != 0).then_some((saved, start - pages.start))
+        };
+        pages
+            .clone()
+            .step_by(PAGE_BYTES)
+            .filter_map(to_save)
+            .collect()
+    }
+
+    /// Stands in for the read of a job in place that [needed none](CellJob::start). Returns the
+    /// pages with the slots of the cached clean records, and with zeros elsewhere.
+    ///
+    /// A slot's bytes are determined by its contents and its cell's identity, so these are the same
+    /// bytes that the disk holds.
+    pub fn pages_from_cache(&self, state: &mut State) -> Buffer {
+        let pages = self.in_place.clone().unwrap_or_default();
+        let shape = self.identity.cell.location.shape().unwrap_or_default();
+        let resident = state
+            .memory
+            .cell(self.key())
+            .expect("a busy cell is in memory");
+
+        let mut buffer = Buffer::zeroed(pages.len());
+        let mut encoded = Vec::new();
+        for (slot, entry) in resident.entries(shape.slots_in(&pages).1 & !resident.dirty) {
+            let range = shape.range(slot);
+            encoded.resize(range.len(), 0);
+            self.identity.encode(
+                slot,
+                &entry.contents(),
+                &mut state.secret_hashes,
+                &mut encoded,
+            );
+
+            let start = range.start.max(pages.start);
+            let end = range.end.min(pages.end);
+            buffer[start - pages.start..end - pages.start]
+                .copy_from_slice(&encoded[start - range.start..end - range.start]);
+        }
+        buffer
+    }
+
     /// Chooses the records to write, and notes them in [`ResidentCell::writing`]. `old` has the
-    /// bytes that [`CellJob::start`] asked for. Returns `None` if the table alone can hold the
-    /// cell.
+    /// bytes that [`CellJob::start`] asked for, or the cached ones. Returns `None` if the table
+    /// alone can hold the cell.
     pub fn prepare_write(
         &mut self,
         state: &mut State,
@@ -174,13 +240,10 @@ impl CellJob {
             .memory
             .cell(identity.key)
             .expect("a busy cell is in memory");
-        let (inside, _) = slots_in(shape, &pages);
+        let (inside, _) = shape.slots_in(&pages);
         let ready = resident.durably_dirty(state.journal.durable_frames()) & inside;
-        let base = old.or_else(|| {
-            pages_from_cache(resident, &identity, shape, &pages, &mut state.secret_hashes)
-        });
 
-        // During the read, a record may have changed to one for which the cell has to move. Such a
+        // Since the job began, a record may have changed to one for which the cell has to move. Such a
         // record stays dirty, and a later job takes it.
         let slots = resident
             .entries(ready)
@@ -194,7 +257,7 @@ impl CellJob {
         CellWrite {
             identity,
             pages,
-            base,
+            base: old,
         }
     }
 
@@ -396,47 +459,6 @@ fn nearest_slots(resident: &ResidentCell, ready: u32, shape: CellShape) -> u32 {
         }
         slots = wider;
     }
-}
-
-/// The slots that lie wholly in `pages`, and those that have any byte there.
-fn slots_in(shape: CellShape, pages: &Range<usize>) -> (u32, u32) {
-    set_bits(shape.blocks).fold((0, 0), |(inside, overlapping), slot| {
-        let range = shape.range(slot);
-        let is_inside = pages.start <= range.start && range.end <= pages.end;
-        let overlaps = range.start < pages.end && pages.start < range.end;
-        (
-            inside | u32::from(is_inside) << slot,
-            overlapping | u32::from(overlaps) << slot,
-        )
-    })
-}
-
-/// Returns `pages` with the slots of the cached clean records, and with zeros elsewhere. Returns
-/// `None` if there are no such records.
-///
-/// A slot's bytes are determined by its contents and its cell's identity, so these are the same
-/// bytes that the disk holds.
-fn pages_from_cache(
-    resident: &ResidentCell,
-    identity: &CellIdentity,
-    shape: CellShape,
-    pages: &Range<usize>,
-    secret_hashes: &mut SecretHashes,
-) -> Option<Buffer> {
-    let mut buffer = None;
-    let mut encoded = Vec::new();
-    for (slot, entry) in resident.entries(slots_in(shape, pages).1 & !resident.dirty) {
-        let range = shape.range(slot);
-        encoded.resize(range.len(), 0);
-        identity.encode(slot, &entry.contents(), secret_hashes, &mut encoded);
-
-        let buffer = buffer.get_or_insert_with(|| Buffer::zeroed(pages.len()));
-        let start = range.start.max(pages.start);
-        let end = range.end.min(pages.end);
-        buffer[start - pages.start..end - pages.start]
-            .copy_from_slice(&encoded[start - range.start..end - range.start]);
-    }
-    buffer
 }
 
 /// Decodes `slots`, none of which is dirty, from the cell's `old` bytes or from its trim. A block

@@ -19,6 +19,7 @@ mod capacity;
 mod catalog;
 mod cell_job;
 mod directory;
+mod double_write;
 mod error;
 mod format;
 mod io;

@@ -1,4 +1,5 @@
-//! Opening a store: loads the catalog, and replays the journal from the catalog's tail.
+//! Opening a store: loads the catalog, replays the journal from the catalog's tail, and puts back the
+//! pages that a write in place may have garbled.
 //!
 //! **Problem.** A frame that is missing or damaged may be the torn end of the journal, which was
 //! never acknowledged. Or it may have rotted, with acknowledged frames after it.
@@ -23,6 +24,7 @@ use stonework_protocol::storage::Damage;
 use crate::allocator::{self, Allocator};
 use crate::capacity::BALLAST;
 use crate::catalog::{self, Catalog};
+use crate::double_write::{self, DoubleWrite, SavedPages};
 use crate::format::frame::{Entry, FrameLink, Header, Region, parse_entries};
 use crate::format::{FrameNumber, PieceKey, checkpoint};
 use crate::io::{Buffer, Disk, Durability, File, PAGE_BYTES, is_out_of_space, read_salvaging};
@@ -58,10 +60,12 @@ pub(crate) fn recover(mut disk: Disk, tuning: &Tuning) -> io::Result<Recovered> 
     }
     let file = disk.files.open(journal::FILE_NAME, Durability::OnWrite)?;
     file.sync()?;
+    let double_write = DoubleWrite::open(&disk, catalog.last().nonce)?;
     disk.files.sync()?;
 
     let scan = JournalScan::read(&mut disk, &*file, catalog.last())?;
-    let mut replay = Replay::new(&scan, catalog.last());
+    let saved_pages = double_write.read(&mut disk, catalog.last().tail);
+    let mut replay = Replay::new(&scan, catalog.last(), saved_pages);
     replay.run(&mut table)?;
 
     let Replay {
@@ -69,6 +73,7 @@ pub(crate) fn recover(mut disk: Disk, tuning: &Tuning) -> io::Result<Recovered> 
         missing_pieces,
         has_gap,
         replayed,
+        mut saved_pages,
         ..
     } = replay;
     table.released.clear();
@@ -83,7 +88,12 @@ pub(crate) fn recover(mut disk: Disk, tuning: &Tuning) -> io::Result<Recovered> 
         table,
         memory,
         allocator,
+        double_write,
     );
+    if has_gap {
+        saved_pages.distrust();
+    }
+    saved_pages.restore(&state)?;
 
     // A missing piece matters only if its version is still the committed one.
     for PieceKey { block, version } in missing_pieces {
@@ -116,6 +126,7 @@ fn create(disk: &Disk, tuning: &Tuning) -> io::Result<Catalog> {
         catalog::FILE_PREFIX,
         allocator::FILE_PREFIX,
         journal::FILE_NAME,
+        double_write::FILE_NAME,
         BALLAST,
         scrub::DAMAGED,
     ];
@@ -266,10 +277,15 @@ struct Replay<'a> {
     missing_pieces: HashSet<PieceKey>,
     has_gap: bool,
     replayed: Replayed,
+    saved_pages: SavedPages,
 }
 
 impl<'a> Replay<'a> {
-    fn new(scan: &'a JournalScan, checkpoint: &'a checkpoint::Header) -> Self {
+    fn new(
+        scan: &'a JournalScan,
+        checkpoint: &'a checkpoint::Header,
+        saved_pages: SavedPages,
+    ) -> Self {
         let replayed = Replayed {
             nonce: checkpoint.nonce,
             boot: scan.latest_boot + 1,
@@ -285,6 +301,7 @@ impl<'a> Replay<'a> {
             missing_pieces: HashSet::default(),
             has_gap: false,
             replayed,
+            saved_pages,
         }
     }
 
@@ -352,6 +369,7 @@ impl<'a> Replay<'a> {
 
             match *entry {
                 Entry::Record { key, is_held, .. } => {
+                    self.saved_pages.handle_record(&key, number);
                     let lacks_piece = self
                         .memory
                         .entry(key.block)

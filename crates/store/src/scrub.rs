@@ -164,7 +164,8 @@ impl Scrubber {
                     let reopened = state
                         .allocator
                         .reopen(&state.disk)
-                        .and_then(|()| state.journal.reopen(&state.disk));
+                        .and_then(|()| state.journal.reopen(&state.disk))
+                        .and_then(|()| state.double_write.reopen(&state.disk));
                     reopened.unwrap_or_else(|error| state.disk.fail(&error));
                     ScrubStage::Extents(Unbounded)
                 }

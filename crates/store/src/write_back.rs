@@ -6,17 +6,20 @@
 //! **Rule.** The oldest data goes first. A [`CellJob`] writes one cell's dirty records to their
 //! slots. A pending piece has no slot, so if it stays uncommitted for long, a spill job writes it
 //! to an allocation of its own. Each job writes, and then waits for one sync that serves many jobs.
+//! A write in place first waits until [the double-write file](crate::double_write) has its
+//! neighbours, and one batch there serves many jobs too.
 //! This module schedules the jobs; `Store` tells it what is [due](DueWork).
 //!
 //! **Invariant.** The journal is told of a write only after that write has been synced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 
 use slab::Slab;
 
 use crate::cell_job::{CellJob, CellWrite, MAX_FAILED_READS};
 use crate::format::frame::Entry;
+use crate::format::saved_page::{MAX_BATCH_PAGES, SavedPage};
 use crate::format::{
     Allocation, CellKey, Contents, FrameNumber, PieceKey, SecretHashes, Span, Spilled,
 };
@@ -86,6 +89,15 @@ impl SpillJob {
     }
 }
 
+/// A cell's job whose write in place waits for the double-write file.
+struct HeldWrite {
+    number: usize,
+    /// The bytes that the write will replace.
+    old: Buffer,
+    /// The pages that hold neighbours, each with its offset in `old`.
+    pages: Vec<(SavedPage, usize)>,
+}
+
 enum Job {
     Cell(CellJob),
     Spill(SpillJob),
@@ -111,6 +123,17 @@ pub(crate) struct WriteBack {
     /// Counts the transfers that have been started.
     transfers: u32,
     is_urgent: bool,
+    /// The writes in place that wait for a batch, those whose batch is in flight, and those that may
+    /// begin.
+    unsaved: VecDeque<HeldWrite>,
+    saving: Vec<HeldWrite>,
+    saved: VecDeque<HeldWrite>,
+    /// The number of pages in `unsaved`.
+    unsaved_pages: usize,
+    /// The jobs that rely on pages in the double-write file, and those of them whose writes the file
+    /// system has refused.
+    protected: BTreeSet<usize>,
+    refused: BTreeSet<usize>,
     /// The jobs whose writes have ended, and that wait for a sync.
     written: Vec<usize>,
     written_bytes: usize,
@@ -131,9 +154,9 @@ impl WriteBack {
         self.jobs.is_empty()
     }
 
-    /// Whether a read or a write is in flight. Its end may not wake the loop.
+    /// Whether a read or a write is in flight, whose end may not wake the loop, or waits for a round.
     pub fn has_transfers(&self) -> bool {
-        self.transfers_in_flight > 0
+        self.transfers_in_flight > 0 || !self.unsaved.is_empty() || !self.saved.is_empty()
     }
 
     /// Whether some work waits for [`WriteBack::retry`].
@@ -145,11 +168,19 @@ impl WriteBack {
     /// should be called again at once.
     pub fn advance(&mut self, state: &mut State, due: &DueWork) -> bool {
         self.is_urgent = due.is_urgent;
+
+        // Jobs that have begun go on even if no new ones may.
+        while self.has_room_for_transfer(due.depth.max(1))
+            && let Some(HeldWrite { number, old, .. }) = self.saved.pop_front()
+        {
+            self.write_cell(state, number, Some(old));
+        }
+
         let durable = state.journal.durable_frames();
         let mut steps = 0;
         while steps < MAX_STEPS_PER_TURN
-            && self.transfers_in_flight < due.depth
-            && self.blocking_writes.len() < MAX_BLOCKING_WRITES
+            && self.has_room_for_transfer(due.depth)
+            && self.unsaved_pages < MAX_BATCH_PAGES
             && self.jobs.len() + self.postponed.len() < MAX_JOBS
             && let Some((pin, key)) = state.memory.oldest_waiting()
             && pin < due.cells_before
@@ -184,11 +215,26 @@ impl WriteBack {
             self.start_spill(state, due.noncurrent_before);
         }
 
-        let is_last = self.is_urgent && self.transfers_in_flight == 0;
+        if self.is_urgent || self.transfers_in_flight == 0 || self.unsaved_pages >= MAX_BATCH_PAGES
+        {
+            self.start_batch(state);
+        }
+
+        // Only a sync makes room in the double-write file. Nothing is gained by one while a batch is
+        // in flight, since the writes of that batch need another.
+        let lacks_room = (self.unsaved.front())
+            .is_some_and(|write| write.pages.len() > state.double_write.room_pages());
+        let is_last = (self.is_urgent || lacks_room)
+            && self.transfers_in_flight == 0
+            && self.saving.is_empty();
         if is_last || self.written.len() >= SYNC_JOBS || self.written_bytes >= SYNC_BYTES {
             self.start_sync(state);
         }
         steps == MAX_STEPS_PER_TURN
+    }
+
+    fn has_room_for_transfer(&self, depth: usize) -> bool {
+        self.transfers_in_flight < depth && self.blocking_writes.len() < MAX_BLOCKING_WRITES
     }
 
     /// A cell that moves takes two allocations until the journal has durably recorded the move. On
@@ -237,7 +283,58 @@ impl WriteBack {
                 let task = Task::read(Owner::WriteBack(number), file, offset, pages.len());
                 self.submit(state, task);
             }
-            None => self.write_cell(state, number, None),
+            None => self.hold_or_write(state, number, None),
+        }
+    }
+
+    /// Goes on with a cell's job that has read what it needed, if anything. A write that would
+    /// endanger a neighbour is held until its pages have been saved.
+    fn hold_or_write(&mut self, state: &mut State, number: usize, old: Option<Buffer>) {
+        let Job::Cell(job) = &self.jobs[number] else {
+            unreachable!("only a cell's job reads")
+        };
+        let pages = job.pages_to_save();
+        if pages.is_empty() {
+            return self.write_cell(state, number, old);
+        }
+
+        let old = old.unwrap_or_else(|| job.pages_from_cache(state));
+        self.unsaved_pages += pages.len();
+        self.unsaved.push_back(HeldWrite { number, old, pages });
+    }
+
+    /// Saves the pages of as many held writes as there is room for, unless a batch is in flight.
+    fn start_batch(&mut self, state: &mut State) {
+        if !self.saving.is_empty() {
+            return;
+        }
+        let mut room_pages = state.double_write.room_pages();
+        while let Some(write) = self.unsaved.pop_front_if(|it| it.pages.len() <= room_pages) {
+            room_pages -= write.pages.len();
+            self.unsaved_pages -= write.pages.len();
+            self.protected.insert(write.number);
+            self.saving.push(write);
+        }
+
+        let mut pages = Vec::new();
+        for write in &self.saving {
+            let with_bytes = |&(saved, offset)| (saved, &write.old[offset..offset + PAGE_BYTES]);
+            pages.extend(write.pages.iter().map(with_bytes));
+        }
+        if !pages.is_empty() {
+            (state.double_write).save(&mut state.disk, &pages, self.saving.len());
+        }
+    }
+
+    /// Handles the end of a batch's write.
+    pub fn handle_saved(&mut self, state: &mut State, result: io::Result<()>) {
+        let writes = std::mem::take(&mut self.saving);
+        let Err(error) = result else {
+            return self.saved.extend(writes);
+        };
+        state.disk.handle_write_error(&error);
+        for write in writes {
+            self.postpone(state, write.number, 0);
         }
     }
 
@@ -348,11 +445,17 @@ impl WriteBack {
                         return self.postpone(state, number, failed_reads + 1);
                     }
                 }
-                self.write_cell(state, number, Some(done.buffer));
+                self.hold_or_write(state, number, Some(done.buffer));
             }
             (_, Ok(())) => {
                 self.written.push(number);
                 self.written_bytes += bytes;
+            }
+            // A part of the write may be on its way to the disk, so its pages stay saved until a sync.
+            (_, Err(error)) if self.protected.contains(&number) => {
+                state.disk.handle_write_error(&error);
+                self.refused.insert(number);
+                self.written.push(number);
             }
             (_, Err(error)) => {
                 state.disk.handle_write_error(&error);
@@ -381,6 +484,8 @@ impl WriteBack {
 
     /// Starts a sync of what has been written, unless one is in flight.
     pub fn start_sync(&mut self, state: &mut State) {
+        // A few held writes must not wait for ever behind a stream of other jobs.
+        self.start_batch(state);
         if !self.syncing.is_empty() || self.written.is_empty() {
             return;
         }
@@ -417,12 +522,19 @@ impl WriteBack {
             return state.disk.fail(&error);
         }
         for number in std::mem::take(&mut self.syncing) {
-            self.finish(state, number, true);
+            if self.refused.remove(&number) {
+                self.postpone(state, number, 0);
+            } else {
+                self.finish(state, number, true);
+            }
         }
     }
 
     /// Removes a job, which then tells the journal of its write or gives back what it has taken.
     fn finish(&mut self, state: &mut State, number: usize, is_durable: bool) {
+        if self.protected.remove(&number) {
+            state.double_write.release();
+        }
         match self.jobs.remove(number) {
             Job::Cell(job) => {
                 self.leaving_bytes -= job.leaving_bytes();

@@ -8,6 +8,7 @@ pub(crate) mod checkpoint;
 mod encoding;
 pub(crate) mod frame;
 mod keys;
+pub(crate) mod saved_page;
 mod shape;
 mod slot;
 
@@ -29,6 +30,7 @@ pub fn parse_disk_records(bytes: &[u8]) -> usize {
         frame::parse_entries(bytes).is_some(),
         checkpoint::Header::parse(bytes).is_some(),
         checkpoint::parse_deltas(bytes).is_some(),
+        saved_page::parse_batch(0, bytes).is_some(),
         slot::parse_general(bytes).is_some(),
     ];
     accepted

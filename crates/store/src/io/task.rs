@@ -15,6 +15,8 @@ pub(crate) enum Owner {
     Fetch(usize, usize),
     /// The number of a write-back's job.
     WriteBack(usize),
+    /// The write-back's batch for the double-write file.
+    DoubleWrite,
     /// The write-back's sync of the files of cells.
     Sync,
     Punch,

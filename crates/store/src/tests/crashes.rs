@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
+use std::ops::Range;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use stonework_protocol::Run;
 use stonework_protocol::storage::{Lost, NoncurrentPiece, Sequence, Storage};
+use stonework_protocol::{Revealed, Run};
 
 use super::fake::FakeFiles;
 use super::{Rig, TINY, Tuning, block, data, piece, sized, trim};
@@ -186,6 +187,16 @@ fn after_power_cuts_the_store_counts_the_space_that_its_files_take_and_can_free_
 /// Cuts the power again and again under a member's runs over full cells. Returns the blocks that
 /// were found lost.
 fn cut_under_runs(seed: u64, garbles: bool, cache_bytes: u64) -> usize {
+    cut_under_runs_and(seed, garbles, cache_bytes, |_| {})
+}
+
+/// As [`cut_under_runs`], where something more happens to the files after each cut.
+fn cut_under_runs_and(
+    seed: u64,
+    garbles: bool,
+    cache_bytes: u64,
+    mut after_cut: impl FnMut(&FakeFiles),
+) -> usize {
     const BLOCKS: usize = 256;
     let files = FakeFiles::new(seed);
     let mut random = ChaCha8Rng::seed_from_u64(seed);
@@ -222,6 +233,7 @@ fn cut_under_runs(seed: u64, garbles: bool, cache_bytes: u64) -> usize {
         let durable = rig.store.durable();
         drop(rig);
         files.state().restore_power();
+        after_cut(&files);
         rig = Rig::try_open(&files, &options, TINY, random.random()).unwrap();
 
         writes
@@ -304,18 +316,18 @@ fn cells_of_long_pieces_survive_power_cuts_and_overwrites_during_their_write_bac
 }
 
 #[test]
-fn a_disk_that_garbles_a_torn_sector_loses_neighbours_and_says_so() {
-    assert!(
-        (0..10)
-            .map(|seed| cut_under_runs(seed, true, 64 << 10))
-            .sum::<usize>()
-            > 0
-    );
+fn a_garbled_sector_whose_saved_page_has_rotted_loses_neighbours_and_says_so() {
+    let rot = |files: &FakeFiles| {
+        let mut state = files.state();
+        let pages = state.file("double-write").chunks_mut(PAGE_BYTES);
+        pages.for_each(|page| page[PAGE_BYTES - 1] ^= 1);
+    };
+    let lost = (0..10).map(|seed| cut_under_runs_and(seed, true, 64 << 10, rot));
+    assert!(lost.sum::<usize>() > 0);
 }
 
 /// L27: a write in place rewrites its neighbours, which the journal no longer holds.
 #[test]
-#[should_panic(expected = "acknowledged blocks are lost")]
 fn a_disk_that_garbles_a_torn_sector_loses_no_acknowledged_block() {
     let lost: usize = (0..10)
         .map(|seed| cut_under_runs(seed, true, 64 << 10))
@@ -324,11 +336,74 @@ fn a_disk_that_garbles_a_torn_sector_loses_no_acknowledged_block() {
 }
 
 #[test]
+fn nor_does_it_lose_one_that_came_from_the_cache() {
+    assert!((0..10).all(|seed| cut_under_runs(seed, true, 1 << 30) == 0));
+}
+
+#[test]
+fn nor_if_the_power_fails_again_while_the_saved_pages_are_put_back() {
+    for seed in 0..10 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let cut_starts = |files: &FakeFiles| {
+            for _ in 0..4 {
+                files.state().changes_left = random.random_range(0..30);
+                drop(Rig::try_open(files, &Options::default(), TINY, 0));
+                files.state().restore_power();
+            }
+        };
+        assert_eq!(cut_under_runs_and(seed, true, 64 << 10, cut_starts), 0);
+    }
+}
+
+/// The file is as it was after any of the earlier writes.
+/// Three writes bring a slot's counter round, so the slot's checksum would not tell.
+#[test]
+fn an_outdated_saved_page_is_put_back_neither_over_a_later_write_nor_over_another_cell() {
+    let files = FakeFiles::new(0);
+    let mut rig = Rig::try_open(&files, &Options::default(), Tuning::USUAL, 0).unwrap();
+    rig.write_all(0..32, &data(1));
+    rig.rest();
+
+    let mut expected = vec![data(1); 64];
+    let mut outdated = Vec::new();
+    let mut write = |rig: &mut Rig, numbers: Range<usize>, new: Revealed| {
+        rig.write_all(numbers.clone(), &new);
+        expected[numbers].fill(new);
+
+        // A store that is never quiet for long takes no checkpoint, so the frames stay in the journal.
+        (0..100).for_each(|_| rig.turn(10).unwrap());
+        rig.store.set_metadata(b"notice", None);
+        rig.run_until(10, |store| store.state.memory.journaled_bytes() == 0);
+
+        // Block 1 is in the journal, so only its neighbours can show that its pages are outdated.
+        rig.write_all([1], &expected[1]);
+        outdated.push(files.state().file("double-write").clone());
+
+        for old in &outdated {
+            let copy = FakeFiles::with(files.state().clone());
+            copy.state().file("double-write").clone_from(old);
+            let mut restarted = Rig::open(&copy);
+            let written = (0..64).filter(|&number| number < 32 || expected[number] != data(1));
+            assert!(
+                written
+                    .into_iter()
+                    .all(|number| restarted.holds(number, &expected[number]))
+            );
+        }
+    };
+
+    write(&mut rig, 1..2, data(2));
+    (3..6).for_each(|timestamp| write(&mut rig, 0..1, data(timestamp)));
+    write(&mut rig, 31..32, sized(6, 1281));
+    write(&mut rig, 32..64, data(7));
+}
+
+#[test]
 fn a_failed_write_or_sync_stops_the_store_though_the_disk_works_again() {
-    for failing in ["journal", "cells", "catalog", "sync"] {
+    for failing in ["journal", "cells", "double-write", "catalog", "sync"] {
         let files = FakeFiles::new(0);
         let mut rig = Rig::open(&files);
-        rig.write(0, &data(1));
+        rig.write_all(0..2, &data(1));
         rig.rest();
 
         match failing {

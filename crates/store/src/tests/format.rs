@@ -7,6 +7,7 @@ use super::{block, data, piece, trim};
 use crate::directory::FORMAT;
 use crate::format::checkpoint::{self, Delta};
 use crate::format::frame::{self, Entry, FrameLink, Region};
+use crate::format::saved_page::{MAX_BATCH_PAGES, SavedPage, encode_batch, parse_batch};
 use crate::format::{
     Allocation, Cell, CellIdentity, CellKey, CellLocation, CellShape, Contents, ExtentKey,
     PieceKey, SecretHashes, Span, Spilled, append, checksum,
@@ -141,9 +142,26 @@ fn the_bytes_belong_to_the_formats_version() {
         deltas: span,
     };
 
-    let sums = [&slots[..], &frame, &header.encode(&encoded)].map(checksum);
+    let saved = SavedPage {
+        key: identity.key,
+        salt: 8,
+        moves: 4,
+        location: cell.location,
+        page: 1,
+        neighbours: 48,
+        frame: 3,
+    };
+    let pages = [(saved, &[7; 4096][..]); MAX_BATCH_PAGES];
+    let batch = encode_batch(1, &pages);
+    assert_eq!(parse_batch(1, &batch).unwrap(), pages);
+    assert_eq!(parse_batch(2, &batch), None);
+
+    let sums = [&slots[..], &frame, &header.encode(&encoded), &batch].map(checksum);
     assert_eq!(
         (FORMAT, sums),
-        ("slots-5", [147_218_446, 3_834_624_168, 2_926_884_711])
+        (
+            "slots-6",
+            [147_218_446, 3_834_624_168, 2_926_884_711, 2_110_944_455]
+        )
     );
 }

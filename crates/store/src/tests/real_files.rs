@@ -129,7 +129,7 @@ fn a_store_may_change_threads_only_until_it_is_polled() {
 /// A transfer in flight keeps its file open, even after its process has been killed.
 #[test]
 fn a_store_opens_only_when_the_writes_of_its_predecessor_have_ended() {
-    for name in ["journal", "cells-9"] {
+    for name in ["journal", "cells-9", "double-write"] {
         let directory = tempfile::tempdir().unwrap();
         let open = || Store::open(directory.path(), &Options::default()).unwrap();
         drop(open());

@@ -1,0 +1,225 @@
+//! The double-write file, which keeps a write in place from harming its neighbours.
+//!
+//! **Problem.** A slot shares its pages with its neighbours, which the journal may no longer hold.
+//! A disk that loses power in the middle of a sector can leave noise there. One power cut could then
+//! take the same acknowledged block from several servers.
+//!
+//! **Rule.** Before a write in place begins, those of its pages that hold a neighbour are made
+//! durable in a file of fixed length. They stay there until the write has been synced. A start puts
+//! them back, and the journal has the rest of what they hold.
+//!
+//! **Invariant.** A saved page is put back only if that changes no slot on which the store relies.
+//! Its cell has not moved, and each written block with a byte in the page either is dirty, or is a
+//! neighbour for which the journal has no later record.
+
+use std::io;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+
+use crate::format::saved_page::{MAX_BATCH_PAGES, SavedPage, encode_batch, parse_batch};
+use crate::format::{Allocation, CellKey, FrameNumber, PieceKey};
+use crate::io::{
+    Buffer, Disk, Durability, File, Owner, PAGE_BYTES, Task, is_out_of_space, read_salvaging,
+};
+use crate::state::State;
+
+pub(crate) const FILE_NAME: &str = "double-write";
+
+/// The bounds on the file's length. The shortest holds the pages of any one write in place.
+pub(crate) const MIN_FILE_BYTES: u64 = 128 << 10;
+const MAX_FILE_BYTES: u64 = 4 << 20;
+
+/// Batches follow each other from the start of the file. The next one goes to the start again when
+/// no write relies on any of them.
+pub(crate) struct DoubleWrite {
+    file: Arc<dyn File>,
+    file_bytes: u64,
+    nonce: u64,
+    /// Where the next batch goes.
+    end: u64,
+    /// The writes in place that rely on the batches before `end`.
+    writes: usize,
+}
+
+impl DoubleWrite {
+    /// Creates the file if it is missing. The caller must sync the directory.
+    pub fn open(disk: &Disk, nonce: u64) -> io::Result<Self> {
+        let file = disk.files.open(FILE_NAME, Durability::OnWrite)?;
+        file.sync()?;
+        let length = file.length()?;
+        let file_bytes = length.clamp(MIN_FILE_BYTES, MAX_FILE_BYTES);
+        if length < file_bytes {
+            unless_out_of_space(file.allocate(0, file_bytes))?;
+        }
+        Ok(Self {
+            file,
+            file_bytes,
+            nonce,
+            end: 0,
+            writes: 0,
+        })
+    }
+
+    /// Opens the file afresh by its name, in case it was deleted or replaced.
+    pub fn reopen(&mut self, disk: &Disk) -> io::Result<()> {
+        assert_eq!(self.writes, 0, "no write relies on the old file");
+        let was_missing = !disk.files.list()?.iter().any(|name| name == FILE_NAME);
+        *self = Self::open(disk, self.nonce)?;
+        if was_missing {
+            disk.files.sync()?;
+        }
+        Ok(())
+    }
+
+    /// Lengthens the file to its share of the capacity, if the file system has plenty of room. The
+    /// longer it is, the more writes share one sync.
+    pub fn lengthen(&mut self, capacity_bytes: u64, available_bytes: u64) -> io::Result<()> {
+        let bytes = (capacity_bytes / 1024).min(MAX_FILE_BYTES) / MIN_FILE_BYTES * MIN_FILE_BYTES;
+        if bytes > self.file_bytes && available_bytes > 64 * bytes {
+            unless_out_of_space(self.file.allocate(0, bytes))?;
+            self.file_bytes = self.file.length()?.clamp(self.file_bytes, bytes);
+        }
+        Ok(())
+    }
+
+    pub fn file_bytes(&self) -> u64 {
+        self.file_bytes
+    }
+
+    /// The most pages that the next batch can have.
+    pub fn room_pages(&self) -> usize {
+        let free_pages = (self.file_bytes - self.end) as usize / PAGE_BYTES;
+        free_pages.saturating_sub(1).min(MAX_BATCH_PAGES)
+    }
+
+    /// Starts to write the pages of some writes in place. Each of these must be
+    /// [released](DoubleWrite::release) later.
+    pub fn save(&mut self, disk: &mut Disk, pages: &[(SavedPage, &[u8])], writes: usize) {
+        assert!(pages.len() <= self.room_pages(), "a batch fits the file");
+        let batch = encode_batch(self.nonce, pages);
+        let offset = self.end;
+        self.end += batch.len() as u64;
+        self.writes += writes;
+
+        let file = self.file.clone();
+        disk.submit(Task::write(Owner::DoubleWrite, file, offset, batch));
+    }
+
+    /// Notes that a write in place has been synced, or will never begin.
+    pub fn release(&mut self) {
+        self.writes -= 1;
+        if self.writes == 0 {
+            self.end = 0;
+        }
+    }
+
+    /// Reads the pages that a start may have to put back. A write in place pins a frame that was
+    /// durable when it began, so those from before the journal's `tail` have been synced.
+    pub fn read(&self, disk: &mut Disk, tail: FrameNumber) -> SavedPages {
+        let mut bytes = Buffer::zeroed(self.file_bytes as usize / PAGE_BYTES * PAGE_BYTES);
+        let result = read_salvaging(&*self.file, &mut bytes, 0, |_| {});
+        result.unwrap_or_else(|error| disk.handle_read_error(&error));
+
+        let mut found = SavedPages::default();
+        for offset in (0..bytes.len()).step_by(PAGE_BYTES) {
+            let pages = parse_batch(self.nonce, &bytes[offset..]).unwrap_or_default();
+            for (saved, page) in pages.into_iter().filter(|(saved, _)| saved.frame >= tail) {
+                let mut buffer = Buffer::with_capacity(PAGE_BYTES);
+                buffer.extend(page);
+                found
+                    .cells
+                    .entry(saved.key)
+                    .or_default()
+                    .push((saved, buffer));
+                found.used_bytes = offset + PAGE_BYTES;
+            }
+        }
+        found
+    }
+}
+
+/// What a start has found in the double-write file.
+#[derive(Default)]
+pub(crate) struct SavedPages {
+    cells: HashMap<CellKey, Vec<(SavedPage, Buffer)>>,
+    /// The part of the file that holds the headers of these pages.
+    used_bytes: usize,
+}
+
+impl SavedPages {
+    /// Notes a record that the replay has found in `frame`. The pages that were saved before it do
+    /// not have that version of its block.
+    pub fn handle_record(&mut self, record: &PieceKey, frame: FrameNumber) {
+        let (key, slot) = CellKey::of(record.block);
+        for (saved, _) in self.cells.get_mut(&key).into_iter().flatten() {
+            if frame >= saved.frame {
+                saved.neighbours &= !(1 << slot);
+            }
+        }
+    }
+
+    /// Gives all pages up. After a gap in the journal, nothing shows which of them are outdated.
+    pub fn distrust(&mut self) {
+        self.cells.clear();
+    }
+
+    /// Puts the pages back, and then erases them. Until they are synced the file stays as it is, so
+    /// a power cut in here only makes the next start do the same.
+    ///
+    /// The sync also covers the writes that a killed process has left unsynced.
+    pub fn restore(self, state: &State) -> io::Result<()> {
+        let mut writes: Vec<_> = (self.cells.values().flatten())
+            .filter_map(|(saved, page)| Some((place_of(saved, state)?, page)))
+            .collect();
+        writes.sort_by_key(|&(place, _)| place);
+
+        for in_one_file in
+            writes.chunk_by(|((one, _), _), ((other, _), _)| one.pages == other.pages)
+        {
+            let ((first, _), _) = in_one_file[0];
+            let file = state.allocator.file(first);
+            for &((allocation, start), page) in in_one_file {
+                // A page that takes no space was a deleted volume's, or is never written in place.
+                unless_out_of_space(file.write(page, allocation.offset() + start as u64))?;
+            }
+            file.sync()?;
+        }
+
+        if self.used_bytes > 0 {
+            let zeros = Buffer::zeroed(self.used_bytes);
+            unless_out_of_space(state.double_write.file.write(&zeros, 0))?;
+        }
+        Ok(())
+    }
+}
+
+/// The page's allocation and its offset there, unless the page is outdated.
+fn place_of(saved: &SavedPage, state: &State) -> Option<(Allocation, usize)> {
+    let identity = state.table.identity(saved.key)?;
+    let cell = identity.cell;
+    let allocation = cell.location.allocation()?;
+    let start = usize::from(saved.page) * PAGE_BYTES;
+
+    let (_, overlapping) = cell
+        .location
+        .shape()?
+        .slots_in(&(start..start + PAGE_BYTES));
+    let dirty = state.memory.cell(saved.key).map_or(0, |it| it.dirty);
+    let relied_on = overlapping & cell.counters.written() & !dirty;
+    let has_not_moved =
+        (identity.salt, cell.moves, cell.location) == (saved.salt, saved.moves, saved.location);
+    (has_not_moved && start < allocation.bytes() && relied_on & !saved.neighbours == 0)
+        .then_some((allocation, start))
+}
+
+/// A full file system must not keep the store from starting.
+fn unless_out_of_space(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| {
+        if is_out_of_space(&error) {
+            Ok(())
+        } else {
+            Err(error)
+        }
+    })
+}
