@@ -19,7 +19,7 @@ use stonework_control::{self as control, AttachmentId, OpenAttachment};
 use stonework_map::Access;
 
 use crate::budget::{Account, Budget};
-use crate::disconnects::Writes;
+use crate::disconnects::Claims;
 
 /// An open volume.
 pub(crate) struct Export {
@@ -28,7 +28,7 @@ pub(crate) struct Export {
     pub block_bytes: usize,
     pub attachment: Attachment,
     pub account: Account,
-    pub writes: Writes,
+    pub claims: Claims,
 }
 
 impl Export {
@@ -130,7 +130,7 @@ impl Exports {
             block_bytes,
             attachment,
             account,
-            writes: Writes::default(),
+            claims: Claims::default(),
         });
 
         let mut table = self.table();
