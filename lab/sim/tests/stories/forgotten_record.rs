@@ -4,7 +4,9 @@
 //! record is not refused by its peers.
 
 use stonework_lab_sim::story::{Access, Flaws, Group, Kind, Node};
+use stonework_map::ServerId;
 use stonework_protocol::Positions;
+use stonework_protocol::wire::{Refusal, ResponseBody};
 
 use crate::SECOND;
 use crate::takeover::{hide, try_to_surface};
@@ -80,4 +82,38 @@ fn nor_one_that_may_take_the_record_only_from_the_manager() {
 #[test]
 fn nor_such_a_one_whose_sources_were_dropped() {
     play(true, true);
+}
+
+/// N550: the holder knows that the source is dropped, and the members may hear that only from the
+/// manager. Servers 0 and 1, which the holder cannot reach, the source and the liar hold a dead write.
+#[test]
+fn an_early_read_counts_no_member_that_has_not_taken_its_record() {
+    let mut group = Group::new("4+2");
+    let old = group.write();
+    let flaws = Flaws {
+        skipped: Positions::from_iter([2, 4, 5]),
+        ..Flaws::default()
+    };
+    let (version, _) = group.lying_write(group.rank_in(1), flaws);
+    // The joiner hears only one holder, and so keeps no placeholder.
+    group.lose(|it| it.kind == Kind::ListVersions && it.server.0 == 1);
+    group.shard(3, 6);
+    group.heal();
+    let liar = hide(&mut group, 2, &version);
+
+    group.lose(|it| matches!(it.requester.node, Node::Host(_)) && it.server.0 <= 1);
+    let holder = group.attach(Access::Exclusive);
+    group.promise(group.record().revision + 2);
+    let news = Refusal::NewerEpoch(Box::new(group.record_without_sources()));
+    group.tell(holder, ServerId(2), ResponseBody::Refused(news));
+    group.begin_read(holder);
+    group.wait(5 * SECOND);
+    let has_read_early = !group.is_waiting(holder);
+
+    try_to_surface(&mut group, &liar, &version, &[0, 1, 4, 5, 6]);
+    group.heal();
+    group.promise(0);
+    group.end(holder).unwrap();
+    let value = group.read_as(holder);
+    assert!(!has_read_early || value == old, "the block has changed");
 }
