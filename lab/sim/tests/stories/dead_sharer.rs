@@ -221,7 +221,8 @@ fn nor_if_the_new_members_restart() {
     change_after_losses(false, |group, roll_back| {
         let joiners = replace_two(group, roll_back);
         joiners.iter().for_each(|&joiner| group.restart(joiner));
-        group.wait_until_in_sync();
+        group.wait(3 * SECOND);
+        assert!(joiners.iter().all(|&joiner| group.lacks_nothing(joiner)));
         joiners
     });
 }

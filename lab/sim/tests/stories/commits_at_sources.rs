@@ -1,0 +1,88 @@
+//! A source lists only what it has pending. A close that hears the sources therefore counts on the
+//! other holders to list a write that those have committed, and none of them may vanish (N551).
+
+use stonework_lab_sim::story::{Access, Flaws, Group, Kind};
+use stonework_protocol::Positions;
+
+use crate::SECOND;
+use crate::takeover::{hide, try_to_surface};
+
+/// Servers 0 to 4 hold a dead write, which 0 and 1 commit before they are cut off. `prelude` has
+/// them replaced by 6 and 7, and takes the write from server 2. Only then does server 4 lie.
+fn play(prelude: impl Fn(&mut Group, &dyn Fn(&mut Group))) {
+    let mut group = Group::with_spares("4+2", 3);
+    let old = group.write();
+    group.wait(SECOND);
+    let copy = group.snapshot(2);
+    let flaws = Flaws {
+        skipped: Positions::only(5),
+        ..Flaws::default()
+    };
+    let (version, _) = group.lying_write(group.rank_in(1), flaws);
+    for server in [0, 1] {
+        group.lying_commit(&version, server);
+        group.silence(server);
+    }
+    prelude(&mut group, &|group| {
+        group.swap_disk(2, Some(copy.clone()));
+        group.wait(10 * SECOND);
+        assert!(group.lacks_nothing(2));
+    });
+
+    let liar = hide(&mut group, 4, &version);
+    group.heal();
+    group.lose(|it| it.kind == Kind::ListPending && it.server.0 == 3);
+    let holder = group.attach(Access::Exclusive);
+    assert_eq!(group.read_as(holder), old);
+
+    try_to_surface(&mut group, &liar, &version, &[2, 3, 5, 6, 7]);
+    assert_eq!(group.read_as(holder), old, "the block has changed");
+}
+
+fn replace(group: &mut Group, moves: &[(u8, u32)]) {
+    for &(position, joiner) in moves {
+        group.begin_further_move(position, joiner);
+        group.wait(3 * SECOND);
+        assert!(group.lacks_nothing(joiner));
+    }
+}
+
+/// The manager takes its next step only if the fault of server 2 does not end without it.
+fn end_the_fault(group: &mut Group) {
+    group.wait(10 * SECOND);
+    if !group.is_in_sync(2) {
+        group.make_sources_dormant();
+        group.wait(10 * SECOND);
+    }
+    assert!(group.is_in_sync(2));
+}
+
+#[test]
+fn a_write_that_only_two_sources_have_committed_does_not_escape_a_close() {
+    play(|group, roll_back| {
+        replace(group, &[(0, 6), (1, 7)]);
+        roll_back(group);
+        end_the_fault(group);
+    });
+}
+
+#[test]
+fn nor_if_the_disk_was_lost_between_the_moves() {
+    play(|group, roll_back| {
+        replace(group, &[(0, 6)]);
+        roll_back(group);
+        replace(group, &[(1, 7)]);
+        end_the_fault(group);
+    });
+}
+
+/// No disk is lost: server 2 is replaced too, and then takes its shard again. The manager makes the
+/// other sources dormant for that.
+#[test]
+fn nor_if_a_third_source_takes_a_shard() {
+    play(|group, _| {
+        replace(group, &[(0, 6), (1, 7), (2, 8)]);
+        group.make_sources_dormant();
+        replace(group, &[(2, 2)]);
+    });
+}
