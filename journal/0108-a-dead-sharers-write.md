@@ -37,7 +37,23 @@ written. Nothing was timed.
 placeholder now takes a part of it, so the story asserts that no further version fits. In `nor_one_whose_dead_write_a_source_could_help_to_finish`
 the joiner now misses one holder, since its placeholder would hide the rule that the story is about.
 
-**What is left.** A member goes without a placeholder if its disk has no room for records, if the volume has used up its budget there, or if
-versions without an owner fill the server's. It then counts as one more that has missed the write.
-`nor_if_a_member_had_no_room_for_its_placeholder` shows that, and is expected to fail. Such a member could stay behind on the block instead. But
-if all disks are full, that would stop the trims that bring room, so it was not built.
+**A third hole.** A member went without a placeholder if its disk had no room for records, if the volume had used up its budget there, or if
+versions without an owner filled the server's. It then counted as one more that had missed the write.
+
+**Its fix** (`member/inherited.rs`). Such a member keeps the highest of those ranks for each volume in its metadata, for which there is always room.
+That *inherited rank* counts as a placeholder in every block of the volume: in the rank that it reports to a sharer, in a sharer's scans, in its reports to all but the holder, and in
+its listings and pages of digests. So the count is as before. Of any m servers, m−2f ≥ f+1 correct ones hold the write, a placeholder or an inherited rank
+that is at least as high. If a peer that catches up sees f+1 inherited ranks, it inherits the (f+1)-th highest. If it sees fewer, one of the others has
+something pending in the extent, and it resyncs that. A holder needs none of this, since no other writer shares its generation.
+
+**Not taken.** To stay behind on the block would stop the trims that bring room if all disks are full, and a tenant that uses up its budget could hold up
+every move. To keep the rank only in memory is not enough, since a member that restarts answers its peers before it has caught up.
+
+**Its tests.** `nor_if_a_member_had_no_room_for_its_placeholder` was expected to fail, and passes. `placeholders_stay_within_the_volumes_budget` now also demands that the block without a placeholder is not taken for blank, and
+`nor_does_a_write_fall_below_it_if_no_joiner_had_room` plays a write. Five more stories show how the rank is passed on, kept and ended. There are seven mutants. The simulator's liars claim the largest inherited rank.
+
+**Its cost.** Listings and pages of digests have one more field (`stonework-data/7`), and the store one more kind of metadata (`slots-6`, so older disks are refused). Until the volume's next
+generation, such a member tells sharers that every block may be in use. If more than 2f members do, or fewer beside some that are down, a sharer's trim gives a version to every block in its
+range. That takes room, and so may fail on full disks. Sharers whose clocks are behind the rank make a second attempt. A standby's read of a block with a lower
+rank waits too, since [it relies on placeholders](0126-a-standby-and-a-dead-holder.md): `a_standby_reads_another_block_beside_three_heirs` is expected to fail. Detaching a writer, or a
+holder's next opening, ends all that. Nothing was timed.

@@ -304,6 +304,24 @@ impl<S: Storage> MemberContext<S> {
             .map_or(0, |volume| volume.blocks_in(extent.index))
     }
 
+    /// Inherits a rank that f+1 servers have inherited, unless its generation has ended.
+    ///
+    /// A rank of a later generation may have taken the place of one that is still needed here. It
+    /// counts as the highest of the known generation, whose writers will soon be fenced.
+    pub fn inherit(&mut self, volume: VolumeId, rank: Rank) {
+        let Some(generation) = self.volumes.get(&volume).map(|known| known.generation) else {
+            return;
+        };
+        if rank.generation >= generation {
+            let highest = Rank {
+                generation,
+                timestamp: u64::MAX,
+            };
+            let table = &mut self.version_table;
+            (table.inherited).raise(&mut table.storage, volume, rank.min(highest));
+        }
+    }
+
     // All the data of one group.
 
     pub fn quarantine_pending(&mut self, group: GroupId) {

@@ -4,11 +4,13 @@
 //! while it has its disk. So it keeps the signed records and the notices here. A key is a letter
 //! followed by an id, and each value is encoded with Borsh. Both are part of the store's format.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use stonework_map::{BlockId, ExtentId, Group, GroupId, Signed, Volume, VolumeId};
 
 use crate::storage::Storage;
-use crate::{IncarnationNotice, Start, Version};
+use crate::{IncarnationNotice, Rank, Start, Version};
 
 /// A member's durable state in one group.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -38,6 +40,8 @@ pub(super) enum Key {
     /// An extent of a stale disk that has been compared with the peers', and has taken writes
     /// since.
     Trusted(ExtentId) = b't',
+    /// A volume's inherited rank (see `inherited`).
+    Inherited(VolumeId) = b'i',
 }
 
 fn bytes(value: &impl BorshSerialize) -> Vec<u8> {
@@ -59,6 +63,7 @@ pub(super) struct Metadata {
     pub volumes: Vec<Signed<Volume>>,
     pub quarantined: Vec<(BlockId, Version)>,
     pub trusted: Vec<ExtentId>,
+    pub inherited: BTreeMap<VolumeId, Rank>,
 }
 
 impl Metadata {
@@ -74,6 +79,9 @@ impl Metadata {
                 }
                 Key::Trusted(extent) => {
                     borsh::from_slice(value).map(|()| metadata.trusted.push(extent))
+                }
+                Key::Inherited(volume) => {
+                    borsh::from_slice(value).map(|rank| _ = metadata.inherited.insert(volume, rank))
                 }
                 Key::Quarantine(block, version) => {
                     borsh::from_slice(value).map(|()| metadata.quarantined.push((block, version)))

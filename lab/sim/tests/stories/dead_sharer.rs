@@ -7,10 +7,13 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind, Value};
+use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind, Node, Value};
+use stonework_map::{BlockId, ServerId};
 use stonework_protocol::member::Settings;
 use stonework_protocol::wire::{Found, RequestBody, ResponseBody};
-use stonework_protocol::{Incarnation, Incarnations, Positions, Rank, RunVersion, Secret, Version};
+use stonework_protocol::{
+    Incarnation, Incarnations, Positions, Rank, Run, RunVersion, Secret, Version,
+};
 
 use crate::SECOND;
 use crate::used_up_timestamps::climb;
@@ -104,6 +107,14 @@ fn change_after_losses(
     if !is_trim {
         group.write();
     }
+    change_after_losses_in(group, is_trim, lose_holders);
+}
+
+fn change_after_losses_in(
+    mut group: Group,
+    is_trim: bool,
+    lose_holders: impl Fn(&mut Group, &dyn Fn(&mut Group)) -> [u32; 2],
+) {
     group.wait(SECOND);
     let copy = group.snapshot(0);
     let flaws = Flaws {
@@ -247,9 +258,8 @@ fn nor_if_one_holders_piece_rots_and_another_is_replaced() {
     });
 }
 
-/// Only the record of an unwritten block can lack room, so this story ends with a trim.
+/// Only the record of an unwritten block can lack room, so the dead write is its first.
 #[test]
-#[should_panic(expected = "the dead write has replaced a later one")]
 fn nor_if_a_member_had_no_room_for_its_placeholder() {
     change_after_losses(true, |group, roll_back| {
         roll_back(group);
@@ -259,6 +269,133 @@ fn nor_if_a_member_had_no_room_for_its_placeholder() {
         replace_without_hearing_3(group);
         [0, 7]
     });
+}
+
+#[test]
+fn nor_does_a_write_fall_below_it_if_no_joiner_had_room() {
+    change_after_losses_in(Group::new("4+2"), false, |group, roll_back| {
+        [6, 7].into_iter().for_each(|joiner| group.overfill(joiner));
+        let joiners = replace_two(group, roll_back);
+        assert_eq!(joiners.map(|joiner| group.placeholders(joiner)), [0, 0]);
+        joiners
+            .into_iter()
+            .for_each(|joiner| group.set_full(joiner, false));
+        joiners
+    });
+}
+
+/// Members 0 and 1 hold a write of another, unwritten block, and the overfilled `heirs` inherit its
+/// rank.
+fn with_heirs(heirs: &[u32]) -> (Group, Rank) {
+    let mut group = Group::with_extents("4+2", 2);
+    let flaws = Flaws {
+        skipped: (2..6).collect(),
+        ..Flaws::default()
+    };
+    let dead = group.lying_write_in(1, group.rank_in(3600), flaws);
+    group.lose(|it| matches!(it.kind, Kind::ListDigests | Kind::ListVersions) && it.server.0 == 5);
+    for &heir in heirs {
+        group.overfill(heir);
+        group.restart(heir);
+        group.wait(2 * SECOND);
+        assert!(claims_pending(&mut group, Access::Shared, heir));
+    }
+    group.heal();
+    (group, dead.rank)
+}
+
+/// Whether the server tells a probe that something is pending in the block.
+fn claims_pending(group: &mut Group, access: Access, server: u32) -> bool {
+    claims_pending_in(group, group.block(), access, server)
+}
+
+fn claims_pending_in(group: &mut Group, first: BlockId, access: Access, server: u32) -> bool {
+    let run = Run { first, count: 1 };
+    let with_pieces = false;
+    let client = group.ephemeral(access);
+    for _ in 0..10 {
+        match group.ask(&client, server, RequestBody::Read { run, with_pieces }) {
+            ResponseBody::Reports { reports, .. } => return reports[0].pending.is_some(),
+            _ => group.wait(SECOND / 2),
+        }
+    }
+    panic!("the member has not reported");
+}
+
+/// Replaces member 0 by a server that hears neither holder of the write, and no `lost` request.
+fn is_passed_on(heirs: &[u32], lost: Kind) -> bool {
+    let (mut group, _) = with_heirs(heirs);
+    group.lose(move |it| {
+        it.requester.node == Node::Server(ServerId(6)) && (it.server.0 < 2 || it.kind == lost)
+    });
+    group.begin_move(0, 6);
+    group.wait(2 * SECOND);
+    claims_pending(&mut group, Access::Shared, 6)
+}
+
+#[test]
+fn a_joiner_inherits_what_two_peers_have_inherited() {
+    assert!(is_passed_on(&[2, 3], Kind::ListVersions));
+    assert!(is_passed_on(&[2, 3], Kind::ListDigests));
+}
+
+/// Of the peers that the joiner hears, member 1 holds the write, and member 2 has inherited its rank.
+#[test]
+fn a_holder_and_an_heir_make_a_placeholder() {
+    let (mut group, _) = with_heirs(&[2]);
+    group.lose(|it| it.requester.node == Node::Server(ServerId(6)) && it.server.0 == 0);
+    group.begin_move(0, 6);
+    group.wait(2 * SECOND);
+    assert_eq!(group.placeholders(6), 1);
+}
+
+/// That one could be a liar, and the rank the largest.
+#[test]
+fn no_rank_is_inherited_from_one_peer() {
+    assert!(!is_passed_on(&[2], Kind::ListVersions));
+    assert!(!is_passed_on(&[2], Kind::ListDigests));
+}
+
+/// A member answers its peers before it has caught up, so it could not learn the rank anew in time.
+#[test]
+fn an_inherited_rank_outlasts_a_restart() {
+    let (mut group, rank) = with_heirs(&[2]);
+    group.lose(|it| it.kind == Kind::ListDigests);
+    group.restart(2);
+    group.wait(SECOND);
+    let request = RequestBody::ListVersions {
+        notice: group.notice(5, 9),
+        extent: group.block().extent,
+    };
+    let peer = group.compromise(5);
+    let ResponseBody::Versions(listing) = group.ask(&peer, 2, request) else {
+        panic!("the member has not listed the extent");
+    };
+    assert_eq!(listing.inherited, rank);
+}
+
+/// Otherwise every trim of a thin volume would take room, on the disks that have none.
+#[test]
+fn an_inherited_rank_concerns_neither_a_holder_nor_a_later_generation() {
+    let (mut group, _) = with_heirs(&[2]);
+    assert!(claims_pending(&mut group, Access::ReadOnly, 2));
+    assert!(!claims_pending(&mut group, Access::Exclusive, 2));
+    group.close_by_steward();
+    assert!(!claims_pending(&mut group, Access::Shared, 2));
+}
+
+/// A known issue. The standby cannot tell which block the rank belongs to.
+#[test]
+#[should_panic(expected = "the read has waited ten minutes")]
+fn a_standby_reads_another_block_beside_three_heirs() {
+    let (mut group, _) = with_heirs(&[2, 3, 4]);
+    let standby = group.attach_standby();
+    group.begin_read(standby);
+    group.wait(600 * SECOND);
+    assert!(
+        !group.is_waiting(standby),
+        "the read has waited ten minutes"
+    );
 }
 
 /// Member 0 gives its tag, is rolled back, and catches up before any peer has the Prepare. So it keeps
@@ -390,6 +527,9 @@ fn placeholders_stay_within_the_volumes_budget() {
     group.begin_move(0, 6);
     group.wait(5 * SECOND);
     assert_eq!(group.placeholders(6), 1);
+    for block in [0, 1].map(|index| group.block().extent.block(index)) {
+        assert!(claims_pending_in(&mut group, block, Access::Shared, 6));
+    }
 }
 
 /// That one could be a liar, and the rank the largest.
