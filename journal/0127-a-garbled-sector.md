@@ -8,7 +8,7 @@ gave no wrong bytes. One cut can do that to the same block at several servers.
 
 **The fix.** Those pages first go to [a double-write file](../docs/STORE.md#the-double-write-file) of fixed length, and a start puts them back.
 
-A server's `revision` file was overwritten within one sector. It now has two pages with checksums, which take turns. Frames, checkpoints, moved cells and spilled pieces
+A server's `revision` file was overwritten within one sector. It now has two halves with checksums, which take turns. Frames, checkpoints, moved cells and spilled pieces
 are whole pages that hold nothing else, and `revocations` is replaced by a rename. The manager's database is redb's, and was not looked into.
 
 **Why it is safe.** Take a page that was being written as the power failed, and a written block with a byte in it.

@@ -84,6 +84,9 @@ pub struct HeartbeatReport {
     /// A power cut would undo no record up to this revision. It follows the cursor's
     /// `received_through` as the store syncs.
     pub durable_through: u64,
+    /// The deletions that the store has not yet synced, and that a power cut would not undo all the
+    /// same, each with its revision.
+    pub saved_deletions: Vec<(VolumeId, u64)>,
     /// The revision of the newest revocation, if the server has all of them on its disk, or else 0.
     pub revoked_through: u64,
     /// The `host:port` at which others reach the server.

@@ -4,10 +4,14 @@
 //! show it, and relies on their taking no record of an earlier term from anyone else. A power cut
 //! must make them forget neither.
 //!
+//! A store that is stuck for lack of space makes nothing durable until a deleted volume is
+//! discarded. But the manager allows that only once a power cut would not undo the deletion. So the
+//! promise also holds the deletions that the store has yet to sync.
+//!
 //! **Rule.** A report shows only the promise that is on the disk. The file is overwritten in place,
-//! so that a full disk does not keep the manager from starting. A power cut can garble the sector
-//! that is being written, so the file has two pages, and a write never touches the one with the
-//! latest promise. If both are missing or damaged the file counts as empty.
+//! so that a full disk is no obstacle. A power cut can garble the sector that is being written, so
+//! the file has two halves, and a write never touches the one with the latest promise. If both are
+//! missing or damaged the file counts as empty.
 
 use std::fs::{File, OpenOptions};
 use std::io;
@@ -16,7 +20,7 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use stonework_control::{HeartbeatReport, ManagerCommands, RevisionProof, SignedRecord};
-use stonework_map::{PublicKey, Signed};
+use stonework_map::{PublicKey, Signed, Volume};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Promise {
@@ -24,6 +28,7 @@ pub(crate) struct Promise {
     proof: Option<Signed<RevisionProof>>,
     /// The last manager that answered was recovering.
     is_recovering: bool,
+    deletions: Vec<Signed<Volume>>,
 }
 
 impl Promise {
@@ -31,6 +36,23 @@ impl Promise {
         let proofs = self.proof.iter().chain(&commands.revision_proof);
         self.proof = proofs.max_by_key(|proof| proof.claim().revision).cloned();
         self.is_recovering = commands.is_recovering;
+    }
+
+    pub(crate) fn deletions(&self) -> &[Signed<Volume>] {
+        &self.deletions
+    }
+
+    /// Replaces the deletions with as many of these as the file has room for.
+    pub(crate) fn set_deletions<'a>(
+        &mut self,
+        deletions: impl Iterator<Item = &'a Signed<Volume>>,
+    ) {
+        let mut bytes = 0;
+        let fitting = deletions.take_while(|deletion| {
+            bytes += borsh::object_length(deletion).expect("a record is short");
+            bytes <= MAX_DELETIONS_BYTES
+        });
+        self.deletions = fitting.cloned().collect();
     }
 
     /// The lowest revision that the member may take from a peer or a client.
@@ -43,26 +65,35 @@ impl Promise {
 }
 
 const PAGE_BYTES: usize = 4096;
+const HALF_BYTES: usize = 32 << 10;
+/// What the deletions may take of a half. The rest of a promise is far shorter than a page.
+const MAX_DELETIONS_BYTES: usize = HALF_BYTES - PAGE_BYTES;
 
-/// A page is a checksum, the number of the write, the promise, and zeros.
-fn encode_page(number: u64, promise: &Promise) -> io::Result<Vec<u8>> {
-    let mut page = borsh::to_vec(&(0u32, number, promise))?;
-    page.resize(PAGE_BYTES, 0);
-    let checksum = crc_fast::crc32_iscsi(&page[4..]);
-    page[..4].copy_from_slice(&checksum.to_le_bytes());
-    Ok(page)
+/// A half has a checksum, a length, the number of the write, the promise, and zeros up to a page.
+fn encode_half(number: u64, promise: &Promise) -> io::Result<Vec<u8>> {
+    let body = borsh::to_vec(&(number, promise))?;
+    let mut half = borsh::to_vec(&(crc_fast::crc32_iscsi(&body), body))?;
+    half.resize(half.len().next_multiple_of(PAGE_BYTES), 0);
+    assert!(half.len() <= HALF_BYTES, "a write stays in its half");
+    Ok(half)
 }
 
-fn parse_page(page: &[u8]) -> Option<(u64, Promise)> {
-    let (checksum, mut body) = page.split_first_chunk()?;
-    let is_intact = crc_fast::crc32_iscsi(body) == u32::from_le_bytes(*checksum);
-    is_intact.then(|| BorshDeserialize::deserialize(&mut body).ok())?
+/// Reads no more than was written, since an older write may have left an unreadable page beyond.
+fn read_half(file: &File, offset: u64) -> Option<(u64, Promise)> {
+    let mut head = [0; 8];
+    file.read_exact_at(&mut head, offset).ok()?;
+    let (checksum, length): (u32, u32) = borsh::from_slice(&head).ok()?;
+
+    let mut body = vec![0; HALF_BYTES.min(length as usize)];
+    file.read_exact_at(&mut body, offset + head.len() as u64)
+        .ok()?;
+    (crc_fast::crc32_iscsi(&body) == checksum).then(|| borsh::from_slice(&body).ok())?
 }
 
 pub(crate) struct PromiseFile {
     path: PathBuf,
     saved: Promise,
-    /// The writes that have succeeded. They take turns between the two pages.
+    /// The writes that have succeeded. They take turns between the two halves.
     writes: u64,
     has_failed: bool,
 }
@@ -74,14 +105,9 @@ impl PromiseFile {
 
         // A process that was killed may have left a write that is visible but not durable.
         let file = File::open(&path).and_then(|file| file.sync_data().map(|()| file));
-        let read = |offset| {
-            let mut page = [0; PAGE_BYTES];
-            file.as_ref().ok()?.read_exact_at(&mut page, offset).ok()?;
-            parse_page(&page)
-        };
-        let (writes, saved) = [0, PAGE_BYTES as u64]
+        let (writes, saved) = [0, HALF_BYTES as u64]
             .into_iter()
-            .filter_map(read)
+            .filter_map(|offset| read_half(file.as_ref().ok()?, offset))
             .filter(|(_, promise)| promise.proof.iter().all(is_signed))
             .max_by_key(|(number, _)| *number)
             .unwrap_or_default();
@@ -119,6 +145,8 @@ impl PromiseFile {
         }
         let proof = self.saved.proof.clone().map(SignedRecord::RevisionProof);
         report.newest.splice(..0, proof);
+        let deletions = self.saved.deletions.iter().map(Signed::claim);
+        report.saved_deletions = deletions.map(|it| (it.id, it.revision)).collect();
     }
 
     fn write(&self, promise: &Promise) -> io::Result<()> {
@@ -129,13 +157,13 @@ impl PromiseFile {
             .mode(0o600)
             .open(&self.path)?;
 
-        // The first write takes the space for both pages.
+        // The first write takes the space for both halves.
         let is_new = self.writes == 0;
-        let mut bytes = encode_page(self.writes + 1, promise)?;
+        let mut bytes = encode_half(self.writes + 1, promise)?;
         if is_new {
-            bytes.resize(2 * PAGE_BYTES, 0);
+            bytes.resize(2 * HALF_BYTES, 0);
         }
-        file.write_all_at(&bytes, self.writes % 2 * PAGE_BYTES as u64)?;
+        file.write_all_at(&bytes, self.writes % 2 * HALF_BYTES as u64)?;
         file.sync_data()?;
         match self.path.parent() {
             Some(directory) if is_new => File::open(directory)?.sync_all(),
@@ -162,7 +190,7 @@ mod tests {
                 },
                 &manager,
             )),
-            is_recovering: false,
+            ..Promise::default()
         };
         let shown = |path: &Path| {
             let mut report = HeartbeatReport::default();
@@ -190,7 +218,7 @@ mod tests {
             };
             let promise = Promise {
                 proof: Some(Signed::new(proof, &manager)),
-                is_recovering: false,
+                ..Promise::default()
             };
             load().keep_and_show_in(promise, &mut HeartbeatReport::default());
             std::fs::read(load().path).unwrap()

@@ -215,7 +215,7 @@ pub(crate) fn discard_deleted(registry: &mut Registry, liveness: &Liveness) {
         let Some(revision) = confirmation::awaited_revision(registry, id) else {
             return false;
         };
-        let knows = |server: &ServerLiveness| server.has_done_its_best_to_keep(revision);
+        let knows = |server: &ServerLiveness| server.keeps_deletion(registry.volume(id), revision);
         let is_not_awaited = |&server: &ServerId| {
             knows(&liveness[server]) || registry.servers[&server].intent == Intent::Abandon
         };

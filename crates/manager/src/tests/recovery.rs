@@ -765,10 +765,27 @@ fn a_deleted_volume_is_discarded_once_its_deletion_is_durable_or_the_stores_are_
 
         for server in &mut world.servers {
             server.syncs_only_through.take_if(|_| !is_stuck);
+            server.saves_deletions = is_stuck;
         }
-        world.run(if is_stuck { 4 * SECOND } else { SECOND });
+        world.run(SECOND);
         assert_eq!(count_discarding(&world, id), 6);
     }
+}
+
+/// N520: a power cut would undo the deletion, and a manager on an old copy would then have a volume
+/// without its data.
+#[test]
+fn a_deletion_that_stuck_servers_have_only_in_memory_discards_nothing() {
+    let mut world = World::with_volume(6);
+    let (id, revision) = (world.volume().id, world.volume().revision);
+    world.run(SECOND);
+    for (number, server) in world.servers.iter_mut().enumerate() {
+        server.syncs_only_through = Some(revision);
+        server.saves_deletions = number < 4;
+    }
+    delete(&mut world);
+    world.run(60 * SECOND);
+    assert_eq!(count_discarding(&world, id), 0);
 }
 
 #[test]
