@@ -265,11 +265,15 @@ impl ManagerClient {
         if !request.is_change() {
             return self.call(&Request::Admin(request), Duration::ZERO);
         }
-        let stamp = Stamp {
+        let stamp = self.stamp()?;
+        self.call(&Request::Once(stamp, request), Duration::ZERO)
+    }
+
+    fn stamp(&mut self) -> Result<Stamp, Error> {
+        Ok(Stamp {
             key: rand::random(),
             seen_changes: reply!(self.admin(AdminRequest::CountChanges), Number)?,
-        };
-        self.call(&Request::Once(stamp, request), Duration::ZERO)
+        })
     }
 }
 
@@ -539,6 +543,25 @@ impl ManagerClient {
     /// few servers know of that.
     pub fn check_deletion(&mut self, volume: VolumeId) -> Result<(), Error> {
         self.admin(AdminRequest::CheckDeletion(volume)).map(drop)
+    }
+
+    /// Destroys a volume, attached or not, if `is_meant` is true of it and no other admin changes it
+    /// meanwhile. Returns whether it did.
+    pub fn delete_volume_if(
+        &mut self,
+        name: &str,
+        is_meant: impl FnOnce(&VolumeView) -> bool,
+    ) -> Result<bool, Error> {
+        let stamp = self.stamp()?;
+        if !is_meant(&self.show_volume(name)?) {
+            return Ok(false);
+        }
+        let request = AdminRequest::DeleteVolume {
+            name: name.into(),
+            force: true,
+        };
+        self.call(&Request::Once(stamp, request), Duration::ZERO)?;
+        Ok(true)
     }
 
     /// Lets a node open a volume. `force` revokes the writers that are in the way. Repeating it

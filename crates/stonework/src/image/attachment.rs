@@ -10,7 +10,9 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use stonework_client::{Node, Runtime, Volume};
-use stonework_control::{AttachmentView, ManagerAddress, ManagerClient, NodeConfig, Role};
+use stonework_control::{
+    AttachmentView, ManagerAddress, ManagerClient, NodeConfig, Role, VolumeView,
+};
 use stonework_map::{Access, NodeKey};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -75,14 +77,16 @@ impl EphemeralAttachment {
         Ok(attachment)
     }
 
-    pub fn open(
-        &mut self,
-        volume: &str,
-        access: Access,
-        force: bool,
-        monitor: &CopyMonitor,
-    ) -> Result<Volume> {
-        self.admin.attach(volume, &self.name, access, force)?;
+    /// The ephemeral client's name.
+    pub fn node(&self) -> &str {
+        &self.name
+    }
+
+    pub fn attach(&mut self, volume: &str, access: Access, force: bool) -> Result<VolumeView> {
+        Ok(self.admin.attach(volume, &self.name, access, force)?)
+    }
+
+    pub fn open(&self, volume: &str, monitor: &CopyMonitor) -> Result<Volume> {
         let node = Node::new(&Runtime::new()?, self.key.clone(), self.manager.clone())?;
         let name = volume.to_owned();
 

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use stonework_client::{Pending, Reply, Request, Volume};
 use stonework_control::NodeConfig;
 use stonework_map::Access;
@@ -49,16 +49,18 @@ impl Export {
         }
         let (sink, partial_file) = Sink::open(&self.image, view.size_bytes, self.overwrite)?;
         let mut attachment = EphemeralAttachment::begin(config, "export")?;
-        let volume = attachment.open(
-            name,
-            if self.live {
-                Access::ReadOnly
-            } else {
-                Access::Exclusive
-            },
-            false,
-            &monitor,
-        )?;
+        let access = if self.live {
+            Access::ReadOnly
+        } else {
+            Access::Exclusive
+        };
+        // The volume may have grown, or have been replaced by another of its name.
+        let attached = attachment.attach(name, access, false)?;
+        ensure!(
+            (attached.id, attached.size_bytes) == (view.id, view.size_bytes),
+            "{name} has just been changed by another command\nhint: run the export again"
+        );
+        let volume = attachment.open(name, &monitor)?;
         let copy = move |volume: &Volume, counters: &ProgressCounters| {
             copy(volume, view.size_bytes, sink, counters)
         };

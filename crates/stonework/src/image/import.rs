@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use stonework_client::{Pending, Request, Volume};
-use stonework_control::{ManagerClient, NodeConfig, RefusalKind, Size, VolumeSpec};
-use stonework_map::{Access, Code};
+use stonework_control::{ManagerClient, NodeConfig, RefusalKind, Size, VolumeSpec, VolumeView};
+use stonework_map::{Access, Code, Generation, VolumeId};
 
 use super::attachment::{
     CopyMonitor, CopyProgress, EphemeralAttachment, ProgressCounters, node_names,
@@ -71,7 +71,7 @@ impl Import {
         admin: &mut ManagerClient,
         new_volume: &NewVolume,
         image_bytes: Option<u64>,
-    ) -> Result<()> {
+    ) -> Result<VolumeId> {
         let NewVolume {
             size_bytes,
             block_bytes,
@@ -99,7 +99,7 @@ impl Import {
                     self.volume
                 )
             }
-            made => Ok(made.map(drop)?),
+            made => Ok(made?.id),
         }
     }
 
@@ -136,17 +136,24 @@ impl OpenedImport {
     pub fn run(self, config: &NodeConfig, mut monitor: CopyMonitor) -> Result<CopyProgress> {
         let Self { import, source } = self;
         let mut admin = config.client()?;
-        match &import.create {
-            Some(new_volume) => import.make_volume(&mut admin, new_volume, source.size_bytes)?,
-            None => import.check_volume(&mut admin, source.size_bytes)?,
-        }
+        let mut attachment = EphemeralAttachment::begin(config, "import")?;
+        let created = match &import.create {
+            Some(new) => Some(import.make_volume(&mut admin, new, source.size_bytes)?),
+            None => (import.check_volume(&mut admin, source.size_bytes)).map(|()| None)?,
+        };
+        // Other commands may fill the volume, or give its name to another, at any time. A writer
+        // that has come and gone has raised the generation.
+        let is_unwritten =
+            |view: &VolumeView| Some(view.id) == created && view.generation == Generation(1);
+
         let name = &import.volume;
         let has_begun = Arc::<AtomicBool>::default();
-        let copied = EphemeralAttachment::begin(config, "import").and_then(|mut attachment| {
-            let volume = attachment.open(name, Access::Exclusive, import.force, &monitor)?;
+        let attached = attachment.attach(name, Access::Exclusive, import.force);
+        let is_new = attached.as_ref().is_ok_and(is_unwritten);
+        let copied = attached.and_then(|_| {
+            let volume = attachment.open(name, &monitor)?;
             let name = name.clone();
             let has_begun = has_begun.clone();
-            let is_new = import.create.is_some();
             let overwrite = import.overwrite;
             monitor.watch(volume, source.size_bytes, move |volume, counters| {
                 ensure!(
@@ -160,13 +167,21 @@ impl OpenedImport {
                 copy(source, volume, counters)
             })
         });
+
+        let has_only_own_data = |view: &VolumeView| match &view.attachments[..] {
+            [] => is_unwritten(view),
+            [only] => is_new && only.node == attachment.node(),
+            _ => false,
+        };
         copied.map_err(|error| {
-            // Without force, so that a volume which someone else has taken meanwhile stays.
-            if import.create.is_some() && admin.delete_volume(name, false).is_ok() {
+            if created.is_some()
+                && (admin.delete_volume_if(name, has_only_own_data)).unwrap_or_default()
+            {
                 error.context(format!("the import failed, so {name} was deleted again"))
             } else if has_begun.load(Relaxed) {
                 error.context(format!(
-                    "{name} holds only a part of the image\nhint: import it again, with --overwrite"
+                    "{name} holds only a part of the image, unless another command has taken it over\n\
+                     hint: import it again, with --overwrite"
                 ))
             } else {
                 error

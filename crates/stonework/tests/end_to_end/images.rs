@@ -252,3 +252,24 @@ fn a_copy_that_is_interrupted_or_killed_leaves_no_attachment_and_a_slow_one_keep
     );
     assert_eq!(shell(&cluster, "ls").succeeds(), "cluster\nout\n");
 }
+
+#[test]
+fn a_failed_import_deletes_no_volume_that_another_command_has_filled() {
+    let cluster = TestCluster::up("--servers 6");
+    fs::write(cluster.path("in"), random(4 * MIB)).unwrap();
+    for (volume, line) in [
+        ("a", "volume delete a --force; volume import a in --create"),
+        ("b", "volume import b in --overwrite --force"),
+    ] {
+        let words = format!("volume import {volume} - --create --size 4M");
+        let mut stuck = start(&cluster, &words);
+        // More than a pipe holds, so the import is copying when this returns.
+        let input = stuck.stdin.as_mut().unwrap();
+        input.write_all(&random(3 * MIB)).unwrap();
+        eventually("the import has begun", || is_attached(&cluster, volume));
+
+        shell(&cluster, line).succeeds();
+        interrupt(stuck);
+        shell(&cluster, &format!("volume export {volume} - | cmp - in")).succeeds();
+    }
+}
