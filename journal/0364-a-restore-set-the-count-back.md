@@ -11,4 +11,4 @@ On real processes that takes a command which is paused for all that time, and th
 
 **Cost.** None.
 
-**Limit.** A start on an old copy that no server can tell from the newest begins no recovery, and so does not leap.
+A start on an old copy that no server can tell from the newest begins no recovery. That was [N571](0571-an-unnoticed-old-copy-set-the-count-back.md).

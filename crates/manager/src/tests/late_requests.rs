@@ -4,7 +4,7 @@ use stonework_control::RefusalKind;
 use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request, Stamp};
 use stonework_map::Access::{Exclusive, ReadOnly};
 
-use super::recovery::is_recovering;
+use super::recovery::{is_recovering, pause_servers};
 use super::world::{GIB, SECOND, World};
 
 impl World {
@@ -145,6 +145,52 @@ fn a_late_delete_is_refused_though_a_restore_has_set_the_count_back() {
         assert_eq!(refusal, Err(RefusalKind::Overtaken));
         let bytes_per_second = None;
         world.command(AdminRequest::SetRebuildRate { bytes_per_second });
+    }
+}
+
+#[test]
+fn a_late_delete_is_refused_by_an_old_copy_that_no_server_can_tell() {
+    let mut world = World::with_volume(6);
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    let copy = world.copy_rows();
+    for _ in 0..4 {
+        world.command(attach("a", ReadOnly, false));
+    }
+    let late = world.stamp(delete());
+    world.restart_manager_on(copy);
+    pause_servers(&mut world, false);
+    world.run(5 * SECOND);
+    world.command(delete());
+    world.create("v", "4+2", GIB).unwrap();
+
+    for _ in 0..10 {
+        let refusal = world.deliver("admin", late.clone());
+        assert_eq!(refusal, Err(RefusalKind::Overtaken));
+        let bytes_per_second = None;
+        world.command(AdminRequest::SetRebuildRate { bytes_per_second });
+    }
+}
+
+#[test]
+fn a_change_outlasts_restarts_of_the_manager_unless_it_is_overtaken() {
+    for (earlier_restarts, earlier_changes) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+        let mut world = World::with_volume(6);
+        for _ in 0..earlier_restarts {
+            world.restart_manager(SECOND);
+        }
+        for _ in 0..earlier_changes {
+            world.command(attach("c", ReadOnly, false));
+        }
+        let [unrelated, overtaken] =
+            [attach("a", ReadOnly, false), detach(Some("b"))].map(|it| world.stamp(it));
+        world.restart_manager(SECOND);
+        world.command(attach("b", ReadOnly, false));
+        world.restart_manager(SECOND);
+
+        assert_eq!(world.deliver("admin", unrelated), Ok(()));
+        let refusal = world.deliver("admin", overtaken);
+        assert_eq!(refusal, Err(RefusalKind::Overtaken));
     }
 }
 
