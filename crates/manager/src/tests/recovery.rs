@@ -539,6 +539,35 @@ fn a_recovering_manager_that_was_left_running_beside_the_real_one_hears_every_se
 }
 
 #[test]
+fn a_revoked_node_that_is_given_its_name_back_stays_revoked() {
+    let mut world = World::with_volume(6);
+    let copy = world.copy_rows();
+    let add = AdminRequest::AddNode {
+        name: "d".into(),
+        key: key("d"),
+        role: Role::Gateway,
+    };
+    world.admin(add).unwrap();
+    world.attach("d", Access::Exclusive, false).unwrap();
+    let stolen = open(&mut world, "d").unwrap();
+    let (who, force) = ("d".into(), false);
+    world.admin(AdminRequest::Revoke { who, force }).unwrap();
+    world.run(3 * SECOND);
+
+    // The thief is quicker than the servers.
+    world.restart_manager_on(copy);
+    prove_attachment(&mut world, "d", &stolen).unwrap();
+    world.run(3 * SECOND);
+    let rename = AdminRequest::Rename {
+        old: format!("recovered-node-{:.16}", key("d").to_string()),
+        new: "d".into(),
+        domain: None,
+    };
+    world.admin(rename).unwrap();
+    assert!(!world.manager.registry().is_registered(&key("d")));
+}
+
+#[test]
 fn no_volume_takes_a_name_that_a_recovery_needs() {
     let mut world = World::with_volume(6);
     let refusal = world.create("recovered-volume-9", "4+2", GIB).unwrap_err();
