@@ -29,6 +29,7 @@ pub fn run(Arguments { no_wait, admin }: Arguments) -> Result<()> {
         let scrub = manager
             .status()?
             .scrub
+            .filter(|scrub| scrub.number >= number)
             .context("the manager has forgotten the scrub")?;
         let message = format!(
             "{} of {} servers done, {} damaged",

@@ -92,7 +92,8 @@ impl Views<'_> {
             address: entry.address.clone(),
             state: match entry.intent {
                 Intent::Keep => ServerState::Active,
-                _ if named_in > 0 => ServerState::Draining,
+                // An old copy of the state may not know what the server holds.
+                _ if named_in > 0 || !self.registry.may_sign() => ServerState::Draining,
                 _ => ServerState::Drained,
             },
             up: heard.is_up(),
