@@ -4,7 +4,7 @@ These were left of [T1](0171-yes-too-early.md), and showed in tests of the manag
 
 | how it showed | cause | fix |
 |---|---|---|
-| `server drain` said that a server with shards was drained, and could be removed. | The manager had heard no server yet, and its copy was from before the server got them. | No server is drained until the manager may sign. |
+| `server drain` said that a server with shards was drained, and could be removed. | The manager had heard no server yet, and its copy was from before the server got them. | No server is drained, or removed without `--force`, until the manager may sign. |
 | `can-stop` passed for such a server, with all its peers away. | The same. | It does not pass until then. |
 | `status --wait-ok` that began during a recovery passed after `resume` with nothing compared. So did the check that each server must pass on its return. | The counters leap only at the end of a recovery, and servers ignore a number that they have passed. | `resume` orders a check, which every server must pass. |
 | `scrub` after a restore got the number of a lost scrub. A server answers that with the earlier outcome, and reads nothing. | That counter did not leap. | A scrub takes its number from the counter of checks. The command also fails if the manager's scrub is older than its own. |
