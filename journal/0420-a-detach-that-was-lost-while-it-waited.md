@@ -7,6 +7,7 @@
 **Fix.** The wait fails if the volume's generation has fallen, or if a node that the command has detached is attached. `volume attach --force`, `revoke` and `node remove` share it.
 `volume attach` also fails if its node is attached in another mode than it asked for, which is all that shows of a lost takeover once the old holder has opened the volume anew.
 A first version looked only for a standby, and so missed a takeover by a reader. A second took an old holder for a standby that had taken over.
+[N575](0575-a-lost-detach-of-a-reader.md) has since replaced the look at the generation.
 
 **Tests.** `lab/reproducers/detach_lost_with_manager.py`, also with `reopened`, `reopened standby`, `reopened reader` and `reopened demoted`, fails without the fix and passes with it. `revoke` and `node remove` were not played in this schedule.
 

@@ -20,13 +20,14 @@ with Cluster(gateways=1 + (is_takeover or is_demotion)) as c:
     show = lambda: c.sh("volume", "show", "guest", "--json", check=False)
     servers = [f"s{i}" for i in range(6)]
 
+    # The servers go first, so that they know of no change that the copy lacks.
+    c.pause("g0")
+    for name in servers:
+        c.kill(name)
     c.pause("manager")
     shutil.copytree(f"{c.d}/mgr", f"{c.d}/copy")
     c.resume("manager")
 
-    c.pause("g0")
-    for name in servers:
-        c.kill(name)
     words = ["attach", "guest", "--node", "g1", "--force"] if is_takeover else ["detach", "guest"]
     if is_demotion:
         c.sh("volume", "attach", "guest", "--node", "g1", "--force", "--wait", "0")

@@ -5,6 +5,7 @@ The network delays all that the manager sends: to the gateway for good, and to t
 another command that ends the attachment: `takeover` gives the volume to a library client with `volume attach --force`, and
 `standby` to a gateway that already serves it as a standby (N360). `revoke` and `remove` end the gateway itself (N360).
 `delete` ends the volume, and `new-key` the gateway's key (N540). With `read` besides, the guest must not be able to read.
+`forgotten` revokes the key of a gateway that the manager has lost with its database (N540).
 """
 
 from rig import *
@@ -24,7 +25,12 @@ def relay(listener, port, is_open):
     always = threading.Event()
     always.set()
     while True:
-        near, far = listener.accept()[0], socket.create_connection(("127.0.0.1", port))
+        near = listener.accept()[0]
+        try:
+            far = socket.create_connection(("127.0.0.1", port))
+        except OSError:
+            near.close()
+            continue
         for arguments in [(near, far, always), (far, near, is_open)]:
             threading.Thread(target=copy, args=arguments, daemon=True).start()
 
@@ -49,6 +55,7 @@ COMMANDS = {
     "revoke": "revoke g0",
     "remove": "node remove g0 --force",
     "delete": "volume delete guest --force",
+    "forgotten": "revoke {key}",
 }
 mode = (sys.argv[1:] or ["detach"])[0]
 
@@ -60,6 +67,15 @@ with Cluster(gateways=2) as c:
     guest = Nbd(c.volume("guest", "16M"))
     assert guest.write(0, b"A" * 4096) == 0
 
+    key = c.sh("key", "show", f"{c.d}/g0/gateway.key")
+    if mode == "forgotten":
+        to_gateway.clear()
+        c.kill("manager")
+        shutil.rmtree(f"{c.d}/mgr")
+        c.start("manager")
+        c.wait(lambda: "makes changes again" in c.sh("manager", "resume", check=False))
+        c.sh("status", "--wait-ok", 60)
+        assert not json.loads(c.sh("node", "list", "--json")), "the gateway was meant to be forgotten"
     if mode == "standby":
         c.attach("guest", 1, "--standby")
         # Otherwise it would soon pass the fence on to the servers itself.
@@ -71,7 +87,7 @@ with Cluster(gateways=2) as c:
     if mode == "new-key":
         c.sh("join", c.token("new-key", "g0"), "--dir", f"{c.d}/g0")
     else:
-        c.sh(*COMMANDS[mode].split())
+        c.sh(*COMMANDS[mode].format(key=key).split())
     say("the command has succeeded")
 
     if "read" in sys.argv:

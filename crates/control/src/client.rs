@@ -90,6 +90,8 @@ pub struct ManagerClient {
     link: Option<Connection>,
     /// The address to try first, which is the last that worked.
     preferred: usize,
+    /// The idempotency key of the last change that it has sent.
+    last_change: u128,
 }
 
 impl Clone for ManagerClient {
@@ -112,6 +114,7 @@ impl ManagerClient {
             timeout: Duration::from_secs(15),
             link: None,
             preferred: 0,
+            last_change: 0,
         }
     }
 
@@ -270,8 +273,9 @@ impl ManagerClient {
     }
 
     fn stamp(&mut self) -> Result<Stamp, Error> {
+        self.last_change = rand::random();
         Ok(Stamp {
-            key: rand::random(),
+            key: self.last_change,
             seen_changes: reply!(self.admin(AdminRequest::CountChanges), Number)?,
         })
     }
@@ -799,6 +803,13 @@ impl ManagerClient {
 
 /// For admins: the cluster.
 impl ManagerClient {
+    /// Succeeds if the manager's state has the last change that this client has made. That of a
+    /// manager on an old copy does not.
+    pub fn check_last_change(&mut self) -> Result<(), Error> {
+        self.admin(AdminRequest::CheckChange(self.last_change))
+            .map(drop)
+    }
+
     /// The cluster, by the latest reports.
     pub fn status(&mut self) -> Result<Status, Error> {
         self.status_since(0)

@@ -51,6 +51,13 @@ pub(crate) fn is_confirmed(registry: &Registry, liveness: &Liveness, id: VolumeI
     })
 }
 
+/// Refuses if the state is from before the change with this idempotency key. Such a state would
+/// confirm the volume's record from before the change.
+pub(crate) fn check_change(registry: &Registry, key: u128) -> Result<(), Refusal> {
+    let is_kept = registry.has_applied(key);
+    is_kept.then_some(()).ok_or_else(|| lost("change"))
+}
+
 /// Whether a deleted volume that had this name may yet come back.
 pub(crate) fn has_unconfirmed_deletion(
     registry: &Registry,

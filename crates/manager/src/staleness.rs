@@ -207,6 +207,7 @@ pub(crate) fn needs_newest_state(request: &Request) -> bool {
                 | CountChanges
                 | CheckDeletion(_)
                 | CheckRevocation(_)
+                | CheckChange(_)
                 | Resume { .. }
         ),
         _ => true,

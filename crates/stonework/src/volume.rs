@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
 use stonework_control::{
-    AttachmentView, ManagerClient, NodeView, Placement, RefusalKind, Role, Size, VolumeSpec,
+    AttachmentView, Error, ManagerClient, NodeView, Placement, RefusalKind, Role, Size, VolumeSpec,
     VolumeView,
 };
 use stonework_map::{Access, Code};
@@ -225,11 +225,13 @@ fn await_fence(
     is_detached: impl Fn(&str) -> bool,
     wait_seconds: u64,
 ) -> Result<VolumeView> {
-    let (started, generation) = (Instant::now(), volume.generation);
+    let started = Instant::now();
     loop {
-        let is_back = volume.attachments.iter().any(|it| is_detached(&it.node));
+        if wait_seconds > 0 {
+            ask_patiently(started, wait_seconds, || manager.check_last_change())?;
+        }
         ensure!(
-            volume.generation >= generation && !is_back,
+            !volume.attachments.iter().any(|it| is_detached(&it.node)),
             "the change to {0} is not in force: the manager has put it off or lost it, or another command has undone it\n\
              hint: see `stonework volume show {0}`, and run the command again",
             volume.name
@@ -244,7 +246,7 @@ fn await_fence(
             volume.name
         );
         pause_before_asking_again(started);
-        volume = manager.show_volume(&volume.name)?;
+        volume = ask_patiently(started, wait_seconds, || manager.show_volume(&volume.name))?;
     }
 }
 
@@ -254,7 +256,7 @@ pub fn fence_node(
     manager: &mut ManagerClient,
     who: &str,
     wait_seconds: u64,
-    end: impl FnOnce(&mut ManagerClient) -> Result<(), stonework_control::Error>,
+    end: impl FnOnce(&mut ManagerClient) -> Result<(), Error>,
 ) -> Result<()> {
     let is_meant = |node: &NodeView| node.name == who || who.parse().ok() == Some(node.key);
     let node = manager.list_nodes()?.into_iter().find(is_meant);
@@ -276,21 +278,32 @@ pub fn fence_node(
 /// Repeats `check` for as long as it says that too few servers have confirmed a change.
 pub fn await_confirmation(
     wait_seconds: u64,
-    mut check: impl FnMut() -> Result<(), stonework_control::Error>,
+    check: impl FnMut() -> Result<(), Error>,
 ) -> Result<()> {
-    if wait_seconds == 0 {
-        return Ok(());
+    if wait_seconds > 0 {
+        ask_patiently(Instant::now(), wait_seconds, check)?;
     }
-    let started = Instant::now();
+    Ok(())
+}
+
+/// Repeats a question, while there is time, for as long as the manager is away or cannot yet say yes.
+fn ask_patiently<T>(
+    started: Instant,
+    wait_seconds: u64,
+    mut ask: impl FnMut() -> Result<T, Error>,
+) -> Result<T, Error> {
+    use RefusalKind::{NotLeader, Unavailable, Unconfirmed};
+
+    let may_pass = |error: &Error| {
+        matches!(error, Error::Unreachable { .. })
+            || matches!(error.refusal(), Some(NotLeader | Unavailable | Unconfirmed))
+    };
     loop {
-        match check() {
-            Err(error)
-                if error.refusal() == Some(RefusalKind::Unconfirmed)
-                    && started.elapsed().as_secs() < wait_seconds =>
-            {
+        match ask() {
+            Err(error) if may_pass(&error) && started.elapsed().as_secs() < wait_seconds => {
                 pause_before_asking_again(started)
             }
-            outcome => return Ok(outcome?),
+            outcome => return outcome,
         }
     }
 }
@@ -360,7 +373,7 @@ fn attach(
              hint: it will as soon as it can; check that it runs (`stonework node list`), and `stonework status`"
         );
         pause_before_asking_again(started);
-        volume = manager.show_volume(&name)?;
+        volume = ask_patiently(started, wait, || manager.show_volume(&name))?;
     }
 }
 

@@ -113,7 +113,8 @@ pub(crate) fn targets(request: &AdminRequest) -> Vec<Target> {
         | Overview
         | CountChanges
         | CheckDeletion(_)
-        | CheckRevocation(_) => Vec::new(),
+        | CheckRevocation(_)
+        | CheckChange(_) => Vec::new(),
     }
 }
 
