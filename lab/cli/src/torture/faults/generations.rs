@@ -4,9 +4,11 @@
 //! new grants once the steward has begun a close, which it may do at any moment to collect garbage.
 //!
 //! A stall is excused only on evidence of that. A dead manager cannot be asked, so the
-//! evidence of a close is the line that the manager logs before it fences anybody.
+//! evidence of a close is the line that the manager logs before it fences anybody. A close excuses
+//! nothing once every sharer has had a call served behind its fence.
 
 use anyhow::{Result, ensure};
+use stonework_lab_history::clock::monotonic_ns;
 
 use crate::torture::clients::{Clients, SHARED};
 use crate::torture::nodes::{MANAGER, Nodes};
@@ -16,6 +18,8 @@ use crate::torture::nodes::{MANAGER, Nodes};
 pub(super) struct Generations {
     /// Every sharer is known to have a grant for this generation, or for a later one.
     granted: usize,
+    /// A generation, and a time after which no call can have succeeded with an earlier one's grant.
+    fenced: Option<(usize, u64)>,
 }
 
 impl Generations {
@@ -42,10 +46,24 @@ impl Generations {
         Ok(())
     }
 
-    /// Returns why the sharers may need the manager now, if they may.
-    pub(super) fn excuse(&self, nodes: &Nodes) -> Result<Option<&'static str>> {
+    /// Notes whether the newest close's fence holds. This waits for nothing, so that the manager's
+    /// next fault can still come in the middle of a close.
+    pub(super) fn observe_fence(&mut self, nodes: &Nodes) -> Result<()> {
         let current = count_closes(nodes)?;
-        Ok((current != self.granted).then_some("the steward has begun a close"))
+        let holds = current != self.granted && nodes.admin()?.show_volume(SHARED)?.fence_holds;
+        self.fenced = holds.then(|| (current, monotonic_ns()));
+        Ok(())
+    }
+
+    /// Returns why the sharers may need the manager now, if they may.
+    pub(super) fn excuse(&self, nodes: &Nodes, clients: &Clients) -> Result<Option<&'static str>> {
+        let current = count_closes(nodes)?;
+        let have_grants = current == self.granted
+            || self.fenced.is_some_and(|(fenced, since_ns)| {
+                let stuck = clients.describe_stuck(since_ns, |session| session.volume == SHARED);
+                fenced == current && stuck.is_none()
+            });
+        Ok((!have_grants).then_some("the steward has begun a close"))
     }
 }
 

@@ -94,7 +94,7 @@ fn do_without_manager(nemesis: &mut Nemesis, node_fault: NodeFault) -> Result<Un
         let now_ns = monotonic_ns();
         let mut excuse = None;
         let waited = nodes.wait(|| {
-            excuse = generations.excuse(nodes)?;
+            excuse = generations.excuse(nodes, clients)?;
             Ok(clients.describe_stuck(now_ns, |session| {
                 excuse.is_none() || session.volume != SHARED
             }))

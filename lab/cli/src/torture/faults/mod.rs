@@ -229,6 +229,7 @@ impl Nemesis {
 
     fn play(&mut self, lasting: &[Fault], passing: &[Fault]) -> Result<()> {
         let lasting = self.inject(lasting)?;
+        self.generations.observe_fence(&self.nodes)?;
         let passing = self.inject(passing)?;
         self.sleep_ms(200..1500);
         self.heal(passing)?;
