@@ -5,10 +5,13 @@ It uses the search of lab/audit/register.py, and the check of blocks of lab/audi
 
   - a dead write to an exclusive volume takes effect before its successor's first answer, or never. So it may not land
     on top of a write of the successor's either;
+  - it does not land on top of a write that its client began, on any connection, after giving the first one up;
+  - once its holder has died, it does not appear after the next holder has read the block, even as a standby;
   - a fenced attachment answers no read.
 
 Marks:  volume NAME UNIT BLOCK ACCESS    before its first call
         ending WHO                       the attachment is about to end, so its calls may fail
+        died WHO                         the attachment's gateway is dead, and stays so until there is a heir
         heir VOLUME WHO                  WHO now holds the volume, and all that were ending are fenced
         new-from VOLUME UNIT             a write to this unit or a later one may get ENOSPC
 """
@@ -124,10 +127,25 @@ def check_successors(calls, heirs):
         if write.kind == "write" and write.outcome == "ok":
             for index in range(write.first, write.first + write.count):
                 for old in (dead[value] for value, at in last_seen.get(index, {}).items() if at > write.end):
-                    if write.who == old.who and write.opened > old.end:
+                    was_given_up = write.opened > old.end or old.outcome == "lost" and write.start > old.end
+                    if write.who == old.who and was_given_up:
                         yield "P45", f"unit {index}: {old} landed on top of {write}"
                     elif write.who != old.who and became_heir.get(write.who, 0) > became_heir.get(old.who, 0):
                         yield "P40", f"unit {index}: {old} landed on top of {write}"
+
+
+def check_standbys(calls, heirs, deaths):
+    """The heir's deadline begins when it holds the volume. A standby has read before that."""
+    for died_at, holder in deaths:
+        heir = next((who for at, who in heirs if at > died_at), None)
+        dead = {call.value: call for call in calls if (call.who, call.kind) == (holder, "write") and call.value and call.outcome != "ok"}
+        reads = [call for call in calls if (call.who, call.kind, call.outcome) == (heir, "read", "ok") and call.start > died_at]
+        first_reads = {}
+        for read in sorted(reads if dead else [], key=lambda read: read.end):
+            for index, value in enumerate(read.value, read.first):
+                first, first_value = first_reads.setdefault(index, (read, value))
+                if value in dead and value != first_value and read.start > first.end:
+                    yield "P40", f"unit {index}: {dead[value]} appeared after the next holder's {first}"
 
 
 def check_blocks(calls, units_per_block):
@@ -138,6 +156,7 @@ def check_blocks(calls, units_per_block):
 def violations(calls, all_marks):
     of_kind = lambda kind: [mark for mark in all_marks if mark[1] == kind]
     ending = {who: at for at, _, who in reversed(of_kind("ending"))}
+    deaths = [(at, who) for at, _, who in of_kind("died")]
     new_from = {volume: unit for _, _, volume, unit in of_kind("new-from")}
     for _, _, volume, unit, block, access in of_kind("volume"):
         own = [call for call in calls if call.volume == volume]
@@ -153,6 +172,7 @@ def violations(calls, all_marks):
                 found.append(("P35" if call.outcome == ENOSPC else "P22", f"a guest got an error: {call}"))
         found += check_units(own, access == "exclusive", heirs)
         found += check_successors(own, heirs) if access == "exclusive" else []
+        found += check_standbys(own, heirs, deaths)
         found += check_blocks(own, block // unit) if block > unit else []
         for promise, text in found:
             yield promise, f"{volume}: {text}"

@@ -10,8 +10,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-from guest import WRITE, Link
-from rig import MIB, PATIENCE_SECONDS
+from guest import READ, WRITE, Link
+from rig import MIB, PATIENCE_SECONDS, REPAIR_SECONDS
+from stories import attempt
 
 # A caller gives a request up after 15 s.
 LATENESS_SECONDS = 20
@@ -21,7 +22,7 @@ class FaultyPath:
     """A relay between one caller and the manager, which changes no byte and spoils one chosen message.
 
     The links are encrypted, so a message is chosen by its number, and a story gives each of its paths another number.
-    A `late` message waits for `release`, even if its sender has hung up. A `lost` one arrives, and the path then breaks for 3 s.
+    A `late` message waits for `release`, even if its sender has hung up. A `lost` one arrives, and the path then breaks for a while.
     """
 
     def __init__(self, c, config):
@@ -32,7 +33,8 @@ class FaultyPath:
         c.edit(config, f'"{c.addresses["manager"]}"', f'"{address}"')
         threading.Thread(target=self.accept, args=[socket.create_server(split(address))], daemon=True).start()
 
-    def spoil(self, number, fate):
+    def spoil(self, number, fate, outage_seconds=3):
+        self.outage_seconds = outage_seconds
         self.released.clear()
         self.fate, self.countdown, self.has_struck = fate, itertools.count(number - 1, -1), False
 
@@ -55,7 +57,7 @@ class FaultyPath:
                         self.released.wait()
                     else:
                         is_lost.set()
-                        self.broken_until = time.monotonic() + 3
+                        self.broken_until = time.monotonic() + self.outage_seconds
                 manager.sendall(data)
                 # The manager is to see the request before it sees the end of the link.
                 time.sleep(0.5 * (self.has_struck and (is_lost.is_set() or self.fate == "late")))
@@ -154,6 +156,83 @@ def late_commands(c):
     c.verdict("P22", c.unload(load), "the load's calls end")
 
 
+def lost_commands(c, is_control=False):
+    """An admin's command takes effect, but its response is lost. It must not be refused as a repetition, or take effect twice.
+
+    A command whose handshake is lost may say that it cannot reach the manager. In the control the new volumes exist already.
+    """
+    c.set_up(c.n)
+    c.create("plain")
+    commands = {"create": ["--size", MIB, "--code", c.code], "resize": ["--size", 2 * MIB], "attach": ["--node", "g1"], "delete": []}
+    cases = [(f"{verb}{number}", verb, number) for verb in commands for number in (2, 3, 4)]
+
+    paths = []
+    for volume, verb, number in cases:
+        if verb != "create" or is_control:
+            c.do("volume", "create", volume, *commands["create"])
+        shutil.copy(c.directory / c.admin, c.directory / f"manager/{volume}.toml")
+        paths.append(FaultyPath(c, f"manager/{volume}.toml"))
+        paths[-1].spoil(number, "lost", outage_seconds=0)
+
+    command = lambda case: c.attempt("volume", case[1], case[0], *commands[case[1]], admin=f"manager/{case[0]}.toml")
+    with ThreadPoolExecutor(len(cases)) as pool:
+        failed = {case[0]: result.stderr for case, result in zip(cases, pool.map(command, cases)) if result.returncode}
+    struck = sum(path.has_struck for path in paths)
+    refused = {volume: text for volume, text in failed.items() if "cannot reach the manager" not in text}
+    claim = f"{struck} commands lose a response, {len(failed)} fail, and {refused or 'none'} are refused"
+    c.verdict("P54", struck > len(failed) and not refused, claim)
+
+    effects = {"create": [(MIB, 0)], "resize": [(2 * MIB, 0)], "attach": [(MIB, 1)], "delete": []}
+    listed = c.ask("volume", "list")
+    found = lambda volume: [(each["size_bytes"], len(each["attachments"])) for each in listed if each["name"] == volume]
+    wrong = {volume: found(volume) for volume, verb, _ in cases if volume not in failed and found(volume) != effects[verb]}
+    c.verdict("P54", not wrong, f"each of the others has taken effect once {wrong}")
+    c.must_end("P22", "another volume is untouched")
+
+
+def control_lost_commands(c):
+    lost_commands(c, is_control=True)
+
+
+def late_reports(c):
+    """While a server is drained, some servers' reports or orders are held up, and one of those servers loses its disk.
+
+    So the manager hears that it is in sync when it no longer is. After each round, `ok` must be true.
+    """
+    c.is_relayed = True
+    c.set_up(c.n + 1, store=lambda _: f"cache_bytes = {MIB}\n")
+    c.create("plain", size=32 * MIB)
+    c.create("shared", access="shared")
+    c.faulty |= set(c.servers)
+    shards = lambda name: sum(server["groups"] for server in c.ask("server", "list") if server["name"] == name)
+
+    for _ in c.rounds(0.75):
+        c.copy_disks(c.servers)
+        load = c.load(depth=2, pause=0.02, most=16)
+        drained = random.choice([name for name in c.servers if shards(name)])
+        late, how = random.sample(c.servers, random.randint(1, c.n)), random.choice(["old", "empty"])
+        what, sides = random.choice([("reports", (late, ["manager"])), ("orders", (["manager"], late))])
+        c.do("server", "drain", drained, "--no-wait")
+        time.sleep(random.uniform(0, 1.5))
+        with c.cut(*sides, both_ways=False):
+            time.sleep(random.choice([0.5, 1.5, 3]))
+            c.spoil_disks(late[: c.f], how)
+            time.sleep(random.choice([0, 1, 5]))
+
+        claim = f"{drained} drains, the {what} of {late} are late, and {late[: c.f]} get an {how} disk"
+        hung = c.must_end("P9", claim)
+        c.verdict("P27", c.soon(lambda: not shards(drained), REPAIR_SECONDS), f"{claim}; the drain ends")
+        c.verdict("P22", c.unload(load), "the load's calls end")
+        c.heal()
+        with c.paused(*random.sample([name for name in c.servers if name != drained], 2 * c.f)):
+            hung = hung or c.must_end("P28", f"{claim}; once the health is ok, reads end without 2f servers", c.pieces(c.attached))
+        c.do("server", "drain", drained, "--cancel")
+        c.heal()
+        if hung:
+            break
+    return "P11"
+
+
 def copy_state(c, name):
     c.stop("manager")
     shutil.rmtree(c.directory / name, ignore_errors=True)
@@ -248,6 +327,81 @@ def restores(c):
     if not c.must_end("P56", "the manager had nothing but its key"):
         c.verdict("P22", c.unload(*loads.values()), "the load's calls end")
     return "P39 P40 P55"
+
+
+def delete_and_forget(c, attachment, state, absent):
+    """Deletes a volume while the `absent` servers are dead, and loses the manager. Returns whether the deletion was acknowledged."""
+    # A copy from the manager's last term is the hardest to notice.
+    c.copy_disks(["manager"]) if state == "an old copy" else back_up(c)
+    c.retire(attachment)
+    c.crash(*absent)
+    is_deleted = not c.attempt("volume", "delete", attachment.volume, "--force").returncode
+    time.sleep(random.choice([0, 2]) if len(absent) <= c.f else 2)
+    lose_state(c, "manager/old" if state == "an old copy" else None)
+    if state == "a back-up":
+        restore(c)
+    return is_deleted
+
+
+def must_stay_deleted(c, promise, claim, old):
+    names = lambda: [each["name"] for each in c.ask("volume", "list")]
+    is_gone = c.verdict(promise, c.soon(lambda: old.volume not in names(), 10), f"{claim}: the volume is gone")
+    is_closed = c.soon(lambda: not attempt(old, READ, 0, 4096), 10)
+    c.verdict(f"{promise} P44", is_closed, f"{claim}: its URI opens nothing")
+    return is_gone
+
+
+def deletions(c):
+    """A volume is deleted, and the manager returns on a state from before that. The name is then given to a new volume."""
+    c.set_up(c.n)
+    c.create("plain")
+    ways = itertools.cycle(itertools.product([0, c.f], ["an old copy", "a back-up"]))
+    for number, (count, state) in zip(c.rounds(0.5), ways):
+        volume, absent = f"doomed{number}", random.sample(c.servers, count)
+        c.create(volume, size=MIB)
+        old = c.holder(volume)
+        is_deleted = delete_and_forget(c, old, state, absent)
+        c.start("manager", *absent)
+
+        promise, claim = "P56" if state == "an old copy" else "P55", f"a deletion without {absent}, and then {state}"
+        c.verdict("P22", is_deleted, f"{claim}: the command succeeds")
+        if c.soon(lambda: is_recovering(c), 10):
+            resume(c, promise, claim)
+        c.heal()
+        if not must_stay_deleted(c, promise, claim, old):
+            break
+
+        # The judge knows the new volume by another name.
+        c.do("volume", "create", volume, "--size", MIB, "--code", c.code)
+        c.declare(f"{volume}-again", size=MIB)
+        c.attached.append(c.give(volume, "g0", "exclusive")._replace(volume=f"{volume}-again"))
+        del c.attached[-2]
+        c.must_end(promise, f"{claim}: a new volume of that name works, and so do the others")
+    return "P55 P56"
+
+
+def unheard_deletion(c):
+    """Only one server hears of a deletion, and it is away when an old copy of the manager returns and is used."""
+    c.set_up(c.n)
+    c.create("plain")
+    c.create("doomed", size=MIB)
+    old, (witness, *absent) = c.holder("doomed"), c.servers
+    is_deleted = delete_and_forget(c, old, "an old copy", absent)
+    c.crash(witness)
+    c.start("manager", *absent)
+    is_grown = c.soon(lambda: not c.attempt("volume", "resize", "doomed", "--size", 2 * MIB).returncode, 15)
+    is_opened = c.soon(lambda: attempt(old, WRITE, 0, 4096), 10)
+    c.say(f"without the witness, the volume is grown: {is_grown}, and written: {is_opened}")
+
+    c.start(witness)
+    if c.soon(lambda: is_recovering(c), 10):
+        resume(c, "P56", "the witness is back")
+    c.heal()
+    if is_deleted:
+        must_stay_deleted(c, "P56", "a deletion that one server had heard of was acknowledged", old)
+    else:
+        c.verdict("P56", True, "a deletion that one server had heard of was not acknowledged")
+    c.must_end("P56", "another volume works")
 
 
 def interrupted_recovery(c):

@@ -665,6 +665,52 @@ def full_and_dead(c):
     c.must_end("P22", "the dead are back")
 
 
+def full_and_forgetful(c):
+    """The groups have written past a full server, which is therefore not in sync. Its disk then rots, and is emptied.
+
+    It must get back what it held, which the reads that need its pieces show. An empty disk cannot know which blocks it held,
+    so there it must get back as many, but for a fifth.
+    """
+    size = lambda index: f"capacity_bytes = {(256, 32)[index == 0] * MIB}\n"
+    c.set_up(c.n, gateways=1, gateway_settings="wait_for_room_seconds = 1\n", store=size)
+    c.create("plain", size=160 * MIB, fill=1)
+    c.faulty.add("s0")
+    samples = [(*call[:3], 1) for call in c.pieces(c.attached)[::2]]
+    s0 = lambda: next(server for server in c.ask("server", "list") if server["name"] == "s0")
+
+    def held():
+        with c.paused(*c.servers[1 : 1 + 2 * c.f]):
+            unanswered = c.hung(samples, patience=3, width=len(samples))
+        c.must_end("P22", "all servers answer again", samples)
+        return set(samples) - set(unanswered)
+
+    before = held()
+    if not 0 < len(before) < len(samples):
+        raise Broken(f"s0 must hold some blocks and lack others, but it has {len(before)} of {len(samples)}")
+
+    # Rot in the catalog would lose the whole disk, which the next step plays.
+    with c.dead("s0"):
+        for path in c.disk("s0").glob("cells-*"):
+            data = bytearray(path.read_bytes())
+            with open(path, "r+b") as file:
+                for at in (at for at in random.sample(range(len(data)), len(data) >> 14) if data[at]):
+                    os.pwrite(file.fileno(), bytes([data[at] ^ 1]), at)
+    c.soon(lambda: s0()["up"])
+    damaged = c.ask("scrub")["damaged"]
+    is_repaired = c.soon(lambda: held() >= before, REPAIR_SECONDS)
+    c.verdict("P24 P25", damaged and is_repaired, f"a scrub finds {damaged} damaged, and a full server then lacks {len(before - held())} of its {len(before)} samples")
+
+    c.spoil_disks(["s0"], "empty")
+    is_refilled = c.soon(lambda: len(held()) >= 0.8 * len(before), REPAIR_SECONDS)
+    c.verdict("P24", is_refilled, f"a full server had {len(before)} samples, and after an empty disk it has {len(held())}")
+    c.verdict("P28", c.status()["health"] != "ok", "and the health is not ok while it lacks the others")
+
+    c.must_end("P35", "most blocks are trimmed", c.pieces(c.attached, TRIM, end=0.75))
+    c.heal()
+    c.verdict("P24 P28", held() == set(samples), "once it has room, it has every block")
+    return "P11"
+
+
 def full_scattered(c):
     """On full disks a guest writes new blocks all over a large volume. They are refused, and its gateway restarts."""
     size = lambda index: f"capacity_bytes = {(96, 32)[index <= c.f] * MIB}\n"
@@ -919,6 +965,8 @@ def planted_records(c):
         ("P45", [dead, call("a", 4, "read", 1, 5, "ok", [0]), call("a", 4, "write", 1, 7, "ok", 2), call("a", 4, "read", 1, 9, "ok", [1])], []),
         ("P40", [dead, call("b", 4, "write", 1, 7, "ok", 2), call("b", 4, "read", 1, 9, "ok", [1])], takeover),
         ("P45", [dead, call("a", 4, "write", 1, 7, "ok", 2), call("a", 4, "read", 1, 9, "ok", [1])], []),
+        ("P45", [dead, call("a", 0, "write", 1, 7, "ok", 2), call("a", 0, "read", 1, 9, "ok", [1])], []),
+        ("P40", [dead, call("b", 0, "read", 1, 2.6, "ok", [0], 0.1), call("b", 0, "read", 1, 5, "ok", [1])], [[2.5, "died", "a"], *takeover]),
         ("P47", [a, call("a", 0, "write", 1, 3, "ok", 0), call("a", 0, "read", 1, 5, "ok", [1])], []),
         ("P48", [a, call("a", 0, "status", 1, 5, "ok", [0])], []),
     ]:

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Checks the promises of docs/PROMISES.md on real processes, with no excuses, and prints a line for each.
 
-stonework, stonework-lab and curl must be on the PATH. It exits with 1 if a promise is broken, and
+stonework, stonework-lab and curl must be on the PATH, and for `seeing` and `qemu` what `cargo xtask test` installs. It exits with 1 if a promise is broken, and
 with 2 if a run could not be finished or the control has failed. A run that finds something keeps its record and logs.
-All of it takes about half an hour, and no run more than --minutes plus 15.
+All of it takes about an hour, and no run more than --minutes plus 15.
 """
 
 import argparse
@@ -24,8 +24,10 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 AUDIT_DIRECTORY = Path(__file__).resolve().parent.parent / "audit"
 sys.path.append(str(AUDIT_DIRECTORY))
+import admin_stories
 import client_stories
 import manager_stories
+import qemu_stories
 import stories
 from rig import Rig
 
@@ -33,26 +35,47 @@ PORTS_PER_JOB = 200
 # What a run may take besides its --minutes, before it is stopped.
 SLACK_SECONDS = 900
 
+CONTROLS_MUST_BREAK = {
+    "control": "P1 P2 P3 P4 P7 P22 P39 P40 P45 P47 P48",
+    "control_placement": "P38",
+    "control_seeing": "P63",
+    "control_linux": "P53",
+    "control_power_cuts": "P23",
+    "control_lost_commands": "P54",
+}
+
 # A part's runs, each of which is a story and a code.
 PARTS = {
     "sharers": ["sharers-4+2"],
     "two-f": ["two_f-4+2", "two_f-8+4"],
     "blackout": ["blackout-4+2", "blackout-8+4"],
-    "stays": ["stays-4+2", "stays-8+4", "stays_staged-4+2", "turns-4+2", "turns_staged-4+2"],
+    "stays": ["stays-4+2", "stays-8+4", "stays_staged-4+2", "turns-4+2", "turns-8+4", "turns_staged-4+2"],
     "behind": ["behind_cached-4+2", "behind_lived_in-4+2", "behind_light-4+2"],
-    "full": ["full_even-4+2", "full_uneven-4+2", "full_scattered-4+2", "full_and_dead-4+2"],
+    "full": ["full_even-4+2", "full_uneven-4+2", "full_scattered-4+2", "full_and_dead-4+2", "full_and_forgetful-4+2"],
     "moves": ["moves-4+2", "two_sources-4+2", "two_sources_rebuilding-4+2"],
     "restore": ["restores-4+2", "revoked_after_restore-4+2", "interrupted_recovery-4+2", "forgotten_sharer-4+2"],
-    "messages": ["late_opens-4+2", "lost_opens-4+2", "late_commands-4+2"],
-    "reconnects": ["reconnects-4+2", "reconnects_over_tcp-4+2", "detaches-4+2"],
-    "hoarders": ["hoarders-4+2"],
+    "deletions": ["deletions-4+2", "unheard_deletion-4+2"],
+    "messages": ["late_opens-4+2", "lost_opens-4+2", "late_commands-4+2", "lost_commands-4+2", "late_reports-4+2"],
+    "reconnects": ["reconnects-4+2", "reconnects_over_tcp-4+2", "reconnects_behind_proxy-4+2", "detaches-4+2"],
+    "resends": ["resends-4+2", "resends_with_late_fin-4+2"],
+    "standbys": ["standbys-4+2", "standbys_with_late_commits-4+2"],
+    "hoarders": ["hoarders-4+2", "hoarders_on_full_disks-4+2"],
     "guests": ["guests-4+2", "codes-4+2", "sparse-4+2"],
-    "power": ["power_cuts-4+2", "power_cuts-8+4"],
+    "power": ["power_cuts-4+2", "power_cuts-8+4", "power_cuts_after_errors-4+2", "power_cuts_amid_moves-4+2"],
+    "placement": ["placement-4+2"],
+    "seeing": ["seeing-4+2"],
+    "qemu": ["linux-4+2"],
     "accused": ["accused-4+2"],
-    "control": ["control-4+2"],
+    "control": [f"{story}-4+2" for story in CONTROLS_MUST_BREAK],
 }
 
 POWER_CUTS_PER_MINUTE = 5
+POWER_FLAGS = {
+    "power_cuts": [],
+    "power_cuts_after_errors": ["--errors"],
+    "power_cuts_amid_moves": ["--moves"],
+    "control_power_cuts": ["--ignore", "dsync:journal"],
+}
 # The exit status of lab/audit/power/cuts.py on a machine without FUSE.
 CANNOT_RUN = 77
 
@@ -61,7 +84,6 @@ SHORT_RUNS = "control-4+2", "blackout-4+2", "stays_staged-4+2"
 SHORT_PATIENCE_SECONDS = 240
 
 LAPSED = {"P21"}
-CONTROL_MUST_BREAK = set("P1 P2 P3 P4 P7 P22 P39 P40 P45 P47 P48".split())
 
 # The promises that only parts of lab/audit/run.py check, for --with-audit.
 AUDIT = {
@@ -97,7 +119,8 @@ def play(story, code, directory, port, minutes, seed):
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
     c, also, problems = Rig(directory, int(port), code, 60 * float(minutes)), "", []
     try:
-        also = {**vars(stories), **vars(manager_stories), **vars(client_stories)}[story](c) or ""
+        modules = stories, admin_stories, client_stories, manager_stories, qemu_stories
+        also = next(getattr(module, story) for module in modules if hasattr(module, story))(c) or ""
     except (Exception, SystemExit, KeyboardInterrupt):
         problems.append(traceback.format_exc())
     try:
@@ -113,7 +136,8 @@ def play(story, code, directory, port, minutes, seed):
 
 def run(arguments, ports, part, name):
     """Returns the run's name, its verdicts, and why it could not be finished."""
-    is_audit, is_power = name.startswith("audit-"), part == "power"
+    story = name.split("-")[0]
+    is_audit, is_power = story == "audit", story in POWER_FLAGS
     # A socket's URI has a plus as %2B, which the lab's load generator does not decode.
     directory, port, began = arguments.directory / name.replace("+", "_"), ports.get(), time.monotonic()
     command = [__file__, "--play", *name.split("-"), directory, port, arguments.minutes, arguments.seed]
@@ -121,7 +145,7 @@ def run(arguments, ports, part, name):
         command = [AUDIT_DIRECTORY / "run.py", part, directory, "--port", port, "--seed", arguments.seed]
     elif is_power:
         command = [AUDIT_DIRECTORY / "power/cuts.py", "--code", name.split("-")[1], "--port", port, "--seed", arguments.seed]
-        command += ["--cuts", 1 + int(POWER_CUTS_PER_MINUTE * arguments.minutes)]
+        command += ["--cuts", 1 + int(POWER_CUTS_PER_MINUTE * arguments.minutes), *POWER_FLAGS[story]]
     with open(f"{directory}.log", "w") as log:
         process = subprocess.Popen([sys.executable, "-B", *map(str, command)], stdout=log, stderr=log)
         try:
@@ -144,7 +168,8 @@ def run(arguments, ports, part, name):
 
     broken = sorted({promise for promise, holds, _ in verdicts if not holds}, key=lambda promise: int(promise[1:]))
     if part == "control":
-        missed = CONTROL_MUST_BREAK - set(broken) | {promise for promise, holds, claim in verdicts if holds and "CONTROL:" == claim[:8]}
+        missed = set(CONTROLS_MUST_BREAK[story].split()) - set(broken)
+        missed |= {promise for promise, holds, claim in verdicts if holds and "CONTROL:" == claim[:8]}
         problems += [f"it did not see {promise} broken" for promise in sorted(missed)]
         verdicts = []
     for disk in *directory.glob("s*/data"), *directory.glob("s*/old"):
