@@ -65,8 +65,9 @@ class Guest:
         self.gateway, self.volume = uri.split("/")[2:]
         self.unit = next(int(m[3]) for m in marks(history) if m[1:3] == ["volume", self.volume])
 
-    async def connect(self):
-        while True:
+    async def connect(self, stop=None):
+        # Before Python 3.12, a dial that is refused just as its task is cancelled swallows the cancellation.
+        while not (stop and stop.is_set()):
             try:
                 return await nbd.Connection.open(self.uri)
             except nbd.Lost:
@@ -107,7 +108,7 @@ class Guest:
 
     async def load(self, depth, rate, stop):
         while not stop.is_set():
-            connecting = asyncio.create_task(self.connect())
+            connecting = asyncio.create_task(self.connect(stop))
             await asyncio.wait([connecting, asyncio.create_task(stop.wait())], return_when=asyncio.FIRST_COMPLETED)
             if stop.is_set():
                 return
