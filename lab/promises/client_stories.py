@@ -236,7 +236,8 @@ def standbys(c, are_commits_late=False):
     for name in liars:
         faults.lie(c, name, "honest")
 
-    for _ in c.rounds(0.25 if are_commits_late else 0.75):
+    has_stalled = False
+    for _ in c.rounds(0.75):
         old, lie = c.holder("plain"), random.choice(["honest", random.choice(LIES)])
         gateway, standby = gateway_of(old), c.give("plain", other_gateway(c, "plain"), "standby")
         with c.lying(liars, lie), ExitStack() as delay:
@@ -252,11 +253,15 @@ def standbys(c, are_commits_late=False):
             record.mark(c.history, "died", old.who)
 
             claim = f"the holder is killed under load, beside `{lie}`"
-            hung = c.must_end("P41 P42", f"{claim}; the standby reads", c.pieces([standby]))
+            # One stall is enough for the verdict. After it, the rounds go on for the sake of the record.
+            if has_stalled:
+                c.hung(c.pieces([standby]), patience=1)
+            else:
+                has_stalled = c.must_end("P41 P42", f"{claim}; the standby reads", c.pieces([standby]))
             delay.close()
             time.sleep(random.choice([0.1, 1]))
             c.verdict("P41", not c.hand_over("plain", standby), f"{claim}; the standby's first write ends")
-            hung = hung or c.must_end("P41", f"{claim}; the new holder reads and writes")
+            hung = c.must_end("P41", f"{claim}; the new holder reads and writes")
             c.verdict("P42", c.unload(*loads), "the standby's load has only paused")
         c.start(gateway)
         c.heal()

@@ -205,8 +205,9 @@ def main():
     if arguments.short:
         arguments.only, arguments.minutes = SHORT_RUNS, 0
         os.environ["PATIENCE_SECONDS"] = str(SHORT_PATIENCE_SECONDS)
-    runs = [(part, name) for part in arguments.parts for name in PARTS[part]]
-    runs += [(part, f"audit-{part}") for part in AUDIT if arguments.with_audit]
+    # The audit's parts are the longest, so they go first.
+    runs = [(part, f"audit-{part}") for part in AUDIT if arguments.with_audit]
+    runs += [(part, name) for part in arguments.parts for name in PARTS[part]]
     runs = [(part, name) for part, name in runs if any(text in name for text in arguments.only)]
     ports = queue.Queue()
     for job in range(arguments.jobs):
