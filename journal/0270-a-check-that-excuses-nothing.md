@@ -52,4 +52,4 @@ Each change only adds a demand.
 `planted.py` has a history for each of the checker's two holes, and a twin that must pass. With these changes, at 9ae1799, `successions` and `storms` at 4+2 and 8+4 and `full`
 passed two minutes each, and torture passed 71 rounds with ten additions and drains.
 
-A server that was already out of sync on a full disk is still never a victim in `full`, so nothing demands that it gets back what it held.
+A server that was already out of sync on a full disk is never a victim in `full`. [A later story](0590-the-check-grows.md) demands that it gets back what it held.
