@@ -167,12 +167,8 @@ impl Heartbeats {
 
     fn next_response(&self, registry: &Registry, liveness: &Liveness, server: ServerId) -> Instant {
         let session = &self.sessions[&server];
-        if session.has_new_commands
-            || session
-                .stream
-                .as_ref()
-                .is_some_and(|stream| !stream.is_empty())
-        {
+        let has_records = session.stream.as_ref().is_some_and(|it| !it.is_empty());
+        if session.has_new_commands || (has_records && !registry.meta.is_recovering) {
             return self.earliest_response(server);
         }
 
@@ -212,10 +208,12 @@ impl Heartbeats {
             .stream
             .as_mut()
             .expect("a server that has reported has a stream");
-        // A record that is sent now could replace one that the server has yet to show.
-        let (cursor, page) = match show_after {
-            Some(_) => stream.pause(),
-            None => stream.next_page(registry.meta.last_revision),
+        // A record that is sent now could replace one that the server has yet to show. And a
+        // recovering manager may have been replaced by one that counts on the server's promise to take
+        // no lost record.
+        let (cursor, page) = match show_after.is_some() || registry.meta.is_recovering {
+            true => stream.pause(),
+            false => stream.next_page(registry.meta.last_revision),
         };
 
         let scrub = registry.meta.scrub;
@@ -234,9 +232,10 @@ impl Heartbeats {
         };
         for record in page {
             match record {
-                RecordRef::Group(id) => commands.groups.push(registry.groups[id].record.clone()),
-                // Its next record is sent as soon as that is signed.
+                // Their next records are sent as soon as those are signed.
+                RecordRef::Group(id) if registry.awaits_renewal(registry.group(*id)) => {}
                 RecordRef::Volume(id) if registry.lost_values.contains_key(id) => {}
+                RecordRef::Group(id) => commands.groups.push(registry.groups[id].record.clone()),
                 RecordRef::Volume(id) => commands.volumes.push(registry.volumes[id].record.clone()),
             }
         }

@@ -10,6 +10,7 @@ use stonework_control::{
 use stonework_map::{Access, Group, NodeKey, ServerId, Signed, Volume, VolumeId};
 
 use super::world::{GIB, GRACE, SECOND, World, key, manager_key, new_rows};
+use crate::registry::TERM_SPAN;
 
 pub fn resume(world: &mut World, force: bool) -> Response {
     world.run(5 * SECOND);
@@ -252,9 +253,17 @@ fn only_a_grant_that_is_still_good_brings_an_attachment_back_and_only_for_its_ho
         RefusalKind::Forgotten
     );
     prove_attachment(&mut world, "b", &holder).unwrap();
+    // The groups' records have been signed anew, and differ in nothing but their revisions.
+    let mut renewed = holder.clone();
+    for group in &mut renewed.groups {
+        let old = group.claim().clone();
+        let revision = world.manager.registry().group(old.id).revision;
+        renewed.attachment.revision += revision - old.revision;
+        *group = Signed::new(Group { revision, ..old }, &manager_key());
+    }
     assert_eq!(
         world.node("b", refresh),
-        Ok(Reply::OpenAttachment(Box::new(holder.clone())))
+        Ok(Reply::OpenAttachment(Box::new(renewed)))
     );
 
     world
@@ -960,4 +969,74 @@ fn a_fence_does_not_hold_while_the_volumes_record_is_held_back() {
     world.run(5 * SECOND);
     assert!(world.servers[0].volumes[&id].generation < world.volume().generation);
     assert!(!world.manager.views().volume(id).fence_holds);
+}
+
+/// Begins to move the shards of the first server to the seventh, and returns a group that moves.
+fn begin_a_move(world: &mut World) -> Group {
+    world.add_server("rack-0");
+    world.servers[6].stuck = true;
+    world.drain(0).unwrap();
+    world.run(SECOND);
+    let mut groups = world.manager.registry().all_groups();
+    groups.find(|it| !it.sources.is_empty()).unwrap().clone()
+}
+
+#[test]
+fn a_replaced_manager_that_still_runs_hands_out_no_lost_move() {
+    let mut world = World::with_volume(6);
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    let copy = world.copy_rows();
+    let lost = begin_a_move(&mut world);
+    world.kill(6);
+
+    let replaced = world.swap_manager(None);
+    world.restart_manager_on(copy);
+    pause_servers(&mut world, false);
+    world.run(3 * SECOND);
+    assert!(world.manager.registry().may_sign());
+    let known = world.manager.registry().group(lost.id).clone();
+
+    // The new manager would sign the group's next record from the one that it knows.
+    world.swap_manager(Some(replaced));
+    world.run(3 * SECOND);
+    assert!(is_recovering(&world));
+    for server in &world.servers[..6] {
+        assert_eq!(server.groups[&lost.id].0.epoch, known.epoch);
+    }
+}
+
+#[test]
+fn a_move_that_a_recovery_has_found_is_not_undone_by_the_record_of_another_lost_manager() {
+    let mut world = World::with_volume(6);
+    let before: Vec<_> = world.manager.registry().all_groups().cloned().collect();
+    let moving = forget(&mut world, begin_a_move);
+    world.run(SECOND);
+
+    // That manager knew nothing of the move, and only a liar has had its record.
+    let rival = Group {
+        revision: moving.revision + TERM_SPAN,
+        ..before.into_iter().find(|it| it.id == moving.id).unwrap()
+    };
+    let rival = SignedRecord::Group(Signed::new(rival, &manager_key()));
+    world.manager.learn_from_records([&rival]);
+    let group = world.manager.registry().group(moving.id);
+    assert_eq!(group.members, moving.members, "a member is forgotten");
+    assert_eq!(world.servers[1].groups[&moving.id].0, *group);
+}
+
+/// A known issue, which is the price of the rule that a recovering manager sends no records.
+#[test]
+#[should_panic(expected = "the server waits for the admin")]
+fn a_server_with_an_empty_disk_learns_its_groups_while_the_manager_recovers() {
+    let mut world = World::with_volume(6);
+    let copy = world.copy_rows();
+    grow(&mut world);
+    world.restart_manager_on(copy);
+    world.kill(0);
+    world.start(0);
+    world.run(GRACE);
+    assert!(is_recovering(&world));
+    let has_groups = !world.servers[0].groups.is_empty();
+    assert!(has_groups, "the server waits for the admin");
 }
