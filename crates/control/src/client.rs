@@ -129,6 +129,11 @@ impl ManagerClient {
         self.manager.key
     }
 
+    /// Closes the connection, so that the next call makes a new one.
+    pub fn disconnect(&mut self) {
+        self.link = None;
+    }
+
     /// Finds the manager that leads, and has it handle the request. `held` is how long it may
     /// rightly hold its response.
     fn call(&mut self, request: &Request, held: Duration) -> Result<Reply, Error> {

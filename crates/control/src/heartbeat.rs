@@ -142,7 +142,7 @@ pub struct ManagerCommands {
     pub revision_proof: Option<Signed<RevisionProof>>,
     /// The manager is recovering, and wants the records after this one.
     pub recovery_cursor: Option<RecordId>,
-    /// Until it hears otherwise, the server must take records from nobody but the manager, so that
+    /// Until it hears otherwise, or the link ends, the server must take records from nobody but the manager, so that
     /// what it has shown stays all that it has.
     pub is_recovering: bool,
 }

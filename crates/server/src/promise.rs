@@ -26,7 +26,9 @@ use stonework_map::{PublicKey, Signed, Volume};
 pub(crate) struct Promise {
     /// The highest that the server has been given.
     proof: Option<Signed<RevisionProof>>,
-    /// The last manager that answered was recovering.
+    /// The manager is recovering. This lasts only as long as the link, since the manager has a server
+    /// show its records again on a new one.
+    #[borsh(skip)]
     is_recovering: bool,
     deletions: Vec<Signed<Volume>>,
 }
@@ -53,6 +55,15 @@ impl Promise {
             bytes <= MAX_DELETIONS_BYTES
         });
         self.deletions = fitting.cloned().collect();
+    }
+
+    /// A call to the manager has failed, and the next will be on a new link.
+    pub(crate) fn handle_failed_call(&mut self) {
+        self.is_recovering = false;
+    }
+
+    pub(crate) fn ends_with_link(&self) -> bool {
+        self.is_recovering
     }
 
     /// The lowest revision that the member may take from a peer or a client.

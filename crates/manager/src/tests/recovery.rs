@@ -1040,3 +1040,32 @@ fn a_server_with_an_empty_disk_learns_its_groups_while_the_manager_recovers() {
     let has_groups = !world.servers[0].groups.is_empty();
     assert!(has_groups, "the server waits for the admin");
 }
+
+/// The manager dies as it resumes, and the servers then take a lost record from a liar. It is not
+/// their newest, so only a page of all their records shows it.
+#[test]
+fn a_server_that_has_not_heard_the_end_of_a_recovery_shows_its_records_again() {
+    let mut world = World::with_volume(6);
+    let id = world.volume().id;
+    let copy = world.copy_rows();
+    let record = |world: &World| world.manager.registry().volumes[&id].record.clone();
+    let old = record(&world);
+    grow(&mut world);
+    let lost = record(&world);
+    world.create("newest", "4+2", GIB).unwrap();
+    world.run(3 * SECOND);
+    (world.servers.iter_mut()).for_each(|server| server.take(old.clone()));
+
+    world.restart_manager_on(copy);
+    world.run(5 * SECOND);
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    world.admin(AdminRequest::Resume { force: false }).unwrap();
+
+    world.restart_manager(SECOND);
+    (world.servers.iter_mut()).for_each(|server| server.take(lost.clone()));
+    pause_servers(&mut world, false);
+    world.attach("a", Access::Exclusive, false).unwrap();
+    open(&mut world, "a").unwrap();
+    assert_eq!(world.volume().size_bytes, 8 * GIB);
+}

@@ -4,8 +4,9 @@ mod rig;
 
 use std::io::Write;
 use std::net::TcpStream;
+use std::time::{Duration, Instant};
 
-use rig::{CURSOR, Caller, Rig, VOLUME, fenced, grant_of, key, manager_key};
+use rig::{CURSOR, Caller, Rig, TIMEOUT, VOLUME, fenced, grant_of, key, manager_key};
 use stonework_control::{Cursor, ManagerCommands, RevisionProof, Revocation, SignedRecord};
 use stonework_map::{Epoch, ExtentId, Group, GroupId, Signed};
 use stonework_protocol::wire::{
@@ -317,9 +318,25 @@ fn a_record_that_the_manager_lacks_is_shown_though_the_server_has_a_later_one() 
     assert!(promising.newest.contains(&SignedRecord::Group(lost)));
 }
 
-/// A known issue: the server cannot tell a recovering manager that has died from one that resumes.
+/// A known issue: the server cannot tell this record from one that the manager has lost.
 #[test]
 #[should_panic(expected = "a new holder waits for the manager")]
+fn a_server_takes_an_earlier_terms_fence_from_a_client_after_the_manager_has_died() {
+    let mut rig = Rig::start(|_| {});
+    let mut client = rig.client(&key(1));
+    let reports = rig.start_manager(commands_of_a_later_term(&rig));
+    reports.wait_for(|report| report.cursor == CURSOR);
+    reports.stop_manager();
+
+    client.ask(fenced(rig.auth_records(&key(1)))).unwrap();
+    let answer = client.ask(fetch()).unwrap();
+    assert!(
+        matches!(answer, ResponseBody::Refused(Refusal::Fenced(_))),
+        "a new holder waits for the manager"
+    );
+}
+
+#[test]
 fn a_server_takes_records_from_clients_after_a_recovering_manager_has_died() {
     let mut rig = Rig::start(|_| {});
     let mut client = rig.client(&key(1));
@@ -330,8 +347,17 @@ fn a_server_takes_records_from_clients_after_a_recovering_manager_has_died() {
     reports.wait_for(|report| report.cursor == CURSOR);
     reports.stop_manager();
 
-    client.ask(fenced(rig.auth_records(&key(1)))).unwrap();
-    let answer = client.ask(fetch()).unwrap();
+    // The server must first notice that its call has failed, and a client offers its records again.
+    let deadline = Instant::now() + TIMEOUT;
+    let answer = loop {
+        client.ask(fenced(rig.auth_records(&key(1)))).unwrap();
+        let answer = client.ask(fetch()).unwrap();
+        if matches!(answer, ResponseBody::Refused(Refusal::Fenced(_))) || Instant::now() > deadline
+        {
+            break answer;
+        }
+        std::thread::sleep(Duration::from_millis(10));
+    };
     assert!(
         matches!(answer, ResponseBody::Refused(Refusal::Fenced(_))),
         "a new holder waits for the manager"
