@@ -15,7 +15,17 @@ A file was chosen over a database that `init` creates, because a new cluster may
 **The same on an old copy.** If no server reported for 4 s, an admin that was revoked after the copy could make another admin, for good. Now nobody makes an admin, or gives one a new key, until more than half of the groups are up to date.
 The test is `a_revoked_admin_makes_no_other_admin_while_the_servers_are_away`.
 
-**What is left.** That admin can still run `resume --force`, and then delete volumes or add hosts until a server reports. The manager has nothing by which to tell it from a true admin whose servers are gone for good, short of taking `--force` away.
-`a_revoked_admin_cannot_force_a_manager_on_an_old_copy_that_hears_no_server` is expected to fail.
+**Forcing.** That admin could still run `resume --force`, and then delete volumes or add hosts. Even without forcing it could add servers of its own, and remove true ones. On a copy without groups it could do anything, at once.
 
-**Cost.** While most groups have not reported since the start, a new admin can be added only in the manager's file. With etcd, the manager that `init` has set up must be the first to start. Whoever writes a manager's files by hand must make `new-cluster` too.
+Now one rule covers these. Until the manager has heard more than half of the groups, which then have shown it [every confirmed revocation](0540-acknowledged-before-it-was-safe.md), it takes no change from an admin, and no token that one has made. A state without groups counts servers instead.
+The one exception is an admin for whom the manager's own key has vouched, by `resume --force --manager-key FILE`. Whoever has that key can sign anything anyway. To let that key force the manager on for *all* admins was not taken, since the thief would only have to wait for it.
+
+The tests are `control_plane.py revoked-admin-forces`, `a_revoked_admin_cannot_force_a_manager_on_an_old_copy_that_hears_no_server`, and their neighbours in `tests/revocations.rs`.
+
+**What is left.** On a copy from before any server had reported, the manager has nobody to wait for. It has the same state and the same requests as that of a new cluster after a restart, whose first admin must be able to add servers.
+To demand the manager's key there too would be a cure, at the price of every installation that restarts its manager early, and was not taken. `a_revoked_admin_adds_no_server_to_a_copy_from_before_the_first_server` is expected to fail.
+
+**Tests that changed.** The test of forcing no longer demands that the thief's `resume` succeeds, and its assertion is the same. `a_revoked_admin_makes_no_other_admin_while_the_servers_are_away` has the manager's key vouch for the thief, so that it still gets that far.
+The true admin is vouched for where it acts without the servers: in the tests' forced `resume`, in `hostile_schedules`, `any_mixture_of_faults_keeps_the_rules_and_ends_even_and_ok`, `a_server_that_was_added_again_to_an_old_copy_keeps_its_key_and_its_shards`, `a_manager_that_may_be_on_an_old_copy_calls_no_server_drained` and `revoke-shrinks`.
+
+**Cost.** While most groups have not reported since the start, every change needs the manager's key once, even adding or draining a server. The control protocol has one more request. A new admin can be added only in the manager's file. With etcd, the manager that `init` has set up must be the first to start. Whoever writes a manager's files by hand must make `new-cluster` too.

@@ -789,6 +789,12 @@ impl ManagerClient {
         })
     }
 
+    /// For the manager's own key: has the manager obey this admin, and no other, until most servers
+    /// have reported. That lasts until the manager stops.
+    pub fn vouch_for(&mut self, admin: PublicKey) -> Result<(), Error> {
+        self.call(&Request::Vouch(admin), Duration::ZERO).map(drop)
+    }
+
     /// For admins: ends a recovery. While servers have yet to show their records, that takes
     /// `force`.
     pub fn resume(&mut self, force: bool) -> Result<Recovered, Error> {

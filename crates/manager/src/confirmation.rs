@@ -120,7 +120,11 @@ pub(crate) fn check_old_keys(
         server.has_promised(registry.meta.term) && server.revoked_through >= revision
     };
     let mut groups = registry.groups.keys();
-    if groups.all(|&group| has_quorum(registry, liveness, group, has_revocation)) {
+    let is_confirmed = match registry.groups.is_empty() {
+        true => liveness.is_true_of_most(registry, has_revocation),
+        false => groups.all(|&group| has_quorum(registry, liveness, group, has_revocation)),
+    };
+    if is_confirmed {
         return Ok(());
     }
     Err(unconfirmed(&format!(

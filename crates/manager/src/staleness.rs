@@ -21,9 +21,9 @@
 
 use stonework_control::message::{AdminRequest, NodeRequest, Request};
 use stonework_control::{Purpose, Refusal, RefusalKind, Role};
-use stonework_map::{Group, ServerId, VolumeId};
+use stonework_map::{Group, PublicKey, ServerId, VolumeId};
 
-use crate::liveness::Liveness;
+use crate::liveness::{Liveness, ServerLiveness};
 use crate::registry::{Registry, members};
 
 /// A record has taken effect only once m+f members hold it. Of those, m-1 are correct members of
@@ -68,6 +68,55 @@ fn count_up_to_date(registry: &Registry, liveness: &Liveness) -> usize {
         .all_groups()
         .filter(|group| is_known_up_to_date(registry, liveness, group))
         .count()
+}
+
+/// Whether the manager has heard of every confirmed revocation: it has heard most groups, or most
+/// servers if the state has no groups.
+fn knows_revocations(registry: &Registry, liveness: &Liveness) -> bool {
+    if registry.groups.is_empty() {
+        return liveness.is_true_of_most(registry, ServerLiveness::has_reported);
+    }
+    let heard = registry
+        .all_groups()
+        .filter(|it| is_heard(registry, liveness, it));
+    2 * heard.count() > registry.groups.len()
+}
+
+/// Refuses a request that rests on an admin's word, if absent servers may know that the admin is
+/// revoked. Only the manager's own key can make an exception, which is `vouched`.
+pub(crate) fn check_admin(
+    registry: &Registry,
+    liveness: &Liveness,
+    vouched: Option<PublicKey>,
+    caller: &PublicKey,
+    request: &Request,
+) -> Result<(), Refusal> {
+    // Without an admin that is vouched for, a manager with groups signs only when it has heard most.
+    if vouched.is_none() && registry.may_sign() && !registry.groups.is_empty() {
+        return Ok(());
+    }
+    let admin = match request {
+        // This has the same check, for all servers.
+        Request::Admin(AdminRequest::Resume { force: false })
+        | Request::Once(_, AdminRequest::Resume { force: false }) => None,
+        // A manager that was forced on serves the nodes, and so knows their secret addresses.
+        Request::Admin(request) | Request::Once(_, request) => {
+            (request.is_change() || vouched.is_some()).then_some(*caller)
+        }
+        Request::Join { name, secret } => (registry.tokens.get(name))
+            .filter(|token| token.hash == secret.hash())
+            .map(|token| token.issuer),
+        _ => None,
+    };
+    let is_in_doubt = admin.is_some_and(|it| registry.is_admin(&it)) && admin != vouched;
+    if !is_in_doubt || knows_revocations(registry, liveness) {
+        return Ok(());
+    }
+    let message = "too few servers have reported for the manager to know which admins are revoked";
+    Err(Refusal::new(RefusalKind::Unavailable, message).hint(
+        "start the servers; if most are gone for good, run `stonework manager resume --force \
+         --manager-key FILE`",
+    ))
 }
 
 /// The servers may know that the caller's key is revoked, and an admin that it made now would
@@ -190,6 +239,7 @@ pub(crate) fn needs_newest_state(request: &Request) -> bool {
     use AdminRequest::*;
     match request {
         Request::Heartbeat(_)
+        | Request::Vouch(_)
         | Request::Node(
             NodeRequest::Accuse(_) | NodeRequest::Traffic(_) | NodeRequest::ProveAttachment(_),
         ) => false,

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use serde_json::json;
-use stonework_control::{ManagerClient, Recovered, RefusalKind};
+use stonework_control::{ManagerClient, NodeConfig, Recovered, RefusalKind, load_key};
 use stonework_manager::{Config, Contents};
 
 use crate::admin::Admin;
@@ -45,6 +45,10 @@ enum Command {
         /// Resume even if some servers have not sent their records by the end of the wait
         #[arg(long)]
         force: bool,
+        /// The manager's private key. Without it, --force needs most servers, since only they can
+        /// tell whether this admin is revoked. Other admins then wait for those servers
+        #[arg(long, value_name = "FILE", requires = "force")]
+        manager_key: Option<PathBuf>,
         /// How long to wait for the servers' records
         #[arg(long, default_value_t = 60, value_name = "SECONDS")]
         wait: u64,
@@ -105,7 +109,16 @@ pub fn run(
                 say!("moved {} to etcd", describe(contents))
             })
         }
-        Some(Command::Resume { force, wait }) => {
+        Some(Command::Resume {
+            force,
+            manager_key,
+            wait,
+        }) => {
+            if let Some(file) = manager_key {
+                let NodeConfig { key_file, manager } = admin.load()?;
+                ManagerClient::new(load_key(&file)?, manager)
+                    .vouch_for(load_key(&key_file)?.public())?;
+            }
             admin.print(&resume(&mut admin.connect()?, force, wait)?, show)
         }
         Some(Command::Rename { old, new, domain }) => {

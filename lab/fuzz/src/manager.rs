@@ -116,7 +116,8 @@ pub(crate) fn run(input: &[u8]) {
             request @ (Request::Admin(_)
             | Request::Once(..)
             | Request::Join { .. }
-            | Request::Rows { .. }),
+            | Request::Rows { .. }
+            | Request::Vouch(_)),
         ) => {
             let answer = call(
                 &mut dial(&FIXTURES.keys[input.len() % (WIDTH + 2)]),

@@ -14,6 +14,9 @@ use crate::registry::TERM_SPAN;
 
 pub fn resume(world: &mut World, force: bool) -> Response {
     world.run(5 * SECOND);
+    if force {
+        world.vouch_for("admin");
+    }
     world.admin(AdminRequest::Resume { force })
 }
 
@@ -697,6 +700,7 @@ fn a_server_that_was_added_again_to_an_old_copy_keeps_its_key_and_its_shards() {
     pause_servers(&mut world, true);
     world.restart_manager_on(copy);
     world.run(5 * SECOND);
+    world.vouch_for("admin");
     let add = AdminRequest::AddServer {
         name: "s5".into(),
         key: key("s5"),

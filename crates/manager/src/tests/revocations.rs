@@ -1,8 +1,8 @@
 //! Keys that were revoked after the copy that a manager starts on.
 
-use stonework_control::message::{AdminRequest, Request};
+use stonework_control::message::{AdminRequest, Request, Response};
 use stonework_control::{
-    HeartbeatReport, Invitation, Purpose, RefusalKind, Revocation, Role, SignedRecord,
+    HeartbeatReport, Invitation, Purpose, RefusalKind, Revocation, Role, SignedRecord, TokenSecret,
 };
 use stonework_map::{Access, NodeKey, Signed};
 
@@ -10,6 +10,8 @@ use super::recovery::{
     change_key, forget, is_fenced, is_recovering, open, pause_all_but, pause_servers, resume,
 };
 use super::world::{GRACE, SECOND, World, key};
+
+const SECRET: TokenSecret = TokenSecret([1; 16]);
 
 fn add(world: &mut World, name: &str, role: Role) {
     world
@@ -238,27 +240,35 @@ fn a_revocation_is_confirmed_only_when_no_old_copy_can_miss_it() {
     assert!(is_refused(&world, "thief"));
 }
 
-/// An admin that was revoked after the copy has forced the manager on, while no server could report.
-fn resumed_by_a_thief() -> World {
-    let mut world = World::with_volume(6);
+/// The manager starts on a copy from before an admin was revoked, while no server can report.
+fn forget_a_thief(mut world: World) -> World {
     add(&mut world, "thief", Role::Admin);
+    let invitation = Invitation {
+        name: "friend".into(),
+        purpose: Purpose::Node(Role::Admin),
+        hash: SECRET.hash(),
+        lifetime_seconds: 60,
+    };
+    let invite = Request::Admin(AdminRequest::Invite(invitation));
+    world.call("thief", invite).unwrap();
     let copy = world.copy_rows();
     revoke(&mut world, "thief");
     world.run(3 * SECOND);
     pause_servers(&mut world, true);
     world.restart_manager_on(copy);
     world
-        .call(
-            "thief",
-            Request::Admin(AdminRequest::Resume { force: true }),
-        )
-        .unwrap();
-    world
+}
+
+fn force_as_thief(world: &mut World) -> Response {
+    let force = Request::Admin(AdminRequest::Resume { force: true });
+    world.call("thief", force)
 }
 
 #[test]
 fn a_revoked_admin_makes_no_other_admin_while_the_servers_are_away() {
-    let mut world = resumed_by_a_thief();
+    let mut world = forget_a_thief(World::with_volume(6));
+    world.vouch_for("thief");
+    force_as_thief(&mut world).unwrap();
     let invite = |name: &str, purpose| {
         AdminRequest::Invite(Invitation {
             name: name.into(),
@@ -286,15 +296,61 @@ fn a_revoked_admin_makes_no_other_admin_while_the_servers_are_away() {
     add(&mut world, "heir", Role::Admin);
 }
 
-/// A known issue: nothing tells this manager from one whose servers are gone for good.
 #[test]
-#[should_panic(expected = "a revoked admin has deleted a volume")]
 fn a_revoked_admin_cannot_force_a_manager_on_an_old_copy_that_hears_no_server() {
-    let mut world = resumed_by_a_thief();
+    let mut world = forget_a_thief(World::with_volume(6));
+    let _ = world.call("thief", Request::Vouch(key("thief")));
+    let _ = force_as_thief(&mut world);
     let delete = AdminRequest::DeleteVolume {
         name: "v".into(),
         force: true,
     };
     let response = world.call("thief", Request::Admin(delete));
     assert!(response.is_err(), "a revoked admin has deleted a volume");
+}
+
+/// What a thief could do harm with, though it signs nothing.
+fn add_a_server() -> Request {
+    Request::Admin(AdminRequest::AddServer {
+        name: "own".into(),
+        key: key("own"),
+        domain: "own".into(),
+    })
+}
+
+#[test]
+fn a_revoked_admin_adds_no_server_to_an_old_copy() {
+    for world in [World::with_volume(6), World::new(6)] {
+        let mut world = forget_a_thief(world);
+        world.call("thief", add_a_server()).unwrap_err();
+    }
+}
+
+#[test]
+fn a_revoked_admin_gains_nothing_when_a_true_one_forces_the_manager_on() {
+    let mut world = forget_a_thief(World::with_volume(6));
+    resume(&mut world, true).unwrap();
+    let list = Request::Admin(AdminRequest::ListVolumes { after: None });
+    for request in [add_a_server(), list] {
+        let refusal = world.call("thief", request).unwrap_err();
+        assert_eq!(refusal.kind, RefusalKind::Unavailable);
+    }
+    world.call("admin", add_a_server()).unwrap();
+}
+
+#[test]
+fn a_revoked_admins_token_is_no_good_on_a_copy_from_before_the_first_volume() {
+    let mut world = forget_a_thief(World::new(6));
+    let (name, secret) = ("friend".into(), SECRET);
+    let response = world.call("friend", Request::Join { name, secret });
+    assert_eq!(response.unwrap_err().kind, RefusalKind::Unavailable);
+}
+
+/// A known issue: nothing tells this manager from that of a cluster which has no server yet.
+#[test]
+#[should_panic(expected = "a revoked admin has added a server")]
+fn a_revoked_admin_adds_no_server_to_a_copy_from_before_the_first_server() {
+    let mut world = forget_a_thief(World::new(0));
+    let response = world.call("thief", add_a_server());
+    assert!(response.is_err(), "a revoked admin has added a server");
 }
