@@ -6,9 +6,9 @@ Then the liar shows the second record. Its revision is higher, so the manager ad
 **Cause.** A recovery sent what it had found under the revision with which it had found it. In Paxos, a proposer proposes the value that it has found under its *own* ballot.
 
 **Fix.** After a recovery, each group's record is signed anew as soon as m members have promised, and is not sent before. Its revision is then above those of all earlier terms. A plain start needs none of this: had a rival signed anything,
-m members would have its proof, and the start would become a recovery before m+f had any record from it. Lost records of volumes are merged, and so need none either.
+m members would have its proof, and the start would become a recovery before m+f had any record from it. Lost records of volumes are merged, and so need none either. The exception is a deletion, so one that a recovery has found is confirmed only by its second record.
 
-**Test.** `a_move_that_a_recovery_has_found_is_not_undone_by_the_record_of_another_lost_manager`, which fails without the fix.
+**Test.** `a_move_that_a_recovery_has_found_is_not_undone_by_the_record_of_another_lost_manager` and `a_deletion_that_a_recovery_has_found_is_not_confirmed_while_another_lost_record_can_undo_it`, which fail without the fix.
 
 **Tests that changed.** `only_a_grant_that_is_still_good_brings_an_attachment_back_and_only_for_its_holder` expected the very records from before the recovery. It still compares the whole response, with only the groups' revisions raised.
 

@@ -78,7 +78,11 @@ pub(crate) fn check_deletion(
     let Some(entry) = entry.filter(|it| it.record.claim().deleted) else {
         return Err(lost("deletion"));
     };
-    if is_confirmed(registry, liveness, id)
+    // A first record from before the last recovery may be below one of another lost manager.
+    let volume = entry.record.claim();
+    let may_be_outranked = volume.keeps_data && volume.revision < registry.meta.resumed_at;
+    if !may_be_outranked
+        && is_confirmed(registry, liveness, id)
         && !has_unconfirmed_deletion(registry, liveness, &entry.name)
     {
         return Ok(());

@@ -1073,3 +1073,24 @@ fn a_server_that_has_not_heard_the_end_of_a_recovery_shows_its_records_again() {
     open(&mut world, "a").unwrap();
     assert_eq!(world.volume().size_bytes, 8 * GIB);
 }
+
+#[test]
+fn a_deletion_that_a_recovery_has_found_is_not_confirmed_while_another_lost_record_can_undo_it() {
+    let mut world = World::with_volume(6);
+    let live = world.volume().clone();
+    (0..2).for_each(|index| world.kill(index));
+    let copy = world.copy_rows();
+    delete(&mut world);
+    world.run(SECOND);
+    world.restart_manager_on(copy);
+    resume(&mut world, true).unwrap();
+    world.run(5 * SECOND);
+    let is_confirmed = world.admin(AdminRequest::CheckDeletion(live.id)).is_ok();
+
+    let (id, revision) = (live.id, live.revision + TERM_SPAN);
+    let rival = Signed::new(Volume { revision, ..live }, &manager_key());
+    world
+        .manager
+        .learn_from_records([&SignedRecord::Volume(rival)]);
+    assert!(!is_confirmed || world.manager.registry().volume(id).deleted);
+}
