@@ -25,6 +25,11 @@ Both apply to drains as well.
 **Tests.** `two-down-no-reads.sh`, `move-strands-group.sh`, and the latter with `no-spares`, all of which fail without the fix. In the simulator, `stand_in::`, with three mutants. In the manager,
 `a_source_that_its_successor_has_superseded_takes_the_shard_of_a_dead_member`.
 
+**Only m − 1 peers record such a first start,** since the source forgets it. That is too few for f+1 correct ones to call a disk stale that has missed it, but no harm follows. A disk that has
+missed a member's first start has served nothing in that shard. It is empty, or says itself that its member is joining, or is from an earlier time in the position, and is then stale by the group's record.
+Nor is the number used twice: the m − 1 and any m peers share m − 2f ≥ f+1, and so do two sets of m that may include the source. One correct server is enough to prove an incarnation, and every
+later start is recorded by m peers. `a_disk_from_before_a_start_that_a_source_stood_in_for_is_not_believed` plays it, and passed at once.
+
 **What is left.** In these cases a group with 2f failed members is still worse off for a move, until one of them is back. No answer is wrong.
 
 - The source or the joining member restarts or dies as well.

@@ -3,6 +3,7 @@
 use stonework_lab_sim::story::{Access, Flaws, Group, Kind};
 use stonework_protocol::Positions;
 use stonework_protocol::member::SyncState;
+use stonework_protocol::wire::{RequestBody, ResponseBody};
 
 use crate::SECOND;
 
@@ -65,6 +66,52 @@ fn a_source_does_not_stand_in_for_a_successor_that_has_lost_its_disk() {
     group.swap_disk(6, None);
     group.wait(10 * SECOND);
     assert_eq!(group.sync_state(6), Some(SyncState::Starting));
+}
+
+/// Only m − 1 peers record such a first start, which are too few to show a disk from before it to be
+/// stale. But that disk says itself that its member is joining.
+#[test]
+fn a_disk_from_before_a_start_that_a_source_stood_in_for_is_not_believed() {
+    let mut group = Group::new("4+2");
+    group.write();
+    group.wait(SECOND);
+    group.lose(|message| message.kind == Kind::AnnounceIncarnation);
+    group.begin_move(0, 6);
+    group.wait(SECOND);
+    assert_eq!(group.sync_state(6), Some(SyncState::Starting));
+    let early_copy = group.snapshot(6);
+
+    group.heal();
+    (4..6).for_each(|server| group.silence(server));
+    group.wait(10 * SECOND);
+    assert!(group.lacks_nothing(6));
+
+    // Of the peers that answer the copy, only servers 1 and 2 know of that start, and one may lie.
+    group.heal();
+    group.silence(3);
+    group.lose(|message| {
+        matches!(message.kind, Kind::ListDigests | Kind::ListVersions) && message.server.0 != 6
+    });
+    group.swap_disk(6, Some(early_copy));
+    group.wait(5 * SECOND);
+    assert_eq!(group.sync_state(6), Some(SyncState::CatchingUp));
+
+    let request = RequestBody::ListVersions {
+        notice: group.notice(2, 9),
+        extent: group.block().extent,
+    };
+    let peer = group.compromise(2);
+    let ResponseBody::Versions(listing) = group.ask(&peer, 6, request) else {
+        panic!("the member has not listed the extent");
+    };
+    assert!(listing.lost.contains(group.block().index) && !listing.knows_fence);
+
+    let notice = Default::default();
+    let answer = group.ask(&peer, 6, RequestBody::AnnounceIncarnation { notice });
+    let ResponseBody::IncarnationRecorded { mine, .. } = answer else {
+        panic!("{answer:?}")
+    };
+    assert_eq!(mine.map(|it| it.incarnation.0), Some(2));
 }
 
 /// Server 4 is silent and server 5 dead, and there is no other spare than the source.
