@@ -154,7 +154,10 @@ fn change_beside_a_liar(
         run: dead.run(),
         with_pieces: false,
     };
-    let report = group.ask(&reader, 4, read);
+    let mut report = group.ask(&reader, 4, read);
+    if let ResponseBody::Reports { reports, .. } = &mut report {
+        reports[0].pending = None;
+    }
     let pieces = group.piece(dead, 4);
     let fetched = ResponseBody::Fetched {
         incarnations: Incarnations::default(),
@@ -282,6 +285,49 @@ fn nor_does_a_write_fall_below_it_if_no_joiner_had_room() {
             .for_each(|joiner| group.set_full(joiner, false));
         joiners
     });
+}
+
+/// N511: a write and a trim run at once, and both climb to just above a fast clock's rank. The trim
+/// ends. The writer dies with tags from members 0 to 3, and from member 4, which keeps nothing. If the
+/// two had one rank, the joiners' committed trim would pass for a placeholder.
+#[test]
+fn nor_if_a_trim_took_the_rank_of_the_dead_write() {
+    let mut group = Group::new("4+2");
+    let [fast, writer, trimmer] = [Access::Shared; 3].map(|access| group.attach(access));
+    group.skew(fast, 3600);
+    group.write_as(fast).unwrap();
+    group.wait(SECOND);
+
+    let prepared = Rc::new(Cell::new(None));
+    let seen = prepared.clone();
+    group.play(4, move |request| match &request.body {
+        RequestBody::Prepare {
+            version, pieces, ..
+        } if !pieces.is_empty() => {
+            seen.set(Some(version.clone()));
+            vec![(request.id, false_tags(disputing_nobody(4)))]
+        }
+        _ => Vec::new(),
+    });
+
+    // Each makes its second attempt only when the other has had its first reports.
+    group.lose(move |it| {
+        let is_writers = it.requester.node == writer.node();
+        is_writers && (it.kind == Kind::Commit || it.server.0 == 5)
+    });
+    group.delay(SECOND / 10, |it| it.kind == Kind::Prepare && !it.is_request);
+    group.begin_write(writer);
+    group.begin_trim(trimmer);
+    group.end(trimmer).unwrap();
+    group.wait(SECOND);
+    group.crash(writer);
+    group.heal();
+    let dead = prepared.take().expect("the liar has seen the Prepare");
+
+    group.reform(4);
+    group.wait_until_in_sync();
+    let joiners = replace_two(&mut group, &|_| ());
+    change_beside_a_liar(group, &dead, true, joiners);
 }
 
 /// Members 0 and 1 hold a write of another, unwritten block, and the overfilled `heirs` inherit its
