@@ -12,14 +12,15 @@ from itertools import permutations
 Version = namedtuple("Version", "generation timestamp value")
 # Each answer carries the sender's incarnation, and for each member the oldest one that the sender still believes.
 Incarnations = namedtuple("Incarnations", "own oldest_believed")
-Report = namedtuple("Report", "committed has_piece fence incarnations")
-Disk = namedtuple("Disk", "committed held fence is_joining incarnation")
+Report = namedtuple("Report", "committed has_piece highest fence incarnations")
+Disk = namedtuple("Disk", "committed held placeholder fence is_joining incarnation")
 
 UNWRITTEN = Version(0, 0, 0)
 # An incarnation or a timestamp above all real ones.
 NEVER = 10**9
+FAST_CLOCK = 10**5
 FOREVER = float("inf")
-EMPTY_DISK = Disk(UNWRITTEN, (), 0, True, NEVER)
+EMPTY_DISK = Disk(UNWRITTEN, (), UNWRITTEN, 0, True, NEVER)
 
 
 def believed(voters):
@@ -111,11 +112,13 @@ class Server(Node):
         super().__init__(world)
         self.committed = UNWRITTEN
         self.held = ()
+        self.placeholder = UNWRITTEN
         self.fence = 0
         self.is_joining = False
         self.incarnation = 0
         self.position = position
         self.oldest_believed = [0] * world.n
+        self.noticed_at = [0] * world.n
         self.peers_heard = set(range(world.n))
         self.knows_fence = self.caught_up = True
         self.recent = ()
@@ -126,9 +129,10 @@ class Server(Node):
     def enter(self, epoch):
         super().enter(epoch)
         self.at_sources = {}
+        self.last_compared = {}
 
     def disk(self):
-        return Disk(self.committed, self.held, self.fence, self.is_joining, self.incarnation)
+        return Disk(self.committed, self.held, self.placeholder, self.fence, self.is_joining, self.incarnation)
 
     def admits(self, src, epoch, kind):
         if not super().admits(src, epoch, kind):
@@ -152,7 +156,11 @@ class Server(Node):
                 for position, incarnation in enumerate(self.oldest_believed)
             ],
         )
-        return Report(self.committed, self.committed in self.held, self.fence, incarnations)
+        return Report(self.committed, self.committed in self.held, self.highest(), self.fence, incarnations)
+
+    def highest(self):
+        """Returns the highest version that is committed or pending here, or that a placeholder stands for."""
+        return max(self.committed, self.placeholder, *self.held)
 
     def keep(self, version):
         if version >= self.committed and version not in self.held:
@@ -164,6 +172,8 @@ class Server(Node):
 
     def on_prepare(self, src, version):
         if self.honours(version.generation):
+            if self.caught_up:
+                self.send(src, "rank", self.committed if self.world.without("pending_not_reported") else self.highest())
             self.keep(version)
             self.give_tags(src, version)
 
@@ -224,24 +234,38 @@ class Server(Node):
             number,
         )
 
-    def on_compare(self, src, incarnation):
+    def compare(self):
+        self.broadcast("compare", self.incarnation, next(self.world.clock))
+
+    def note_incarnation(self, position, incarnation):
+        if incarnation > self.oldest_believed[position]:
+            self.oldest_believed[position] = incarnation
+            self.noticed_at[position] = next(self.world.clock)
+
+    def confirms(self, peer):
+        """Says whether it has heard of the peer's start, and has found since that its own commit is not a lone one."""
+        since = self.noticed_at[peer.position]
+        at_or_above = 1 + sum(at > since and it >= self.committed for at, it in self.last_compared.values())
+        has_heard = self.oldest_believed[peer.position] >= peer.incarnation
+        return has_heard and self.caught_up and at_or_above >= self.world.m or self.world.without("no_confirmations")
+
+    def on_compare(self, src, incarnation, asked_at):
         """Answers a peer. This one message stands for rejoining, announcing an incarnation, and anti-entropy."""
         if self.is_member(src) and src is not self:
-            self.oldest_believed[src.position] = max(self.oldest_believed[src.position], incarnation)
-            self.send(src, "compared", incarnation, self.report(), self.is_joining)
+            self.note_incarnation(src.position, incarnation)
+            self.send(src, "compared", incarnation, asked_at, self.report(), self.is_joining)
 
-    def on_compared(self, src, incarnation, report, is_joining):
+    def on_compared(self, src, incarnation, asked_at, report, is_joining):
         if incarnation < self.incarnation:
             return
         if not self.is_member(src):
             self.at_sources[src.id] = UNWRITTEN if self.world.without("sources_not_asked") else report.committed
         else:
             self.peers_heard.add(src.position)
-            self.oldest_believed[src.position] = max(
-                self.oldest_believed[src.position], report.incarnations.own if isinstance(src, Server) else 0
-            )
+            self.note_incarnation(src.position, report.incarnations.own if isinstance(src, Server) else 0)
             if not is_joining:
                 self.reports.setdefault(src.position, []).append(report)
+                self.last_compared[src.position] = asked_at, report.committed
         self.fence = max(self.fence, 0 if self.world.without("fence_not_relearned") else report.fence)
         self.check_caught_up()
 
@@ -255,7 +279,7 @@ class Server(Node):
             ):  # Its peers would prove that the disk is stale.
                 self.quarantined = disk.held
                 disk = EMPTY_DISK
-            self.committed, self.held, self.fence, self.is_joining, _ = disk
+            self.committed, self.held, self.placeholder, self.fence, self.is_joining, _ = disk
         self.incarnation = self.oldest_believed[self.position] = next(self.world.clock)
         self.peers_heard = {self.position}
         self.recent = ()
@@ -263,13 +287,16 @@ class Server(Node):
         if self.is_member(self):
             self.knows_fence = self.caught_up = False
             self.enter(self.epoch)
-            self.broadcast("compare", self.incarnation)
+            self.compare()
 
     def check_caught_up(self):
         world = self.world
         first = [its_reports[0].committed for its_reports in self.reports.values()]
         self.knows_fence |= len(first) >= world.m
         if sum(version <= self.committed for version in first) >= world.m:
+            if not self.caught_up and not world.without("no_placeholders"):
+                highest = sorted(its_reports[-1].highest for its_reports in self.reports.values())
+                self.placeholder = max(self.placeholder, highest[-1 - world.f])
             self.caught_up = True
             self.is_joining = False
 
@@ -285,7 +312,7 @@ class Server(Node):
         """
         world = self.world
         self.recent = ()
-        self.broadcast("compare", self.incarnation)
+        self.compare()
         theirs = [its_reports[-1].committed for its_reports in self.reports.values()]
         for version in sorted({*theirs, *self.at_sources.values(), self.committed} & world.revealed):
             if version > self.committed and theirs.count(version) > (
@@ -362,7 +389,7 @@ class LyingServer(LyingClient):
                 else committed
             )
             oldest_believed = [NEVER if rng.random() < self.invention_rate / 8 else 0 for _ in range(world.n)]
-        return Report(committed, self.serves_pieces, 0, Incarnations(NEVER, oldest_believed))
+        return Report(committed, self.serves_pieces, committed, 0, Incarnations(NEVER, oldest_believed))
 
     def on_vouch(self, src, version):
         good = (
@@ -372,7 +399,9 @@ class LyingServer(LyingClient):
         )
         self.send(src, "vouched", version, (self.epoch, NEVER, good))
 
-    on_prepare = on_vouch
+    def on_prepare(self, src, version):
+        self.send(src, "rank", self.report().highest)
+        self.on_vouch(src, version)
 
     def on_commit(self, src, version, _tags):
         self.send(src, "committed", version, self.report().incarnations)
@@ -393,8 +422,8 @@ class LyingServer(LyingClient):
             number,
         )
 
-    def on_compare(self, src, incarnation):
-        self.send(src, "compared", incarnation, self.report(), False)
+    def on_compare(self, src, incarnation, asked_at):
+        self.send(src, "compared", incarnation, asked_at, self.report(), False)
 
 
 class Operation(Node):
@@ -426,13 +455,17 @@ class Operation(Node):
 
 
 class Write(Operation):
-    """Prepare, and then Commit."""
+    """Prepare, and then Commit. A sharer's clock may be fast, and it prepares again if it is not above the floor."""
 
     def __init__(self, world, generation, rewrites=None):
         self.ended = FOREVER
         self.rewrites = rewrites
+        self.is_sharer = world.writers[generation] == "sharers" and not rewrites
+        self.is_revealed = False
         super().__init__(world, generation)
-        self.version = world.new_version(generation, *((0, rewrites.value) if rewrites else (self.began, self.id)))
+        self.revealed_before = set(world.revealed)
+        timestamp = self.began + (self.is_sharer and not world.is_reliable and world.rng.choice([0, 0, FAST_CLOCK]))
+        self.version = world.new_version(generation, *((0, rewrites.value) if rewrites else (timestamp, self.id)))
         is_partial = not world.is_reliable and world.rng.random() < world.client_death_chance / 3
         for server in world.rng.sample(
             world.members, world.rng.randrange(world.f + 1, world.n) if is_partial else world.n
@@ -441,10 +474,38 @@ class Write(Operation):
         if is_partial and world.rng.random() < 0.5:
             world.kill(generation)
 
-    def on_vouched(self, src, version, tag):
+    def enter(self, epoch):
+        super().enter(epoch)
+        self.ranks = {}
+
+    def on_rank(self, src, highest):
+        """Keeps each member's first report. One of this write's own attempts hides only what is below that."""
+        self.ranks.setdefault(src.position, UNWRITTEN if highest.value == self.id else highest)
+        if self.is_sharer and not self.is_revealed:
+            self.commit_if_durable()
+
+    def is_above_floor(self):
+        """Says whether the attempt is above the m-th lowest report. If f+1 reports say that it is not, makes another."""
         world = self.world
+        ranks = sorted(self.ranks.values())
+        if len(ranks) < world.m or self.version > (floor := ranks[world.m - 1]):
+            return len(ranks) >= world.m
+        if sum(it >= floor for it in ranks) > world.f and floor.generation == self.generation:
+            self.version = world.new_version(self.generation, floor.timestamp + 1, self.id)
+            self.broadcast("prepare", self.version)
+        return False
+
+    def on_vouched(self, src, version, tag):
         self.tags[version][src.position] = tag
+        self.commit_if_durable()
+
+    def commit_if_durable(self):
+        world = self.world
+        if self.is_sharer and not self.is_revealed and not self.is_above_floor():
+            return
+        version = self.version
         if len(self.tags[version]) >= world.write_quorum and not self.crashed:
+            self.is_revealed = True
             world.revealed.add(version)
             self.crashed = world.rng.random() < world.client_death_chance / 2 and not world.is_reliable
             for server in world.rng.sample(
@@ -458,6 +519,7 @@ class Write(Operation):
         if self.complete(self.version):
             self.done = True
             self.ended = next(self.world.clock)
+            self.world.check_outranks_dead_writes(self)
             if self.rewrites:
                 self.world.has_closed(self.generation)
 

@@ -27,6 +27,9 @@ MUTANTS = {
     "stale_disk_is_believed": "a disk that has missed an incarnation is used as it is",
     "follow_f_plus_1": "a member commits without tags on the word of f+1 peers",
     "lone_commit_is_in_sync": "a member is in sync although few others have its committed version",
+    "no_confirmations": "a lost disk has recovered before its peers have confirmed its start",
+    "pending_not_reported": "members report only committed ranks to a sharer",
+    "no_placeholders": "a member that catches up keeps no placeholder",
     "sources_not_asked": "members ignore what the sources have committed",
     "drop_when_closed": "members drop a closed generation's pending versions",
 }

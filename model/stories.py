@@ -2,7 +2,7 @@
 
 from itertools import product
 
-from nodes import EMPTY_DISK, NEVER, LyingServer, Node, Operation, Read, Write
+from nodes import EMPTY_DISK, FAST_CLOCK, NEVER, LyingServer, Node, Operation, Read, Write
 from world import World
 
 
@@ -17,12 +17,12 @@ class Story(World):
             any_incarnation="amnesia",
             stale_disk_is_believed="amnesia",
             follow_f_plus_1="amnesia",
+            no_confirmations="amnesia",
             own_disk_returns="excess",
             drop_when_closed="excess",
         )
         super().__init__(0, 4, 1, mutant, kinds.get(story, "plain"))
         self.is_reliable = True
-        self.waits_for_health = False
         self.writers[1] = "holder"
         for liar in self.liars:
             liar.invention_rate = 0
@@ -53,9 +53,9 @@ class Story(World):
                 self.run_for(0)
         self.in_flight = sorted(held)
 
-    def dead_write(self, positions, commit_at=()):
+    def dead_write(self, positions, commit_at=(), skew=0):
         """Plays a write whose client dies, once it is prepared at `positions` and committed at `commit_at`."""
-        version = self.new_version(1, next(self.clock), Node(self).id)
+        version = self.new_version(1, next(self.clock) + skew, Node(self).id)
         self.nodes[-1].crashed = True
         self.revealed.add(version)
         for position in positions:
@@ -163,6 +163,33 @@ class Story(World):
         self.liars[0].crashed = True
         self.replace(0)
         assert self.settle(self.is_healthy), "a member never got in sync"
+
+    def no_confirmations(self):
+        """Member 3 commits B. Two of B's five holders lose their disks, the second as soon as the first has recovered."""
+        self.dead_write([0, 1, 2, 3, 4], commit_at=[3])
+        self.wipe(0, lambda src, dst, kind: dst.position == 3)
+        assert self.settle(self.has_recovered_from_lost_disk), "the story has not reached the state that it is about"
+        self.wipe(1)
+
+    def write_without_hearing(self, positions):
+        """A sharer writes, and hears these members only when it has the others' reports."""
+        self.writers[1] = "sharers"
+        Write(self, 1)
+        self.deliver_all(lambda src, dst, kind: kind == "prepare" and dst.position in positions)
+        self.deliver_all(ticks=self.calls())
+
+    def pending_not_reported(self):
+        """B, from a fast clock, is revealed and committed nowhere. Then another sharer writes."""
+        self.dead_write([0, 1, 2, 3], skew=FAST_CLOCK)
+        self.write_without_hearing([2, 3])
+
+    def no_placeholders(self):
+        """The same, but two of B's holders are replaced first, and stay as sources."""
+        self.dead_write([0, 1, 2, 3], skew=FAST_CLOCK)
+        for position in (0, 1):
+            self.replace(position)
+            self.deliver_all(ticks=[self.joiner] * 4)
+        self.write_without_hearing([2, 3])
 
     def own_disk_returns(self):
         """B is committed at member 0 alone, which runs on an empty disk and then on its own. A liar confirms B."""

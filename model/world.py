@@ -60,10 +60,8 @@ class World:
         self.readable = {}
         self.unfenced = {}
         self.last_to_lose_disk = None
-        self.has_healed = True
         self.kind = kind or rng.choice(["plain", "move", "move", "amnesia", "amnesia", "excess"])
         self.liars_finish_writes = rng.random() < 0.5
-        self.waits_for_health = rng.random() < 0.5
         self.widest_commit = rng.choice([0, self.n])
         self.loss_chance = rng.choice([0, 0, 0.05, 0.2])
         self.client_death_chance = rng.choice([0, 0.2, 0.7])
@@ -127,15 +125,23 @@ class World:
                         server.restart()
         self.now = end
 
+    def holders(self, version):
+        """Counts the positions at which a correct member or source has a piece of the version."""
+        return len({it.position for it in self.members + self.sources if version in getattr(it, "held", ())})
+
+    def check_outranks_dead_writes(self, write):
+        """A sharer's write that ends must be above each that was revealed before it began, and could yet be finished."""
+        for version in write.revealed_before if write.is_sharer and self.kind != "excess" else ():
+            assert (
+                version < write.version or self.holders(version) + len(self.liars) < self.m
+            ), "a dead write could replace a later one"
+
     def check_invariants(self):
         """Checks what must hold of the disks at every moment. It is called whenever a server changes."""
         servers = [it for it in self.members + self.sources if isinstance(it, Server)]
-        holders = lambda version: len({it.position for it in servers if version in it.held})
         top = max(server.committed for server in servers)
-        if top != UNWRITTEN and self.kind != "excess" and holders(top) < self.m:
-            assert self.last_to_lose_disk and not self.waits_for_health, "a committed version has too few holders"
-            # The model has no confirmations, so disks lost in quick turn can leave too few holders of a lone commit.
-            self.coverage.add("too few holders")
+        if top != UNWRITTEN and self.kind != "excess":
+            assert self.holders(top) >= self.m, "a committed version has too few holders"
         # After a close, whatever the liars and the fenced host do next, only one older version can ever be read.
         floors = [UNWRITTEN] * sum(it in self.members for it in self.liars) + sorted(
             it.committed for it in self.correct if it.caught_up
@@ -151,7 +157,7 @@ class World:
                 if len(floors) >= self.m
                 and floors[self.m - 1] <= it
                 and it.generation < generation
-                and (it == UNWRITTEN or holders(it) + len(self.liars) >= self.m)
+                and (it == UNWRITTEN or self.holders(it) + len(self.liars) >= self.m)
             }
             assert len(readable) <= 1, "a closed block could change"
 
@@ -267,19 +273,18 @@ class World:
         return new
 
     def has_recovered_from_lost_disk(self):
-        """Says whether the last lost disk has stopped counting as one of the f. In half of the runs that is when its
-        server is in sync, and in the others when the whole group has been.
+        """Says whether the last lost disk has stopped counting as one of the f. That is when its server is in sync,
+        and every correct peer has confirmed its start. The next fault may follow at once.
         """
         last = self.last_to_lose_disk
-        self.has_healed |= self.is_healthy() and all(
-            last and it.oldest_believed[last.position] >= self.lost_at for it in self.correct
-        )
-        return self.has_healed if self.waits_for_health else not last or last.is_in_sync()
+        if last and last.is_in_sync() and all(it is last or it.confirms(last) for it in self.correct):
+            self.last_to_lose_disk = None
+        return not self.last_to_lose_disk
 
     def lose_disk(self, server, disk):
+        if not self.has_recovered_from_lost_disk():
+            self.kind = "excess"  # Only a story does this.
         self.last_to_lose_disk = server
-        self.has_healed = False
-        self.lost_at = next(self.clock)
         server.old_disks.append(server.disk())
         server.restart(disk)
         self.coverage.add("lost disk")
@@ -314,7 +319,8 @@ class World:
             for server in rng.choice([[server], [server], self.correct]):
                 server.restart()
         tickers = [rng.choice(self.members), rng.choice(self.nodes[-4:]), rng.choice(self.calls() or self.nodes)]
-        for node in tickers + [it for it in self.correct if not it.is_in_sync() and rng.random() < 0.4]:
+        is_busy = lambda it: not it.is_in_sync() or self.last_to_lose_disk and not it.confirms(self.last_to_lose_disk)
+        for node in tickers + [it for it in self.correct if is_busy(it) and rng.random() < 0.4]:
             if (
                 not node.crashed
                 and not node.done
@@ -335,13 +341,11 @@ class World:
         return is_over()
 
     def expect(self, is_over, failure, liars_remain):
-        """Fails unless `is_over` comes true, or one of the stated limits excuses the stall."""
+        """Fails unless `is_over` comes true, or there have been more than f faults."""
         if self.settle(is_over):
             return True
         if self.kind == "excess":
             self.coverage.add("stall beyond f" + ("" if liars_remain else ", for good"))
-        elif "too few holders" in self.coverage and (liars_remain or "in sync" in failure):
-            self.coverage.add("stall with too few holders" + ("" if liars_remain else ", for good"))
         else:
             raise AssertionError(failure + (" beside the liars" if liars_remain else " with no liar left"))
         return False
