@@ -1,6 +1,7 @@
-//! What is left of S7. Hosts use up every server's budget for pending versions, but commit each version
+//! S7. Hosts use up every server's budget for pending versions, but commit each version
 //! after 10 s, so that none is abandoned. Every other key then has only its guarantee, which is one
-//! request. If two requests of a key take it at different members, neither gets m+f tags.
+//! request. If two requests of a key take it at different members, neither gets m+f tags
+//! without an overdraft.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -64,7 +65,41 @@ fn two_writes_that_arrive_in_one_order_end_beside_churning_hoarders() {
 }
 
 #[test]
-#[should_panic(expected = "the victim's writes never end")]
 fn two_writes_that_arrive_in_different_orders_end_beside_churning_hoarders() {
     story(true);
+}
+
+/// Each write is first at one member, and a member is silent, so each needs all the others.
+#[test]
+fn so_do_five_writes_that_each_arrive_first_at_another_member() {
+    const WRITES: usize = 5;
+    let settings = Settings {
+        total_pending_bytes: 6_200,
+        ..Settings::default()
+    };
+    let mut group = Group::with_extents_and("4+2", (HOARDERS + WRITES) as u32, settings);
+    let victim = group.attach(Access::Shared);
+    let hoarders = [(); HOARDERS].map(|()| group.attach(Access::Shared));
+    group.wait(SECOND);
+    group.silence(5);
+    group.delay(SECOND * 99 / 10, move |it| {
+        let is_hoarders = hoarders.iter().any(|host| host.node() == it.requester.node);
+        is_hoarders && it.kind == Kind::Commit && it.is_request
+    });
+    churn(&mut group, &hoarders, 20 * SECOND);
+
+    let first = Rc::new(Cell::new(None));
+    let seen = first.clone();
+    group.delay(SECOND / 10, move |it| {
+        it.kind == Kind::Prepare && seen.get().is_some_and(|first| it.server.0 != first)
+    });
+    for write in 0..WRITES {
+        first.set(Some(write as u32));
+        group.begin_write_in(victim, HOARDERS + write);
+        group.wait(SECOND / 500);
+    }
+    first.set(None);
+
+    churn(&mut group, &hoarders, 10 * SECOND);
+    assert!(!group.is_waiting(victim), "the victim's writes never end");
 }
