@@ -638,6 +638,45 @@ fn an_old_copy_that_no_server_can_tell_still_detaches_a_sharer_that_it_lacks() {
 }
 
 #[test]
+fn no_attachment_that_an_old_copy_has_hides_a_sharer_that_it_lacks() {
+    let attach = |node: &str, access, force| AdminRequest::Attach {
+        volume: "v".into(),
+        node: node.into(),
+        access,
+        force,
+    };
+    let detach = || AdminRequest::Detach {
+        volume: "v".into(),
+        node: Some("a".into()),
+    };
+    let holder = |force| attach("b", Access::Exclusive, force);
+    let mut unfenced = Vec::new();
+    for (before, after) in [
+        (None, vec![holder(true)]),
+        (None, vec![holder(false), detach()]),
+        (Some(holder(false)), vec![detach()]),
+        (Some(holder(false)), vec![holder(true)]),
+        (Some(attach("a", Access::ReadOnly, false)), vec![detach()]),
+    ] {
+        let mut world = World::with_volume(6);
+        if let Some(request) = before.clone() {
+            world.admin(request).unwrap();
+        }
+        let sharer = forget_unnoticed(&mut world, |world| {
+            world.attach("a", Access::Shared, true).unwrap();
+            open(world, "a").unwrap()
+        });
+        for request in after.clone() {
+            world.admin(request).unwrap();
+        }
+        if !is_fenced(&world, &sharer) {
+            unfenced.push((before, after));
+        }
+    }
+    assert_eq!(unfenced, []);
+}
+
+#[test]
 fn an_old_copy_is_noticed_however_much_it_has_signed_and_the_lost_growth_is_kept() {
     let mut world = World::with_volume(6);
     let lost = forget_unnoticed(&mut world, |world| {
