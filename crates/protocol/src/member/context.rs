@@ -245,8 +245,23 @@ impl<S: Storage> MemberContext<S> {
                 .withhold(Withheld::Volume(volume.clone()), &self.manager)?;
             return Ok(false);
         }
-        self.learn_volume(volume.clone().verify(&self.manager)?);
+        let volume = volume.clone().verify(&self.manager)?;
+        if self.show_if_undone(&volume) {
+            return Ok(false);
+        }
+        self.learn_volume(volume);
         Ok(true)
+    }
+
+    /// A volume only grows, so a later record with a smaller size was signed by a manager that lacks
+    /// the known one. Returns whether that is so, and then has the known record shown to the manager.
+    pub fn show_if_undone(&mut self, later: &Volume) -> bool {
+        mutant!(volumes_shrink => return false);
+        let known = self.volumes.get(&later.id);
+        let undone = known.filter(|known| known.size_bytes > later.size_bytes && !later.deleted);
+        undone
+            .map(|known| self.relay.show(Withheld::Volume(known.signed().clone())))
+            .is_some()
     }
 
     pub fn learn_volume(&mut self, volume: Verified<Volume>) {

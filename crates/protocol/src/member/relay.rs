@@ -13,6 +13,10 @@
 //!
 //! A server may have taken a lost record just before its promise. So whenever the manager sends an
 //! older record than the server's own, the server shows the manager its own.
+//!
+//! The manager signs for a volume once it has heard one of its groups, so another group may hold a
+//! lost growth, and data beyond the old size. Its members take no smaller size from a peer or a
+//! client, and show the manager the larger one.
 
 use std::collections::VecDeque;
 
@@ -55,10 +59,11 @@ impl Relay {
         Ok(())
     }
 
-    /// Keeps a record of the server's own, of which the manager has sent an older revision. It goes
+    /// Keeps a record of the server's own, which the manager seems to lack. It goes
     /// first, since the manager acts on the promise in the very next report.
     pub fn show(&mut self, record: Withheld) {
         mutant!(lost_records_stay_hidden => return);
+        self.withheld.retain(|other| *other != record);
         self.withheld.truncate(MAX_WITHHELD - 1);
         self.withheld.push_front(record);
     }

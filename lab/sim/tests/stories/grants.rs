@@ -164,6 +164,23 @@ fn a_lost_record_that_was_taken_before_the_promise_goes_to_the_manager_too() {
     assert_eq!(group.revision_and_withheld(0), (revision + 1, 1));
 }
 
+/// The manager has heard another of the volume's groups, which the growth had not reached.
+#[test]
+fn a_lost_growth_goes_to_the_manager_though_that_has_signed_a_later_record() {
+    let mut group = Group::new("4+2");
+    group.tell_of_volume(0, 1, |it| it.size_bytes *= 2);
+    let (host, records) = (
+        group.ephemeral(Access::ReadOnly),
+        group.later_volume_records(2),
+    );
+    group.ask(&host, 0, RequestBody::Authorize(Box::new(records)));
+    // This report may be lost, since the server may be cut off from the manager.
+    assert_eq!(group.revision_and_withheld(0).1, 1);
+
+    group.tell_of_volume(0, 2, |_| {});
+    assert_eq!(group.revision_and_withheld(0).1, 1);
+}
+
 #[test]
 fn a_deletion_that_may_yet_be_undone_fences_every_grant_and_keeps_the_data() {
     let mut group = Group::new("4+2");
