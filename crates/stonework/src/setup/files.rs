@@ -1,11 +1,16 @@
 //! A node's key, configuration file and directories, with their owners and permissions.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{PermissionsExt, lchown};
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use nix::unistd::{Uid, User};
+use rustix::fs::{AtFlags, CWD, Dir, Mode, OFlags, chownat, openat};
+use rustix::io::Errno;
 use stonework_control::{
     ManagerAddress, NodeConfig, beside, create_file, load_key, load_or_create_key, read_toml,
 };
@@ -160,25 +165,54 @@ impl Files {
 /// Gives a file or a directory to the account that the role's unit runs as, if the package has made
 /// one.
 fn hand_over(path: &Path, role: &str) -> Result<()> {
-    let name = format!("stonework-{role}");
-    let Some(user) = User::from_name(&name)?.filter(|_| Uid::effective().is_root()) else {
+    let Some(user) = account_of(role)? else {
         return Ok(());
     };
     lchown(path, Some(user.uid.as_raw()), Some(user.gid.as_raw()))
-        .with_context(|| format!("cannot give {} to {name}", path.display()))
+        .with_context(|| format!("cannot give {} to {}", path.display(), user.name))
 }
 
-/// Hands over a directory with all that it holds, and follows no links.
+fn account_of(role: &str) -> Result<Option<User>> {
+    Ok(User::from_name(&format!("stonework-{role}"))?.filter(|_| Uid::effective().is_root()))
+}
+
+/// Hands over a directory with all that it holds.
 fn hand_over_tree(path: &Path, role: &str) -> Result<()> {
-    if path.symlink_metadata()?.is_dir() {
-        for entry in path.read_dir()? {
-            let entry = entry?;
-            if entry.file_name() != "lost+found" {
-                hand_over_tree(&entry.path(), role)?;
+    let Some(user) = account_of(role)? else {
+        return Ok(());
+    };
+    let uid = Some(rustix::fs::Uid::from_raw(user.uid.as_raw()));
+    let gid = Some(rustix::fs::Gid::from_raw(user.gid.as_raw()));
+    walk(CWD, path.as_os_str(), &mut |parent, name| {
+        chownat(parent, name, uid, gid, AtFlags::SYMLINK_NOFOLLOW)
+    })
+    .with_context(|| format!("cannot give {} to {}", path.display(), user.name))
+}
+
+/// Visits `name`, and all that it holds, each as a name in an open directory.
+///
+/// The account may own the tree already, and a compromised server on this machine could replace a
+/// directory with a link at any moment. So no link is followed, and no path is resolved twice.
+fn walk(
+    parent: BorrowedFd,
+    name: &OsStr,
+    visit: &mut impl FnMut(BorrowedFd, &OsStr) -> Result<(), Errno>,
+) -> Result<(), Errno> {
+    let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    match openat(parent, name, flags, Mode::empty()) {
+        Ok(directory) => {
+            for entry in Dir::read_from(&directory)? {
+                let entry = entry?;
+                let child = OsStr::from_bytes(entry.file_name().to_bytes());
+                if ![".", "..", "lost+found"].iter().any(|it| child == *it) {
+                    walk(directory.as_fd(), child, visit)?;
+                }
             }
         }
+        Err(Errno::NOTDIR | Errno::LOOP) => {}
+        Err(error) => return Err(error),
     }
-    hand_over(path, role)
+    visit(parent, name)
 }
 
 /// Makes the directories above the manager's files, so that its account can reach what a restore
@@ -224,4 +258,38 @@ fn make_directory(path: &Path) -> Result<()> {
             path.display()
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::{MetadataExt, symlink};
+
+    use super::*;
+
+    #[test]
+    fn a_directory_that_becomes_a_link_leads_no_walk_out_of_its_tree() {
+        let root = tempfile::tempdir().unwrap();
+        let [tree, inner, outside] = ["tree", "tree/inner", "etc"].map(|it| root.path().join(it));
+        for directory in [&inner, &outside] {
+            fs::create_dir_all(directory).unwrap();
+            for name in ["passwd", "shadow"] {
+                fs::write(directory.join(name), "").unwrap();
+            }
+        }
+        let mut visited = Vec::new();
+        walk(CWD, tree.as_os_str(), &mut |parent, name| {
+            visited.push(rustix::fs::statat(parent, name, AtFlags::SYMLINK_NOFOLLOW)?.st_ino);
+            if visited.len() == 1 {
+                fs::rename(&inner, root.path().join("moved")).unwrap();
+                symlink(&outside, &inner).unwrap();
+            }
+            Ok(())
+        })
+        .unwrap();
+
+        assert!(visited.len() >= 4);
+        for file in outside.read_dir().unwrap() {
+            assert!(!visited.contains(&file.unwrap().metadata().unwrap().ino()));
+        }
+    }
 }
