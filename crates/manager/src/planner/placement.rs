@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::RangeInclusive;
 
+use rustc_hash::{FxHashMap, FxHashSet};
 use stonework_control::{Refusal, RefusalKind};
 use stonework_map::{Code, EXTENT_BYTES, Group, GroupId, ServerId};
 
@@ -57,20 +58,20 @@ pub(super) struct ShardCount {
     data: usize,
 }
 
-/// Chooses the groups of one new volume. Its vectors are indexed by server id, and scaled to a
-/// server of the usual size.
+/// Chooses the groups of one new volume. Its figures are scaled to a server of the usual size.
+/// They are not kept in vectors, since the ids of servers leap at each start.
 pub(super) struct Placer<'a> {
     registry: &'a mut Registry,
     liveness: &'a Liveness,
     space: &'a SpaceModel,
     code: Code,
     /// What has been promised of each server to other volumes.
-    promised_bytes: Vec<u128>,
+    promised_bytes: FxHashMap<ServerId, u128>,
     mean_bytes: u128,
-    /// Whether each server should shed shards.
-    is_overfull: Vec<bool>,
+    /// The servers that should shed shards.
+    overfull: FxHashSet<ServerId>,
     /// How many shards of each server this volume has so far.
-    uses: Vec<usize>,
+    uses: FxHashMap<ServerId, usize>,
     chosen: Vec<GroupId>,
 }
 
@@ -81,9 +82,10 @@ impl<'a> Placer<'a> {
         space: &'a SpaceModel,
         code: Code,
     ) -> Self {
-        let mut promised_bytes = vec![0; registry.meta.last_server as usize + 1];
+        let servers = || registry.servers.keys().copied();
+        let mut promised_bytes: FxHashMap<_, _> = servers().map(|server| (server, 0)).collect();
         for (group, volumes) in registry.groups_with_volumes() {
-            members(group).for_each(|server| promised_bytes[server.0 as usize] += volumes.bytes);
+            members(group).for_each(|it| *promised_bytes.entry(it).or_default() += volumes.bytes);
         }
 
         let total_weight = kept_servers(registry)
@@ -91,16 +93,14 @@ impl<'a> Placer<'a> {
             .sum::<usize>()
             .max(1);
         let mean_bytes =
-            promised_bytes.iter().sum::<u128>() * USUAL_WEIGHT as u128 / total_weight as u128;
-        let mut is_overfull = vec![false; promised_bytes.len()];
-        for &server in registry.servers.keys() {
-            let index = server.0 as usize;
-            promised_bytes[index] =
-                promised_bytes[index] * USUAL_WEIGHT as u128 / space.weight(server) as u128;
-            is_overfull[index] = space.overfill(server).is_some();
+            promised_bytes.values().sum::<u128>() * USUAL_WEIGHT as u128 / total_weight as u128;
+        for (&server, bytes) in &mut promised_bytes {
+            *bytes = *bytes * USUAL_WEIGHT as u128 / space.weight(server) as u128;
         }
 
-        let uses = vec![0; promised_bytes.len()];
+        let overfull = servers().filter(|&server| space.overfill(server).is_some());
+        let overfull = overfull.collect();
+        let uses = servers().map(|server| (server, 0)).collect();
         Self {
             registry,
             liveness,
@@ -108,7 +108,7 @@ impl<'a> Placer<'a> {
             code,
             promised_bytes,
             mean_bytes,
-            is_overfull,
+            overfull,
             uses,
             chosen: Vec::new(),
         }
@@ -150,7 +150,7 @@ impl<'a> Placer<'a> {
             let Some(group) = group else { break };
 
             for server in members(self.registry.group(group)) {
-                self.uses[server.0 as usize] += self.space.shard_density(server, 1);
+                *self.uses.entry(server).or_default() += self.space.shard_density(server, 1);
             }
             debug_assert!(!self.chosen.contains(&group));
             self.chosen.push(group);
@@ -180,8 +180,7 @@ impl<'a> Placer<'a> {
             .find(has_room)?;
 
         let is_behind = |server: &&ServerId| {
-            let index = server.0 as usize;
-            self.promised_bytes[index] < self.mean_bytes - leeway_bytes && self.uses[index] == 0
+            self.promised_bytes[server] < self.mean_bytes - leeway_bytes && self.uses[server] == 0
         };
         let behind = self.registry.servers.keys().filter(is_behind);
         let needy = behind
@@ -242,9 +241,7 @@ impl<'a> Placer<'a> {
     /// members the volume uses least so far, and then hold least.
     fn lightest_group(&self) -> Option<GroupId> {
         let rank = |(group, volumes): (&Group, &GroupVolumes)| {
-            let overlap: usize = members(group)
-                .map(|server| self.uses[server.0 as usize])
-                .sum();
+            let overlap: usize = members(group).map(|server| self.uses[&server]).sum();
             // A group's own bytes count twice, so that groups stay alike, and with them the work of
             // a move.
             let burden: u128 = self
@@ -279,12 +276,12 @@ impl<'a> Placer<'a> {
 
     fn overfull_members(&self, group: &Group) -> usize {
         members(group)
-            .filter(|server| self.is_overfull[server.0 as usize])
+            .filter(|server| self.overfull.contains(server))
             .count()
     }
 
     fn promised_of_members(&self, group: &Group) -> impl Iterator<Item = u128> {
-        members(group).map(|server| self.promised_bytes[server.0 as usize])
+        members(group).map(|server| self.promised_bytes[&server])
     }
 
     fn no_place(&self) -> Refusal {
@@ -388,4 +385,22 @@ fn list_length(code: Code, size_bytes: u64, servers: usize, mean_bytes: Option<u
         .div_ceil(EXTENT_BYTES)
         .clamp(MIN_GROUPS as u64, MAX_GROUPS as u64) as usize;
     even.unwrap_or(USUAL_GROUPS).min(extents)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+    use crate::registry::tests::with_volume;
+
+    #[test]
+    fn the_starts_of_a_manager_do_not_make_a_placement_larger() {
+        let (mut registry, ..) = with_volume();
+        (0..1000).for_each(|nonce| registry.begin_term(nonce));
+        let liveness = Liveness::new(&registry, Instant::now());
+        let (space, servers) = (SpaceModel::default(), registry.servers.len());
+        let placer = Placer::new(&mut registry, &liveness, &space, Code::default());
+        assert_eq!(placer.promised_bytes.len(), servers);
+    }
 }
