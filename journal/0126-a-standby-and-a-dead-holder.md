@@ -11,7 +11,8 @@ committed *or* hold as pending in the present generation, and its read returns o
 **Why that is enough.** A dead holder's B can take effect only if its secret was revealed, so m+f members gave tags before the read began. A
 Prepare that is late belongs to a write that was revealed without it, or never will be. At most f members lack B and f lie, and 2f < m, so the
 m-th lowest report reaches B: 4 > 2 at 4+2, and 8 > 4 at 8+4. A member that joins or loses its disk reports a placeholder, as it does for a
-sharer's floor ([0108](0108-a-dead-sharers-write.md)). Older generations were closed before the standby got its grant.
+sharer's floor ([0108](0108-a-dead-sharers-write.md)). A holder reveals nothing on a tag that a restart has withdrawn
+([0500](0500-a-dispute-with-an-unheard-peer.md)). Older generations were closed before the standby got its grant.
 
 **Why it ends.** The floor rests on each member's first response, so later writes do not raise it. Beside f faulty members it is above the
 answer only if f+1 correct ones hold a pending version. A live holder commits that version, or collects it. For a dead one it is confirmed

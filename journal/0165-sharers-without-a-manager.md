@@ -1,17 +1,35 @@
 # 0165. H25: sharers hang if the manager dies just after a fence has moved
 
-**How it shows.** One of two sharers is detached, and the manager dies before its steward has closed the new generation. The other sharer's calls wait until a manager is back, although every server is up.
-`sharer_without_manager.py` is expected to fail.
+**How it showed.** One of two sharers is detached, and the manager dies before its steward has closed the new generation. The other sharer's calls waited until a manager was back, although every server was up.
 
-**Cause.** A fence ends the grants of all sharers. The new grants must wait for the close, which settles what the detached host left unfinished. Both the closer and the signer of grants are in the manager.
+**Cause.** A fence ended the grants of all sharers. The new grants must wait for the close, and both the closer and the signer of grants are in the manager.
 
-**It is open, and no change was made.** These were considered:
+**Fix.** The fence itself spares the grants of those that stay, so whoever is refused by it also has the right to go on. [0157](0157-a-collection-stops-reads.md) has the reads.
 
-| idea | why it is not enough |
-|---|---|
-| Sign the new grants with the fence, and have the servers hand them out. | A sharer that used one before the close could see the detached host's write appear, and the close take it back. |
-| Let the remaining sharers close the generation. | Two closers in one generation can undo each other's acknowledged writes. So one must be chosen, and if it dies or lies only a manager can choose another. |
-| Revoke only the detached host's grant, and close nothing. | Its unfinished write could then appear after `volume detach` has returned. That trades a wait for a wrong answer. |
-| Let clients read, during a close, the blocks in which nothing is pending ([0157](0157-a-collection-stops-reads.md)). | With the first idea, this would save most reads, but no write. It has not been tried. |
+- **A write** goes on in the generation of the sparing record, which the client takes from the refusal. It needs no close. It outranks all older versions, and also the steward's rewrite of that generation, whose timestamp is zero. Among
+  themselves such writes are those of any sharers. The next generation fences them, and its close settles them. No holder ever has that generation.
+- **A write that the fence has caught between its rounds** may be undone by the steward. Members carry out its Commit, so that it does not stay pending, but do not acknowledge it. The sharer then reads the block by an early read. What that
+  returns can no longer change, so the origin tells, as after a close, whether to write again.
+- A write that a quota has refused still waits for the close, since only that frees the quota.
 
-With several managers the wait ends when another takes the lead, after about 5 s.
+**Tests.** `sharer_without_manager.py` was expected to fail, and now passes. It also writes now. The stories are in `spared_grants::`, and the mutant is `spared_commits_are_acknowledged`.
+
+**Changed checks.** The simulator fails a write that is acknowledged though it began after its host was fenced. It now excepts a grant that the fence, or a later record, spares. And the lying client's write in a later
+generation than its grant's now explains a read, if a record of that generation spares the grant. That client aims at such generations.
+
+**A bug on the way.** A member that lacked the sparing record accused the sharer of writing beyond its grant. It now asks for the record (`a_member_that_lacks_the_sparing_record_does_not_accuse_the_sharer`).
+
+**Cost.** As in 0157. A lying sharer that stays attached can write during a close, and not only after it.
+
+**What is left: a block that the detached host was writing.** `a_block_with_a_detached_sharers_unfinished_write_is_read_without_the_manager` is expected to fail. Any sharer can still overwrite that block, and it then reads.
+
+For a client that may not write, no cure exists. Let B be pending at every member, over A. In one run its writer died before it sent a Commit, and so nobody has the secret. In another its Commits are on their way, to members that the fence has yet to reach, or to
+a liar that passes them on. The reader and the correct members see the same in both. In the first the read may not return B, which may be an abandoned attempt. So if it ends, it returns A. In the second, B then appears over A after the detach, which is what a
+close is there to prevent. Only a commit removes B, and this client can prepare none.
+
+A sharer could rewrite the block. But two sharers may read A and B, and must agree on which stays. That is consensus among clients that may die or lie, which no deterministic rule solves without a bound on delays. The manager is the leader that solves it here.
+An election among the sharers was not tried.
+
+These also wait, and could be cured: block status and the search of a trim; an interrupted write whose Commits are all lost, or whose block the dead steward had claimed; and the readers that 0157 names.
+
+With several managers each wait ends when another takes the lead, after about 5 s.

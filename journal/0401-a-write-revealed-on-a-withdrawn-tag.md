@@ -17,6 +17,6 @@ The [largest set without a dispute](0160-a-cancelled-vote.md) counts, so a liar 
 attack and the final assertion are the same. Scripted liars fill the new field so that their tags count as before. The simulator's liars sometimes dispute all other tags, and the hostile peer cuts the list short.
 
 **Cost.** The format changes: each response with tags grows by a list of four bytes for each member. A sharer whose only m+f tags are in dispute waits for a retransmission. A member that has restarted
-disputes each peer that it has not heard from since, so if f others are down, sharers' writes wait until it has. Nothing was timed.
+disputes each peer that it has not heard from since, so if f others are down, sharers' writes wait until it has ([0500](0500-a-dispute-with-an-unheard-peer.md) ends that). Nothing was timed.
 
 **What is left.** A lying sharer can reveal its secret on any tags, so its unfinished write can still appear after a later one. It could as well write again.

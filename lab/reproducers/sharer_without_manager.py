@@ -17,6 +17,14 @@ def can_read(uri, seconds):
         return False
 
 
+def can_write(uri, seconds):
+    try:
+        disk = Nbd(uri, timeout=seconds)
+        return disk.write(0, b"B" * 4096) == 0 and disk.read(0, 4096) == b"B" * 4096
+    except TimeoutError:
+        return False
+
+
 with Cluster(gateways=2) as cluster:
     cluster.sh("volume", "create", "shared", "--size", "4M")
     uri, _ = [cluster.attach("shared", gateway, "--mode", "shared") for gateway in (0, 1)]
@@ -32,4 +40,6 @@ with Cluster(gateways=2) as cluster:
     cluster.resume("s4", "s5")
     say("g1 is detached, the manager is dead, and every server is up")
 
-    verdict(not can_read(uri, 20), "the remaining sharer's read waits for the manager")
+    if not can_read(uri, 20):
+        verdict(True, "the remaining sharer's read waits for the manager")
+    verdict(not can_write(uri, 20), "the remaining sharer's write waits for the manager")

@@ -159,6 +159,7 @@ mod tests {
             limits: Default::default(),
             deleted: false,
             keeps_data: false,
+            spared: Vec::new(),
         };
         let volumes: Vec<_> = (1..=400)
             .map(|number| Signed::new(volume(number * 77 % 401), &manager))

@@ -55,8 +55,14 @@ pub(crate) fn cost_bytes(body: &RequestBody, frame_bytes: usize) -> usize {
         RequestBody::Read {
             run,
             with_pieces: true,
+        }
+        | RequestBody::SparedRead {
+            run,
+            with_pieces: true,
         } => PIECE_BYTES * usize::from(run.count),
-        RequestBody::Read { run, .. } => SMALL_BYTES * usize::from(run.count),
+        RequestBody::Read { run, .. } | RequestBody::SparedRead { run, .. } => {
+            SMALL_BYTES * usize::from(run.count)
+        }
         RequestBody::Fetch { wanted, .. } => PIECE_BYTES * wanted.len(),
         RequestBody::Prepare { version, .. } | RequestBody::Commit { version, .. } => {
             SMALL_BYTES * version.digests.len()

@@ -101,11 +101,12 @@ impl WaitingWrites {
                     self.committed.insert((id.0, first), (blocks, id));
                 }
             }
-            RequestBody::Read { run, .. } => match self.committed_write_over(job.caller.link, *run)
-            {
-                Some(write) => drop(self.add_follower(write, job)),
-                None => return Some(job),
-            },
+            RequestBody::Read { run, .. } | RequestBody::SparedRead { run, .. } => {
+                match self.committed_write_over(job.caller.link, *run) {
+                    Some(write) => drop(self.add_follower(write, job)),
+                    None => return Some(job),
+                }
+            }
             _ => return Some(job),
         }
         None

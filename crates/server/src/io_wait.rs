@@ -46,6 +46,7 @@ impl BlockAccess {
             only_reads: matches!(
                 body,
                 RequestBody::Read { .. }
+                    | RequestBody::SparedRead { .. }
                     | RequestBody::Fetch { .. }
                     | RequestBody::ListVersions { .. }
             ),

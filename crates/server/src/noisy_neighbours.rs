@@ -115,7 +115,9 @@ impl NoisyNeighbourDetector {
         // A read is charged as if it had the largest blocks that there are, so its charge says too
         // little about its work.
         let work = match job.request.body {
-            RequestBody::Read { run, .. } => READ_WORK_BYTES * (1 + usize::from(run.count)),
+            RequestBody::Read { run, .. } | RequestBody::SparedRead { run, .. } => {
+                READ_WORK_BYTES * (1 + usize::from(run.count))
+            }
             _ => job.cost_bytes,
         };
 

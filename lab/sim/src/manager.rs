@@ -128,6 +128,7 @@ impl Manager {
             limits: Default::default(),
             deleted: false,
             keeps_data: false,
+            spared: Vec::new(),
         };
         let (groups, volumes) = if plan.is_story {
             (vec![sign(group)], vec![sign(volume)])
@@ -249,12 +250,17 @@ impl Manager {
     }
 
     pub fn next_generation(&mut self, access: Access) {
+        self.next_generation_sparing(access, Vec::new());
+    }
+
+    pub fn next_generation_sparing(&mut self, access: Access, spared: Vec<GrantId>) {
         let old = self.volume();
         let generation = Generation(old.generation.0 + 1);
         self.volumes.push(sign(Volume {
             revision: old.revision + 1,
             generation,
             read_generation: generation,
+            spared,
             ..Volume::clone(old)
         }));
         self.access = access;

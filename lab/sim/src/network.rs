@@ -60,7 +60,7 @@ impl Kind {
             RequestBody::Prepare { .. } => Self::Prepare,
             RequestBody::Commit { .. } => Self::Commit,
             RequestBody::Vouch { .. } => Self::Vouch,
-            RequestBody::Read { .. } => Self::Read,
+            RequestBody::Read { .. } | RequestBody::SparedRead { .. } => Self::Read,
             RequestBody::Fetch { .. } => Self::Fetch,
             RequestBody::Scan { .. } => Self::Scan,
             RequestBody::ListPending { .. } => Self::ListPending,
@@ -131,7 +131,8 @@ pub struct Envelope {
     pub is_request: bool,
     /// What it is about.
     pub kind: Kind,
-    pub(crate) task: u64,
+    /// The requester's task, which is one operation of a call.
+    pub task: u64,
     /// The key that the requester takes for the server's. A request reaches no process with another.
     pub(crate) expected_key: Option<PublicKey>,
     /// How often the answering server had lost its disk.

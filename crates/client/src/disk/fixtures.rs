@@ -50,6 +50,7 @@ pub fn credentials(access: Access) -> Credentials {
         limits: Limits::default(),
         deleted: false,
         keeps_data: false,
+        spared: Vec::new(),
     };
     let grant = Grant {
         id: GrantId(access as u64),

@@ -34,7 +34,7 @@ fn the_bytes_of_the_rows_are_pinned() {
     );
 
     let hash = blake3::hash(&borsh::to_vec(&(entries, variants)).unwrap());
-    assert_eq!(&hash.to_hex()[..16], "a8dd377837f251a6");
+    assert_eq!(&hash.to_hex()[..16], "f3a53445fe319ae1");
 }
 
 fn signed<T: Record>(record: T) -> Signed<T> {
@@ -159,6 +159,7 @@ fn volume() -> Volume {
         limits: Limits::default(),
         deleted: false,
         keeps_data: false,
+        spared: vec![GrantId(77)],
     }
 }
 

@@ -1,4 +1,5 @@
-//! A read by a new holder whose close still waits for its lists.
+//! A read by a new holder whose close still waits for its lists, or under a [spared
+//! grant](super::granted_read).
 //!
 //! The lists take m+f members of every group, and a read only m of one. But until the lists are in,
 //! a dead writer's version B could still appear over what the holder has read. So an *early read*
@@ -42,6 +43,7 @@ pub(super) struct EarlyRead {
     read: Read,
     /// What the read has found, once it has ended.
     result: Option<(Outcome, Vec<Revealed>)>,
+    confirmed_versions: Vec<Revealed>,
     /// The sources in the record with which the check began. A later revision has no more.
     sources: usize,
     /// The members that have stored that record or a later one, and so use no other source.
@@ -61,8 +63,9 @@ impl EarlyRead {
         Self {
             run,
             deadline: context.clock.now + MAX_DURATION,
-            read: Read::with_versions(context, run),
+            read: Read::before_check(context, run),
             result: None,
+            confirmed_versions: Vec::new(),
             sources: 0,
             authorized: Positions::default(),
             first_round: BTreeMap::new(),
@@ -70,6 +73,11 @@ impl EarlyRead {
             confirmed: Positions::default(),
             incarnations: vec![Incarnations::default(); context.code().width()],
         }
+    }
+
+    /// The version of each block, once the call has ended with their data.
+    pub fn take_versions(&mut self) -> Vec<Revealed> {
+        std::mem::take(&mut self.confirmed_versions)
     }
 
     fn begin_check(&mut self, context: &mut CallContext) {
@@ -88,9 +96,10 @@ impl EarlyRead {
     }
 
     fn send_checks(&self, context: &mut CallContext, members: Positions) {
-        let read = RequestBody::Read {
-            run: self.run,
-            with_pieces: false,
+        let (run, with_pieces) = (self.run, false);
+        let read = match context.is_spared {
+            true => RequestBody::SparedRead { run, with_pieces },
+            false => RequestBody::Read { run, with_pieces },
         };
         let again = members & self.second_round(context);
         context.send_to(again, self.second_step, &read);
@@ -207,7 +216,9 @@ impl Operation for EarlyRead {
         }
 
         if self.is_confirmed(context) {
-            return self.result.take().map(|(outcome, _)| Ok(outcome));
+            let (outcome, versions) = self.result.take()?;
+            self.confirmed_versions = versions;
+            return Some(Ok(outcome));
         }
         (self.deadline <= context.clock.now).then_some(Ok(Outcome::Unconfirmed))
     }

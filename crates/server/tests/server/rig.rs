@@ -188,6 +188,7 @@ impl Rig {
             limits: Default::default(),
             deleted: false,
             keeps_data: false,
+            spared: Vec::new(),
         };
         let grant = Grant {
             id: grant_of(client),

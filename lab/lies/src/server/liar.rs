@@ -69,7 +69,7 @@ impl Kind {
             RequestBody::Authorize(_) => Self::Authorize,
             RequestBody::Prepare { .. } | RequestBody::Vouch { .. } => Self::Tags,
             RequestBody::Commit { .. } => Self::Commit,
-            RequestBody::Read { .. } => Self::Read,
+            RequestBody::Read { .. } | RequestBody::SparedRead { .. } => Self::Read,
             RequestBody::Fetch { .. } => Self::Fetch,
             RequestBody::Scan { .. } => Self::Scan,
             RequestBody::ListPending { .. } | RequestBody::ListAbandoned { .. } => Self::Pending,

@@ -15,7 +15,7 @@ use std::ops::Range;
 
 use stonework_client::disk::Error;
 use stonework_lab_history::{Action, Value};
-use stonework_map::{BlockId, Generation, ServerId, VolumeId};
+use stonework_map::{BlockId, Generation, Grant, ServerId, VolumeId};
 use stonework_protocol::{Accusation, Misbehaviour, Suspect, Version};
 
 use crate::marks::Mark;
@@ -169,6 +169,9 @@ pub struct CheckerState {
     pub known_keys: BTreeMap<(u64, ServerId), usize>,
     /// The versions that restate what their blocks held.
     rewrites: Vec<(BlockId, Version)>,
+    /// The lying client's writes in a later generation than its grant's. Each enters the history only
+    /// if a record of that generation spares the grant.
+    pub writes_if_spared: Vec<(Grant, Generation, HistoryEntry)>,
     false_closes: Vec<history::FalseClose>,
     pub rules: rules::RuleChecker,
     pub has_filled_disks: bool,

@@ -87,11 +87,14 @@ impl World {
     pub fn draw_lying_write(&mut self) {
         let (code, now_ns) = (self.plan.code, self.clock(0).wall_ns);
         let block = self.liars.rng.pick(&self.plan.blocks);
-        let Some(own) = self
-            .renew_lying_credentials(block.extent.volume)
-            .map(|credentials| credentials.grant.generation.0)
+        let Some(Credentials { grant, .. }) = self.renew_lying_credentials(block.extent.volume)
         else {
             return;
+        };
+        let newest = self.manager.newest_volume(block.extent.volume);
+        let own = match newest.spares(&grant) {
+            true => newest.generation.0,
+            false => grant.generation.0,
         };
         let rng = &mut self.liars.rng;
         let mut some = |most: usize| {
@@ -214,7 +217,7 @@ impl World {
             .note_secret(self.plan.code, &version, secret);
         self.checker.lies.insert(number);
         // Without the right to write, it explains nothing that anybody reads.
-        if grant.access.may_write() && rank.generation <= grant.generation {
+        if grant.access.may_write() {
             // With a low timestamp, this write may be ordered before one that has already ended,
             // and a read that is still in progress may yet return it. So in the history it begins
             // with the oldest call in progress.
@@ -238,7 +241,12 @@ impl World {
                 ended_for_host: NEVER,
                 action,
             };
-            self.checker.history.push(entry);
+            if rank.generation <= grant.generation {
+                self.checker.history.push(entry);
+            } else {
+                let write = (Grant::clone(&grant), rank.generation, entry);
+                self.checker.writes_if_spared.push(write);
+            }
         }
         (version, number)
     }

@@ -501,19 +501,46 @@ fn nor_if_a_holder_was_rolled_back_before_the_others_had_the_write() {
 /// Prepare.
 #[test]
 fn no_write_is_revealed_on_a_tag_that_has_been_withdrawn() {
+    withdraw_tag(Access::Shared, false);
+}
+
+#[test]
+fn nor_does_a_holder_reveal_one_on_a_withdrawn_tag() {
+    withdraw_tag(Access::Exclusive, false);
+}
+
+#[test]
+fn nor_if_the_other_givers_have_forgotten_the_notice() {
+    withdraw_tag(Access::Shared, true);
+}
+
+/// Member 0 gives its tag and loses its disk. If the other givers `forget`, they then go back to old
+/// disks in turn, out of its reach.
+fn withdraw_tag(access: Access, forget: bool) {
     let mut group = Group::new("4+2");
     group.write();
     group.wait(SECOND);
     let copy = group.snapshot(0);
-    let writer = group.attach(Access::Shared);
+    let writer = group.attach(access);
+    let copies: Vec<_> = (1..5).map(|server| group.snapshot(server)).collect();
     group.lose(move |it| it.requester.node == writer.node() && it.server.0 > 0);
     group.begin_write(writer);
     group.wait(SECOND / 10);
     group.lose(move |it| it.requester.node == writer.node());
     group.swap_disk(0, Some(copy));
     group.wait_until_in_sync();
+    if forget {
+        group.silence(0);
+        for (server, copy) in (1..).zip(copies) {
+            group.swap_disk(server, Some(copy));
+            group.wait(10 * SECOND);
+        }
+    }
 
     group.heal();
+    if forget {
+        group.silence(0);
+    }
     let has_revealed = Rc::new(Cell::new(false));
     let seen = has_revealed.clone();
     group.lose(move |it| {
@@ -526,6 +553,24 @@ fn no_write_is_revealed_on_a_tag_that_has_been_withdrawn() {
         !has_revealed.get(),
         "the writer has counted a withdrawn tag"
     );
+}
+
+/// Member 0 has restarted and cannot reach member 1, though the sharer can. Then member 5 dies.
+#[test]
+fn a_restarted_member_does_not_dispute_the_tag_of_a_peer_that_it_cannot_reach() {
+    for access in [Access::Shared, Access::Exclusive] {
+        let mut group = Group::new("4+2");
+        let writer = group.attach(access);
+        group.lose(|it| match it.requester.node {
+            Node::Server(peer) => peer.0 + it.server.0 == 1,
+            _ => false,
+        });
+        group.restart(0);
+        group.wait(10 * SECOND);
+        group.silence(5);
+        let value = group.write_as(writer).unwrap();
+        assert_eq!(group.read_as(writer), value);
+    }
 }
 
 /// The write needs the tag of every correct member, and the liar calls some or all of them withdrawn.

@@ -1,0 +1,205 @@
+//! Readers and sharers go on under spared grants, while a close is stuck (H17) or the manager is dead
+//! (H25). Nothing that they see or write is undone by the close.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind, Value};
+
+use crate::SECOND;
+
+/// Waits for the steward, and then gives the host its new grant.
+fn end_close(group: &mut Group, steward: Host, host: Host) {
+    group.heal();
+    group.wait(10 * SECOND);
+    assert!(group.has_closed_generation(steward));
+    group.renew_credentials(host);
+}
+
+/// A sharer writes, and the fence comes between the two rounds.
+fn interrupt_write(group: &mut Group, sharer: Host, spared: &[Host]) -> Value {
+    group.lose(move |it| it.requester.node == sharer.node() && it.kind == Kind::Commit);
+    let value = group.begin_write(sharer);
+    group.wait(SECOND / 100);
+    group.fence_sparing(spared);
+    value
+}
+
+#[test]
+fn m_members_serve_a_spared_reader_while_the_close_is_stuck() {
+    for (code, silent) in [("4+2", 4..6), ("8+4", 8..12)] {
+        let mut group = Group::new(code);
+        let value = group.write();
+        let reader = group.attach(Access::ReadOnly);
+        silent.for_each(|server| group.silence(server));
+        group.fence_sparing(&[reader]);
+        let steward = group.start_steward();
+        assert_eq!(group.read_as(reader), value);
+        assert!(!group.has_closed_generation(steward));
+    }
+}
+
+#[test]
+fn spared_sharers_read_and_write_through_generations_that_nobody_closes() {
+    let mut group = Group::new("4+2");
+    let sharers = [group.attach(Access::Shared), group.attach(Access::Shared)];
+    group.skew(sharers[0], 100);
+    for _ in 0..3 {
+        group.fence_sparing(&sharers);
+        for [writer, reader] in [sharers, [sharers[1], sharers[0]]] {
+            let value = group.write_as(writer).unwrap();
+            assert_eq!(group.read_as(reader), value);
+        }
+    }
+}
+
+/// Server 5 hears of the fence only from the sharer, whose first Authorizes are lost.
+#[test]
+fn a_member_that_lacks_the_sparing_record_does_not_accuse_the_sharer() {
+    let mut group = Group::new("4+2");
+    let sharer = group.attach(Access::Shared);
+    group.write_as(sharer).unwrap();
+    group.lose(|it| it.server.0 == 5 && it.kind == Kind::Authorize);
+    group.fence_sparing_at(&[sharer], 0..5);
+    group.write_as(sharer).unwrap();
+    group.wait(SECOND);
+}
+
+#[test]
+fn a_sharer_that_the_next_record_does_not_spare_neither_reads_nor_writes() {
+    let mut group = Group::new("4+2");
+    let sharers = [group.attach(Access::Shared), group.attach(Access::Shared)];
+    group.fence_sparing(&sharers);
+    for sharer in sharers {
+        group.write_as(sharer).unwrap();
+    }
+
+    group.fence_sparing(&[]);
+    group.begin_read(sharers[0]);
+    group.begin_write(sharers[1]);
+    group.wait(60 * SECOND);
+    assert!(sharers.iter().all(|&sharer| group.is_waiting(sharer)));
+}
+
+#[test]
+fn a_spared_reader_waits_for_the_close_of_a_block_with_an_unfinished_write() {
+    let mut group = Group::new("4+2");
+    let old = group.write();
+    let reader = group.attach(Access::ReadOnly);
+    group.lying_write(group.rank_in(1), Flaws::default());
+    group.fence_sparing(&[reader]);
+    group.begin_read(reader);
+    group.wait(60 * SECOND);
+    assert!(group.is_waiting(reader));
+
+    // The rewrite is enough, even if no new grant comes.
+    group.start_steward();
+    assert_eq!(group.end_read(reader), old);
+}
+
+/// The steward has read A, and its rewrite is on its way when a liar finishes B.
+#[test]
+fn a_spared_reader_sees_no_write_that_the_steward_undoes() {
+    let mut group = Group::new("4+2");
+    let old = group.write();
+    let reader = group.attach(Access::ReadOnly);
+    let (dead, _) = group.lying_write(group.rank_in(1), Flaws::default());
+    group.fence_sparing(&[reader]);
+
+    // The steward's first read only shows that the block can be read.
+    let steward = group.start_steward();
+    let reads = Rc::new(Cell::new((None, 0)));
+    group.lose(move |it| {
+        let is_stewards = it.requester.node == steward.node() && it.is_request;
+        let (last_task, count) = reads.get();
+        if is_stewards && it.kind == Kind::Read && last_task != Some(it.task) {
+            reads.set((Some(it.task), count + 1));
+        }
+        is_stewards && it.kind == Kind::Prepare && count >= 2
+    });
+    group.wait(SECOND);
+    let finisher = group.ephemeral(Access::ReadOnly);
+    (0..6).for_each(|server| _ = group.commit_as(&finisher, &dead, server));
+
+    group.begin_read(reader);
+    group.wait(10 * SECOND);
+    end_close(&mut group, steward, reader);
+    assert_eq!([group.end_read(reader), group.read_as(reader)], [old, old]);
+}
+
+#[test]
+fn a_stewards_rewrite_does_not_undo_a_spared_sharers_write() {
+    let mut group = Group::new("4+2");
+    group.write();
+    let sharer = group.attach(Access::Shared);
+    group.lying_write(group.rank_in(1), Flaws::default());
+    group.fence_sparing(&[sharer]);
+    let steward = group.start_steward();
+    group.lose(move |it| it.requester.node == steward.node() && it.kind == Kind::Commit);
+    group.wait(SECOND);
+
+    let value = group.write_as(sharer).unwrap();
+    assert_eq!(group.read_as(sharer), value);
+    end_close(&mut group, steward, sharer);
+    assert_eq!(group.read_as(sharer), value);
+}
+
+#[test]
+fn a_spared_sharer_finishes_the_write_that_the_fence_has_interrupted() {
+    let mut group = Group::new("4+2");
+    let sharer = group.attach(Access::Shared);
+    let value = interrupt_write(&mut group, sharer, &[sharer]);
+    group.heal();
+    group.end(sharer).unwrap();
+    assert_eq!(group.read_as(sharer), value);
+}
+
+/// The steward has read A before the sharer's Commits arrive.
+#[test]
+fn an_interrupted_write_is_not_acknowledged_while_the_steward_may_undo_it() {
+    let mut group = Group::new("4+2");
+    group.write();
+    let sharer = group.attach(Access::Shared);
+    let value = interrupt_write(&mut group, sharer, &[sharer]);
+    let steward = group.start_steward();
+    group.lose(move |it| it.requester.node == steward.node() && it.kind == Kind::Commit);
+    group.wait(SECOND / 10);
+
+    group.heal();
+    group.lose(move |it| it.requester.node == steward.node() && it.kind == Kind::Commit);
+    group.wait(10 * SECOND);
+    assert!(group.is_waiting(sharer));
+    end_close(&mut group, steward, sharer);
+    group.end(sharer).unwrap();
+    assert_eq!(group.read_as(sharer), value);
+}
+
+/// What is left of H25: the detached sharer was writing this very block.
+#[test]
+#[should_panic(expected = "the read waits for the manager")]
+fn a_block_with_a_detached_sharers_unfinished_write_is_read_without_the_manager() {
+    let mut group = Group::new("4+2");
+    group.write();
+    let [sharer, detached] = [group.attach(Access::Shared), group.attach(Access::Shared)];
+    interrupt_write(&mut group, detached, &[sharer]);
+    group.crash(detached);
+    group.begin_read(sharer);
+    group.wait(600 * SECOND);
+    assert!(!group.is_waiting(sharer), "the read waits for the manager");
+}
+
+/// What is left of H17.
+#[test]
+#[should_panic(expected = "the read waits for the close")]
+fn a_block_with_an_unfinished_write_is_read_while_the_close_is_stuck() {
+    let mut group = Group::new("4+2");
+    group.write();
+    let reader = group.attach(Access::ReadOnly);
+    group.lying_write(group.rank_in(1), Flaws::default());
+    (4..6).for_each(|server| group.silence(server));
+    group.fence_sparing(&[reader]);
+    group.start_steward();
+    group.begin_read(reader);
+    group.wait(600 * SECOND);
+    assert!(!group.is_waiting(reader), "the read waits for the close");
+}
