@@ -3,13 +3,33 @@
 **How it showed.** In the simulator, four servers of a 4+2 group are drained while a holder is idle and does not hear from the manager. Their keys are stolen later. The holder
 then reads zeros after its own acknowledged write, while all six present members are correct.
 
-**Why no full cure exists.** Compare two runs. In one, no move is made, the manager is down, and the four servers say what they say. In the other, they have been drained, and the thief
-sends the same messages. A client that hears neither the manager nor a member that stayed gets the same input in both. In the first run it must answer, since it has a quorum and needs no manager.
-So it answers in the second. The thief knows all that the servers knew, so no exchange can tell the two apart. Only two things can: a clock, or a key that no longer exists.
+**Why no cure exists that keeps the other promises.** Take any protocol, with or without clocks, that keeps these two:
 
-- A lease on the records would stop every guest whose manager is away for longer than the lease, which the design rules out.
-- To wait for more members does not help. To wait for all n gives up every dead server, and fails all the same once all n have been replaced.
-- Destroying keys helps only against servers that were correct when they left. That is the case of the test, so it was done.
+- **Service.** A client that reaches its group's members is answered, however long it has not heard the manager (P43).
+- **Repair.** The manager replaces members, one after another, though some attached client is silent (P24 and P27; and P10, since a lying client can be silent at will).
+
+A client C has read a block as zeros, and then sleeps. Compare two runs.
+
+1. The manager is down, and nothing changes. After some time T, C reads the block. By *service*, it returns zeros on the word of the n members in its record.
+2. The manager runs, and only C does not hear it. By *repair* it has replaced all n members by some time, which we take for T. Another client writes the block at the new members, and is acknowledged. The old members, which are by now none of the block's
+   servers, lie: they run on from copies of their state before the moves. C reads at T.
+
+C has the same state, the same clock and the same messages in both, so it returns zeros in the second too, where no member is faulty. That breaks P1. The choice of quorum plays no part. With the present one, m past members are enough, or m-f beside f liars.
+`a_client_must_believe_m_members_of_its_record` and `a_client_cannot_tell_them_from_m_past_members` play the two runs with m. A holder that remembered its own writes would catch the schedule at the top, but not this one.
+
+So a cure must give up one of the two. Destroying keys escapes the proof only for servers that were correct when they left, which was done.
+
+**To give up repair was tried.** While at most m-f-1 members of a client's record have left, they and f liars are too few to answer it. So the planner was made to hold any further move of a group until all its clients had confirmed a newer record.
+
+- Beside one attached host that was silent, five servers of a 4+2 group died in turn, five minutes apart, each with a spare ready. Two were replaced. The fourth death stopped all writes, and the fifth left three members, and so lost the data.
+  One hostile or dead host could do that to every tenant of its groups.
+- `every_original_server_is_drained_and_removed_and_a_client_with_the_old_map_finds_its_way` had not ended after 270 s. To hold only drains and rebalancing would thus still break P27, and would leave L25 for servers that were replaced while they were down.
+
+That turns a wrong answer which needs m-f or more past members to lie into a loss of data which needs no lying server, and it was dropped.
+
+**To give up service** means a lease: a client that has not heard the manager for a time L stalls. The fourth promise allows a stall, but a lease alone is no cure, since the second run can be played within L.
+It is one only if the manager also lets no more than m-f-1 members leave a group within L, beside a silent client. That is the rule above, with a limit of L on each wait. With a short L, every guest of the fleet
+stops whenever the manager is away for that long, which a restore always is. With a long one, a silent host holds up repair for that long, as above. So it breaks both promises in part, and was not built.
 
 **What was done.**
 

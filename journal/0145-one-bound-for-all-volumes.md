@@ -36,6 +36,16 @@ group, the manager does not fence them, and writes need all the other members. H
 
 **What is left.** Each of those three stalls breaks P35, and has a test that is expected to fail:
 `a_liar_with_eight_volumes_leaves_room_for_a_bystanders_overwrite` on a real store, and the last two stories of `crowded_disks.rs`. The stories' disks only
-count pending pieces and keep no overdraft, so they show what a client does once the members refuse, and not how much it takes to get there. No cure was
-tried. The first needs room that is set aside for each tenant, the second would let f lying servers have any holder fenced, and the third needs a way to take a
-Prepare back. A member also believes any writer who says that others hold its write. To check those tags would not help, since a liar can get true ones.
+count pending pieces and keep no overdraft, so they show what a client does once the members refuse, and not how much it takes to get there.
+
+All three come from two facts. A member may never drop a pending version by itself, since it may hold the m-th piece of one that a peer has committed. And a full disk has a fixed room for them.
+
+- *The liar's volumes.* No cure exists for any number of them. Let a member have room for r requests, and let r volumes each send it one Prepare, and then be slow. In one run they are all correct, and each must be admitted, since nothing else
+  is in its way. In the other they lie, and never commit. The member has had the same messages, so the room is gone in both, and only a close frees it. Room set aside for each volume would raise the number of volumes that the liar needs from eight to r.
+  For a request of 320 KiB and thousands of volumes at a server, that is more than the reserve. It was not built.
+- *The f crowded members.* Those members' reports are all that the manager has. In one run the tenant has crowded them, and must be fenced. In the other they lie, and the tenant is correct, and must not be. No cure exists that goes by their word,
+  and none of the others has a version to show. The overwrite waits only while another member is down.
+- *Writes that wait for each other.* The [overdraft in steps](0137-hoarders-and-the-servers-budget.md) that cures this for the server's budget would work here too, and the store's present overdraft is its first step. It needs m+f steps of 320 KiB
+  beyond the reserve, which is 1.6 MiB at 4+2 and 5.6 MiB at 16+4, and a margin for that on small disks, as seed 499 showed. The steps would be shared by all tenants, so a liar could take them all. It was not tried.
+
+A member also believes any writer who says that others hold its write. To check those tags would not help, since a liar can get true ones.
