@@ -24,7 +24,7 @@ pub(super) struct GroupMetadata {
     /// a source, that was so when it was replaced.
     pub is_joining: bool,
     /// The disk was stale, so what it holds is not believed until it has been compared with the
-    /// peers.
+    /// peers. A source makes no such comparison, and stays stale.
     pub is_stale: bool,
 }
 

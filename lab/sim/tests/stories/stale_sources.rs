@@ -1,0 +1,64 @@
+//! A close has left out a server that had left the group. If that server is given its old position
+//! and loses it again, it is a source, and its old pieces must not bring a dead write back (N552).
+
+use stonework_lab_sim::story::{Access, Flaws, Group, Kind};
+use stonework_protocol::Positions;
+
+use crate::SECOND;
+use crate::takeover::{hide, try_to_surface};
+
+/// No disk loses anything, and server 3 is the one liar. Server 0 never hears that it was dropped.
+/// It has the dead write pending and misses its return, or else `has_committed` it and hears of that.
+fn play(has_committed: bool, restarts: bool) {
+    let mut group = Group::with_spares("4+2", 4);
+    let old = group.write();
+    let flaws = Flaws {
+        skipped: Positions::only(4),
+        ..Flaws::default()
+    };
+    let (version, _) = group.lying_write(group.rank_in(1), flaws);
+    if has_committed {
+        group.lying_commit(&version, 0);
+    }
+    group.silence(0);
+    group.shard(0, 6);
+    group.shard(2, 7);
+    group.drop_sources_untold();
+    group.shard(1, 8);
+
+    let liar = hide(&mut group, 3, &version);
+    group.lose(|it| it.kind == Kind::ListPending && it.server.0 == 5);
+    let holder = group.attach(Access::Exclusive);
+    assert_eq!(group.read_as(holder), old);
+
+    if !has_committed {
+        group.stall_disk(0);
+    }
+    group.begin_move(0, 0);
+    group.begin_move(0, 9);
+    if !has_committed {
+        group.restart_without_unsynced(0);
+        group.resend_group(0);
+    }
+    group.wait(SECOND);
+    if restarts {
+        group.restart(0);
+    }
+    group.heal();
+    group.wait(3 * SECOND);
+
+    try_to_surface(&mut group, &liar, &version, &[4, 5, 7, 8, 9]);
+    assert_eq!(group.read_as(holder), old, "the block has changed");
+}
+
+#[test]
+fn a_source_that_has_missed_its_return_brings_no_dead_write_back() {
+    play(false, false);
+    play(false, true);
+}
+
+#[test]
+fn nor_one_that_was_replaced_again_before_it_had_compared_its_disk() {
+    play(true, false);
+    play(true, true);
+}
