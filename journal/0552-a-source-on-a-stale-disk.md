@@ -13,5 +13,9 @@ acknowledged a Commit since. Nothing rests on the others: the manager gives a se
 **Changed check.** The simulator's `check_closed_block` no longer counts the disk of a source that was in the group before, and has neither caught up nor promised anything since its return. That such a source serves nothing
 is shown by the two stories, which fail this very check without the fix, once the members have rebuilt B. The history is judged as before.
 
+**Later attacks.** `dead_write_among_moves::` mixes moves, returning servers, dormant and dropped sources, new keys and damaged disks before and after a close. It keeps 1,100 such stories. One run of 70,000 at 4+2, 8,000 at 8+4
+and 2,000 at 8+2 let no write escape, and found [N553](0553-invented-beside-sources.md). In 6,000 stories it catches the mutant of [N551](0551-a-write-that-only-sources-had-committed.md) seven times, but never this bug's. Its restarts bring no
+removed piece back, since the check of the disks takes a quarantined one for a holder's.
+
 **Cost.** A server that is replaced while it catches up from a stale disk no longer helps with the extents that it has taken no write in, which could have mattered beyond f faults. It keeps those pieces. No format changes:
 a source's metadata had the flag already.

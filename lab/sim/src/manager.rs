@@ -273,7 +273,8 @@ impl Manager {
         );
         let mut group = Group::clone(self.group());
         (group.revision, group.epoch) = (group.revision + 1, Epoch(group.epoch.0 + 1));
-        let shard = shard(joiner, position, group.epoch);
+        let mut shard = shard(joiner, position, group.epoch);
+        shard.endpoint.key = self.key_of(joiner).public();
         group
             .sources
             .retain(|source| source.endpoint.server != joiner);

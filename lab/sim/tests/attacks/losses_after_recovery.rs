@@ -12,16 +12,16 @@ const SECOND: Duration = Duration::from_secs(1);
 const STEP: Duration = Duration::from_millis(2);
 
 /// The choices of one story, which follow from its number.
-struct Choices(u64);
+pub(crate) struct Choices(pub u64);
 
 impl Choices {
-    fn below(&mut self, limit: usize) -> usize {
+    pub fn below(&mut self, limit: usize) -> usize {
         self.0 = (self.0.wrapping_mul(6_364_136_223_846_793_005)).wrapping_add(1);
         self.0 ^= self.0 >> 29;
         (self.0 >> 33) as usize % limit
     }
 
-    fn some_of(&mut self, servers: &[u32], count: usize) -> Vec<u32> {
+    pub fn some_of(&mut self, servers: &[u32], count: usize) -> Vec<u32> {
         let mut left = servers.to_vec();
         let pick = |_| left.swap_remove(self.below(left.len()));
         (0..count).map(pick).collect()

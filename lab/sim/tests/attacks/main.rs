@@ -6,6 +6,7 @@
 mod beyond_the_bound;
 mod colliding_sharers;
 mod commit_at_a_source;
+mod dead_write_among_moves;
 mod dropped_sources;
 mod endless_notices;
 mod escaped_close;
