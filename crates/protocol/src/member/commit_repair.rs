@@ -238,11 +238,13 @@ impl CommitRepairs {
                     gave_up_own = true;
                 } else if let Some(proposer) = repair.proposer
                     && !repair.is_vouched_for(membership)
+                    && membership.group.sources.is_empty()
+                    && membership.group.position_of(proposer).is_some()
                     && (repair.deniers.len() >= membership.code().decision_quorum()
                         || mutant!(silence_denies))
                 {
                     // A version that a correct member has committed is held by m+f members, and any
-                    // m members include a correct one of those.
+                    // m members include a correct one of those. But in a move they may be sources by now.
                     context.accuse(Suspect::Server(proposer), Misbehaviour::Invented);
                 }
                 return false;

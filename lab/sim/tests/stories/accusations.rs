@@ -64,3 +64,28 @@ fn a_member_whose_reads_are_overtaken_by_writes_is_not_called_an_inventor() {
     assert!(group.has_seen(Misbehaviour::Outvoted));
     assert!(!group.has_seen(Misbehaviour::Invented));
 }
+
+/// N553: member 4 has committed a write, and its four other holders are replaced while it is cut
+/// off. Those sources are down when it comes back, and so is the last joining member.
+#[test]
+fn a_member_whose_version_only_sources_hold_is_not_called_an_inventor() {
+    let mut group = Group::with_spares("4+2", 4);
+    group.write();
+    group.lose(|it| it.kind == Kind::Prepare && it.server.0 == 5);
+    group.start_write().commit_only_at([4]).crash();
+    group.silence(4);
+    for position in 0..4 {
+        let joiner = 6 + u32::from(position);
+        group.begin_further_move(position, joiner);
+        group.wait(3 * SECOND);
+        assert!(group.lacks_nothing(joiner));
+    }
+
+    group.heal();
+    for server in [0, 1, 2, 3, 9] {
+        group.silence(server);
+    }
+    group.order_sync_check();
+    group.wait(20 * SECOND);
+    assert!(!group.has_seen(Misbehaviour::Invented));
+}
