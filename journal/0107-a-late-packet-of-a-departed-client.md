@@ -29,9 +29,28 @@ reads a block from a new connection while a live one's write to it is stalled.
 - Replies have six or seven bytes in common. A connection that uses them all up on one write, because each probe took over a second and another connection arrived in each, is hung up on. One that uses them up while its
   writes are stalled starts no further write until one of its requests has ended.
 
-**Limits.** The proof comes from the TCP peer. A proxy between client and gateway that holds back a hang-up hides it: `reconnect_behind_proxy.py` is expected to fail. The gateway then gets the very bytes that a live client with two
-connections would send, whose write must be made, so only refusing such clients could cure it. A successor is a connection that makes its first request after the old one has
-closed: a client that sends a write again on a connection that it was already using is [N362](0362-a-write-sent-again-on-another-connection.md).
+[N362](0362-a-write-sent-again-on-another-connection.md) has since extended the rule to a client that sends a write again on a connection that it was already using.
+
+**Still open: behind a proxy.** The proof comes from the gateway's peer. A proxy that holds back a hang-up hides it: `reconnect_behind_proxy.py` is expected to fail.
+
+*No cure keeps a live client with several connections working.* Take two connections A and B that are both open, A through a proxy that passes bytes on unchanged and in order, but as late as it likes.
+
+| | the departed client | the live client | what the gateway sees in both |
+|---|---|---|---|
+| 1 | sends the write O on A, and closes A. The proxy holds both back | | nothing |
+| 2 | writes N to that block on B | the same | N on B |
+| 3 | The proxy passes O on | sends O on A, once N is acknowledged | O on A |
+| 4 | The proxy takes whatever the gateway sends on A | reads it, and waits for the reply | every byte is acknowledged, and none comes back |
+| 5 | reads the block on B, and must get N | does so once O is acknowledged, and must get O | the read on B |
+
+The departed client may make its read at any time, so let it do that just when the live one would. The gateway's inputs and their times are then equal, and so are its acts. If it ever acknowledges O and answers the read, one client gets a wrong answer.
+Otherwise it stalls O or the read for good, fails one of them, or hangs up, and it does that to the live client too, with no fault anywhere. `proxy_shows_the_same_bytes.py` plays both runs, and asserts that their records are equal and that the live client is served.
+
+The proof does not depend on the kind of probe, since in step 4 the live client sends nothing, whatever it receives. NBD has no message that a client must answer. Under TLS 1.3, a client owes its answer to a `KeyUpdate` only before its next data. Its next request is no proof
+either: a live client may have none, and a departed one may have sent two. To wait some time for the hang-up only moves the limit, and would cost a live client that time for each such write.
+
+*What was tried.* The gateway hung up on a connection whose write overlapped a recent one of a newer connection. A client that reconnects then sends the write again, which is proof from end to end. `reconnect_behind_proxy.py` passed, and so did `several_connections.py tcp` and
+the NBD fuzzer, which reconnects. But the live client above and that of `hot_block_on_connections.py tcp` lost their connections, as the proof says that they must, and so would any client that uses several as NBD allows. So that change was not kept.
 
 **Changed tests.** The unit test of the deleted barriers is replaced by four of the new rule. `the_writes_of_a_closed_connection_land_before_those_of_the_next` now waits until the gateway has taken all
 128 writes before it hangs up. It asserts that they all land, and a departed client's unread writes may now be dropped. Its assertions are unchanged.
