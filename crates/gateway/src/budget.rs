@@ -1,31 +1,85 @@
 //! How much of its clients' requests and replies a gateway holds.
 //!
-//! **Problem.** The requests of a volume whose servers are away pile up. They must neither exhaust
-//! the host's memory, nor leave no room for the other volumes.
+//! **Problem.** The requests of a volume whose servers are away pile up, and so do those of a guest
+//! that stops half way. They must neither exhaust the host's memory, nor leave no room for the other
+//! volumes.
 //!
-//! **Rule.** A connection reads its next request only while its volume and the gateway are both
-//! under their limits. A volume's limit is a quarter of the gateway's. Each limit can be passed by
-//! one request for each worker.
+//! **Rule.** A connection reads its next request only while its volume has room. A volume may take
+//! a quarter of the *shared* budget, and pass that by one request. Once the shared budget is used
+//! up, a volume that holds little may draw on the *reserve*. A request that fits into neither is
+//! [taken in parts](crate::parts).
 //!
-//! **Invariant.** Even when stalled volumes have filled the whole budget, every other volume may
-//! hold [`RESERVE_BYTES`].
+//! **Invariant.** The gateway holds no more than both budgets together, and about a block for each
+//! worker. The reserve is used up only by many stalled volumes: each gets
+//! at most [`MAX_RESERVED_BYTES`] of its first half, and one block at a time of the second.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-/// What a volume may hold however much the others do.
-const RESERVE_BYTES: u64 = 1 << 20;
+use stonework_client::disk::Request;
+
+const MAX_RESERVED_BYTES: u64 = 1 << 20;
+
+/// What a request counts for beyond its data.
+const REQUEST_OVERHEAD_BYTES: u64 = 1 << 10;
+
+/// A trim or a status has no data, but keeps its queued steps, its findings and its reply. Those
+/// grow with its length, by less than 32 bytes for each block, up to a limit.
+const LENGTH_PER_SEARCH_BYTE: u64 = 128;
+const MAX_SEARCH_BYTES: u64 = 512 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Read,
+    Write,
+    Trim,
+    Status,
+}
+
+impl Kind {
+    pub fn of(request: &Request) -> Self {
+        match request {
+            Request::Read { .. } => Self::Read,
+            Request::Write { .. } => Self::Write,
+            Request::Trim { .. } => Self::Trim,
+            Request::Status { .. } => Self::Status,
+        }
+    }
+
+    /// What a request of this length is charged.
+    pub fn weight_of(self, length: u64) -> u64 {
+        REQUEST_OVERHEAD_BYTES
+            + match self {
+                Self::Read | Self::Write => length,
+                Self::Trim | Self::Status => {
+                    (length / LENGTH_PER_SEARCH_BYTE).min(MAX_SEARCH_BYTES)
+                }
+            }
+    }
+
+    /// The longest request that fits into this room, or into that of one block.
+    pub fn length_within(self, room_bytes: u64, block_bytes: u64) -> u64 {
+        let bytes = room_bytes.saturating_sub(REQUEST_OVERHEAD_BYTES);
+        match self {
+            Self::Read | Self::Write => bytes.max(block_bytes),
+            Self::Trim | Self::Status if bytes >= MAX_SEARCH_BYTES => u32::MAX.into(),
+            Self::Trim | Self::Status => bytes.max(block_bytes) * LENGTH_PER_SEARCH_BYTE,
+        }
+    }
+}
 
 /// The whole gateway's account.
 pub(crate) struct Budget {
-    limit_bytes: u64,
+    shared_bytes: u64,
+    reserve_bytes: u64,
     held_bytes: AtomicU64,
 }
 
 impl Budget {
-    pub fn new(limit_bytes: u64) -> Arc<Self> {
+    pub fn new(shared_bytes: u64, reserve_bytes: u64) -> Arc<Self> {
         Arc::new(Self {
-            limit_bytes,
+            shared_bytes,
+            reserve_bytes,
             held_bytes: AtomicU64::new(0),
         })
     }
@@ -45,17 +99,58 @@ impl Account {
         }
     }
 
-    /// How much more the volume's connections may take on now.
+    /// How much more the volume's connections may take on now. If that is anything, they may take a
+    /// request of one block.
     pub fn room_bytes(&self) -> u64 {
+        self.room_beside(self.budget.held_bytes.load(Ordering::Relaxed))
+    }
+
+    /// Charges the account for a whole request, if that fits.
+    pub fn take_all(&self, bytes: u64) -> bool {
+        let taken_bytes = self.take(|total| {
+            let fits =
+                total + bytes <= self.budget.shared_bytes || bytes <= self.room_beside(total);
+            if fits { bytes } else { 0 }
+        });
+        taken_bytes == bytes
+    }
+
+    /// Charges the account for a part of a request, and returns what that may hold. It gets at most
+    /// half of the room, since its guest may stop amid it and the volume's next one must get in.
+    pub fn take_up_to(&self, bytes: u64) -> u64 {
+        self.take(|total| bytes.min(self.room_beside(total) / 2))
+    }
+
+    /// No two workers take the same room.
+    fn take(&self, amount_beside: impl Fn(u64) -> u64) -> u64 {
+        let mut bytes = 0;
+        let add = |total| {
+            bytes = amount_beside(total);
+            Some(total + bytes)
+        };
+        let total = &self.budget.held_bytes;
+        let _ = total.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add);
+        self.held_bytes.fetch_add(bytes, Ordering::Relaxed);
+        bytes
+    }
+
+    /// The volume's room while the gateway holds `total` bytes.
+    fn room_beside(&self, total: u64) -> u64 {
         let Budget {
-            limit_bytes,
-            held_bytes,
-        } = &*self.budget;
+            shared_bytes,
+            reserve_bytes,
+            ..
+        } = *self.budget;
+        let reserved_bytes = match total.saturating_sub(shared_bytes) {
+            used if used < reserve_bytes / 2 => MAX_RESERVED_BYTES,
+            used => u64::from(used < reserve_bytes),
+        };
+
         let held_here = self.held_bytes.load(Ordering::Relaxed);
-        let shared = limit_bytes.saturating_sub(held_bytes.load(Ordering::Relaxed));
-        shared
-            .min((limit_bytes / 4).saturating_sub(held_here))
-            .max(RESERVE_BYTES.saturating_sub(held_here))
+        shared_bytes
+            .saturating_sub(total)
+            .min((shared_bytes / 4).saturating_sub(held_here))
+            .max(reserved_bytes.saturating_sub(held_here))
     }
 
     /// A connection that held `before_bytes` now holds `after_bytes`.
@@ -76,16 +171,34 @@ mod tests {
 
     #[test]
     fn stalled_volumes_never_shut_out_another() {
-        let budget = Budget::new(64 << 20);
+        let budget = Budget::new(64 << 20, 32 << 20);
         let accounts: Vec<_> = (0..5).map(|_| Account::new(budget.clone())).collect();
         for stalled in &accounts[..4] {
             assert_eq!(stalled.room_bytes(), 16 << 20);
             stalled.adjust(0, 16 << 20);
             assert_eq!(stalled.room_bytes(), 0);
         }
-        assert_eq!(accounts[4].room_bytes(), RESERVE_BYTES);
+        assert_eq!(accounts[4].room_bytes(), MAX_RESERVED_BYTES);
 
         accounts[0].adjust(16 << 20, 0);
         assert_eq!(accounts[4].room_bytes(), 16 << 20);
+    }
+
+    #[test]
+    fn any_number_of_stalled_volumes_stay_within_the_budget_and_it_takes_many_to_use_it_up() {
+        const BLOCK_BYTES: u64 = 64 << 10;
+        let budget = Budget::new(16 << 20, 32 << 20);
+        let mut served = 0;
+        for account in (0..10_000).map(|_| Account::new(budget.clone())) {
+            served += usize::from(account.room_bytes() > 0);
+            while account.room_bytes() > 0 {
+                if !account.take_all(32 << 20) {
+                    let part_bytes = account.take_up_to(32 << 20);
+                    account.adjust(part_bytes, part_bytes.max(BLOCK_BYTES));
+                }
+            }
+        }
+        assert_eq!(budget.held_bytes.load(Ordering::Relaxed), 48 << 20);
+        assert_eq!(served, 4 + 16 + 256);
     }
 }

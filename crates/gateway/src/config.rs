@@ -19,9 +19,13 @@ pub const DEFAULT_SOCKET_DIR: &str = "/run/stonework";
 /// Each worker has its own link to every server, and a host's cores belong to its guests.
 const MAX_WORKERS_BY_DEFAULT: usize = 8;
 
-/// The process's memory that is not for requests: the allocator's reserve, and the connections'
-/// input buffers.
+/// The memory of the least gateway, without its worker and its shared budget: the allocator's spare
+/// pages, the buffers of [`MIN_CONNECTIONS`], and [`MIN_RESERVE_BYTES`].
 const PROCESS_BYTES: u64 = 384 << 20;
+const MIN_CONNECTIONS: usize = 256;
+const MIN_RESERVE_BYTES: u64 = 32 << 20;
+/// What each further connection can keep.
+const CONNECTION_BYTES: u64 = 100 << 10;
 /// A worker's own memory: the pieces and TLS records in flight, the queues of servers that have
 /// stalled, and the blocks cached for partial writes.
 const WORKER_BYTES: u64 = 96 << 20;
@@ -68,11 +72,11 @@ pub struct Config {
     /// allows. One without connections takes no CPU.
     pub workers: Option<usize>,
     /// The memory that the process keeps within, by making clients wait: 2 GiB by default, and 512
-    /// MiB at least. It allows for 256 connections. Even beyond it, each volume may have one
-    /// request in hand, of up to 32 MiB. The systemd unit's `MemoryMax` must be raised with it.
+    /// MiB at least. The systemd unit's `MemoryMax` must be raised with it.
     #[serde(default = "default_memory_bytes")]
     pub memory_bytes: u64,
     /// With this many connections, a new one evicts one from whoever has most. By default, 4,096.
+    /// The gateway takes fewer if `memory_bytes` does not allow for so many.
     #[serde(default = "default_max_connections")]
     pub max_connections: usize,
     /// How long a write to a new block waits for room on full disks, before it fails with ENOSPC.
@@ -175,7 +179,7 @@ impl Config {
         let problem = if !(1..=64).contains(&self.worker_count()) {
             "`workers` must be from 1 to 64, since a server takes only so many links from \
              one node"
-        } else if self.request_bytes() < MIN_REQUEST_BYTES {
+        } else if self.memory_bytes < self.min_memory_bytes() {
             "`memory_bytes` must be at least 512 MiB (536870912), and 96 MiB more for each \
              worker after the first"
         } else if self.max_connections == 0 {
@@ -211,11 +215,34 @@ impl Config {
             .unwrap_or_else(|| cores().min(affordable as usize))
     }
 
-    /// The requests and replies that may be held at once.
+    fn min_memory_bytes(&self) -> u64 {
+        PROCESS_BYTES
+            + self.worker_count() as u64 * WORKER_BYTES
+            + MIN_REQUEST_BYTES * REQUEST_OVERHEAD_FACTOR
+    }
+
+    /// The memory beyond the least. Further connections get up to half of it, the reserve gets a
+    /// sixteenth, and the shared budget gets the rest.
+    fn spare_bytes(&self) -> u64 {
+        self.memory_bytes.saturating_sub(self.min_memory_bytes())
+    }
+
+    pub(crate) fn connection_limit(&self) -> usize {
+        let affordable = MIN_CONNECTIONS + (self.spare_bytes() / 2 / CONNECTION_BYTES) as usize;
+        self.max_connections.min(affordable)
+    }
+
+    /// The [reserve](crate::budget) for requests and replies.
+    pub(crate) fn reserve_bytes(&self) -> u64 {
+        MIN_RESERVE_BYTES + self.spare_bytes() / 16 / REQUEST_OVERHEAD_FACTOR
+    }
+
+    /// The [shared budget](crate::budget) for requests and replies.
     pub(crate) fn request_bytes(&self) -> u64 {
-        self.memory_bytes
-            .saturating_sub(PROCESS_BYTES + self.worker_count() as u64 * WORKER_BYTES)
-            / REQUEST_OVERHEAD_FACTOR
+        let connections = self.connection_limit().saturating_sub(MIN_CONNECTIONS) as u64;
+        let rest_bytes =
+            self.spare_bytes() - self.spare_bytes() / 16 - connections * CONNECTION_BYTES;
+        MIN_REQUEST_BYTES + rest_bytes / REQUEST_OVERHEAD_FACTOR
     }
 
     pub(crate) fn tls_policy(&self) -> TlsPolicy {

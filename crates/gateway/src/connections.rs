@@ -22,7 +22,7 @@ pub(crate) const WAKER: Token = Token(0);
 const FAIR_CONNECTIONS: usize = 16;
 
 /// The most connections that have large buffers, which is what `memory_bytes` allows for.
-const MAX_LARGE_CONNECTIONS: usize = 256;
+const MAX_LARGE_CONNECTIONS: usize = 192;
 
 /// The attachment that a connection has opened, if any.
 type Owner = Option<AttachmentId>;

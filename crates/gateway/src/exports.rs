@@ -90,8 +90,7 @@ pub(crate) struct Exports {
 }
 
 impl Exports {
-    pub fn new(request_bytes: u64, named_volumes: Vec<String>) -> Self {
-        let budget = Budget::new(request_bytes);
+    pub fn new(budget: Arc<Budget>, named_volumes: Vec<String>) -> Self {
         Self {
             table: Mutex::default(),
             named_volumes,

@@ -27,6 +27,7 @@ mod listener;
 mod metrics;
 mod metrics_report;
 mod offload;
+mod parts;
 mod readiness;
 mod session;
 mod socket;
@@ -42,6 +43,7 @@ use std::sync::atomic::AtomicBool;
 use stonework_client::reporter::AccusationSender;
 use stonework_control::{ManagerClient, load_key};
 
+use budget::Budget;
 pub use config::{Config, DEFAULT_SOCKET_DIR, TlsConfig};
 pub use error::Error;
 use exports::Exports;
@@ -63,7 +65,7 @@ pub fn run(config: Config, shutdown: Arc<AtomicBool>) -> Result<(), Error> {
 
     let manager = ManagerClient::new(key.clone(), config.manager.clone());
     let exports = Arc::new(Exports::new(
-        config.request_bytes(),
+        Budget::new(config.request_bytes(), config.reserve_bytes()),
         config.named_volumes.clone(),
     ));
     let context = Arc::new(SessionContext {

@@ -154,7 +154,7 @@ impl Listener {
             let mut failure = None;
             timeout = TICK;
             ready.retain(|&token| {
-                match self.accept_some(token, pool, config.max_connections, &mut failure) {
+                match self.accept_some(token, pool, config.connection_limit(), &mut failure) {
                     Ok(()) => {
                         timeout = Duration::ZERO;
                         true
@@ -192,8 +192,9 @@ impl Listener {
                     if has_room {
                         pool.hand_over(stream, only);
                     } else {
-                        let message =
-                            format!("{max_connections} are open; raise `max_connections`");
+                        let message = format!(
+                            "{max_connections} are open; raise `max_connections` or `memory_bytes`"
+                        );
                         *failure = Some(io::Error::other(message));
                     }
                 }

@@ -196,7 +196,7 @@ impl Worker {
                         .start(&attachment, request, self.network.clock());
                     self.in_flight_requests.insert(id, in_flight);
                 }
-                WorkerCommand::Finish(in_flight, result) => self.finish(in_flight, result),
+                WorkerCommand::Finish(in_flight, result) => self.finish(in_flight, result, now),
                 WorkerCommand::Stop => return ControlFlow::Break(()),
             }
         }
@@ -325,7 +325,7 @@ impl Worker {
                     }
 
                     if in_flight.worker == self.index {
-                        self.finish(in_flight, result);
+                        self.finish(in_flight, result, now);
                     } else {
                         self.workers[in_flight.worker]
                             .send(WorkerCommand::Finish(in_flight, result));
@@ -357,13 +357,13 @@ impl Worker {
     }
 
     /// Gives a result to the session that the request came from.
-    fn finish(&mut self, in_flight: InFlightRequest, result: Result<Reply, Error>) {
+    fn finish(&mut self, in_flight: InFlightRequest, result: Result<Reply, Error>, now: Instant) {
         if in_flight.load_bytes > 0 {
             self.offload.end_large_request();
         }
         let session = self.activate(in_flight.session);
         let session = session.expect("a session outlasts its requests");
-        session.finish(in_flight.ticket, result);
+        session.finish(in_flight.ticket, result, now);
     }
 
     /// Gives a turn to the sessions that wait for an export.

@@ -150,6 +150,11 @@ impl Output {
         self.pieces.push_back(payload);
     }
 
+    pub fn append(&mut self, later: Self) {
+        later.pieces.into_iter().for_each(|piece| self.push(piece));
+        self.push(later.tail.freeze());
+    }
+
     pub fn len(&self) -> usize {
         self.piece_bytes + self.tail.len()
     }

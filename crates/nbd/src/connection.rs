@@ -31,8 +31,16 @@ pub struct Connection {
     phase: Phase,
     input: Input,
     output: Output,
+    open_read: Option<OpenRead>,
     ended: bool,
     transmission_chunk_bytes: usize,
+}
+
+/// A read whose reply has begun, and lacks some of its data.
+struct OpenRead {
+    missing_bytes: usize,
+    /// The replies that have been made meanwhile. The client would take them for the read's data.
+    later_replies: Output,
 }
 
 enum Phase {
@@ -49,6 +57,7 @@ impl Connection {
             phase,
             input: Input::default(),
             output,
+            open_read: None,
             ended: false,
             transmission_chunk_bytes: TRANSMISSION_CHUNK_BYTES,
         }
@@ -109,13 +118,22 @@ impl Connection {
     /// The next thing for the driver to do. Poll again after new input, and after answering a list
     /// or a lookup.
     pub fn poll_event(&mut self) -> Result<Option<Event>, Violation> {
-        while !self.ended {
+        self.poll_event_within(|_| true)
+    }
+
+    /// Like [`poll_event`](Self::poll_event), but asks once for each write whether the driver has
+    /// room for that many bytes. If not, the write is an [`Event::LongWrite`].
+    pub fn poll_event_within(
+        &mut self,
+        mut has_room: impl FnMut(u32) -> bool,
+    ) -> Result<Option<Event>, Violation> {
+        while !self.ended && self.open_read.is_none() {
             let step = match &mut self.phase {
                 Phase::Negotiation(negotiation) => {
                     negotiation.step(&mut self.input, &mut self.output)
                 }
                 Phase::Transmission(transmission) => {
-                    transmission.step(&mut self.input, &mut self.output)
+                    transmission.step(&mut self.input, &mut self.output, &mut has_room)
                 }
             };
             self.ended = matches!(step, Err(_) | Ok(Step::Emit(Event::Disconnect)));
@@ -126,6 +144,14 @@ impl Connection {
             }
         }
         Ok(None)
+    }
+
+    /// The next `length` bytes of an [`Event::LongWrite`], if they have all arrived.
+    pub fn take_payload(&mut self, length: usize) -> Option<Bytes> {
+        match &mut self.phase {
+            Phase::Transmission(transmission) => transmission.take_payload(length, &mut self.input),
+            Phase::Negotiation(_) => None,
+        }
     }
 
     /// Answers [`Event::List`].
@@ -144,10 +170,20 @@ impl Connection {
         }
     }
 
+    /// What makes the next reply, and where that goes.
+    fn replier(&mut self) -> Option<(&Transmission, &mut Output)> {
+        let Phase::Transmission(transmission) = &self.phase else {
+            return None;
+        };
+        let open_read = self.open_read.as_mut();
+        let output = open_read.map_or(&mut self.output, |read| &mut read.later_replies);
+        Some((transmission, output))
+    }
+
     /// Reports that a write, flush, trim or zeroing is done.
     pub fn reply_done(&mut self, ticket: Ticket) {
-        if let Phase::Transmission(transmission) = &self.phase {
-            transmission.reply_done(ticket, &mut self.output);
+        if let Some((transmission, output)) = self.replier() {
+            transmission.reply_done(ticket, output);
         }
     }
 
@@ -158,8 +194,35 @@ impl Connection {
         ticket: Ticket,
         pieces: impl AsRef<[Bytes]> + IntoIterator<Item = Bytes>,
     ) {
+        if let Some((transmission, output)) = self.replier() {
+            transmission.reply_read(ticket, pieces, output);
+        }
+    }
+
+    /// Begins the reply to a read, which can then no longer fail. Until
+    /// [`continue_read`](Self::continue_read) has been given all its data, no event comes and other
+    /// replies are held back.
+    pub fn begin_read(&mut self, ticket: Ticket) {
+        assert!(self.open_read.is_none(), "two reads are answered in parts");
         if let Phase::Transmission(transmission) = &self.phase {
-            transmission.reply_read(ticket, pieces, &mut self.output);
+            self.open_read = Some(OpenRead {
+                missing_bytes: ticket.length_bytes as usize,
+                later_replies: Output::default(),
+            });
+            transmission.read_header(ticket, &mut self.output);
+        }
+    }
+
+    /// Queues the next piece of the read whose reply has begun.
+    pub fn continue_read(&mut self, piece: Bytes) {
+        let Some(read) = &mut self.open_read else {
+            return;
+        };
+        let missing_bytes = read.missing_bytes.checked_sub(piece.len());
+        read.missing_bytes = missing_bytes.expect("a read gets no more data than it asked for");
+        self.output.push(piece);
+        if let Some(read) = self.open_read.take_if(|read| read.missing_bytes == 0) {
+            self.output.append(read.later_replies);
         }
     }
 
@@ -167,24 +230,27 @@ impl Connection {
     ///
     /// They are merged, and cut to what the client asked for. There must be at least one.
     pub fn reply_status(&mut self, ticket: Ticket, extents: impl IntoIterator<Item = Extent>) {
-        if let Phase::Transmission(transmission) = &self.phase {
-            transmission.reply_status(ticket, extents, &mut self.output);
+        if let Some((transmission, output)) = self.replier() {
+            transmission.reply_status(ticket, extents, output);
         }
     }
 
     /// Fails any request.
     pub fn reply_failure(&mut self, ticket: Ticket, failure: Failure) {
-        if let Phase::Transmission(transmission) = &self.phase {
-            transmission.reply_failure(ticket, failure, "", &mut self.output);
+        if let Some((transmission, output)) = self.replier() {
+            transmission.reply_failure(ticket, failure, "", output);
         }
     }
 
     /// Queues one more byte of the next reply, whichever that will be, so that the driver can see
     /// whether the client still takes data. Call it only while a reply is owed. Returns false if all
-    /// the bytes that replies have in common have been sent, which are six or seven.
+    /// the bytes that replies have in common have been sent, which are six or seven, or if a
+    /// reply is half made.
     pub fn send_byte_ahead(&mut self) -> bool {
         match &self.phase {
-            Phase::Transmission(transmission) => transmission.send_byte_ahead(&mut self.output),
+            Phase::Transmission(transmission) => {
+                self.open_read.is_none() && transmission.send_byte_ahead(&mut self.output)
+            }
             Phase::Negotiation(_) => false,
         }
     }
@@ -192,6 +258,12 @@ impl Connection {
     /// The bytes that wait to be sent.
     pub fn output_bytes(&self) -> usize {
         self.output.len()
+    }
+
+    /// The bytes of the replies that wait for the rest of a read, and cannot be sent yet.
+    pub fn held_back_bytes(&self) -> usize {
+        let open_read = self.open_read.as_ref();
+        open_read.map_or(0, |read| read.later_replies.len())
     }
 
     /// Sends all queued output, in as few vectored writes as it can.

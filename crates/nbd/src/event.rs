@@ -1,5 +1,7 @@
 //! What a connection and its driver say to each other.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 
 /// The most that one read or write may carry.
@@ -68,6 +70,15 @@ pub enum Event {
         ticket: Ticket,
         /// What to do.
         command: Command,
+    },
+    /// A write that the driver has no room for. Take all its data with
+    /// [`take_payload`](crate::Connection::take_payload), and then reply with its ticket. No other
+    /// event comes until the data has been taken.
+    LongWrite {
+        /// What the reply needs.
+        ticket: Ticket,
+        /// The bytes of the export that it replaces.
+        bytes: Range<u64>,
     },
     /// Finish the requests in hand, send all output, and close. This is the last event.
     Disconnect,

@@ -22,6 +22,7 @@
 //!                 nbd.reply_read(ticket, [vec![0; length_bytes as usize].into()])
 //!             }
 //!             Event::Request { ticket, .. } => nbd.reply_failure(ticket, Failure::NotPermitted),
+//!             Event::LongWrite { .. } => unreachable!("only `poll_event_within` has these"),
 //!             Event::StartTls | Event::Disconnect => break,
 //!         }
 //!     }

@@ -36,6 +36,8 @@ pub(crate) struct Transmission {
     /// A write whose payload is still arriving. A refused one is answered only after its payload
     /// has gone by, since clients do not expect a reply to what they are still sending.
     arriving: Option<(Ticket, Validity)>,
+    /// How much of the payload of an [`Event::LongWrite`] the driver has yet to take.
+    untaken_bytes: usize,
 }
 
 /// Whether a request is valid; if not, the error and the message to reply with.
@@ -48,6 +50,7 @@ impl Transmission {
             structured,
             reports_status,
             arriving: None,
+            untaken_bytes: 0,
         }
     }
 
@@ -60,7 +63,15 @@ impl Transmission {
     }
 
     /// Parses the next request, if all of it has arrived.
-    pub fn step(&mut self, input: &mut Input, output: &mut Output) -> Result<Step, Violation> {
+    pub fn step(
+        &mut self,
+        input: &mut Input,
+        output: &mut Output,
+        has_room: &mut impl FnMut(u32) -> bool,
+    ) -> Result<Step, Violation> {
+        if self.untaken_bytes > 0 {
+            return Ok(Step::Wait);
+        }
         let (ticket, validity) = match self.arriving.take() {
             Some(write) => write,
             None => {
@@ -71,6 +82,10 @@ impl Transmission {
                 let validity = self.check(&ticket);
                 if ticket.kind == CMD_WRITE && validity.is_err() {
                     input.skip(ticket.length_bytes);
+                } else if ticket.kind == CMD_WRITE && !has_room(ticket.length_bytes) {
+                    self.untaken_bytes = ticket.length_bytes as usize;
+                    let bytes = ticket.offset..ticket.offset + u64::from(ticket.length_bytes);
+                    return Ok(Step::Emit(Event::LongWrite { ticket, bytes }));
                 }
                 (ticket, validity)
             }
@@ -120,6 +135,12 @@ impl Transmission {
             }
         };
         Ok(Step::Emit(Event::Request { ticket, command }))
+    }
+
+    pub fn take_payload(&mut self, length: usize, input: &mut Input) -> Option<Bytes> {
+        let part = input.take(length.min(self.untaken_bytes))?;
+        self.untaken_bytes -= part.len();
+        Some(part)
     }
 
     fn check(
@@ -217,14 +238,19 @@ impl Transmission {
                 output,
             );
         }
+        self.read_header(ticket, output);
+        pieces.into_iter().for_each(|piece| output.push(piece));
+    }
+
+    pub fn read_header(&self, ticket: Ticket, output: &mut Output) {
         if self.structured {
             // One chunk for the whole read also satisfies a client that forbids fragments.
-            chunk_header(output, &ticket, REPLY_TYPE_OFFSET_DATA, 8 + length);
+            let length = 8 + ticket.length_bytes as usize;
+            chunk_header(output, &ticket, REPLY_TYPE_OFFSET_DATA, length);
             output.tail.put_u64(ticket.offset);
         } else {
             simple_header(output, &ticket, 0);
         }
-        pieces.into_iter().for_each(|piece| output.push(piece));
     }
 
     pub fn reply_status(

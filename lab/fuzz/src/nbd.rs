@@ -36,6 +36,7 @@ pub(crate) fn run(input: &[u8]) {
                 Ok(Some(Event::Lookup { name, .. })) => {
                     nbd.handle_lookup(Err(format!("no export is named {name}")))
                 }
+                Ok(Some(Event::LongWrite { .. })) => unreachable!("there is room for every write"),
                 Ok(Some(Event::Request { ticket, command })) => {
                     serve(&mut nbd, &export, ticket, command)
                 }

@@ -299,7 +299,7 @@ fn the_stalled_read_of_a_departed_client_holds_up_no_other_block() {
 #[test]
 fn clients_that_never_read_take_bounded_memory_and_hold_up_no_other_volume() {
     let cluster = TestCluster::up("--servers 6");
-    // That leaves 32 MiB for requests.
+    // That leaves a shared budget of 23 MiB for requests.
     cluster.restart_gateway_with(&format!("workers = 1\nmemory_bytes = {}", 544 * MIB));
     let mut admin = cluster.admin().unwrap();
     let code = cluster.settings().code;
