@@ -9,7 +9,7 @@ store's free space was its capacity less what it had *counted*, although its fil
 **Fix.** To list the servers' states in which a call can hang would miss the next one. So the health now goes by the waiting itself. A volume is `unavailable`, with a reason, when one
 of these has lasted for 10 s:
 
-- its gateway says that a guest's request has not ended;
+- its gateway, or a program that uses the library, says that a request has not ended;
 - its gateway is in touch with the manager, and does not serve it;
 - its readers or sharers wait for a close.
 
@@ -21,5 +21,8 @@ A store's free space is at most what its file system has free.
 **Cost.** A gateway that lies can now raise the critical alert and hold up `status --wait-ok`, under its own name. So can a guest whose requests wait 10 s for its volume's own rate limit. The manager
 moves and fences nothing for that. A gateway does not say which volume's request hangs, so all of its volumes count. No format changes.
 
-**Not seen by the manager:** the calls of a program that uses the library, which reports no traffic, and the guests of a gateway that is down or cannot reach the manager.
-`library-call-hangs.sh` shows the first, and is expected to fail. No cure was tried.
+**The library** at first reported nothing. A node whose oldest request has waited for 10 s now sends the report that a gateway would, for as long as that lasts (`crates/client/src/wait_reporter.rs`). `lab/reproducers/library-call-hangs.sh` fails
+without that and passes with it. It costs one more thread for each `Runtime`, and up to two small requests a second to the manager from each such node, or fewer in a large fleet. The health stays `unavailable` until the last report has lapsed, which takes 2 to 20 s.
+
+**A host that cannot reach the manager.** No cure exists. Take two runs in which a gateway is cut off from the manager at the same moment. In one its guests are idle, or it has been switched off. In the other it is cut off from the servers too, and its guests hang. No other node
+gets a message from it in either, so the health is the same in both, though a request hangs in only one. To say `unavailable` in both would raise the critical alert for every host that is switched off. The gateway's own `gateway_oldest_request_seconds` does tell them apart.

@@ -46,6 +46,7 @@ mod runtime;
 mod stalled_links;
 mod takeover;
 mod volume;
+mod wait_reporter;
 
 pub use disk::{Counters, Data, Error, Reply, Request, Span};
 pub use node::Node;

@@ -39,9 +39,10 @@ impl Node {
     ) -> Result<Self, OpenError> {
         let manager = ManagerClient::new(key.clone(), manager);
         let reporter = runtime.accusation_sender().reporter(&manager);
+        let connection = Arc::new(ManagerConnection::new(manager));
         Ok(Self {
-            handle: Arc::new(runtime.add(&key, reporter)?),
-            connection: Arc::new(ManagerConnection::new(manager)),
+            handle: Arc::new(runtime.add(&key, reporter, connection.clone())?),
+            connection,
         })
     }
 

@@ -23,9 +23,10 @@ use stonework_map::{NodeKey, ServerId, VolumeId};
 use stonework_net::Links;
 
 use crate::disk::{Attachment, Counters, Error, Event, Reply, Request, RequestId};
-use crate::grant_refresher::{GrantRefresher, ManagedAttachment, NodeId};
+use crate::grant_refresher::{GrantRefresher, ManagedAttachment, ManagerConnection, NodeId};
 use crate::network::Network;
 use crate::reporter::{AccusationSender, Reporter};
+use crate::wait_reporter::{WaitReporter, WaitSender};
 
 const INSPECT_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -45,7 +46,7 @@ pub(crate) enum RuntimeCommand {
 /// One thread that does the I/O of any number of [`Node`](crate::Node)s, each with its own key and
 /// connections.
 ///
-/// Two more threads, nearly always asleep, talk to the manager for them. All end with the last
+/// Three more threads, nearly always asleep, talk to the manager for them. All end with the last
 /// clone, node and volume.
 #[derive(Clone)]
 pub struct Runtime(Arc<Handle>);
@@ -56,10 +57,11 @@ struct Handle {
     commands: Sender<(NodeId, RuntimeCommand)>,
     waker: WakeOnDrop,
     registry: mio::Registry,
-    new_nodes: Sender<Network>,
+    new_nodes: Sender<(Network, Arc<WaitReporter>)>,
     thread: ThreadId,
     accusation_sender: AccusationSender,
     grant_refresher: GrantRefresher,
+    wait_sender: WaitSender,
 }
 
 thread_local! {
@@ -107,6 +109,7 @@ impl Runtime {
         let (new_nodes, arrivals) = mpsc::channel();
         let accusation_sender = AccusationSender::start()?;
         let grant_refresher = GrantRefresher::start()?;
+        let wait_sender = WaitSender::start()?;
 
         let driver = Driver {
             poll,
@@ -135,10 +138,16 @@ impl Runtime {
             thread,
             accusation_sender,
             grant_refresher,
+            wait_sender,
         })))
     }
 
-    pub(crate) fn add(&self, key: &NodeKey, reporter: Reporter) -> io::Result<NodeHandle> {
+    pub(crate) fn add(
+        &self,
+        key: &NodeKey,
+        reporter: Reporter,
+        connection: Arc<ManagerConnection>,
+    ) -> io::Result<NodeHandle> {
         let waker = Arc::new(NodeWaker {
             runtime: Arc::downgrade(&self.0),
             node: OnceLock::new(),
@@ -147,7 +156,7 @@ impl Runtime {
         let node = *waker.node.get_or_init(|| network.link_set_number());
         self.0
             .new_nodes
-            .send(network)
+            .send((network, self.0.wait_sender.reporter(connection)))
             .map_err(|_| io::Error::other("the runtime's thread has ended"))?;
         Ok(NodeHandle {
             runtime: self.clone(),
@@ -203,6 +212,7 @@ impl Drop for NodeHandle {
 /// A node as the I/O thread sees it.
 struct HostedNode {
     network: Network,
+    wait_reporter: Arc<WaitReporter>,
     requests: FxHashMap<RequestId, WaitingRequest>,
     /// When to look for requests that are overdue, while there are any requests.
     inspect_at: Option<Instant>,
@@ -218,7 +228,8 @@ struct WaitingRequest {
 
 impl HostedNode {
     /// The volumes whose requests have waited so long that their records may be out of date. A
-    /// server would say so, but every server that the records name may have gone.
+    /// server would say so, but every server that the records name may have gone. The longest wait
+    /// is reported.
     fn overdue_volumes(&mut self) -> BTreeSet<VolumeId> {
         let mut overdue = BTreeSet::new();
         if self.requests.is_empty() {
@@ -236,6 +247,11 @@ impl HostedNode {
                     overdue.insert(waiting.volume);
                 }
             }
+
+            // The first inspection may have come at once.
+            let inspections = self.requests.values().map(|it| it.inspections - 1).max();
+            let wait = INSPECT_INTERVAL * inspections.unwrap_or(0);
+            self.wait_reporter.handle_wait(wait, now);
         }
         overdue
     }
@@ -246,7 +262,7 @@ struct Driver {
     /// Keeps the waker open. If it were closed, the poll would lose its last wake-up.
     _waker: Arc<mio::Waker>,
     inbox: Receiver<(NodeId, RuntimeCommand)>,
-    arrivals: Receiver<Network>,
+    arrivals: Receiver<(Network, Arc<WaitReporter>)>,
     grant_refresher: GrantRefresher,
     nodes: FxHashMap<NodeId, HostedNode>,
     timers: BTreeSet<(Instant, NodeId)>,
@@ -313,8 +329,9 @@ impl Driver {
     fn execute(&mut self, node: NodeId, command: RuntimeCommand) {
         // A new node is sent before its first command, so it is among the arrivals by now.
         if !self.nodes.contains_key(&node) {
-            let hosted = |network: Network| HostedNode {
+            let hosted = |network, wait_reporter| HostedNode {
                 network,
+                wait_reporter,
                 requests: FxHashMap::default(),
                 inspect_at: None,
                 timer: None,
@@ -322,7 +339,7 @@ impl Driver {
             self.nodes.extend(
                 self.arrivals
                     .try_iter()
-                    .map(|network| (network.link_set_number(), hosted(network))),
+                    .map(|(network, waits)| (network.link_set_number(), hosted(network, waits))),
             );
         }
         let Some(hosted) = self.nodes.get_mut(&node) else {
