@@ -11,5 +11,11 @@ waits longer, so that it depends neither on speed nor on the placement.
 
 **Cost.** Up to two more subrequests in flight for each group of a volume, also when nothing is stalled. That was not timed. Beside a full window, a healthy lane makes one subrequest at a time.
 
-**Still open.** A connection whose own stalled requests reach 1,024 or 64 MiB is not read any further, and neither are the connections of a volume that holds a quarter of the gateway's budget. NBD is one stream, so a request behind
-those can be reached only by keeping them, which takes memory without bound, or by failing them. `stalled_group.py deep` shows it, and is expected to fail.
+**A volume's other connections.** Once stalled writes held a volume's share of the gateway's memory, none of its connections was read. Now one that holds nothing may still take a block, and a larger request [in parts](0135-a-gateways-memory.md), as long as the shared budget has
+room (`crates/gateway/src/budget.rs`). `stalled_group.py beside` fails without that and passes with it. A volume can hold 1 MiB more than before, and such a connection makes one request at a time. If it stalls too, it is read no further.
+
+**Still open.** A connection whose own stalled requests reach 1,024, or 64 MiB, or its volume's share, is not read any further. `stalled_group.py deep` shows it, and is expected to fail.
+
+*No cure exists.* Let a client send k writes of fresh random data to the stalled group, and then a read of a healthy one. NBD is one stream, so the gateway reaches the read only by taking all k writes. It may not fail them, since servers that are away give no guest an error (P22), and to
+hang up is an error for a client that does not reconnect, while one that does sends the same again. So it must keep their data until the group is back, and the servers that are up keep only a bounded amount of unfinished writes for it. Whatever the gateway's bound is (P61), some k passes it. A higher limit
+would only move the point. The same holds for stalled writes on enough connections.

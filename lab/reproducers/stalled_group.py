@@ -4,7 +4,8 @@
 All groups can still be read, and the others written. That must stay so while a client has 8 MiB of writes in flight to
 a stalled group, which fills the volume's window. The control is 7 MiB.
 
-With the argument `deep`, the read of a healthy group comes behind 1,024 stalled writes on their own connection.
+With the argument `deep`, the read of a healthy group comes behind 1,024 stalled writes on their own connection. With `beside`,
+it comes on another connection, while stalled writes fill their volume's share of the gateway's memory.
 """
 
 import select
@@ -55,6 +56,13 @@ with Cluster(servers=12, gateway_toml="workers = 1") as c:
         guest.s.sendall((Nbd.head(WRITE, stalled * EXTENT + M, 1) + b"C") * 1024)
         has_ended = ends(guest, lambda connection: connection.read(healthy * EXTENT, 4096))
         verdict(not has_ended, "a read waits behind its connection's stalled writes")
+
+    if "beside" in sys.argv:
+        floods = [Nbd(uri, timeout=3) for _ in range(3)]
+        write = Nbd.head(WRITE, stalled * EXTENT + M, 3 * M) + b"C" * 3 * M
+        assert not any(ends(flood, lambda it: it.s.sendall(write * 40), 3) for flood in floods)
+        acts = [lambda it: it.write(healthy * EXTENT, b"D" * M), lambda it: it.read(healthy * EXTENT, M)]
+        verdict(not all(ends(Nbd(uri), act) for act in acts), "a request waits behind another connection's stalled writes")
 
     acts = [
         lambda connection: connection.read(healthy * EXTENT, 4096),

@@ -7,7 +7,8 @@
 //! **Rule.** A connection reads its next request only while its volume has room. A volume may take
 //! a quarter of the *shared* budget, and pass that by one request. Once the shared budget is used
 //! up, a volume that holds little may draw on the *reserve*. A request that fits into neither is
-//! [taken in parts](crate::parts).
+//! [taken in parts](crate::parts). A connection that holds nothing may take a block even if the
+//! volume's other connections have used up its share, since those may be stalled.
 //!
 //! **Invariant.** The gateway holds no more than both budgets together, and about a block for each
 //! worker. The reserve is used up only by many stalled volumes: each gets
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use stonework_client::disk::Request;
+use stonework_nbd::MAX_PAYLOAD_BYTES;
 
 const MAX_RESERVED_BYTES: u64 = 1 << 20;
 
@@ -105,11 +107,21 @@ impl Account {
         self.room_beside(self.budget.held_bytes.load(Ordering::Relaxed))
     }
 
+    /// Whether a connection that holds nothing may take a request of one block, although the volume
+    /// has no room. That goes on until the volume is well past what one request can take it to.
+    pub fn has_room_for_idle(&self) -> bool {
+        let limit_bytes =
+            self.budget.shared_bytes / 4 + u64::from(MAX_PAYLOAD_BYTES) + MAX_RESERVED_BYTES;
+        self.held_bytes.load(Ordering::Relaxed) < limit_bytes
+            && self.budget.held_bytes.load(Ordering::Relaxed) < self.budget.shared_bytes
+    }
+
     /// Charges the account for a whole request, if that fits.
     pub fn take_all(&self, bytes: u64) -> bool {
         let taken_bytes = self.take(|total| {
+            let room_bytes = self.room_beside(total);
             let fits =
-                total + bytes <= self.budget.shared_bytes || bytes <= self.room_beside(total);
+                bytes <= room_bytes || room_bytes > 0 && total + bytes <= self.budget.shared_bytes;
             if fits { bytes } else { 0 }
         });
         taken_bytes == bytes
