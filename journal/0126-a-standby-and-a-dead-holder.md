@@ -16,7 +16,12 @@ sharer's floor ([0108](0108-a-dead-sharers-write.md)). A holder reveals nothing 
 
 **Why it ends.** The floor rests on each member's first response, so later writes do not raise it. Beside f faulty members it is above the
 answer only if f+1 correct ones hold a pending version. A live holder commits that version, or collects it. For a dead one it is confirmed
-garbage, so the steward fences the holder after its grace. The standby's own takeover ends the wait too. The manager's rules are unchanged.
+garbage, so the steward fences the holder after its grace. The standby's own takeover ends the wait too.
+
+With the usual grace of 180 s, a standby's reads hung for minutes after a plain kill of the holder under load. So beside a standby, a gateway
+may be silent for only 10 s while garbage is confirmed (`a_silent_gateway_with_confirmed_garbage_keeps_its_standby_waiting_only_briefly`). A live
+gateway always has a watch at the manager, so it is fenced only if it is cut off from the manager and has also left a write unfinished for 15 s. A
+library client calls once a minute, and keeps the usual grace.
 
 **What no rule can prevent.** A holder that is alive when the members answer may write afterwards and then die. The standby cannot tell that
 from a holder whose write is acknowledged.
@@ -36,6 +41,7 @@ The module's other stories cover liars at both codes, and each thing that the re
   the takeover. Its final assertion is the same.
 
 **Cost.** The wire format changes: a report with a pending version grows by 12 bytes. A standby's read that meets a write in flight waits for a
-retransmission, at least 20 ms. Beside a dead holder whose Commits are lost, a read of that block waits for 15 s and the grace of 180 s, and for as
-long as no manager runs, which is an exception to P43. It also waits while a live holder's write of that block is stalled, as with 2f servers
+retransmission, at least 20 ms. Beside a dead holder whose Commits are lost, a read of that block waits for 15 s and the holder's grace, and for as
+long as no manager runs, which is an exception to P43
+(`a_standby_reads_the_block_of_a_dead_holders_write_without_the_manager` is expected to fail). It also waits while a live holder's write of that block is stalled, as with 2f servers
 down, and a lying holder can make it wait until the takeover. Other readers are as they were. Nothing was timed.

@@ -166,3 +166,22 @@ fn a_standby_does_not_wait_for_a_write_that_is_lost() {
     group.swap_disk(0, None);
     assert_eq!(group.end_read(standby), a);
 }
+
+/// The price of L26. The standby cannot tell lost Commits from late ones.
+#[test]
+#[should_panic(expected = "the standby's read waits for the manager")]
+fn a_standby_reads_the_block_of_a_dead_holders_write_without_the_manager() {
+    let mut group = Group::new("4+2");
+    let (holder, standby) = (group.attach(Access::Exclusive), group.attach_standby());
+    group.lose(|it| it.kind == Kind::Commit);
+    group.begin_write(holder);
+    group.wait(SECOND / 100);
+    group.crash(holder);
+
+    group.begin_read(standby);
+    group.wait(600 * SECOND);
+    assert!(
+        !group.is_waiting(standby),
+        "the standby's read waits for the manager"
+    );
+}
