@@ -13,8 +13,8 @@
 //! sharers.
 //!
 //! **Invariant.** No reply depends on what a block held while it was listed. A block leaves the
-//! list only when a write of the whole block by this holder has completed, and never enters it
-//! again.
+//! list only when a write of the whole block by this holder has completed, or a check has shown
+//! that it cannot change. It never enters the list again.
 
 use std::ops::Range;
 use std::sync::Mutex;
