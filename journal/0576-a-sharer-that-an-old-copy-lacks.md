@@ -11,5 +11,5 @@ given that generation.
 
 **Test.** All five cases of `no_attachment_that_an_old_copy_has_hides_a_sharer_that_it_lacks` fail without the fix and pass with it.
 
-**Cost.** After each start of the manager, the first detach of a reader from a volume without a holder begins a close. The volume's other readers and its sharers wait for that, which needs m+f members of each group.
+**Cost.** After each start of the manager, the first detach of a reader from a volume without a holder begins a close. The volume's other readers and its sharers pause, and go on with [spared grants](0157-a-collection-stops-reads.md) if it is slow.
 After a restore it also fences a holder that has yet to prove its attachment.

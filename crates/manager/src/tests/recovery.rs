@@ -9,7 +9,7 @@ use stonework_control::{
 };
 use stonework_map::{Access, Group, NodeKey, ServerId, Signed, Volume, VolumeId};
 
-use super::world::{GIB, GRACE, SECOND, World, key, manager_key, new_rows};
+use super::world::{GIB, GRACE, HOLDER_GRACE, SECOND, World, key, manager_key, new_rows};
 use crate::registry::TERM_SPAN;
 
 pub fn resume(world: &mut World, force: bool) -> Response {
@@ -432,6 +432,36 @@ fn a_restore_does_not_bring_back_an_attachment_that_was_ended_unopened() {
         world.attach("b", Access::Shared, true).unwrap()
     });
     assert_eq!(open(&mut world, "a"), Err(RefusalKind::NotAttached));
+}
+
+/// The manager is lost during the close that follows the detach of `a`.
+#[test]
+fn a_sharer_that_a_fence_has_spared_keeps_its_attachment_through_a_restore() {
+    for is_in_back_up in [false, true] {
+        let mut world = World::with_volume(6);
+        let id = world.volume().id;
+        world.stuck_volumes.insert(id);
+        let mut copy = world.copy_rows();
+        let [detached, staying] = ["a", "b"].map(|it| world.attach_and_open(it, Access::Shared));
+        if is_in_back_up {
+            copy = world.copy_rows();
+        }
+        world.detach("a");
+        world.run(3 * SECOND);
+        world.restart_manager_on(copy);
+        world.run(3 * SECOND);
+
+        prove_attachment(&mut world, "a", &detached).unwrap_err();
+        prove_attachment(&mut world, "b", &staying).unwrap();
+        resume(&mut world, false).unwrap();
+        assert!(!world.manager.registry().is_closed(id));
+        assert!(world.volume().spares(staying.grant.claim()));
+
+        world.stuck_volumes.clear();
+        world.run(2 * HOLDER_GRACE);
+        let renewed = world.refresh("b", &staying).unwrap();
+        assert!(!is_fenced(&world, &renewed));
+    }
 }
 
 #[test]
