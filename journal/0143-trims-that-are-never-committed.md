@@ -22,5 +22,5 @@ beyond `capacity_bytes`, the first 16 MiB of spilled trims, as counted, are not 
 a write of new blocks is refused as full, and does not wait. On a file system that is itself so small, such trims can still wait for each other, until the
 holder asks for the steward after 30 s.
 
-**The cost.** Pending trims can take a store past its `capacity_bytes`, by up to 16 MiB. On a full disk, a volume's trims wait while its own abandoned trims, or the versions of other volumes, have taken the room.
+**The cost.** Pending trims can take a very small store [past its `capacity_bytes`](0353-trims-beyond-the-capacity.md). On a full disk, a volume's trims wait while its own abandoned trims, or the versions of other volumes, have taken the room.
 A nearly full store is congested by fewer pending pieces than before.

@@ -3,7 +3,17 @@
 **How it showed.** [0143](0143-trims-that-are-never-committed.md) does not count the first 16 MiB of spilled trims where the file system has space beyond
 `capacity_bytes`. So the files of a full store can grow past that setting, which breaks P37.
 
-**Why it is left.** Without that credit, a correct client's trims wait for each other on a very small disk, and its guest cannot make room. To set the 16 MiB aside
-within the capacity would take a third of a disk of 48 MiB. That was not tried.
+**The fix, in part.** A 24th of the capacity, and at most 16 MiB, is set aside for spilled trims, on every kind of disk. From 384 MiB on that is the whole credit, so nothing lies beyond the
+capacity. Trims do not count on more than half of what the file system has free, since another program may have taken their room.
 
-**The test.** `abandoned_trims_do_not_take_a_store_past_its_configured_capacity` is expected to fail.
+**The tests.** `abandoned_trims_do_not_take_a_store_past_its_configured_capacity` was expected to fail at 48 MiB, and passes. But that is because the catalog is seldom at its longest.
+`from_384_mib_on_the_room_for_trims_lies_within_the_configured_capacity` counts with the longest, and fails without the room.
+
+**What is left.** Below 384 MiB the rest of the credit still lies beyond the capacity. `abandoned_trims_do_not_take_a_store_past_a_capacity_of_16_mib` is expected to fail.
+
+**The attempt that was undone.** With no credit beyond the capacity, the store's tests passed, and so did 24 runs of `a_write_waits_for_room_while_its_volume_is_read_overwritten_and_trimmed` on a busy machine.
+Then six real servers of 48 MiB were filled, two were stopped for 8 s, and four connections trimmed the whole volume meanwhile. In 2 of 6 runs the guest lost its connections, presumably because the trims
+[waited for each other](0145-one-bound-for-all-volumes.md) until their holder was fenced. With the credit all of 9 runs passed. To lose a disk is worse than to take a few MiB that the file system has to spare.
+A client that sends full servers one trim at a time might need no credit. That was not tried.
+
+**The cost.** A server holds a 24th less, and at most 16 MiB less.

@@ -18,7 +18,13 @@ So the trims were refused too, and what was left crowded out everybody's overwri
 
 **The cost.** Each server on a shared file system holds up to 8 MiB less. The script's 20 servers leave about 215 MiB of 1 GiB free, where they left 95.
 
-**What is left.** The headroom is a size and not a proof: more long writes in flight can use it up, and then the bounds of
-[0145](0145-one-bound-for-all-volumes.md) apply. A very small disk that a store has to itself has no headroom. The test's schedule fails there at 51, 128 and 256 MiB, and
-passes at 384 MiB; `a_very_small_disk_has_room_to_collect_the_last_writes` is expected to fail. With 20 real servers on 51 MiB each, one of the guest's writes
-hung for 30 s in 1 of 6 runs, and the bystander went on in all. Headroom for those disks was not tried.
+**Small disks of their own** had no headroom at first, and the test's schedule failed there at 51, 128 and 256 MiB. They now keep a 16th of the capacity, at most 4 MiB, and trims have
+[room of their own](0353-trims-beyond-the-capacity.md). At 51 MiB the schedule needs 4 MiB of the two together, and they come to more than 5.
+`a_very_small_disk_has_room_to_collect_the_last_writes` was expected to fail, and passes. `so_have_small_disks_of_other_sizes` is new. Such a server holds up to 4 MiB less.
+
+**Tests that changed.** With that room, the fixed loads of some tests no longer crowded their stores. These now run with both sizes set to zero, and so on the very store that they had:
+`a_volume_whose_unfinished_writes_have_crowded_a_full_disk_can_still_trim`, `a_liar_with_eight_volumes_leaves_room_for_a_bystanders_overwrite` and the pinned seeds of the search of full stores. That search's
+usual seeds run both ways. The tests with a tiny journal have 64 KiB of each.
+
+**What is left.** The headroom is a size and not a proof: more long writes in flight can use it up, and a `capacity_bytes` on a larger file system has only the room for trims. The bounds of
+[0145](0145-one-bound-for-all-volumes.md) then apply, and what is open there.

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use crate::io::{Disk, Durability, Files, Owner, PAGE_BYTES, Task};
+use crate::options::Tuning;
 
 pub(crate) const BALLAST: &str = "ballast";
 const BALLAST_FOR_STARTS: &str = "ballast-for-starts";
@@ -81,17 +82,18 @@ impl Capacity {
         self.reachable_bytes - self.bytes()
     }
 
-    /// How much sooner than on a disk of its own the store must refuse new blocks.
+    /// How much sooner than its sums demand the store must refuse new blocks.
     ///
-    /// Shares rise and fall with the neighbours' work, so the members of a group refuse different
-    /// writes. What those leave behind is spilled, and the trims that collect it must still fit.
-    pub fn headroom_bytes(&self) -> u64 {
-        if !self.is_divided {
-            return 0;
-        }
-        (self.bytes() / 8)
-            .min(MAX_HEADROOM_BYTES)
-            .saturating_sub(self.excess_bytes())
+    /// As the disks fill, the members of a group refuse different writes. What those leave behind is
+    /// spilled, and must leave room for overwrites until it is collected. Shares of a file system
+    /// rise and fall with the neighbours' work, so there the members differ more.
+    pub fn headroom_bytes(&self, tuning: &Tuning) -> u64 {
+        let bytes = if self.is_divided {
+            (self.bytes() / 8).min(MAX_HEADROOM_BYTES)
+        } else {
+            (self.bytes() / 16).min(tuning.max_own_headroom_bytes)
+        };
+        bytes.saturating_sub(self.excess_bytes())
     }
 
     pub fn available_bytes(&self) -> u64 {

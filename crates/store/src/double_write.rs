@@ -27,7 +27,7 @@ use crate::state::State;
 pub(crate) const FILE_NAME: &str = "double-write";
 
 /// The bounds on the file's length. The shortest holds the pages of any one write in place.
-pub(crate) const MIN_FILE_BYTES: u64 = 128 << 10;
+const MIN_FILE_BYTES: u64 = 128 << 10;
 const MAX_FILE_BYTES: u64 = 4 << 20;
 
 /// Batches follow each other from the start of the file. The next one goes to the start again when
@@ -72,11 +72,16 @@ impl DoubleWrite {
         Ok(())
     }
 
-    /// Lengthens the file to its share of the capacity, if the file system has plenty of room. The
-    /// longer it is, the more writes share one sync.
-    pub fn lengthen(&mut self, capacity_bytes: u64, available_bytes: u64) -> io::Result<()> {
-        let bytes = (capacity_bytes / 1024).min(MAX_FILE_BYTES) / MIN_FILE_BYTES * MIN_FILE_BYTES;
-        if bytes > self.file_bytes && available_bytes > 64 * bytes {
+    /// Gives the file its share of the capacity, unless it is near that or the file system is short
+    /// of room. The longer it is, the more writes share one sync.
+    pub fn resize(&mut self, capacity_bytes: u64, available_bytes: u64) -> io::Result<()> {
+        assert_eq!(self.writes, 0, "no write relies on the file");
+        let share_bytes = (capacity_bytes / 1024).clamp(MIN_FILE_BYTES, MAX_FILE_BYTES);
+        let bytes = share_bytes / MIN_FILE_BYTES * MIN_FILE_BYTES;
+        if self.file_bytes > 2 * bytes {
+            unless_out_of_space(self.file.truncate(bytes))?;
+            self.file_bytes = self.file.length()?.clamp(bytes, self.file_bytes);
+        } else if bytes > self.file_bytes && available_bytes > 64 * bytes {
             unless_out_of_space(self.file.allocate(0, bytes))?;
             self.file_bytes = self.file.length()?.clamp(self.file_bytes, bytes);
         }

@@ -72,6 +72,10 @@ pub(crate) struct Tuning {
     pub min_journaled_bytes: u64,
     /// How much of the table one checkpoint copies into a new edition of the catalog.
     pub catalog_slice_bytes: usize,
+    /// The most of the capacity that is set aside for spilled trims.
+    pub max_trim_room_bytes: u64,
+    /// The most that a store with a file system of its own keeps from new blocks.
+    pub max_own_headroom_bytes: u64,
 }
 
 impl Tuning {
@@ -79,5 +83,7 @@ impl Tuning {
         min_ring_bytes: 1 << 20,
         min_journaled_bytes: 4 << 20,
         catalog_slice_bytes: 256 << 10,
+        max_trim_room_bytes: 16 << 20,
+        max_own_headroom_bytes: 4 << 20,
     };
 }

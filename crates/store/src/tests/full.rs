@@ -15,7 +15,7 @@ use stonework_seal::Code;
 
 use super::fake::FakeFiles;
 use super::harsh::for_each_seed;
-use super::{Rig, sized};
+use super::{Rig, TIGHT, sized};
 use crate::Options;
 use crate::options::Tuning;
 
@@ -69,8 +69,8 @@ struct Search {
     prepared: Vec<(Run, Revealed)>,
 }
 
-fn open(files: &FakeFiles, seed: u64) -> Rig {
-    Rig::try_open(files, &Options::default(), Tuning::USUAL, seed).unwrap()
+fn open(files: &FakeFiles, tuning: Tuning, seed: u64) -> Rig {
+    Rig::try_open(files, &Options::default(), tuning, seed).unwrap()
 }
 
 fn run_of(volume: usize, index: u32, first: usize, count: usize) -> Run {
@@ -272,7 +272,7 @@ impl Search {
     }
 }
 
-fn search(seed: u64) {
+fn search(seed: u64, tuning: Tuning) {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let files = FakeFiles::new(seed);
     files.state().capacity_bytes = [32, 48, 128][random.random_range(0..3)] << 20;
@@ -288,7 +288,7 @@ fn search(seed: u64) {
         .map(|_| DEEDS[random.random_range(0..DEEDS.len())])
         .collect();
     let mut search = Search {
-        rig: open(&files, seed),
+        rig: open(&files, tuning, seed),
         random,
         volumes: volumes.collect(),
         timestamp: 0,
@@ -311,7 +311,7 @@ fn search(seed: u64) {
                     .run_until(1, |store| store.durable() == store.written());
                 drop(search.rig);
                 files.state().restore_power();
-                search.rig = open(&files, search.random.random());
+                search.rig = open(&files, tuning, search.random.random());
             }
             1..4 => (0..600).for_each(|_| search.rig.turn(10).unwrap()),
             4..150 => search.rig.turn(1).unwrap(),
@@ -346,11 +346,18 @@ fn search(seed: u64) {
 
 #[test]
 fn no_writers_stop_a_full_store() {
-    for_each_seed(0..20, search);
+    for_each_seed(0..20, |seed| search(seed, Tuning::USUAL));
+}
+
+#[test]
+fn no_writers_stop_a_full_store_without_spare_room() {
+    for_each_seed(0..20, |seed| search(seed, TIGHT));
 }
 
 /// These seeds stop a store that has no bound for all volumes, or no margin for its overdraft.
 #[test]
 fn no_writers_stop_a_full_store_with_the_seeds_that_go_furthest() {
-    [44, 57, 80, 499, 1556].into_iter().for_each(search);
+    [44, 57, 80, 499, 1556]
+        .into_iter()
+        .for_each(|seed| search(seed, TIGHT));
 }
