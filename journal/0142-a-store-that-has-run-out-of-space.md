@@ -22,6 +22,9 @@ deleted or the other program's file is removed. A response may not leave before 
 on are durable, so a file system without a free byte must stop it in the end. Copying the pinned records forward in the ring
 was considered and not tried: each step needs a checkpoint, and so space in the catalog.
 
+A cure is not impossible, since a start only replaces a few keys of metadata. Two pages that take turns could hold those. But a store keeps a prefix of its changes, so nothing may become durable there
+ahead of a refused frame, and a replay would have to merge the two orders. A mistake in that loses acknowledged changes, so it was not built. [Deletions](0520-a-deletion-only-in-memory.md) need no order, and do have such room.
+
 **The tests.** `a_deletion_frees_space_though_the_write_back_is_stuck_for_lack_of_it` failed without the fix, and now calls
 `note_deleted` as the member does. `a_store_that_is_stuck_for_lack_of_space_makes_its_next_starts_durable` and
 `a_power_cut_after_a_deletion_that_was_not_durable_costs_only_the_deleted_volume` are new.

@@ -14,6 +14,6 @@ record, and nothing bounds their number.
 **Tests.** `steward_on_full_disks.py` on real processes, and `on_full_disks_the_steward_fences_sharers_only_for_garbage_that_is_near_the_cap`. The script restarts the gateway between its bursts, where the first one waited a minute.
 
 **What is left.** A close that is needed, after a detach or near the quota, still waits for room. `the_steward_closes_a_generation_beside_members_without_room_for_records` is expected to fail. A cure would have to
-settle a write of an unwritten block without a record for each block, which was not tried.
+settle a write of an unwritten block without a record for each block, which was not tried. [0250](0250-refused-writes-use-up-a-full-store.md) says what stands in the way.
 
 **Cost.** On such a group a dead sharer's write stays unsettled for longer, and refused writes take up to half of the quota at the members that have room. No format changes.

@@ -16,9 +16,13 @@ to rewrite. The script's check of the reads (P36) failed before, and holds now.
   bound on the data that a full member lacks, and no reserve could hold its overwrites.
 - A write that only m members hold is lost to one liar among them. So it cannot be acknowledged.
 
+No member can do better while it holds only its own fragment. In one run the full member tells the truth, the silent one is dead, and the other m are correct. In another the silent one is only slow and never
+gets the write, and one of the m lies and keeps nothing. The writer sees the same in both. If it acknowledges in the first, it does in the second, where m-1 fragments exist. A cure would have the m members store
+the missing fragments too, so that any m-f of them suffice. That is another layout of the data, and was not tried.
+
 A write that is in flight when the server dies, or that is sent while the client takes a silent server to be up, is still left pending.
 Its block cannot be read after a takeover, for as long as that lasts. Letting a close use the reserve was not tried: a member cannot tell
-a close's rewrite from another overwrite, and a window of writes is larger than a small disk's reserve.
+a close's rewrite from another overwrite, and a window of writes is larger than a small disk's reserve. [0250](0250-refused-writes-use-up-a-full-store.md) has what else was considered.
 
 **The tests.** `a_write_beside_a_full_member_and_a_dead_one_leaves_nothing_to_collect`, which catches the mutant
 `asks_all_beside_full_members`. `a_block_that_was_written_past_a_full_member_is_overwritten_beside_a_dead_one` and
