@@ -31,7 +31,7 @@ reads a block from a new connection while a live one's write to it is stalled.
 
 [N362](0362-a-write-sent-again-on-another-connection.md) has since extended the rule to a client that sends a write again on a connection that it was already using.
 
-**Still open: behind a proxy.** The proof comes from the gateway's peer. A proxy that holds back a hang-up hides it: `reconnect_behind_proxy.py` is expected to fail.
+**Still open: behind a proxy of which the gateway is not told.** The proof comes from the gateway's peer. A proxy that holds back a hang-up hides it: `reconnect_behind_proxy.py` is expected to fail.
 
 *No cure keeps a live client with several connections working.* Take two connections A and B that are both open, A through a proxy that passes bytes on unchanged and in order, but as late as it likes.
 
@@ -50,7 +50,12 @@ The proof does not depend on the kind of probe, since in step 4 the live client 
 either: a live client may have none, and a departed one may have sent two. To wait some time for the hang-up only moves the limit, and would cost a live client that time for each such write.
 
 *What was tried.* The gateway hung up on a connection whose write overlapped a recent one of a newer connection. A client that reconnects then sends the write again, which is proof from end to end. `reconnect_behind_proxy.py` passed, and so did `several_connections.py tcp` and
-the NBD fuzzer, which reconnects. But the live client above and that of `hot_block_on_connections.py tcp` lost their connections, as the proof says that they must, and so would any client that uses several as NBD allows. So that change was not kept.
+the NBD fuzzer, which reconnects. But the live client above and that of `hot_block_on_connections.py tcp` lost their connections, as the proof says that they must, and so would any client that uses several as NBD allows. So that cannot be the default.
+
+*The setting.* Only the admin knows of a proxy. With `behind_proxy = true` the gateway makes no probe, and does not offer several connections. A connection starts no write once another has been opened, and is hung up on if it sends one. A new connection waits for all writes that have begun.
+So a write starts only while its connection is the newest, and after those of all older ones have ended. A departed client's connection is never newer than its successor's, provided that it waited for the reply that opens the volume before it wrote, as NBD's clients do.
+`reconnect_behind_proxy.py told` passes, with the schedule that fails by default. So did one run of the check of the promises behind its slow proxy. And `behind_a_proxy_only_the_newest_connection_writes_and_only_after_the_older_ones_writes` plays the rule.
+It costs such a gateway its clients with several writing connections. Any program that opens a guest's URI makes the guest reconnect, and waits for the guest's writes in progress, even for stalled ones.
 
 **Changed tests.** The unit test of the deleted barriers is replaced by four of the new rule. `the_writes_of_a_closed_connection_land_before_those_of_the_next` now waits until the gateway has taken all
 128 writes before it hangs up. It asserts that they all land, and a departed client's unread writes may now be dropped. Its assertions are unchanged.

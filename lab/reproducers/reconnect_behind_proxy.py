@@ -2,13 +2,22 @@
 """L7: a client behind a TCP proxy sends a write and hangs up, and its successor writes the same block.
 
 The proxy passes the old write on late, and the hang-up later still. Its host acknowledges the gateway's probe meanwhile,
-so the gateway sees just what a live client with two connections would show it.
+so the gateway sees just what a live client with two connections would show it. With `told`, the gateway has
+`behind_proxy` set, and a client that would use four connections must then get by with one.
 """
 
 from rig import *
 
-with Cluster(tcp=True) as c:
+is_told = "told" in sys.argv
+
+with Cluster(tcp=True, gateway_toml="behind_proxy = true" * is_told) as c:
     uri = c.volume("guest", "16M")
+    if is_told:
+        with open(image := f"{c.d}/image", "wb") as file:
+            file.write(os.urandom(16 * M))
+        subprocess.run(["nbdcopy", "--connections=4", "--threads=4", image, uri], check=True)
+        subprocess.run(["qemu-img", "compare", "-f", "raw", "-F", "raw", image, uri], check=True)
+
     proxy = Nbd(uri)
     old_client, old_at_proxy = socket.socketpair()
     old_client.sendall(Nbd.head(WRITE, 0, 4096) + b"O" * 4096)

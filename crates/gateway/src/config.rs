@@ -10,6 +10,7 @@ use stonework_control::{ConfigError, ManagerAddress, beside, read_toml};
 use stonework_nbd::TlsPolicy;
 use stonework_net::pem;
 
+use crate::disconnects;
 use crate::error::Error;
 
 /// Where a gateway that is told no other way to listen puts its sockets. Its systemd unit makes
@@ -66,6 +67,10 @@ pub struct Config {
     /// name, including a guest that was fenced. This is for trials, and by default there are none.
     #[serde(default)]
     pub named_volumes: Vec<String>,
+    /// Whether a proxy or a tunnel may stand between the gateway and its clients. Only an
+    /// attachment's newest connection may then write, and an older one that tries is hung up on.
+    #[serde(default)]
+    pub behind_proxy: bool,
     /// Where to serve Prometheus's metrics, to whoever asks. By default, nowhere.
     pub metrics: Option<SocketAddr>,
     /// The threads that serve. By default, one for each core up to 8, as far as `memory_bytes`
@@ -147,6 +152,7 @@ impl Config {
             listen: Vec::new(),
             unix_socket: None,
             named_volumes: Vec::new(),
+            behind_proxy: false,
             metrics: None,
             workers: None,
             memory_bytes: default_memory_bytes(),
@@ -201,6 +207,13 @@ impl Config {
         self.socket_dir
             .as_deref()
             .or(has_no_other_way.then_some(Path::new(DEFAULT_SOCKET_DIR)))
+    }
+
+    pub(crate) fn path(&self) -> disconnects::Path {
+        match self.behind_proxy {
+            true => disconnects::Path::Proxied,
+            false => disconnects::Path::Direct,
+        }
     }
 
     pub(crate) fn requires_tls(&self) -> bool {

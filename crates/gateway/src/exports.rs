@@ -19,7 +19,7 @@ use stonework_control::{self as control, AttachmentId, OpenAttachment};
 use stonework_map::Access;
 
 use crate::budget::{Account, Budget};
-use crate::disconnects::Claims;
+use crate::disconnects::{Claims, Path};
 
 /// An open volume.
 pub(crate) struct Export {
@@ -40,6 +40,7 @@ impl Export {
         stonework_nbd::Export {
             size_bytes: volume.size_bytes,
             read_only: access == Access::ReadOnly,
+            multi_connection: self.claims.path() == Path::Direct,
             minimum_block_bytes: if access == Access::Shared {
                 volume.block_bytes
             } else {
@@ -86,15 +87,17 @@ pub(crate) struct Exports {
     table: Mutex<Option<Table>>,
     named_volumes: Vec<String>,
     budget: Arc<Budget>,
+    path: Path,
     closed: AtomicBool,
 }
 
 impl Exports {
-    pub fn new(budget: Arc<Budget>, named_volumes: Vec<String>) -> Self {
+    pub fn new(budget: Arc<Budget>, path: Path, named_volumes: Vec<String>) -> Self {
         Self {
             table: Mutex::default(),
             named_volumes,
             budget,
+            path,
             closed: AtomicBool::new(false),
         }
     }
@@ -129,7 +132,7 @@ impl Exports {
             block_bytes,
             attachment,
             account,
-            claims: Claims::default(),
+            claims: Claims::new(self.path),
         });
 
         let mut table = self.table();

@@ -66,6 +66,7 @@ pub fn run(config: Config, shutdown: Arc<AtomicBool>) -> Result<(), Error> {
     let manager = ManagerClient::new(key.clone(), config.manager.clone());
     let exports = Arc::new(Exports::new(
         Budget::new(config.request_bytes(), config.reserve_bytes()),
+        config.path(),
         config.named_volumes.clone(),
     ));
     let context = Arc::new(SessionContext {

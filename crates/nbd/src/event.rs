@@ -19,15 +19,15 @@ pub enum TlsPolicy {
 }
 
 /// A block device, as clients see it.
-///
-/// Every export is advertised as safe for several connections at once, so a flush on one must cover
-/// the writes that were acknowledged on all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Export {
     /// The size of the device.
     pub size_bytes: u64,
     /// Whether to refuse every request that would change the device.
     pub read_only: bool,
+    /// Whether a client is told that it may use several connections at once. A flush on one must
+    /// then cover the writes that were acknowledged on all.
+    pub multi_connection: bool,
     /// Offsets and lengths that are not multiples of this are refused. A power of two, at most 64
     /// KiB.
     pub minimum_block_bytes: u32,
@@ -41,6 +41,7 @@ impl Export {
         Self {
             size_bytes,
             read_only: false,
+            multi_connection: true,
             minimum_block_bytes: 512,
             preferred_block_bytes: 4096,
         }

@@ -298,15 +298,14 @@ impl Negotiation {
 
     /// Sends the export's size, flags and block sizes, in the form that `option` calls for.
     fn describe(&self, option: u32, export: &Export, output: &mut Output) {
-        let mut flags = FLAG_HAS_FLAGS
-            | FLAG_SEND_FLUSH
-            | FLAG_SEND_FUA
-            | FLAG_CAN_MULTI_CONN
-            | FLAG_SEND_CACHE;
+        let mut flags = FLAG_HAS_FLAGS | FLAG_SEND_FLUSH | FLAG_SEND_FUA | FLAG_SEND_CACHE;
         flags |= match export.read_only {
             true => FLAG_READ_ONLY,
             false => FLAG_SEND_TRIM | FLAG_SEND_WRITE_ZEROES | FLAG_SEND_FAST_ZERO,
         };
+        if export.multi_connection {
+            flags |= FLAG_CAN_MULTI_CONN;
+        }
         if self.structured {
             flags |= FLAG_SEND_DF;
         }
