@@ -15,6 +15,7 @@ In the manager's own tests, `fence_holds` was true of a fence that no server had
 
 - A change is confirmed in a group when 3f+1 members that are not joiners say that they have it on their disks. Of those, 2f+1 are correct, so at most m-1 members lack it: three at 4+2, and seven at 8+4. That is too few for a Commit, for a read, and for a later manager to sign.
 - A deletion needs that in the volume's groups. A revocation needs it in every group, since the manager may have forgotten a grant, and an old copy may know only some of the groups.
+  A cluster that has never had a volume waits only for most of the servers that are up. To wait for most of all servers made the only server's change of key fail, since that server is stopped for it.
 - A report counts only if it covers the present term, and nothing about a volume is confirmed while the manager may not sign, or holds its record back.
 
 To obey a lost deletion when it turns up was not taken, since that destroys writes that were acknowledged meanwhile.

@@ -70,7 +70,7 @@ class Host:
         token = token or subprocess.check_output(["stonework", "token", "new-key", node, *admin])
         port = self.clusters[cluster].first_port
         command = ["stonework", "join", "-", "--dir", self.data / cluster, "--metrics", f"0.0.0.0:{port + kit.METRICS}"]
-        subprocess.run([*command, *options], input=token, stdout=subprocess.DEVNULL, check=True)
+        subprocess.run([*command, *options, "--wait", "0"], input=token, stdout=subprocess.DEVNULL, check=True)
 
     def list_managers(self, cluster, file):
         addresses = re.search("(?m)^addresses = .*", self.kit.admin(cluster).read_text())[0]

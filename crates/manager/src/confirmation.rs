@@ -123,10 +123,17 @@ pub(crate) fn check_old_keys(
     let has_revocation = |server: &ServerLiveness| {
         server.has_promised(registry.meta.term) && server.revoked_through >= revision
     };
-    let mut groups = registry.groups.keys();
-    let is_confirmed = match registry.groups.is_empty() {
-        true => liveness.is_true_of_most(registry, has_revocation),
-        false => groups.all(|&group| has_quorum(registry, liveness, group, has_revocation)),
+    let is_confirmed = if registry.groups.is_empty() {
+        // A cluster that is being set up has no quorum, and no grant to refuse.
+        let up = liveness
+            .servers()
+            .map(|id| &liveness[id])
+            .filter(|it| it.is_up());
+        let (having, lacking): (Vec<_>, Vec<_>) = up.partition(|it| has_revocation(it));
+        lacking.is_empty() || having.len() > lacking.len()
+    } else {
+        let mut groups = registry.groups.keys();
+        groups.all(|&group| has_quorum(registry, liveness, group, has_revocation))
     };
     if is_confirmed {
         return Ok(());

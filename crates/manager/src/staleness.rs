@@ -23,7 +23,7 @@ use stonework_control::message::{AdminRequest, NodeRequest, Request};
 use stonework_control::{Purpose, Refusal, RefusalKind, Role};
 use stonework_map::{Group, PublicKey, ServerId, VolumeId};
 
-use crate::liveness::{Liveness, ServerLiveness};
+use crate::liveness::Liveness;
 use crate::registry::{Registry, members};
 
 /// A record has taken effect only once m+f members hold it. Of those, m-1 are correct members of
@@ -74,7 +74,13 @@ fn count_up_to_date(registry: &Registry, liveness: &Liveness) -> usize {
 /// servers if the state has no groups.
 fn knows_revocations(registry: &Registry, liveness: &Liveness) -> bool {
     if registry.groups.is_empty() {
-        return liveness.is_true_of_most(registry, ServerLiveness::has_reported);
+        let known = registry
+            .servers
+            .iter()
+            .filter(|(_, entry)| entry.address.is_some());
+        let (heard, unheard): (Vec<_>, Vec<_>) =
+            known.partition(|&(&id, _)| liveness[id].has_reported());
+        return unheard.is_empty() || heard.len() > unheard.len();
     }
     let heard = registry
         .all_groups()
