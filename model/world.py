@@ -381,7 +381,8 @@ class World:
             self.kill(self.generation)
         for call in self.calls():
             call.crashed = call.generation < self.generation and rng.random() < 0.8
-        if self.kind == "amnesia" and len(self.liars) < self.f and self.settle(self.has_recovered_from_lost_disk):
+        if self.kind == "amnesia" and len(self.liars) < self.f:
+            assert self.settle(self.has_recovered_from_lost_disk), "a lost disk never recovered"
             self.swap(rng.choice(self.correct).position, LyingServer)
         for node in self.nodes:
             node.crashed |= isinstance(node, LyingClient) and is_silent
