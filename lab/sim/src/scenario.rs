@@ -94,14 +94,7 @@ impl World {
         let mut blocks = self.plan.blocks_of(volume);
         blocks.drain(..self.rng.below(blocks.len()));
         blocks.truncate(if self.rng.chance(0.5) { 1 } else { usize::MAX });
-        // A quota must hold one run, and the small ones hold no trim of a whole extent.
-        let has_small_quota = self
-            .plan
-            .settings
-            .quota_bytes
-            .min(self.plan.settings.total_pending_bytes)
-            < 1 << 20;
-        if matches!(verb, Verb::Read | Verb::Write) || verb == Verb::Trim && has_small_quota {
+        if matches!(verb, Verb::Read | Verb::Write) {
             let extent = blocks[0].extent;
             blocks.retain(|block| block.extent == extent);
         }

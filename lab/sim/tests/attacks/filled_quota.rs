@@ -61,9 +61,8 @@ fn one_liar_cannot_fill_a_correct_writers_quota() {
     others.into_iter().chain([too_few_tags]).for_each(play);
 }
 
-/// A known issue, N333. Nothing is pending, but one block is more than the volume's whole budget.
+/// N333: nothing is pending, but one block is more than the volume's whole budget.
 #[test]
-#[should_panic(expected = "the call never ended")]
 fn a_request_that_is_larger_than_a_tiny_budget_is_not_refused_for_ever() {
     let settings = Settings {
         quota_bytes: 512,
