@@ -13,9 +13,18 @@ replaces the version ends that. The other work keeps its place in the queues. Sa
 
 **Cost.** A member that has only missed Prepares no longer shows as rebuilding, unless it lacks room or a sync check finds that.
 
-**What is left.** Adopted versions count, because a handover may rely on their pieces. So a member that is left out of more writes than its throttle
-lets it rebuild stays out of sync for as long as that lasts, as one does that is too slow for its load.
-`a_tenant_that_outruns_the_throttle_cannot_keep_a_move_from_ending` shows it with a throttle of 80 KiB/s, and is expected to fail. No fix has been tried.
+**A tenant that outruns the throttle.** Adopted versions count, because a handover may rely on their pieces. So a joining member that was left out of more writes than its throttle let it
+rebuild never got in sync. There were two causes. It resynced every queued extent before it fetched any piece, and by then the tenant had overwritten the versions that it had adopted. And routine
+cycles found new work as fast as it was done.
+
+During a move, a member that has caught up now fetches the pieces that it owes before it begins further resyncs. It also begins no routine round while owed work waits for the throttle, nor for 7.5 s
+afterwards, in which the manager can hear it twice. Both rules change only the order and the time of repairs, and not what "in sync" demands. Cycles for a start, an epoch, a sync check or a notice are not held back.
+
+`a_tenant_that_outruns_the_throttle_cannot_keep_a_move_from_ending` was expected to fail, and passes. Its helper now also measures for how long the member stays in sync. The mutants are
+`resyncs_go_before_pieces` and `routine_rounds_outrun_the_throttle`. The cost is that a member which rebuilds during a move finds the writes that it has newly missed only afterwards.
+
+**What is left.** Members that are all far behind their throttles are in sync at different times: `a_tenant_that_far_outruns_several_throttles_cannot_hold_up_a_move` is expected to fail. A pause of n times
+the length of the rebuild would make those times overlap. It was not taken, since a move beside a dead member does not end, and missed writes would then go unrepaired for days.
 
 **A test that changed.** `a_member_is_not_whole_until_what_it_rebuilt_is_durable` made its member lack a piece by losing a Prepare, which no longer counts. The piece
 now rots instead, and the assertions are the same.

@@ -97,15 +97,16 @@ fn four_writes_a_second_cannot_keep_a_member_out_of_sync_for_most_of_the_time() 
 }
 
 /// A tenant leaves the joining member out of ten writes a second, but for one Commit that brings
-/// its next comparison forward. The move begins after 50 of its `writes`.
-fn join_under_a_throttle(bytes_per_second: u64, writes: u32) {
+/// its next comparison forward. The move begins after 50 of its `writes`. Returns for how many
+/// tenths of a second in a row the member was in sync.
+fn join_under_a_throttle(bytes_per_second: u64, writes: u32) -> u32 {
     let mut group = Group::with_extents("4+2", 50);
     let flaws = Flaws {
         skipped: Positions::only(5),
         ..Flaws::default()
     };
     group.set_rebuild_rate(JOINER, bytes_per_second);
-    let mut has_been_in_sync = false;
+    let [mut in_a_row, mut longest] = [0; 2];
     for count in 0..1200 {
         if count == 50 {
             group.begin_move(5, JOINER);
@@ -117,9 +118,12 @@ fn join_under_a_throttle(bytes_per_second: u64, writes: u32) {
             group.send_lying_commits(&version, &committers[..5 + usize::from(is_told)]);
         }
         group.wait(SECOND / 10);
-        has_been_in_sync |= count >= 50 && group.lacks_nothing(JOINER);
+        let is_in_sync = count >= 50 && group.lacks_nothing(JOINER);
+        in_a_row = if is_in_sync { in_a_row + 1 } else { 0 };
+        longest = longest.max(in_a_row);
     }
-    assert!(has_been_in_sync, "the move could never end");
+    assert!(longest > 0, "the move could never end");
+    longest
 }
 
 #[test]
@@ -128,9 +132,66 @@ fn control_with_a_faster_throttle_or_an_idle_tenant() {
     join_under_a_throttle(80 << 10, 50);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the move could never end")]
 fn a_tenant_that_outruns_the_throttle_cannot_keep_a_move_from_ending() {
     join_under_a_throttle(80 << 10, u32::MAX);
+}
+
+/// The manager must hear every member say that it is in sync, twice, so a moment is not enough.
+#[test]
+fn nor_keep_the_joining_member_from_staying_in_sync_for_some_seconds() {
+    assert!(join_under_a_throttle(80 << 10, u32::MAX) >= 50);
+}
+
+/// The tenant leaves out one member after another, and each has a throttle of so many KiB a second.
+/// The move begins after 300 of its `writes`, and needs all members in sync at once.
+fn move_under_throttles(kibibytes: [u64; 6], writes: u32) {
+    let mut group = Group::with_extents("4+2", 60);
+    let members = [0, 1, 2, 3, 4, JOINER];
+    for count in 0..3000 {
+        if count == 300 {
+            for (server, kibibytes) in members.into_iter().zip(kibibytes) {
+                group.set_rebuild_rate(server, kibibytes << 10);
+            }
+            group.begin_move(5, JOINER);
+        }
+        if count < writes {
+            let left_out = count as usize % 6;
+            let flaws = Flaws {
+                skipped: Positions::only(left_out as u8),
+                ..Flaws::default()
+            };
+            let version = group.lying_write_in(count % 60, group.rank_in(0), flaws);
+            let mut committers = members.to_vec();
+            committers[5] = if count < 300 { 5 } else { JOINER };
+            if count % 7 != 0 {
+                committers.remove(left_out);
+            }
+            group.send_lying_commits(&version, &committers);
+        }
+        group.wait(SECOND / 10);
+        if count >= 300 && members.iter().all(|&server| group.lacks_nothing(server)) {
+            return;
+        }
+    }
+    panic!("the move has not ended");
+}
+
+const TIGHT_THROTTLES: [u64; 6] = [7, 8, 9, 11, 13, 17];
+
+#[test]
+fn a_move_ends_though_a_tenant_leaves_out_one_member_after_another() {
+    move_under_throttles([46, 58, 74, 86, 106, 122], u32::MAX);
+}
+
+#[test]
+fn control_with_tight_throttles_and_an_idle_tenant() {
+    move_under_throttles(TIGHT_THROTTLES, 300);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the move has not ended")]
+fn a_tenant_that_far_outruns_several_throttles_cannot_hold_up_a_move() {
+    move_under_throttles(TIGHT_THROTTLES, u32::MAX);
 }
