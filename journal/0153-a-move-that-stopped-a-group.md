@@ -35,9 +35,18 @@ later start is recorded by m peers. `a_disk_from_before_a_start_that_a_source_st
 - The source or the joining member restarts or dies as well.
 - One of the m − 1 peers has missed a write. The joining member then stays a joining one, so the manager does not count it among the m from which it would rebuild.
 - The source holds an unfinished write that its successor lacks, or one of an older generation ([0320](0320-a-stand-in-hid-a-dead-write.md)). The joining member then stays a joining one too.
-- No server is spare, and the manager has restarted since the move began. Reads go on, and adding a server ends the wait.
+- No server is spare, and the manager has learned of the move from the servers, in a recovery. Reads go on, and adding a server ends the wait.
 
-The four `stand_in::a_read_ends_if_…` and `a_superseded_source_takes_a_shard_under_the_next_manager_too` are expected to fail.
+The four `stand_in::a_read_ends_if_…` are expected to fail.
+
+*No cure exists for the restarts.* The restarted server and three peers are at version A, and two members are silent. In one run A is the last write. In the other, the restarted server has acknowledged B together with the silent
+two and a liar, and is now on an old copy. The servers that answer see the same. That is also why a group with 2f members down stops if another restarts, without any move.
+
+*For a missed Commit,* the joining member could count its source among the 3f whose word makes it adopt a version. That was not built. The argument for a close needs 2f correct *members* behind each adoption, since the next
+joining member overlooks 2f − 1 peers and need not hear this source ([0116](0116-a-late-adoption-escapes-a-close.md)). For an unfinished write, the first fix did stand in, and that was N320.
+
+**Under the next manager.** At first only the process that began a move knew that the group had had no source then. The database now keeps that epoch with the group, which changes its format. It is a fact about one epoch, and no
+two histories share an epoch, so an old copy cannot make it false. `a_superseded_source_takes_a_shard_under_the_next_manager_too` was expected to fail, and passes.
 
 **Cost.** A listing has the pending versions of a source, and a member's status has one more flag. A sync check during a move makes the joining member and its source list their shard once more, under the rebuild
 throttle. Nothing was timed.

@@ -34,7 +34,7 @@ fn the_bytes_of_the_rows_are_pinned() {
     );
 
     let hash = blake3::hash(&borsh::to_vec(&(entries, variants)).unwrap());
-    assert_eq!(&hash.to_hex()[..16], "f3a53445fe319ae1");
+    assert_eq!(&hash.to_hex()[..16], "756cc1b2506619f1");
 }
 
 fn signed<T: Record>(record: T) -> Signed<T> {
@@ -82,6 +82,7 @@ fn node_entry() -> NodeEntry {
 
 fn group_entry() -> GroupEntry {
     GroupEntry {
+        first_move: Some(Epoch(78)),
         record: signed(Group {
             id: GroupId(1),
             revision: 2,
