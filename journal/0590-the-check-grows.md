@@ -44,4 +44,4 @@ The audit's recorder could go on dialling a dead gateway after SIGTERM, because 
 | W15 | A test demanded a false accusation, and seeds failed only on `certain` ones. | The test is turned round, and seeds fail on `forgot` and `invented`. They still allow the other `likely` kinds, which only the check's P34 counts. |
 | W16 | A failed run of the audit was repeated with new seeds. | Fair now: its cause is [fixed](0154-a-piece-that-pins-the-ring.md), and every run is recorded. |
 
-With W9's change, torture passed two runs of 240 s with 72 faults of the manager (`--seed 11` and `12`, `--only manager,client,server,lie`). It used the excuse once.
+With W9's change, torture passed two runs of 240 s with 71 faults of the manager (`--seed 11` and `12`, `--only manager,client,server,lie`). It used the excuse once.
