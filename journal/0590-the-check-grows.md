@@ -21,6 +21,8 @@ Two first results were errors of the new stories, which were corrected.
 - `full_and_forgetful` demanded the same blocks back after rot in any file. The rot made the store report its files as damaged, and it filled up again, but not with all of those blocks. A
   server that has lost its records cannot know which it held. So the story now demands the same blocks after rot in the cells, and four fifths as many after an empty disk.
 
+`stays` demanded that a liar be named even in a short run that had drawn only silences and absences. Its first round is now always the lie `corrupt`, and the demand is the same.
+
 The audit's recorder could go on dialling a dead gateway after SIGTERM, because `asyncio.wait_for` swallows a cancellation that meets a refused dial. It now looks at its flag.
 
 ## The checks that had been loosened

@@ -90,6 +90,8 @@ def stays(c):
     }
     harms = [*LIES, *absences, "rot", "empty"]
     random.shuffle(harms)
+    # However few rounds there are, one must have a lie for which the liars can be named.
+    harms.sort(key=lambda harm: harm != "corrupt")
     stalls = 0
     for _, harm in zip(c.rounds(), itertools.cycle(harms)):
         with ExitStack() as fault:
