@@ -54,3 +54,23 @@ fn a_holder_whose_writes_stall_in_an_outage_does_not_ask_to_be_fenced_at_its_end
         assert_eq!(group.count(Mark::Exhausted), 0, "it has asked to be fenced");
     }
 }
+
+/// N554: every member has refused the second write before the outage begins.
+#[test]
+fn nor_does_one_whose_write_was_refused_just_before_the_outage() {
+    let mut group = group_with_budget("4+2", 2);
+    let holder = group.attach(Access::Exclusive);
+    group.wait(SECOND);
+    group.lose(|it| it.kind == Kind::Commit);
+    group.begin_write_in(holder, 0);
+    group.wait(SECOND / 10);
+    group.begin_write_in(holder, 1);
+    group.wait(SECOND / 10);
+
+    group.heal();
+    (0..5).for_each(|server| group.silence(server));
+    group.wait(60 * SECOND);
+    group.heal();
+    group.end(holder).unwrap();
+    assert_eq!(group.count(Mark::Exhausted), 0, "it has asked to be fenced");
+}
