@@ -42,7 +42,7 @@ No test covers the sync after a refused write, since the fake disk never refuses
 | scattered, 64 KiB | 39,407 | 46,960 | 330 | 622 |
 | runs of 1 MiB | 5,420 | 5,420 | 26 | 26 |
 
-The syncs are those of frames, batches and cells. No more is read. The file takes 1/1024 of the capacity, from 128 KiB to 4 MiB, and a start reads it and adjusts its length. The format is `slots-6`, and older disks are refused untouched.
+The syncs are those of frames, batches and cells. No more is read. The file takes [up to 4 MiB](0521-a-short-double-write-file.md), and a start reads it and adjusts its length. The format is `slots-6`, and older disks are refused untouched.
 
 **An attempt that was not kept.** The store never wrote in place: every write-back moved its cell. It lost no block, but wrote 4 times the bytes for scattered blocks of 4 KiB, and 13 times for 64 KiB. Every overwrite
 would also have needed free space. Putting the neighbours into the journal is worse, since emptying the journal would then need room in it.

@@ -17,11 +17,13 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 
+use crate::capacity::Capacity;
 use crate::format::saved_page::{MAX_BATCH_PAGES, SavedPage, encode_batch, parse_batch};
 use crate::format::{Allocation, CellKey, FrameNumber, PieceKey};
 use crate::io::{
     Buffer, Disk, Durability, File, Owner, PAGE_BYTES, Task, is_out_of_space, read_salvaging,
 };
+use crate::options::Tuning;
 use crate::state::State;
 
 pub(crate) const FILE_NAME: &str = "double-write";
@@ -73,15 +75,20 @@ impl DoubleWrite {
     }
 
     /// Gives the file its share of the capacity, unless it is near that or the file system is short
-    /// of room. The longer it is, the more writes share one sync.
-    pub fn resize(&mut self, capacity_bytes: u64, available_bytes: u64) -> io::Result<()> {
+    /// of room.
+    ///
+    /// Each time the file is full, the write-back waits for a sync. With a file much shorter than
+    /// the shortest journal, a busy store would never catch up, and so never repair anything.
+    pub fn resize(&mut self, capacity: &Capacity, tuning: &Tuning) -> io::Result<()> {
         assert_eq!(self.writes, 0, "no write relies on the file");
-        let share_bytes = (capacity_bytes / 1024).clamp(MIN_FILE_BYTES, MAX_FILE_BYTES);
+        let share_bytes = (capacity.bytes() / 1024)
+            .max((capacity.bytes() / 64).min(tuning.small_double_write_bytes))
+            .clamp(MIN_FILE_BYTES, MAX_FILE_BYTES);
         let bytes = share_bytes / MIN_FILE_BYTES * MIN_FILE_BYTES;
         if self.file_bytes > 2 * bytes {
             unless_out_of_space(self.file.truncate(bytes))?;
             self.file_bytes = self.file.length()?.clamp(bytes, self.file_bytes);
-        } else if bytes > self.file_bytes && available_bytes > 64 * bytes {
+        } else if bytes > self.file_bytes && capacity.available_bytes() > 16 * bytes {
             unless_out_of_space(self.file.allocate(0, bytes))?;
             self.file_bytes = self.file.length()?.clamp(self.file_bytes, bytes);
         }
@@ -92,23 +99,26 @@ impl DoubleWrite {
         self.file_bytes
     }
 
-    /// The most pages that the next batch can have.
+    /// The most pages that can be saved now. Each batch takes one more for its header.
     pub fn room_pages(&self) -> usize {
         let free_pages = (self.file_bytes - self.end) as usize / PAGE_BYTES;
-        free_pages.saturating_sub(1).min(MAX_BATCH_PAGES)
+        free_pages - free_pages.div_ceil(MAX_BATCH_PAGES + 1)
     }
 
-    /// Starts to write the pages of some writes in place. Each of these must be
-    /// [released](DoubleWrite::release) later.
+    /// Starts to write the pages of some writes in place, in as many batches as they need but with
+    /// one sync. Each of those writes must be [released](DoubleWrite::release) later.
     pub fn save(&mut self, disk: &mut Disk, pages: &[(SavedPage, &[u8])], writes: usize) {
-        assert!(pages.len() <= self.room_pages(), "a batch fits the file");
-        let batch = encode_batch(self.nonce, pages);
+        assert!(pages.len() <= self.room_pages(), "the pages fit the file");
+        let mut buffer = Buffer::default();
+        for batch in pages.chunks(MAX_BATCH_PAGES) {
+            buffer.extend(&encode_batch(self.nonce, batch));
+        }
         let offset = self.end;
-        self.end += batch.len() as u64;
+        self.end += buffer.len() as u64;
         self.writes += writes;
 
         let file = self.file.clone();
-        disk.submit(Task::write(Owner::DoubleWrite, file, offset, batch));
+        disk.submit(Task::write(Owner::DoubleWrite, file, offset, buffer));
     }
 
     /// Notes that a write in place has been synced, or will never begin.

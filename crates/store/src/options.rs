@@ -72,6 +72,8 @@ pub(crate) struct Tuning {
     pub min_journaled_bytes: u64,
     /// How much of the table one checkpoint copies into a new edition of the catalog.
     pub catalog_slice_bytes: usize,
+    /// The length of the double-write file on a small disk, unless that is over a 64th of it.
+    pub small_double_write_bytes: u64,
     /// The most of the capacity that is set aside for spilled trims.
     pub max_trim_room_bytes: u64,
     /// The most that a store with a file system of its own keeps from new blocks.
@@ -83,6 +85,7 @@ impl Tuning {
         min_ring_bytes: 1 << 20,
         min_journaled_bytes: 4 << 20,
         catalog_slice_bytes: 256 << 10,
+        small_double_write_bytes: 2 << 20,
         max_trim_room_bytes: 16 << 20,
         max_own_headroom_bytes: 4 << 20,
     };

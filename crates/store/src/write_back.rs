@@ -39,6 +39,10 @@ const TRANSFERS_PER_WAKE_UP: u32 = 8;
 const SYNC_JOBS: usize = 256;
 const SYNC_BYTES: usize = 4 << 20;
 
+/// No job starts while this many pages wait for the double-write file. One sync serves them all, so
+/// fewer would let the journal outrun the write-back.
+const MAX_UNSAVED_PAGES: usize = 512;
+
 /// From this length on, a write is encoded by another thread. Encoding it would hold up the loop
 /// for longer than waking that thread does.
 const MIN_BLOCKING_WRITE_BYTES: usize = 256 << 10;
@@ -180,7 +184,7 @@ impl WriteBack {
         let mut steps = 0;
         while steps < MAX_STEPS_PER_TURN
             && self.has_room_for_transfer(due.depth)
-            && self.unsaved_pages < MAX_BATCH_PAGES
+            && self.unsaved_pages < MAX_UNSAVED_PAGES
             && self.jobs.len() + self.postponed.len() < MAX_JOBS
             && let Some((pin, key)) = state.memory.oldest_waiting()
             && pin < due.cells_before

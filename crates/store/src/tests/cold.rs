@@ -8,6 +8,8 @@ use stonework_protocol::{Run, Version};
 
 use super::fake::FakeFiles;
 use super::{Rig, SLOT_BYTES, block, data, sized, trim};
+use crate::Options;
+use crate::options::Tuning;
 use crate::tests::model::extent;
 
 const BLOCKS: usize = 8192;
@@ -250,4 +252,13 @@ fn a_hot_block_is_written_back_once_for_many_writes() {
     (2..2000).for_each(|timestamp| rig.write_all([7], &data(timestamp)));
     rig.rest();
     assert!(rig.store.usage().reads < 5);
+}
+
+/// N521: the write-back waits for a sync each time that file is full.
+#[test]
+fn a_small_disk_has_a_double_write_file_for_many_writes() {
+    let files = FakeFiles::new(0);
+    files.state().capacity_bytes = 96 << 20;
+    Rig::try_open(&files, &Options::default(), Tuning::USUAL, 0).unwrap();
+    assert_eq!(files.state().used_bytes_of("double-write"), 3 << 19);
 }

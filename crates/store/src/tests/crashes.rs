@@ -355,6 +355,38 @@ fn nor_if_the_power_fails_again_while_the_saved_pages_are_put_back() {
     }
 }
 
+/// N521: with one batch for each sync, the journal outruns the write-back.
+#[test]
+fn hundreds_of_pages_are_saved_with_one_write_and_all_are_put_back() {
+    const CELLS: usize = 200;
+    for seed in 0..4 {
+        let files = FakeFiles::new(seed);
+        let mut rig = Rig::try_open(&files, &Options::default(), Tuning::USUAL, seed).unwrap();
+        rig.write_all(0..CELLS * 32, &data(1));
+        rig.rest();
+        files.state().file("double-write").fill(0);
+        files.state().garbles = true;
+
+        (0..CELLS).for_each(|cell| rig.write(cell * 32, &data(2)));
+        rig.sync();
+        let count_saved = || {
+            let mut state = files.state();
+            let pages = state.file("double-write").chunks(PAGE_BYTES);
+            pages.filter(|page| *page != [0; PAGE_BYTES]).count()
+        };
+        rig.run_until(50, |_| count_saved() > 0);
+        assert!(count_saved() > CELLS / 2, "{}", count_saved());
+
+        files.state().changes_left = CELLS as u64 - 10;
+        while rig.turn(1).is_ok() {}
+        drop(rig);
+        files.state().restore_power();
+        let mut rig = Rig::open(&files);
+        let expected = |number| data(if number % 32 == 0 { 2 } else { 1 });
+        assert!((0..CELLS * 32).all(|number| rig.holds(number, &expected(number))));
+    }
+}
+
 /// The file is as it was after any of the earlier writes.
 /// Three writes bring a slot's counter round, so the slot's checksum would not tell.
 #[test]
