@@ -17,7 +17,7 @@ steward first *claims* the block, by preparing a placeholder at m+f members, and
 
 **Why it is safe.** Once a claim is complete, only f members without it and f liars can report nothing pending, and 2f < m. A member that joins or loses its disk takes a placeholder. So if the check succeeds, every
 claim whose rewrite is still to come was incomplete when the check began. The version was complete by then, and the steward reads it or a higher one. A rewrite that is already prepared is pending itself. And the check shows, as for
-a holder, that no dead write can appear later. A holder's close makes no claims, so no grant is spared beside an exclusive attachment, nor afterwards. Each record lists the grants anew from the attachments that the manager
+a holder, that no dead write can appear later, since it counts only members [in the reader's generation](0620-a-spared-read-counted-unfenced-members.md). A holder's close makes no claims, so no grant is spared beside an exclusive attachment, nor afterwards. Each record lists the grants anew from the attachments that the manager
 has, so a restored manager spares nobody to whom it would not give a new grant.
 
 **Rejected.** To demand that all n members answer the roll call would put collection off beside one dead server, which the simulator rightly forbids. If the steward tried the servers first, a liar would fall silent afterwards.

@@ -10,7 +10,7 @@
   themselves such writes are those of any sharers. The next generation fences them, and its close settles them. No holder ever has that generation.
 - **A write that the fence has caught between its rounds** may be undone by the steward. Members carry out its Commit, so that it does not stay pending, but do not acknowledge it. The sharer then reads the block by an early read. What that
   returns can no longer change, so the origin tells, as after a close, whether to write again.
-- A write that a quota has refused still waits for the close, since only that frees the quota.
+- A write that the quotas of [f+1 members](0621-a-liars-plea-of-quota.md) have refused still waits for the close, since only that frees a quota.
 
 **Tests.** `sharer_without_manager.py` was expected to fail, and now passes. It also writes now. The stories are in `spared_grants::`, and the mutant is `spared_commits_are_acknowledged`.
 

@@ -59,6 +59,7 @@ pub(crate) fn cost_bytes(body: &RequestBody, frame_bytes: usize) -> usize {
         | RequestBody::SparedRead {
             run,
             with_pieces: true,
+            ..
         } => PIECE_BYTES * usize::from(run.count),
         RequestBody::Read { run, .. } | RequestBody::SparedRead { run, .. } => {
             SMALL_BYTES * usize::from(run.count)

@@ -64,9 +64,10 @@ impl StoreRead<'_> {
 /// What the request will read from the store, unless it names no blocks.
 pub(crate) fn store_read_of(body: &RequestBody) -> Option<StoreRead<'_>> {
     match body {
-        RequestBody::Read { run, with_pieces } | RequestBody::SparedRead { run, with_pieces } => {
-            Some(StoreRead::Run(*run, *with_pieces))
-        }
+        RequestBody::Read { run, with_pieces }
+        | RequestBody::SparedRead {
+            run, with_pieces, ..
+        } => Some(StoreRead::Run(*run, *with_pieces)),
         RequestBody::Prepare { version, .. } => Some(StoreRead::Write(version, false)),
         RequestBody::Commit { version, .. } => Some(StoreRead::Write(version, true)),
         RequestBody::Vouch { version, .. } => Some(StoreRead::Run(

@@ -98,7 +98,11 @@ impl EarlyRead {
     fn send_checks(&self, context: &mut CallContext, members: Positions) {
         let (run, with_pieces) = (self.run, false);
         let read = match context.is_spared {
-            true => RequestBody::SparedRead { run, with_pieces },
+            true => RequestBody::SparedRead {
+                run,
+                with_pieces,
+                generation: context.generation(),
+            },
             false => RequestBody::Read { run, with_pieces },
         };
         let again = members & self.second_round(context);

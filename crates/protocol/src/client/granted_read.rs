@@ -7,7 +7,8 @@
 //!
 //! **Rule.** Under a [spared](stonework_map::Volume::spared) grant a read is an [`EarlyRead`], which
 //! is repeated until it is confirmed. The steward in turn *claims* a block before it reads it, by
-//! leaving a pending version at m+f members.
+//! leaving a pending version at m+f members. The check counts on its members' having fenced the same
+//! writers, and a spared grant does not show that. So each request names the generation.
 //!
 //! **Invariant.** No rewrite undoes what such a read returns. Its check has found m members with
 //! nothing pending. One of them is correct and among the m+f, so any claim that is still to be

@@ -5,6 +5,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind, Value};
+use stonework_protocol::Run;
+use stonework_protocol::wire::{Refusal, RequestBody, ResponseBody};
 
 use crate::SECOND;
 
@@ -172,6 +174,77 @@ fn an_interrupted_write_is_not_acknowledged_while_the_steward_may_undo_it() {
     end_close(&mut group, steward, sharer);
     group.end(sharer).unwrap();
     assert_eq!(group.read_as(sharer), value);
+}
+
+/// A sharer's Prepare has reached servers 0 to 2 when it is detached. Servers 0 to 3 confirm that,
+/// but 0 lies, and hides the write. The reader reads, and then the Prepare reaches 4 and 5.
+fn detach_at_four(group: &mut Group, reader: Host, detached: Host) {
+    let (asker, first) = (group.ephemeral(Access::ReadOnly), group.block());
+    let read = RequestBody::Read {
+        run: Run { first, count: 1 },
+        with_pieces: true,
+    };
+    let old = group.ask(&asker, 0, read);
+    group.lose(move |it| it.requester.node == detached.node() && it.server.0 > 2);
+    group.begin_write(detached);
+    group.wait(SECOND / 100);
+    group.play(0, move |request| match request.body {
+        RequestBody::Authorize(_) => vec![(request.id, ResponseBody::Authorized)],
+        RequestBody::SparedRead { .. } => vec![(request.id, old.clone())],
+        _ => Vec::new(),
+    });
+    group.fence_sparing_at(&[reader], 1..4);
+    group.begin_read(reader);
+    group.wait(5 * SECOND);
+
+    group.heal();
+    group.wait(5 * SECOND);
+    group.crash(detached);
+    group.promise(0);
+    let steward = group.start_steward();
+    end_close(group, steward, reader);
+    let before = group.end_read(reader);
+    assert_eq!(
+        group.read_as(reader),
+        before,
+        "the detached sharer's write has appeared"
+    );
+}
+
+/// The reader knows only the record before, which spares the sharer too.
+#[test]
+fn a_detached_sharers_write_does_not_appear_over_what_a_spared_reader_has_read() {
+    let mut group = Group::new("4+2");
+    let [reader, detached] = [Access::ReadOnly, Access::Shared].map(|it| group.attach(it));
+    group.fence_sparing(&[reader, detached]);
+    let value = group.write_as(detached).unwrap();
+    assert_eq!(group.read_as(reader), value);
+    detach_at_four(&mut group, reader, detached);
+}
+
+#[test]
+fn nor_if_members_leave_the_sparing_record_to_the_manager() {
+    let mut group = Group::new("4+2");
+    let [reader, detached] = [Access::ReadOnly, Access::Shared].map(|it| group.attach(it));
+    let value = group.write_as(detached).unwrap();
+    assert_eq!(group.read_as(reader), value);
+    group.promise(1000);
+    detach_at_four(&mut group, reader, detached);
+}
+
+#[test]
+fn liars_that_plead_a_quota_do_not_make_a_spared_write_wait_for_the_manager() {
+    for (code, faults) in [("4+2", 1), ("8+4", 2)] {
+        let mut group = Group::new(code);
+        let sharer = group.attach(Access::Shared);
+        for liar in 0..faults {
+            group.play(liar, |request| {
+                vec![(request.id, ResponseBody::Refused(Refusal::OverQuota))]
+            });
+        }
+        group.fence_sparing_at(&[sharer], faults..6 * faults);
+        group.write_as(sharer).unwrap();
+    }
 }
 
 /// What is left of H25: the detached sharer was writing this very block.
