@@ -217,6 +217,14 @@ impl Clients {
         (!stuck.is_empty()).then(|| format!("calls have not ended for {}", stuck.join(", ")))
     }
 
+    /// Names a sharer that may have had only a fenced grant since `since_ns`. A spared grant serves
+    /// reads and writes, but not the search with which every trim begins.
+    pub(crate) fn describe_ungranted(&self, since_ns: u64) -> Option<String> {
+        let mut sharers = self.sessions.iter().filter(|it| it.volume == SHARED);
+        let session = sharers.find(|it| !it.has_trimmed_since(since_ns))?;
+        Some(format!("no trim has ended for {session}"))
+    }
+
     pub(crate) fn read_everything(&mut self, nodes: &Nodes) -> Result<()> {
         nodes.note("read everything");
         self.sweep(nodes, Command::Read, VOLUME_BYTES)

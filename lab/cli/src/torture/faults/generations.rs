@@ -5,7 +5,7 @@
 //!
 //! A stall is excused only on evidence of that. A dead manager cannot be asked, so the
 //! evidence of a close is the line that the manager logs before it fences anybody. A close excuses
-//! nothing once every sharer has had a call served behind its fence.
+//! nothing once every sharer has had a trim served behind its fence, which takes a new grant.
 
 use anyhow::{Result, ensure};
 use stonework_lab_history::clock::monotonic_ns;
@@ -18,7 +18,7 @@ use crate::torture::nodes::{MANAGER, Nodes};
 pub(super) struct Generations {
     /// Every sharer is known to have a grant for this generation, or for a later one.
     granted: usize,
-    /// A generation, and a time after which no call can have succeeded with an earlier one's grant.
+    /// A generation, and a time after which no trim can have succeeded with an earlier one's grant.
     fenced: Option<(usize, u64)>,
 }
 
@@ -37,10 +37,12 @@ impl Generations {
     pub(super) fn settle(&mut self, nodes: &Nodes, clients: &Clients) -> Result<()> {
         let current = count_closes(nodes)?;
         if current != self.granted {
-            // Health is `ok` only after the close, and from then on no call succeeds with an old
+            // Health is `ok` only after the close, and from then on no trim succeeds with an old
             // grant.
             nodes.wait_ok()?;
+            let closed_ns = monotonic_ns();
             clients.wait_progress(nodes, |session| session.volume == SHARED)?;
+            nodes.wait(|| Ok(clients.describe_ungranted(closed_ns)))?;
             self.granted = current;
         }
         Ok(())
@@ -60,8 +62,7 @@ impl Generations {
         let current = count_closes(nodes)?;
         let have_grants = current == self.granted
             || self.fenced.is_some_and(|(fenced, since_ns)| {
-                let stuck = clients.describe_stuck(since_ns, |session| session.volume == SHARED);
-                fenced == current && stuck.is_none()
+                fenced == current && clients.describe_ungranted(since_ns).is_none()
             });
         Ok((!have_grants).then_some("the steward has begun a close"))
     }

@@ -55,6 +55,9 @@ pub(super) fn run(
             break;
         }
         state.served_through_ns.store(call.invoked_ns, Relaxed);
+        if request.command == Command::Trim {
+            state.trimmed_ns.store(call.invoked_ns, Relaxed);
+        }
     }
     Ok(())
 }

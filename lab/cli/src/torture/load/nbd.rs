@@ -86,6 +86,9 @@ fn run_connection(
                 Ok(_) if call.request.command == Command::Flush => {}
                 Ok(data) if recorded.is_ok() => {
                     latest_success_ns = call.invoked_ns.max(latest_success_ns);
+                    if call.request.command == Command::Trim {
+                        state.trimmed_ns.fetch_max(call.invoked_ns, Relaxed);
+                    }
                     recorded = caller.succeeded(call, data);
                 }
                 Ok(_) => {}
