@@ -30,6 +30,13 @@ close is there to prevent. Only a commit removes B, and this client can prepare 
 A sharer could rewrite the block. But two sharers may read A and B, and must agree on which stays. That is consensus among clients that may die or lie, which no deterministic rule solves without a bound on delays. The manager is the leader that solves it here.
 An election among the sharers was not tried.
 
-These also wait, and could be cured: block status and the search of a trim; an interrupted write whose Commits are all lost, or whose block the dead steward had claimed; and the readers that 0157 names.
+These also wait, and could be cured:
+
+- block status and every trim, which begins with a search (`a_spared_sharer_trims_without_the_manager`);
+- an interrupted write whose Commits are all lost, or whose block the dead steward had claimed (`an_interrupted_write_ends_beside_a_dead_stewards_claim`);
+- a read of a block that changes before every check (`a_spared_reader_reads_a_block_that_is_written_all_the_time`);
+- the readers that 0157 names.
+
+The three tests are expected to fail.
 
 With several managers each wait ends when another takes the lead, after about 5 s.

@@ -261,6 +261,55 @@ fn a_block_with_a_detached_sharers_unfinished_write_is_read_without_the_manager(
     assert!(!group.is_waiting(sharer), "the read waits for the manager");
 }
 
+/// What is left of H25: a trim begins with a probe, which a spared grant does not allow.
+#[test]
+#[should_panic(expected = "the trim waits for the manager")]
+fn a_spared_sharer_trims_without_the_manager() {
+    let mut group = Group::new("4+2");
+    let sharer = group.attach(Access::Shared);
+    group.fence_sparing(&[sharer]);
+    group.write_as(sharer).unwrap();
+    group.begin_trim(sharer);
+    group.wait(600 * SECOND);
+    assert!(!group.is_waiting(sharer), "the trim waits for the manager");
+}
+
+/// What is left of H25: the steward has claimed the block, and died with the manager.
+#[test]
+#[should_panic(expected = "the write waits for the manager")]
+fn an_interrupted_write_ends_beside_a_dead_stewards_claim() {
+    let mut group = Group::new("4+2");
+    let sharer = group.attach(Access::Shared);
+    interrupt_write(&mut group, sharer, &[sharer]);
+    let steward = group.start_steward();
+    group.lose(move |it| it.requester.node == steward.node() && it.kind == Kind::Commit);
+    group.wait(SECOND / 10);
+    group.crash(steward);
+    group.heal();
+    group.wait(600 * SECOND);
+    assert!(!group.is_waiting(sharer), "the write waits for the manager");
+}
+
+/// What is left of H25: the block changes between each read and its check.
+#[test]
+#[should_panic(expected = "the read waits for a pause in the writes")]
+fn a_spared_reader_reads_a_block_that_is_written_all_the_time() {
+    let mut group = Group::new("4+2");
+    let [reader, sharer] = [Access::ReadOnly, Access::Shared].map(|it| group.attach(it));
+    group.fence_sparing(&[reader, sharer]);
+    group.write_as(sharer).unwrap();
+    group.delay(SECOND / 20, move |it| it.requester.node == reader.node());
+    group.begin_read(reader);
+    for _ in 0..300 {
+        group.write_as(sharer).unwrap();
+        group.wait(SECOND / 10);
+    }
+    assert!(
+        !group.is_waiting(reader),
+        "the read waits for a pause in the writes"
+    );
+}
+
 /// What is left of H17.
 #[test]
 #[should_panic(expected = "the read waits for the close")]
