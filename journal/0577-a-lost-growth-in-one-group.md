@@ -8,13 +8,16 @@
 
 **Cause.** One group that is up to date lets the manager sign for a volume. It mends a size when it is shown the lost record, but a member kept only the newest.
 
-**Fix.** A member takes no smaller size from a peer or a client. It keeps its record, on its disk, and shows that to the manager. It does so too when the manager itself sends the smaller size, which it then takes. At least m
-correct members hold the larger record if a write has used it.
+**Fix.** A member takes no smaller size, not even from the manager. It keeps its record, on its disk, and shows that to the manager. At least m correct members hold the larger record if a write has used it.
+
+A first fix took the smaller size from the manager, and showed the larger once. The growth was then still lost if every member that held it failed to deliver its next report.
+
+The server's next report says that it has had the manager's record, which could confirm a fence that the member has not taken. So that report shows the member's own record, and so does each one until the manager has answered.
+The manager then recovers, confirms nothing meanwhile, and is shown all records. After a restart the server is sent every record again.
 
 The other cure is to sign for a volume only when all its groups are up to date. One group that is down would then keep the volume from being opened or detached after every start.
 
-**Test.** `a_lost_growth_goes_to_the_manager_though_that_has_signed_a_later_record` fails without the fix and passes with it. Its mutant is `volumes_shrink`.
+**Tests.** `a_lost_growth_goes_to_the_manager_though_that_has_signed_a_later_record` fails without the fix, and its mutant is `volumes_shrink`. `a_lost_growth_outlasts_a_lost_report_and_a_restart` and
+`a_record_that_the_manager_lacks_is_shown_until_a_report_is_answered` fail with the first fix. All pass now.
 
-**Cost.** In this schedule the group serves no later generation until its members reach the manager, which then recovers.
-
-**Limit.** The growth is still lost if every member that holds it gets the manager's record, and then fails to deliver its next report.
+**Cost.** In this schedule the group serves no later generation until the manager has recovered, which takes the admin's `manager resume`.

@@ -253,13 +253,18 @@ impl<S: Storage> MemberContext<S> {
         Ok(true)
     }
 
-    /// A volume only grows, so a later record with a smaller size was signed by a manager that lacks
-    /// the known one. Returns whether that is so, and then has the known record shown to the manager.
+    /// A volume's size and fences only rise, so a later record with a lower one was signed by a manager
+    /// that lacks the known record. Returns whether that is so, and then has that shown to the manager.
     pub fn show_if_undone(&mut self, later: &Volume) -> bool {
         mutant!(volumes_shrink => return false);
         let known = self.volumes.get(&later.id);
-        let undone = known.filter(|known| known.size_bytes > later.size_bytes && !later.deleted);
-        undone
+        let lowers_fence = |known: &Volume| {
+            mutant!(fences_fall => return false);
+            known.generation > later.generation || known.read_generation > later.read_generation
+        };
+        known
+            .filter(|known| known.size_bytes > later.size_bytes || lowers_fence(known))
+            .filter(|_| !later.deleted)
             .map(|known| self.relay.show(Withheld::Volume(known.signed().clone())))
             .is_some()
     }

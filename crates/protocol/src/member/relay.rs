@@ -15,8 +15,9 @@
 //! older record than the server's own, the server shows the manager its own.
 //!
 //! The manager signs for a volume once it has heard one of its groups, so another group may hold a
-//! lost growth, and data beyond the old size. Its members take no smaller size from a peer or a
-//! client, and show the manager the larger one.
+//! lost record, and data beyond the old size or of a later generation. Its members take no smaller
+//! size and no lower fence, not even from the manager. They show it their record, and it signs one
+//! that undoes neither.
 
 use std::collections::VecDeque;
 

@@ -182,6 +182,22 @@ fn a_lost_growth_goes_to_the_manager_though_that_has_signed_a_later_record() {
 }
 
 #[test]
+fn a_lost_growth_outlasts_a_lost_report_and_a_restart() {
+    let mut group = Group::new("4+2");
+    group.tell_of_volume(0, 1, |it| it.size_bytes *= 2);
+    for _ in 0..2 {
+        group.tell_of_volume(0, 2, |_| {});
+        assert_eq!(group.revision_and_withheld(0).1, 1, "the growth is gone");
+        group.wait(Duration::from_secs(1));
+        group.restart(0);
+    }
+
+    // The manager has mended the size.
+    group.tell_of_volume(0, 3, |it| it.size_bytes *= 2);
+    assert_eq!(group.revision_and_withheld(0).1, 0);
+}
+
+#[test]
 fn a_deletion_that_may_yet_be_undone_fences_every_grant_and_keeps_the_data() {
     let mut group = Group::new("4+2");
     let value = group.write();

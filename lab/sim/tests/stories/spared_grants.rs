@@ -325,3 +325,25 @@ fn a_block_with_an_unfinished_write_is_read_while_the_close_is_stuck() {
     group.wait(600 * SECOND);
     assert!(!group.is_waiting(reader), "the read waits for the close");
 }
+
+/// N600: the fence was lost with its manager. The next one has heard only the volume's other groups,
+/// which the fence had not reached, and signs a record that moves none.
+#[test]
+fn a_spared_write_hides_no_later_one_though_the_manager_has_lost_the_fence() {
+    for code in ["4+2", "8+4"] {
+        let mut group = Group::new(code);
+        let sharers = [group.attach(Access::Shared), group.attach(Access::Shared)];
+        group.fence_sparing(&sharers);
+        group.write_as(sharers[0]).unwrap();
+
+        for server in 0..group.record().code.width() as u32 {
+            group.tell_of_volume(server, 1, |it| {
+                it.generation.0 -= 1;
+                it.read_generation.0 -= 1;
+                it.spared.clear();
+            });
+        }
+        let value = group.write_as(sharers[1]).unwrap();
+        assert_eq!(group.read_as(sharers[1]), value);
+    }
+}
