@@ -7,7 +7,7 @@ use stonework_control::{
     AttachmentProof, Health, HeartbeatReport, Invitation, Purpose, RefusalKind, Role,
     SignedOpenAttachment, SignedRecord, TokenSecret,
 };
-use stonework_map::{Access, Group, NodeKey, ServerId, Signed, Volume, VolumeId};
+use stonework_map::{Access, Group, GroupId, NodeKey, ServerId, Signed, Volume, VolumeId};
 
 use super::world::{GIB, GRACE, HOLDER_GRACE, SECOND, World, key, manager_key, new_rows};
 use crate::registry::TERM_SPAN;
@@ -1162,4 +1162,67 @@ fn a_deletion_that_a_recovery_has_found_is_not_confirmed_while_another_lost_reco
         .manager
         .learn_from_records([&SignedRecord::Volume(rival)]);
     assert!(!is_confirmed || world.manager.registry().volume(id).deleted);
+}
+
+/// N601: only a liar has had the lost record, and shows it when it likes.
+#[test]
+fn a_lost_record_that_turns_up_late_ends_no_attachment_that_was_made_since() {
+    for access in [Access::ReadOnly, Access::Shared] {
+        for is_restored in [false, true] {
+            let mut world = World::with_volume(6);
+            let id = world.volume().id;
+            let lost = forget_unnoticed(&mut world, |world| {
+                world.attach_and_open("a", Access::Exclusive);
+                world.manager.registry().volumes[&id].record.clone()
+            });
+            if is_restored {
+                forget(&mut world, |it| it.create("w", "4+2", GIB).unwrap());
+            }
+            world.attach("b", access, false).unwrap();
+            world.run(3 * SECOND);
+            let opened = open(&mut world, "b").unwrap();
+
+            (world.manager).learn_from_records([&SignedRecord::Volume(lost)]);
+            resume(&mut world, false).unwrap();
+            world.run(2 * HOLDER_GRACE);
+            let renewed = world.refresh("b", &opened).unwrap();
+            assert!(!is_fenced(&world, &renewed));
+        }
+    }
+}
+
+#[test]
+fn a_lost_deletion_that_turns_up_late_destroys_nothing_that_a_new_sharer_has_written() {
+    let mut world = World::with_volume(6);
+    let id = world.volume().id;
+    let lost = forget_unnoticed(&mut world, |world| {
+        delete(world);
+        world.manager.registry().volumes[&id].record.clone()
+    });
+    world.attach_and_open("b", Access::Shared);
+
+    (world.manager).learn_from_records([&SignedRecord::Volume(lost)]);
+    resume(&mut world, false).unwrap();
+    world.run(5 * SECOND);
+    assert_eq!(count_discarding(&world, id), 0);
+}
+
+/// N602: no member's report follows that could have the group signed anew.
+#[test]
+fn a_lost_group_that_turns_up_after_the_recovery_reaches_its_members() {
+    let mut world = World::with_volume(6);
+    let known = world.manager.registry().all_groups().last().unwrap();
+    let lost = Group {
+        id: GroupId(known.id.0 + 1),
+        revision: world.manager.registry().meta.last_revision + 100,
+        ..known.clone()
+    };
+    forget(&mut world, grow);
+    world.run(5 * SECOND);
+
+    let (id, lost) = (lost.id, Signed::new(lost, &manager_key()));
+    (world.manager).learn_from_records([&SignedRecord::Group(lost)]);
+    world.run(GRACE);
+    assert!(world.servers.iter().all(|it| it.groups.contains_key(&id)));
+    assert_eq!(world.status().health, Health::Ok);
 }
