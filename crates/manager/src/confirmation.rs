@@ -124,12 +124,12 @@ pub(crate) fn check_old_keys(
         server.has_promised(registry.meta.term) && server.revoked_through >= revision
     };
     let is_confirmed = if registry.groups.is_empty() {
-        // A cluster that is being set up has no quorum, and no grant to refuse.
-        let up = liveness
-            .servers()
-            .map(|id| &liveness[id])
-            .filter(|it| it.is_up());
-        let (having, lacking): (Vec<_>, Vec<_>) = up.partition(|it| has_revocation(it));
+        // A cluster that is being set up has no quorum, and no grant to refuse. A server is stopped
+        // for the change of its own key.
+        let others = (registry.servers.iter())
+            .filter(|(_, entry)| entry.address.is_some() && entry.name != name);
+        let (having, lacking): (Vec<_>, Vec<_>) =
+            others.partition(|&(&id, _)| has_revocation(&liveness[id]));
         lacking.is_empty() || having.len() > lacking.len()
     } else {
         let mut groups = registry.groups.keys();

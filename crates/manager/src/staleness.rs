@@ -78,8 +78,9 @@ fn knows_revocations(registry: &Registry, liveness: &Liveness) -> bool {
             .servers
             .iter()
             .filter(|(_, entry)| entry.address.is_some());
-        let (heard, unheard): (Vec<_>, Vec<_>) =
-            known.partition(|&(&id, _)| liveness[id].has_reported());
+        let (heard, unheard): (Vec<_>, Vec<_>) = known.partition(|&(id, _)| {
+            liveness[*id].has_reported() && !registry.unheard.contains_key(id)
+        });
         return unheard.is_empty() || heard.len() > unheard.len();
     }
     let heard = registry

@@ -354,3 +354,74 @@ fn a_revoked_admin_adds_no_server_to_a_copy_from_before_the_first_server() {
     let response = world.call("thief", add_a_server());
     assert!(response.is_err(), "a revoked admin has added a server");
 }
+
+/// N603: the servers have a later revocation, and are cut off when a liar shows the lost one.
+#[test]
+fn a_later_revocation_does_not_confirm_one_that_is_relearned() {
+    let mut world = World::with_volume(6);
+    let copy = world.copy_rows();
+    add(&mut world, "d", Role::Gateway);
+    world.run(SECOND);
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    revoke(&mut world, "a");
+    let lost = SignedRecord::Revocation(world.manager.registry().revocations_after(0).remove(0));
+    world.restart_manager_on(copy);
+    pause_servers(&mut world, false);
+    resume(&mut world, false).unwrap();
+    revoke(&mut world, "b");
+    world.run(3 * SECOND);
+
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    world.manager.learn_from_records([&lost]);
+    revoke(&mut world, &key("a").to_string());
+    let check = AdminRequest::CheckRevocation(key("a"));
+    world.admin(check.clone()).unwrap_err();
+
+    pause_servers(&mut world, false);
+    world.run(3 * SECOND);
+    world.admin(check).unwrap();
+}
+
+/// N604: a report shows only its server's newest revocation, and the rest come in the next.
+#[test]
+fn a_revoked_admin_cannot_outrun_the_servers_of_a_cluster_without_volumes() {
+    let mut world = World::new(6);
+    add(&mut world, "thief", Role::Admin);
+    let copy = world.copy_rows();
+    revoke(&mut world, "thief");
+    revoke(&mut world, "a");
+    world.run(3 * SECOND);
+    world.restart_manager_on(copy);
+    world.run(SECOND / 10);
+    pause_servers(&mut world, true);
+
+    let resume = Request::Admin(AdminRequest::Resume { force: false });
+    let _ = world.call("thief", resume);
+    world.call("thief", add_a_server()).unwrap_err();
+}
+
+#[test]
+fn a_revocation_that_no_server_has_is_not_confirmed_in_a_cluster_without_volumes() {
+    let mut world = World::new(6);
+    add(&mut world, "thief", Role::Admin);
+    pause_servers(&mut world, true);
+    world.run(10 * SECOND);
+    revoke(&mut world, "thief");
+    let check = AdminRequest::CheckRevocation(key("thief"));
+    world.admin(check.clone()).unwrap_err();
+
+    pause_all_but(&mut world, 0..4);
+    world.run(3 * SECOND);
+    world.admin(check).unwrap();
+}
+
+#[test]
+fn the_only_servers_change_of_key_does_not_wait_for_that_server() {
+    let mut world = World::new(1);
+    world.kill(0);
+    change_key(&mut world, "s0", "new").unwrap();
+    let check = AdminRequest::CheckRevocation(key("s0"));
+    world.admin(check).unwrap();
+}
