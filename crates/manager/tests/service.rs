@@ -8,9 +8,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use stonework_control::message::{self, PROTOCOL, Response};
+use stonework_control::message::{self, PROTOCOL, Request, Response};
 use stonework_control::{
-    HeartbeatReport, ManagerAddress, ManagerClient, RefusalKind, Role, VolumeSpec,
+    HeartbeatReport, ManagerAddress, ManagerClient, RefusalKind, Role, SignedRecord, VolumeSpec,
     load_or_create_key,
 };
 use stonework_manager::{Config, Service};
@@ -318,5 +318,40 @@ fn a_request_after_a_proof_does_not_wait_for_the_manager_to_close_the_link() {
             .unwrap_err();
         assert_eq!(error.refusal(), Some(RefusalKind::NotAttached), "{error}");
     }
+    manager.stop();
+}
+
+/// N605: the first report has a record that names its server.
+#[test]
+fn a_server_that_a_recovery_has_just_found_is_heard_again_on_the_same_link() {
+    let directory = tempfile::tempdir().unwrap();
+    let manager = Running::start(directory.path());
+    attach_a_volume(&manager);
+    let opened = manager.client(GATEWAY).open("v").unwrap();
+    manager.stop();
+    std::fs::remove_dir_all(directory.path().join("data")).unwrap();
+    let manager = Running::start(directory.path());
+
+    let group = opened.credentials.groups[0].signed().clone();
+    let report = message::encode(&Request::Heartbeat(Box::new(HeartbeatReport {
+        address: "host:1".into(),
+        newest: vec![SignedRecord::Group(group)],
+        ..HeartbeatReport::default()
+    })));
+    let ManagerAddress {
+        addresses,
+        key: peer,
+    } = &manager.address;
+    // On a busy machine the manager may close a stranger's link before its first request.
+    let mut link = loop {
+        let mut link =
+            Connection::connect(&addresses[0], &key(0), peer, PROTOCOL, TIMEOUT).unwrap();
+        if link.send(&report).is_ok() && link.receive(1 << 20).is_ok() {
+            break link;
+        }
+    };
+    link.send(&report).unwrap();
+    let response: Response = message::decode(&link.receive(1 << 20).unwrap()).unwrap();
+    response.unwrap();
     manager.stop();
 }
