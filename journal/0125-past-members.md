@@ -5,13 +5,13 @@ then reads zeros after its own acknowledged write, while all six present members
 
 **Why no cure exists that keeps the other promises.** Take any protocol, with or without clocks, that keeps these two:
 
-- **Service.** A client that reaches its group's members is answered, however long it has not heard the manager (P43).
+- **Service.** A client that reaches its group's members is answered, however long it and they have heard nobody else (P43).
 - **Repair.** The manager replaces members, one after another, though some attached client is silent (P24 and P27; and P10, since a lying client can be silent at will).
 
 A client C has read a block as zeros, and then sleeps. Compare two runs.
 
-1. The manager is down, and nothing changes. After some time T, C reads the block. By *service*, it returns zeros on the word of the n members in its record.
-2. The manager runs, and only C does not hear it. By *repair* it has replaced all n members by some time, which we take for T. Another client writes the block at the new members, and is acknowledged. The old members, which are by now none of the block's
+1. The manager is down, as is everyone but C and the members, and nothing changes. After some time T, C reads the block. By *service*, it returns zeros on the word of the n members in its record.
+2. The manager runs, and C hears only the servers in its record. By *repair* it has replaced all n members by some time, which we take for T. Another client writes the block at the new members, and is acknowledged. The old members, which are by now none of the block's
    servers, lie: they run on from copies of their state before the moves. C reads at T.
 
 C has the same state, the same clock and the same messages in both, so it returns zeros in the second too, where no member is faulty. That breaks P1. The choice of quorum plays no part. With the present one, m past members are enough, or m-f beside f liars.
