@@ -15,13 +15,13 @@ In the manager's own tests, `fence_holds` was true of a fence that no server had
 
 - A change is confirmed in a group when 3f+1 members that are not joiners say that they have it on their disks. Of those, 2f+1 are correct, so at most m-1 members lack it: three at 4+2, and seven at 8+4. That is too few for a Commit, for a read, and for a later manager to sign.
 - A deletion needs that in the volume's groups. A revocation needs it in every group, since the manager may have forgotten a grant, and an old copy may know only some of the groups.
-  A cluster that has never had a volume waits only for most of the servers that are up. To wait for most of all servers made the only server's change of key fail, since that server is stopped for it.
+  A cluster that has never had a volume waits for most of its servers ([0604](0604-revocations-without-volumes.md)).
 - A report counts only if it covers the present term, and nothing about a volume is confirmed while the manager may not sign, or holds its record back.
 
 To obey a lost deletion when it turns up was not taken, since that destroys writes that were acknowledged meanwhile.
 
 **The other changes that an old copy can lose** take no right away, and were left as they are. A new or grown volume can be lost only while fewer than m+f servers have its record, and so before any write that needs the record is acknowledged.
-What servers never hear of is [listed](../docs/MANAGER.md#restoring). `node remove` is among that, but waits for the fences of its volumes. The library's calls do not wait, and have `check_deletion` and `check_revocation`.
+What servers never hear of is [listed](../docs/MANAGER.md#restoring). `node remove` [revokes a host's key](0606-a-removed-host-went-on-writing.md). The library's calls do not wait, and have `check_deletion` and `check_revocation`.
 
 **Tests.** `control_plane.py deletion-undone` and `revocation-undone`, and `write_after_detach.py delete` and `new-key`, each also with `read`. All six fail at `0551526`. In the manager:
 `a_revocation_is_confirmed_only_when_no_old_copy_can_miss_it`, `a_deletion_that_is_lost_before_it_is_confirmed_is_never_confirmed`, `a_fence_that_no_server_has_does_not_hold_while_the_manager_recovers` and

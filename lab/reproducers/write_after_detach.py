@@ -6,6 +6,7 @@ another command that ends the attachment: `takeover` gives the volume to a libra
 `standby` to a gateway that already serves it as a standby (N360). `revoke` and `remove` end the gateway itself (N360).
 `delete` ends the volume, and `new-key` the gateway's key (N540). With `read` besides, the guest must not be able to read.
 `forgotten` revokes the key of a gateway that the manager has lost with its database (N540).
+`unlisted` removes a gateway whose attachment is missing from the old copy that the manager runs on (N606).
 """
 
 from rig import *
@@ -56,6 +57,7 @@ COMMANDS = {
     "remove": "node remove g0 --force",
     "delete": "volume delete guest --force",
     "forgotten": "revoke {key}",
+    "unlisted": "node remove g0",
 }
 mode = (sys.argv[1:] or ["detach"])[0]
 
@@ -64,17 +66,25 @@ with Cluster(gateways=2) as c:
     to_standby = route(c, ["g1"], c.port + 5)
     c.sh("status", "--wait-ok", 60)
     c.sh("join", c.token("client", "program"), "--dir", f"{c.d}/program")
+    if mode == "unlisted":
+        c.pause("manager")
+        shutil.copytree(f"{c.d}/mgr", f"{c.d}/copy")
+        c.resume("manager")
     guest = Nbd(c.volume("guest", "16M"))
     assert guest.write(0, b"A" * 4096) == 0
 
     key = c.sh("key", "show", f"{c.d}/g0/gateway.key")
-    if mode == "forgotten":
+    if mode in ["forgotten", "unlisted"]:
         to_gateway.clear()
         c.kill("manager")
         shutil.rmtree(f"{c.d}/mgr")
+        if mode == "unlisted":
+            os.rename(f"{c.d}/copy", f"{c.d}/mgr")
         c.start("manager")
+        c.wait(lambda: "recovered-volume" in c.sh("volume", "list", check=False))
         c.wait(lambda: "makes changes again" in c.sh("manager", "resume", check=False))
         c.sh("status", "--wait-ok", 60)
+    if mode == "forgotten":
         assert not json.loads(c.sh("node", "list", "--json")), "the gateway was meant to be forgotten"
     if mode == "standby":
         c.attach("guest", 1, "--standby")

@@ -3,12 +3,12 @@
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::json;
-use stonework_control::{NodeView, Role};
+use stonework_control::{ManagerClient, NodeView, Role};
 use stonework_map::PublicKey;
 
 use crate::admin::Admin;
 use crate::output::{say, table};
-use crate::volume::fence_node;
+use crate::volume::{await_confirmation, fence_node};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -33,7 +33,7 @@ enum Command {
     },
     /// List the gateways, the library clients, and the admins that have joined
     List,
-    /// Forget a gateway or a library client
+    /// Forget a gateway or a library client, and revoke its key
     Remove {
         /// Its name
         name: String,
@@ -63,12 +63,28 @@ pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
             );
         }),
         Command::Remove { name, force, wait } => {
-            fence_node(&mut manager, &name, wait, |it| it.remove_node(&name, force))?;
+            remove(&mut manager, &name, force, wait)?;
             admin.print(&json!({ "name": name, "removed": true }), |_| {
                 say!("removed {name}")
             })
         }
     }
+}
+
+/// A manager on an old copy fences only the grants that it knows of, so the key is revoked too. An
+/// admin has no grants, and may be removing itself.
+fn remove(manager: &mut ManagerClient, name: &str, force: bool, wait_seconds: u64) -> Result<()> {
+    let mut nodes = manager.list_nodes()?.into_iter();
+    let host = nodes.find(|node| node.name == name && node.role != Role::Admin);
+    let key = host.map(|node| node.key);
+
+    fence_node(manager, name, wait_seconds, |manager| {
+        manager.remove_node(name, force)?;
+        key.map_or(Ok(()), |key| manager.revoke(&key.to_string(), false))
+    })?;
+    key.map_or(Ok(()), |key| {
+        await_confirmation(wait_seconds, || manager.check_revocation(key))
+    })
 }
 
 fn row(node: &NodeView) -> [String; 5] {
