@@ -9,7 +9,8 @@ use stonework_map::{Access, NodeKey, Signed};
 use super::recovery::{
     change_key, forget, is_fenced, is_recovering, open, pause_all_but, pause_servers, resume,
 };
-use super::world::{GRACE, SECOND, World, key};
+use super::world::{GIB, GRACE, SECOND, World, key, manager_key};
+use crate::registry::State;
 
 const SECRET: TokenSecret = TokenSecret([1; 16]);
 
@@ -182,7 +183,7 @@ fn a_key_that_a_restore_has_forgotten_can_be_revoked() {
 
     let revocations = world.manager.registry().revocations_after(0);
     assert!(is_refused(&world, "late") && revocations[0].claim().key == key("late"));
-    let who = super::world::manager_key().public().to_string();
+    let who = manager_key().public().to_string();
     world
         .admin(AdminRequest::Revoke { who, force: true })
         .unwrap_err();
@@ -424,4 +425,35 @@ fn the_only_servers_change_of_key_does_not_wait_for_that_server() {
     change_key(&mut world, "s0", "new").unwrap();
     let check = AdminRequest::CheckRevocation(key("s0"));
     world.admin(check).unwrap();
+}
+
+/// N607: a state without groups has no server to wait for when it resumes.
+#[test]
+fn a_revoked_admin_gains_nothing_by_showing_a_group_to_a_back_up_without_any() {
+    let mut world = World::new(6);
+    add(&mut world, "thief", Role::Admin);
+    let mut back_up = world.copy_rows();
+    let rows: Vec<_> = back_up.clone().into_iter().collect();
+    let mut state = State::load(&rows, manager_key().public()).unwrap();
+    state.begin_recovery();
+    let changes = state.take_changes(false).into_iter();
+    back_up.extend(changes.map(|(key, value)| (key, value.unwrap())));
+
+    world.create("v", "4+2", GIB).unwrap();
+    let group = world.manager.registry().groups.values().next().unwrap();
+    let group = SignedRecord::Group(group.record.clone());
+    revoke(&mut world, "thief");
+    world.run(3 * SECOND);
+    pause_servers(&mut world, true);
+    world.restart_manager_on(back_up);
+
+    let resume = Request::Admin(AdminRequest::Resume { force: false });
+    let _ = world.call("thief", resume.clone());
+    let report = HeartbeatReport {
+        newest: vec![group],
+        ..HeartbeatReport::default()
+    };
+    let _ = world.call("thief", Request::Heartbeat(Box::new(report)));
+    let _ = world.call("thief", resume);
+    world.call("thief", add_a_server()).unwrap_err();
 }
