@@ -44,7 +44,7 @@ class Admin(threading.Thread):
                 return
             if index % 4 == 0:
                 self.present.add(name)
-            elif self.rig.attempt("volume", "delete", name, "--yes").returncode == 0:
+            elif self.rig.attempt("volume", "delete", name, "--wait", "0").returncode == 0:
                 self.absent.add(name)
 
     def check(self):
