@@ -355,8 +355,15 @@ fn attach(
             .find(|attachment| attachment.node == node);
         let attachment = attachment
             .with_context(|| format!("{name} was detached from {node} by someone else"))?;
+        // A standby may take over between two questions. A manager that has lost the change may show the same.
+        let has_taken_over =
+            standby && !attachment.standby && attachment.access == Access::Exclusive;
+        if has_taken_over {
+            ask_patiently(started, wait, || manager.check_last_change())?;
+        }
         ensure!(
-            attachment.standby == standby && (standby || attachment.access == access),
+            has_taken_over
+                || attachment.standby == standby && (standby || attachment.access == access),
             "{name} is attached to {node} in another mode: the manager has lost the change, or another command has undone it\n\
              hint: see `stonework volume show {name}`, and run the command again"
         );
