@@ -12,7 +12,8 @@
 //!
 //! That must hold of all those members at one moment, or B could move to a member that has reported
 //! from one that has yet to, and loses it first. So, as in a close, a member counts only if it has
-//! reported both before and after a common moment, in the same incarnation.
+//! reported both before and after a common moment, in the same incarnation. It is shown the records
+//! between its first report and that moment, so that it cannot have lost them with its disk.
 //!
 //! A call that cannot show this gives up after a while, and says so.
 
@@ -32,7 +33,7 @@ use crate::{Incarnations, Positions, Revealed, Run, Time};
 /// A block that cannot be read early must not keep other reads waiting for longer than this.
 const MAX_DURATION: Duration = Duration::from_secs(3);
 
-/// The step of the check's first round. Those of the read have higher ones.
+/// The step of the check's first round, and of its records. Those of the read have higher ones.
 const CHECK_STEP: u32 = 0;
 /// The check's second rounds have the steps above this one, which the read never gets near.
 const SECOND_ROUND_STEPS: u32 = 1 << 31;
@@ -46,10 +47,10 @@ pub(super) struct EarlyRead {
     confirmed_versions: Vec<Revealed>,
     /// The sources in the record with which the check began. A later revision has no more.
     sources: usize,
-    /// The members that have stored that record or a later one, and so use no other source.
-    authorized: Positions,
-    /// The members that have then confirmed the read once, each with its incarnation at that time.
+    /// The members that have confirmed the read once, each with its incarnation at that time.
     first_round: BTreeMap<Position, u32>,
+    /// Those of them that have then stored that record or a later one, and so use no other source.
+    authorized: Positions,
     /// The step of the latest second round.
     second_step: u32,
     /// The members that have confirmed it again in that round, and the incarnations that each has
@@ -67,8 +68,8 @@ impl EarlyRead {
             result: None,
             confirmed_versions: Vec::new(),
             sources: 0,
-            authorized: Positions::default(),
             first_round: BTreeMap::new(),
+            authorized: Positions::default(),
             second_step: SECOND_ROUND_STEPS,
             confirmed: Positions::default(),
             incarnations: vec![Incarnations::default(); context.code().width()],
@@ -88,11 +89,10 @@ impl EarlyRead {
         self.send_checks(context, context.everyone());
     }
 
-    /// The members that a second round asks. There is none until enough have confirmed once.
+    /// The members that a second round asks. There is none until enough have the records.
     fn second_round(&self, context: &CallContext) -> Positions {
-        let are_enough = self.first_round.len() >= context.code().decision_quorum();
-        let members = self.first_round.keys().copied();
-        members.filter(|_| are_enough).collect()
+        let are_enough = self.authorized.len() >= context.code().decision_quorum();
+        self.authorized.iter().filter(|_| are_enough).collect()
     }
 
     fn send_checks(&self, context: &mut CallContext, members: Positions) {
@@ -105,11 +105,16 @@ impl EarlyRead {
             },
             false => RequestBody::Read { run, with_pieces },
         };
-        let again = members & self.second_round(context);
-        context.send_to(again, self.second_step, &read);
-        context.send_to((members & self.authorized) - again, CHECK_STEP, &read);
+        let reported: Positions = self.first_round.keys().copied().collect();
+        context.send_to(members - reported, CHECK_STEP, &read);
         let records = context.auth_records();
-        context.send_to(members - self.authorized, CHECK_STEP, &records);
+        mutant!(records_outlive_disks => let reported = members);
+        context.send_to((members & reported) - self.authorized, CHECK_STEP, &records);
+        context.send_to(
+            members & self.second_round(context),
+            self.second_step,
+            &read,
+        );
     }
 
     fn confirms(&self, reports: &[BlockReport]) -> bool {
@@ -131,15 +136,23 @@ impl EarlyRead {
     ) {
         let incarnation = incarnations.of(from);
         let is_second = step == self.second_step
+            && self.authorized.contains(from)
             && self.first_round.get(&from) == Some(&incarnation)
             || mutant!(early_read_has_one_round);
         if is_second {
             self.confirmed.insert(from);
             self.incarnations[usize::from(from)] = incarnations;
         } else if let Entry::Vacant(entry) = self.first_round.entry(from) {
+            entry.insert(incarnation);
+            self.send_checks(context, Positions::only(from));
+        }
+    }
+
+    fn handle_authorized(&mut self, context: &mut CallContext, from: Position) {
+        let has_reported = self.first_round.contains_key(&from) || mutant!(records_outlive_disks);
+        if has_reported && self.authorized.insert(from) {
             // A member that comes late needs a new common moment. It has only one such turn, so a
             // liar cannot keep the check from ending.
-            entry.insert(incarnation);
             self.second_step += 1;
             self.confirmed = Positions::default();
             self.send_checks(context, self.second_round(context));
@@ -179,15 +192,12 @@ impl Operation for EarlyRead {
         }
         match body {
             _ if step != CHECK_STEP && step != self.second_step => {}
-            ResponseBody::Authorized if !self.authorized.contains(from) => {
-                self.authorized.insert(from);
-                self.send_checks(context, Positions::only(from));
-            }
+            ResponseBody::Authorized => self.handle_authorized(context, from),
             ResponseBody::Reports {
                 incarnations,
                 reports,
                 ..
-            } if self.authorized.contains(from) && self.confirms(&reports) => {
+            } if self.confirms(&reports) => {
                 self.handle_confirmation(context, from, step, incarnations)
             }
             _ => {}

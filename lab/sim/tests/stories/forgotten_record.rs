@@ -3,6 +3,8 @@
 //! Sources are dropped, or become dormant, without a new epoch. So a member that has forgotten that
 //! record is not refused by its peers.
 
+use std::cell::Cell;
+
 use stonework_lab_sim::story::{Access, Flaws, Group, Kind, Node};
 use stonework_map::ServerId;
 use stonework_protocol::Positions;
@@ -111,6 +113,57 @@ fn an_early_read_counts_no_member_that_has_not_taken_its_record() {
     let has_read_early = !group.is_waiting(holder);
 
     try_to_surface(&mut group, &liar, &version, &[0, 1, 4, 5, 6]);
+    group.heal();
+    group.promise(0);
+    group.end(holder).unwrap();
+    let value = group.read_as(holder);
+    assert!(!has_read_early || value == old, "the block has changed");
+}
+
+/// N640: server 4 takes the holder's record during the check, and is rolled back before any peer has it.
+/// It may then hear of it only from the manager. Server 2 begins to lie when server 4 is in sync again.
+#[test]
+fn nor_one_that_has_lost_that_record_with_its_disk() {
+    let mut group = Group::new("4+2");
+    let old = group.write();
+    let flaws = Flaws {
+        skipped: Positions::from_iter([2, 4, 5]),
+        ..Flaws::default()
+    };
+    let (version, _) = group.lying_write(group.rank_in(1), flaws);
+    // Whoever catches up hears only one holder, and so keeps no placeholder.
+    let hide_a_holder = |group: &mut Group| {
+        group.heal();
+        group.lose(|it| it.kind == Kind::ListVersions && it.server.0 == 1);
+        group.lose(|it| matches!(it.requester.node, Node::Host(_)) && it.server.0 <= 1);
+    };
+    hide_a_holder(&mut group);
+    group.shard(3, 6);
+    let holder = group.attach(Access::Exclusive);
+    group.wait(SECOND);
+    let copy = group.snapshot(4);
+
+    let has_reported = Cell::new(false);
+    group.lose(move |it| match (it.kind, it.server.0) {
+        _ if it.requester.node != holder.node() => false,
+        (Kind::Read, 4) => has_reported.replace(has_reported.get() || !it.is_request),
+        (kind, server) => kind == Kind::Authorize && server != 4,
+    });
+    let news = Refusal::NewerEpoch(Box::new(group.record_without_sources()));
+    group.tell(holder, ServerId(2), ResponseBody::Refused(news));
+    group.begin_read(holder);
+    group.wait(SECOND / 2);
+
+    group.swap_disk(4, Some(copy));
+    group.promise_at(4, group.record().revision + 2);
+    group.wait(SECOND);
+    assert!(group.is_in_sync(4));
+    let liar = hide(&mut group, 2, &version);
+    hide_a_holder(&mut group);
+    group.wait(5 * SECOND);
+    let has_read_early = !group.is_waiting(holder);
+
+    try_to_surface(&mut group, &liar, &version, &[4, 0, 1, 5, 6]);
     group.heal();
     group.promise(0);
     group.end(holder).unwrap();
