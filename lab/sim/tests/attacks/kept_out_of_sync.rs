@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use stonework_lab_sim::story::{Flaws, Group};
+use stonework_lab_sim::story::{Access, Flaws, Group};
 use stonework_protocol::Positions;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -194,4 +194,33 @@ fn control_with_tight_throttles_and_an_idle_tenant() {
 #[should_panic(expected = "the move has not ended")]
 fn a_tenant_that_far_outruns_several_throttles_cannot_hold_up_a_move() {
     move_under_throttles(TIGHT_THROTTLES, u32::MAX);
+}
+
+/// N641: member 0 has no room for one piece, so that the move does not end. It then misses a write of
+/// another block altogether. The piece is tried again and again, and must not keep it from finding that.
+#[test]
+fn a_piece_that_cannot_be_rebuilt_does_not_stop_the_routine_cycles() {
+    let mut group = Group::with_extents("4+2", 2);
+    let flaws = Flaws {
+        skipped: Positions::only(0),
+        ..Flaws::default()
+    };
+    group.write();
+    group.shard(5, JOINER);
+    group.set_full(0, true);
+    let version = group.lying_write_in(1, group.rank_in(0), flaws);
+    group.send_lying_commits(&version, &[0, 1, 2, 3, 4, JOINER]);
+    group.wait(30 * SECOND);
+    assert!(!group.lacks_nothing(0));
+
+    let trimmer = group.attach(Access::Shared);
+    group.lose(move |it| it.requester.node == trimmer.node() && it.server.0 == 0);
+    group.begin_trim(trimmer);
+    group.end(trimmer).unwrap();
+    group.wait(600 * SECOND);
+    assert_eq!(
+        group.committed(0),
+        group.committed(1),
+        "the member has not found the trim"
+    );
 }
