@@ -100,7 +100,8 @@ pub enum PendingRoom {
 /// A change is visible at once, and becomes durable later. After a crash the store holds a
 /// **prefix** of its changes, which includes all up to [`durable`](Storage::durable). There are two
 /// exceptions: a removed piece may come back as a noncurrent one, and the piece of a committed
-/// version that gave way to a higher one may be gone.
+/// version that gave way to a higher one may be gone. A server that returns to a group counts on the
+/// first not happening to the pieces that it has discarded, once a later change is durable.
 ///
 /// Whatever else happens to the disk, a store never returns bytes that it was not given, and never
 /// passes off a loss as "unwritten". It falls back to an earlier prefix, or says [`Lost`], or comes

@@ -147,7 +147,7 @@ impl Model {
         model
     }
 
-    /// Whether a store in this state may be `found` after a restart.
+    /// Whether a store in this state may be `found` after a restart. No removed piece may be back.
     pub fn may_restart_as(&self, found: &Self) -> bool {
         let same_record = |block| self.record(block).committed == found.record(block).committed;
         let mut kept = self.pieces.difference(&self.retired);
@@ -155,6 +155,7 @@ impl Model {
             && self.summaries == found.summaries
             && blocks().all(same_record)
             && kept.all(|piece| found.pieces.contains(piece))
+            && found.pieces.is_subset(&self.pieces)
     }
 
     fn record(&self, block: BlockId) -> BlockRecord {
