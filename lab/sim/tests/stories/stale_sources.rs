@@ -62,3 +62,29 @@ fn nor_one_that_was_replaced_again_before_it_had_compared_its_disk() {
     play(true, false);
     play(true, true);
 }
+
+/// A known issue, N643. Server 3 hides its piece from the close, and is then correct again on its own
+/// disk. Server 4 lies next, and has its piece from the writer. Source 0 and server 5 have the other two.
+#[test]
+#[should_panic(expected = "after a close, block 1.0.0 could read as any of")]
+fn a_piece_that_a_former_liar_has_hidden_brings_no_dead_write_back() {
+    let mut group = Group::new("4+2");
+    let old = group.write();
+    let flaws = Flaws {
+        skipped: Positions::from_iter([1, 2, 4]),
+        ..Flaws::default()
+    };
+    let (version, _) = group.lying_write(group.rank_in(1), flaws);
+    group.shard(0, 6);
+
+    hide(&mut group, 3, &version);
+    group.lose(|it| it.kind == Kind::ListPending && it.server.0 == 5);
+    let holder = group.attach(Access::Exclusive);
+    assert_eq!(group.read_as(holder), old);
+    group.reform(3);
+    group.wait_until_in_sync();
+
+    let liar = hide(&mut group, 4, &version);
+    try_to_surface(&mut group, &liar, &version, &[1, 2, 3, 5, 6]);
+    assert_eq!(group.read_as(holder), old, "the block has changed");
+}
