@@ -21,6 +21,8 @@ Random runs with f+1 faults still have no moves. In one trial with them, 8,000 s
   `a_member_restarts_while_a_dead_server_is_replaced_beside_a_silent_one` shows the wait, and is expected to fail.
 - Formats: `Digests` has `is_caught_up`, and a listing has `behind`. A source answers `ListDigests`.
 
-**No cure exists for that wait.** The joining member hears four peers at version A, of which one has yet to catch up. It hears neither the source nor the fifth peer. In one run A is the last write. In the other, B was
+**No cure exists for that wait in a block with an unfinished write.** The joining member hears four peers at version A, of which one has yet to catch up, and another has B pending. It hears neither the source nor the fifth peer. In one run B was never revealed. In the other, B was
 acknowledged by the source, the fifth peer, the restarted peer and a liar, and the restarted peer has since been restored from a copy. The joining member and the restarted peer see the same in both, and nobody else answers. The first
 run wants them to report A, and in the second that is a stale read. The second has f+1 faults, but an old disk must catch up before it answers.
+
+That does not cover other blocks, nor the one in the test. B needs five tags, so one of the two correct peers that answer holds it. The joining member could perhaps count m peers that list nothing above its version, committed or pending. That was not tried.

@@ -35,8 +35,11 @@ acknowledged, but that member is not in sync until the block is written.
 members are in sync. With a member down, that means the end of the joiner's rebuild.
 `a_volume_is_opened_beside_a_dead_member_while_two_dead_servers_are_being_replaced` is expected to fail.
 
-**Why no closer can end that wait.** Five members answer, with nothing pending. In one run there is no dead write. In another, the three silent servers are only cut off, and hold a dead write together with one of the
+**Why no lists can end that wait.** Five members answer, with nothing pending. In one run there is no dead write. In another, the three silent servers are only cut off, and hold a dead write together with one of the
 five, which lies. The closer sees the same. If it ends, that write can be finished later, unless the sources are dormant.
+
+That does not show that the holder must wait. Five members can take writes, so it could treat every block as listed: write whole blocks at once, and rewrite any other before its first use. That takes room for each unwritten
+block that is read, and readers would still wait for the close. It was not tried.
 
 **Why the sources cannot become dormant sooner,** as when the members have made their handovers but still lack pieces. This was counted, and not played. Two sharers write at once. V, the higher version, is held by both
 sources and two members, and committed only by the member that is down. A is then acknowledged on the tags of the sources, one member, a liar and that last member, which has a higher version. A has three pieces, so only V can be

@@ -39,8 +39,10 @@ later start is recorded by m peers. `a_disk_from_before_a_start_that_a_source_st
 
 The four `stand_in::a_read_ends_if_…` are expected to fail.
 
-*No cure exists for the restarts.* The restarted server and three peers are at version A, and two members are silent. In one run A is the last write. In the other, the restarted server has acknowledged B together with the silent
+*For the restarts, no cure exists in a block with an unfinished write.* The restarted server and three peers are at version A, one of those has B pending, and two members are silent. In one run B was never revealed. In the other, the restarted server has acknowledged B together with the silent
 two and a liar, and is now on an old copy. The servers that answer see the same. That is also why a group with 2f members down stops if another restarts, without any move.
+
+The second run has f+1 faults, but an old disk must catch up before it answers. And the argument does not cover other blocks: B needs m+f tags, so a correct peer that answers holds it. A rule for blocks in which nothing is pending was not tried.
 
 *For a missed Commit,* the joining member could count its source among the 3f whose word makes it adopt a version. That was not built. The argument for a close needs 2f correct *members* behind each adoption, since the next
 joining member overlooks 2f − 1 peers and need not hear this source ([0116](0116-a-late-adoption-escapes-a-close.md)). For an unfinished write, the first fix did stand in, and that was N320.

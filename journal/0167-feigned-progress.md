@@ -12,9 +12,10 @@ not make correct members look stalled.
 **What is left.** A shard of 119 GiB or more still allows 40 hours. The manager cannot check a claim of progress, and a correct server that rebuilds a hundred such shards at once, at the default throttle,
 needs longer than that. `server remove --force` ends the wait. `a_drain_of_large_shards_ends_soon_beside_a_member_that_feigns_progress` is expected to fail.
 
-**No cure exists that spares correct members.** In one run a correct member rebuilds as slowly as the manager tolerates. In another a liar sends the same reports, fetches the same pieces, and stops just before the
+**No limit on the wait can spare correct members.** In one run a correct member rebuilds as slowly as the manager tolerates. In another a liar sends the same reports, fetches the same pieces, and stops just before the
 end. Neither the manager nor a peer can tell them apart until then. So any limit that ends the second run sooner replaces the correct member of the first, whose successor may be as slow. The test's 20 minutes are less than the
 32 that one such shard takes at 64 MiB a second. Only the rate that is tolerated could be chosen differently, which `stall_seconds` does.
+This says nothing against a drain that could end safely without that member's word. No such rule is known.
 
 **Cost.** A correct member that rebuilds a shard at less than a GiB in 20 minutes may now be replaced as stalled. That loses nothing, since it stays a source, and the limit doubles with each such move.
 
