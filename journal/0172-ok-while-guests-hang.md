@@ -24,5 +24,5 @@ moves and fences nothing for that. A gateway does not say which volume's request
 **The library** at first reported nothing. A node whose oldest request has waited for 10 s now sends the report that a gateway would, for as long as that lasts (`crates/client/src/wait_reporter.rs`). `lab/reproducers/library-call-hangs.sh` fails
 without that and passes with it. It costs one more thread for each `Runtime`, and up to two small requests a second to the manager from each such node, or fewer in a large fleet. The health stays `unavailable` until the last report has lapsed, which takes 2 to 20 s.
 
-**A host that cannot reach the manager.** No cure exists. Take two runs in which a gateway is cut off from the manager at the same moment. In one its guests are idle, or it has been switched off. In the other it is cut off from the servers too, and its guests hang. No other node
-gets a message from it in either, so the health is the same in both, though a request hangs in only one. To say `unavailable` in both would raise the critical alert for every host that is switched off. The gateway's own `gateway_oldest_request_seconds` does tell them apart.
+**Still open: a host that cannot reach the manager.** Its guests can hang while the health is `ok`, which breaks P29. `lab/reproducers/silent_gateway.py` is expected to fail. No health can be right in every such case. Take two runs in which a gateway is cut off from the manager at the same moment. In one its guests are idle, or it has been switched off. In the other it is cut off from the servers too, and its guests hang. No other node
+gets a message from it in either, so the health is the same in both, though a request hangs in only one. To say `unavailable` in both would raise the critical alert for every host that is switched off with a volume attached. That would keep P29, so this is a choice between two false reports, and the silent one was chosen. The gateway's own `gateway_oldest_request_seconds` does tell them apart.

@@ -197,6 +197,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "stalled volumes have shut out another")]
+    fn a_thousand_stalled_volumes_do_not_shut_out_another() {
+        let budget = Budget::new(233 << 20, 59 << 20);
+        for stalled in (0..1000).map(|_| Account::new(budget.clone())) {
+            while stalled.room_bytes() > 0 {
+                stalled.adjust(0, Kind::Write.weight_of(64 << 10));
+            }
+        }
+        let room_bytes = Account::new(budget).room_bytes();
+        assert!(room_bytes > 0, "stalled volumes have shut out another");
+    }
+
+    #[test]
     fn any_number_of_stalled_volumes_stay_within_the_budget_and_it_takes_many_to_use_it_up() {
         const BLOCK_BYTES: u64 = 64 << 10;
         let budget = Budget::new(16 << 20, 32 << 20);

@@ -7,7 +7,8 @@
 //! and loses its newest connection, which is least likely to be its guest's. The clients that have
 //! yet to open an attachment count as one owner, and lose their oldest.
 //!
-//! **Invariant.** An attachment never loses one of its first [`FAIR_CONNECTIONS`].
+//! **Invariant.** An attachment never loses one of its first [`FAIR_CONNECTIONS`], if the gateway
+//! has so many for each. Otherwise it keeps an even share, and at least one.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -81,13 +82,14 @@ impl Connections {
     }
 
     /// Chooses a connection for its worker to close, unless every one is within its attachment's
-    /// share.
-    pub fn evict(&self) -> Option<(usize, Token)> {
+    /// share. Every attachment could have `even_share` connections at once.
+    pub fn evict(&self, even_share: usize) -> Option<(usize, Token)> {
+        let share = even_share.clamp(1, FAIR_CONNECTIONS);
         let mut table = self.table();
         let owners = table
             .owners
             .iter()
-            .filter(|(owner, open)| owner.is_none() || open.len() > FAIR_CONNECTIONS);
+            .filter(|(owner, open)| owner.is_none() || open.len() > share);
         let (&owner, open) = owners.max_by_key(|(_, open)| open.len())?;
         let (&token, _) = if owner.is_none() {
             open.first_key_value()
@@ -169,7 +171,7 @@ mod tests {
             FAIR_CONNECTIONS
         );
 
-        let evicted: Vec<_> = std::iter::from_fn(|| connections.evict())
+        let evicted: Vec<_> = std::iter::from_fn(|| connections.evict(usize::MAX))
             .map(|(_, token)| token)
             .collect();
         assert_eq!(

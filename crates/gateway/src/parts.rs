@@ -5,8 +5,9 @@
 //! stalled volumes would stop everybody's large requests.
 //!
 //! **Rule.** Such a request is served in order, one part at a time, each as large as the room
-//! allows. Its connection reads no other request meanwhile. It is charged one block throughout, so
-//! that a next part never waits for room, which the replies behind it might hold.
+//! allows. Its connection reads no other request meanwhile. It is charged at least one block
+//! throughout, so that a next part never waits for room, which the replies behind it might hold, and
+//! never takes room that is not there.
 //!
 //! **Invariant.** Parts end where blocks do, so the request is still atomic for each block. It gets
 //! one reply, and a write holds one [claim](crate::disconnects) from its first part to its last.
@@ -41,7 +42,8 @@ pub(crate) struct Parts {
     /// The length of the part of a write whose data is on its way, or 0.
     arriving_bytes: u64,
     has_begun: bool,
-    has_part_in_hand: bool,
+    /// What the session is charged for the part in hand.
+    part_weight_bytes: Option<u64>,
     /// A write's record, between its parts.
     record: Option<WriteRecord>,
     /// Why a part has failed. The rest of a write's data is then dropped.
@@ -57,19 +59,26 @@ impl Parts {
             rest: bytes,
             arriving_bytes: 0,
             has_begun: false,
-            has_part_in_hand: false,
+            part_weight_bytes: None,
             record: None,
             failure: None,
         }
     }
 
     /// What the request is charged, beside its part in hand and its unsent reply.
-    pub fn held_bytes(&self) -> u64 {
-        self.block_bytes + self.arriving_bytes
+    pub fn held_bytes(&self, nbd: &Connection) -> u64 {
+        let least_bytes = self.kind.weight_of(0) + self.block_bytes;
+        match self.part_weight_bytes {
+            Some(weight_bytes) => least_bytes.saturating_sub(weight_bytes),
+            None if self.kind == Kind::Read => {
+                least_bytes.saturating_sub(nbd.output_bytes() as u64)
+            }
+            None => least_bytes.max(Kind::Write.weight_of(self.arriving_bytes)),
+        }
     }
 
     pub fn has_part_in_hand(&self) -> bool {
-        self.has_part_in_hand
+        self.part_weight_bytes.is_some()
     }
 
     /// Whether this is a write that other connections may be waiting for, with no part in hand.
@@ -79,7 +88,7 @@ impl Parts {
 
     /// Whether the last part has yet to end, or to be sent to the client.
     pub fn is_busy(&self, nbd: &Connection) -> bool {
-        self.has_part_in_hand || self.kind == Kind::Read && nbd.output_bytes() > 0
+        self.has_part_in_hand() || self.kind == Kind::Read && nbd.output_bytes() > 0
     }
 
     /// Call this only if the request is not busy. `take_up_to` charges the volume for a part.
@@ -116,7 +125,7 @@ impl Parts {
         };
 
         self.rest.start += length;
-        self.has_part_in_hand = true;
+        self.part_weight_bytes = Some(self.kind.weight_of(length));
         if std::mem::replace(&mut self.has_begun, true) {
             Step::Start(request, self.record.take())
         } else {
@@ -145,7 +154,7 @@ impl Parts {
         record: Option<WriteRecord>,
         nbd: &mut Connection,
     ) -> io::Result<()> {
-        self.has_part_in_hand = false;
+        self.part_weight_bytes = None;
         match result {
             Ok(Reply::Read { data, .. }) => {
                 if let Some(ticket) = self.ticket.take() {
@@ -193,7 +202,7 @@ mod tests {
         nbd.handle_input(&u32::from(command).to_be_bytes());
         nbd.handle_input([0, offset].map(u64::to_be_bytes).as_flattened());
         nbd.handle_input(&length.to_be_bytes());
-        let (kind, ticket) = match nbd.poll_event_within(|_| false) {
+        let (kind, ticket) = match nbd.poll_event_within(0, |_| false) {
             Ok(Some(Event::LongWrite { ticket, .. })) => (Kind::Write, ticket),
             Ok(Some(Event::Request { ticket, .. })) => (Kind::Read, ticket),
             other => panic!("{other:?}"),
@@ -227,6 +236,25 @@ mod tests {
         assert!(matches!(parts.poll(&mut nbd, |_| 0), Step::End));
         assert_eq!(output_of(&mut nbd)[4..8], [0, 0, 0, Failure::NoSpace as u8]);
         assert_eq!(nbd.poll_event(), Ok(None));
+    }
+
+    #[test]
+    fn a_request_that_gets_no_more_room_is_charged_no_more_than_at_its_start() {
+        let (mut nbd, mut parts) = begin(CMD_WRITE, 4095, 20_000);
+        assert_eq!(next_part(&mut parts, &mut nbd), None);
+        let first_bytes = parts.held_bytes(&nbd);
+        for length in [1, 4096] {
+            nbd.handle_input(&vec![1; length as usize]);
+            assert!(next_part(&mut parts, &mut nbd).is_some());
+            let weight_bytes = Kind::Write.weight_of(length);
+            assert_eq!(parts.held_bytes(&nbd) + weight_bytes, first_bytes);
+
+            parts
+                .handle_result(Ok(Reply::Done), None, &mut nbd)
+                .unwrap();
+            assert_eq!(next_part(&mut parts, &mut nbd), None);
+            assert_eq!(parts.held_bytes(&nbd), first_bytes);
+        }
     }
 
     #[test]

@@ -9,6 +9,7 @@ use stonework_control::AttachmentId;
 use stonework_map::NodeKey;
 
 use crate::connections::Connections;
+use crate::exports::Exports;
 use crate::session::SessionContext;
 use crate::socket::Stream;
 use crate::worker::Worker;
@@ -27,6 +28,7 @@ const MAX_CLOSING_CONNECTIONS: usize = 1024;
 pub(crate) struct WorkerPool {
     workers: Arc<[WorkerHandle]>,
     connections: Arc<Connections>,
+    exports: Arc<Exports>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -49,6 +51,7 @@ impl WorkerPool {
         let mut pool = Self {
             workers: workers.into(),
             connections: Arc::default(),
+            exports: context.exports.clone(),
             threads: Vec::new(),
         };
         for (index, (poll, inbox)) in polls.into_iter().enumerate() {
@@ -88,7 +91,8 @@ impl WorkerPool {
             return true;
         }
 
-        let Some((worker, token)) = self.connections.evict() else {
+        let even_share = max_connections / self.exports.count().max(1);
+        let Some((worker, token)) = self.connections.evict(even_share) else {
             return false;
         };
         self.workers[worker].send(WorkerCommand::Evict(token));

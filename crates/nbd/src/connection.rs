@@ -118,16 +118,21 @@ impl Connection {
     /// The next thing for the driver to do. Poll again after new input, and after answering a list
     /// or a lookup.
     pub fn poll_event(&mut self) -> Result<Option<Event>, Violation> {
-        self.poll_event_within(|_| true)
+        self.poll_event_within(usize::MAX, |_| true)
     }
 
     /// Like [`poll_event`](Self::poll_event), but asks once for each write whether the driver has
     /// room for that many bytes. If not, the write is an [`Event::LongWrite`].
+    ///
+    /// The connection answers some messages by itself. It stops once that has made more than
+    /// `output_bytes`, so poll again if the output has grown.
     pub fn poll_event_within(
         &mut self,
+        output_bytes: usize,
         mut has_room: impl FnMut(u32) -> bool,
     ) -> Result<Option<Event>, Violation> {
-        while !self.ended && self.open_read.is_none() {
+        let max_output_bytes = self.output.len().saturating_add(output_bytes);
+        while !self.ended && self.open_read.is_none() && self.output.len() <= max_output_bytes {
             let step = match &mut self.phase {
                 Phase::Negotiation(negotiation) => {
                     negotiation.step(&mut self.input, &mut self.output)

@@ -1,0 +1,101 @@
+#!/usr/bin/env python3
+"""Hostile guests try to use up a gateway's reserve, and a bystander on another volume must still be served.
+
+  growth   N660. One guest begins writes whose first part is one byte, on as many connections as the gateway will read.
+           It then sends that byte on each, so that each goes on to a part of a whole block.
+  refused  N661. Each of 60 guests sends bad requests for as long as the gateway takes any, and reads no reply.
+  owed     N661. One guest opens its volume on 850 connections, each behind many options whose replies it does not read.
+  many     N662. Each of 16 guests opens 16 connections to the least gateway, and sends nothing.
+"""
+
+import contextlib
+import fcntl
+import resource
+import select
+import termios
+
+from rig import *
+
+BLOCK, mode = 64 << 10, sys.argv[1]
+resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
+
+
+def begin_write(uri, offset, length):
+    guest = Nbd(uri)
+    guest.s.sendall(Nbd.head(WRITE, offset, length))
+    return guest
+
+
+def grow(c):
+    """The shared budget has 44 MiB, of which 11 are the volume's share. The reserve has 36."""
+    uri = c.volume("hog", "128M", "--block-size", "64K")
+    share = begin_write(uri, 0, 11 * M + BLOCK)
+    hogs = [begin_write(uri, (index + 1) * BLOCK - 1, 32 * M) for index in range(750)]
+    share.s.close()
+    time.sleep(3)
+    for hog in hogs:
+        hog.s.sendall(b"x")
+    time.sleep(15)
+    return hogs
+
+
+def send_bad_requests(c):
+    hogs, empty_reads = [], Nbd.head(READ, 0, 0) * 7000
+    for index in range(60):
+        hogs.append(hog := Nbd(c.volume(f"hog{index}", "32M"), status=True))
+        if index == 0:
+            hog.s.sendall(Nbd.head(READ, 0, 15 * M))
+        sent = 0
+        while select.select([], [hog.s], [], 0.3)[1]:
+            sent += hog.s.send(empty_reads[sent % 28 :])
+    return hogs
+
+
+def open_behind_unread_replies(c):
+    uri = c.volume("hog", "128M")
+    name, path = re.match(r"nbd\+unix:///(\w+)\?socket=(.*)", uri).groups()
+    option = lambda kind, data=b"": b"IHAVEOPT" + struct.pack(">II", kind, len(data)) + data
+    unread = lambda link: struct.unpack("i", fcntl.ioctl(link, termios.FIONREAD, bytes(4)))[0]
+
+    def send(links, data):
+        for link in links:
+            with contextlib.suppress(ConnectionError):
+                link.sendall(data)
+        time.sleep(0.3)
+
+    hogs = [begin_write(uri, 0, length) for length in (10 * M, 32 * M)]
+    links = [socket.socket(socket.AF_UNIX) for _ in range(850)]
+    for link in links:
+        link.connect(path)
+    # A long option makes the gateway read more at a time. The first link then shows when the others are full.
+    send(links, struct.pack(">I", 3) + option(99, bytes(16_000)))
+    while True:
+        before = unread(links[0])
+        send(links[:1], option(99) * 200)
+        if unread(links[0]) == before:
+            break
+        send(links[1:], option(99) * 200)
+    send(links, option(99) * 1200 + option(Nbd.OPT_GO, struct.pack(">I", len(name)) + name.encode() + bytes(2)))
+    time.sleep(3)
+    say(f"each socket has {unread(links[1])} bytes unread, and the gateway {c.rss('g0')} MiB")
+    return hogs, links
+
+
+def open_connections(c):
+    uris = [c.volume(f"hog{index}", "32M") for index in range(16)]
+    return [Nbd(uri) for uri in uris for _ in range(16)]
+
+
+def is_served(uri):
+    try:
+        guest = Nbd(uri, timeout=40)
+        return guest.write(0, b"B" * M) == 0 and guest.read(0, M) == b"B" * M
+    except (TimeoutError, EOFError, ConnectionError):
+        return False
+
+
+with Cluster(gateway_toml=f"workers = 1\nmemory_bytes = {(640 if mode in ('growth', 'owed') else 512) * M}") as c:
+    bystander = c.volume("bystander", "16M", "--block-size", "64K")
+    assert is_served(bystander)
+    hogs = {"growth": grow, "refused": send_bad_requests, "owed": open_behind_unread_replies, "many": open_connections}[mode](c)
+    verdict(not is_served(bystander), "other volumes' guests have shut out a bystander")

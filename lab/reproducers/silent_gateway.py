@@ -1,0 +1,18 @@
+#!/usr/bin/env python3
+"""T2: a gateway falls silent towards the manager and the servers, and its guest's read hangs. `status` must show that."""
+
+import select
+
+from rig import *
+
+with Cluster() as c:
+    guest = Nbd(c.volume("guest", "16M"))
+    assert guest.write(0, b"A" * 4096) == 0
+    c.sh("status", "--wait-ok", 60)
+
+    c.pause("g0")
+    time.sleep(1)
+    guest.s.sendall(Nbd.head(READ, 0, 4096))
+    assert not select.select([guest.s], [], [], 30)[0]
+    health = json.loads(c.sh("status", "--json", check=False))["health"]
+    verdict(health != "unavailable", f"a guest's request hangs, and the health is {health}")
