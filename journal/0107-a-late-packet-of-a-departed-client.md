@@ -55,7 +55,8 @@ the NBD fuzzer, which reconnects. But the live client above and that of `hot_blo
 *The setting.* Only the admin knows of a proxy. With `behind_proxy = true` the gateway makes no probe, and does not offer several connections. A connection starts no write once another has been opened, and is hung up on if it sends one. A new connection waits for all writes that have begun.
 So a write starts only while its connection is the newest, and after those of all older ones have ended. A departed client's connection is never newer than its successor's, provided that it waited for the reply that opens the volume before it wrote, as NBD's clients do.
 `reconnect_behind_proxy.py told` passes, with the schedule that fails by default. So did one run of the check of the promises behind its slow proxy. And `behind_a_proxy_only_the_newest_connection_writes_and_only_after_the_older_ones_writes` plays the rule.
-It costs such a gateway its clients with several writing connections. Any program that opens a guest's URI makes the guest reconnect, and waits for the guest's writes in progress, even for stalled ones.
+For a client that does not wait, the bug remains, and `told hasty` is expected to fail. A proxy can pass its open on late, and its write once the reply has come, which is just what a live successor sends.
+The setting costs such a gateway its clients with several writing connections. Any program that opens a guest's URI makes the guest reconnect, and waits for the guest's writes in progress, even for stalled ones.
 
 **Changed tests.** The unit test of the deleted barriers is replaced by four of the new rule. `the_writes_of_a_closed_connection_land_before_those_of_the_next` now waits until the gateway has taken all
 128 writes before it hangs up. It asserts that they all land, and a departed client's unread writes may now be dropped. Its assertions are unchanged.

@@ -65,7 +65,7 @@ def fence_amid_a_read(c, uri):
     reader.s.sendall(Nbd.head(READ, 0, 16 * M))
     assert reader.reply()[0] == 0
     c.sh("volume", "detach", "guest")
-    while part := reader.s.recv(M):
+    while len(found) < len(data) and (part := reader.s.recv(M)):
         found += part
     assert data.startswith(found)
     say(f"the fenced read had {len(found)} bytes")
