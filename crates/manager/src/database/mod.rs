@@ -6,6 +6,7 @@
 mod embedded;
 mod etcd;
 mod etcd_client;
+mod header_copy;
 mod interface;
 #[cfg(all(test, feature = "system-tests"))]
 mod tests;
