@@ -9,7 +9,7 @@ gave no wrong bytes. One cut can do that to the same block at several servers.
 **The fix.** Those pages first go to [a double-write file](../docs/STORE.md#the-double-write-file) of fixed length, and a start puts them back.
 
 A server's `revision` file was overwritten within one sector. It now has two halves with checksums, which take turns. Frames, checkpoints, moved cells and spilled pieces
-are whole pages that hold nothing else, and `revocations` is replaced by a rename. The manager's database is redb's, and was not looked into.
+are whole pages that hold nothing else, and `revocations` is replaced by a rename. The manager's database had [the same weakness](0681-a-garbled-header-of-the-database.md).
 
 **Why it is safe.** Take a page that was being written as the power failed, and a written block with a byte in it.
 
@@ -27,7 +27,7 @@ covers a power cut during the start, and the unsynced writes of a killed process
 `nor_if_the_power_fails_again_while_the_saved_pages_are_put_back`, and `so_they_do_on_a_disk_that_garbles_the_torn_sectors_of_every_file`, which is the harsh model.
 `an_outdated_saved_page_is_put_back_neither_over_a_later_write_nor_over_another_cell` and `a_write_that_a_power_cut_garbles_leaves_the_promise_that_was_shown` are new too.
 Five rules were broken by hand in turn, and tests noticed each: the later records, the location, the clean blocks, the start's sync, and the reuse of the file.
-No test covers the sync after a refused write, since the fake disk never refuses half of an overwrite.
+`nor_if_the_write_that_garbles_it_was_refused_halfway` fails without the sync after a refused write, and the test of `revision` fails if every write goes to one half.
 
 **Tests that changed.**
 - `a_disk_that_garbles_a_torn_sector_loses_neighbours_and_says_so` asserted the bug. `a_garbled_sector_whose_saved_page_has_rotted_loses_neighbours_and_says_so` has its schedule and its checks, with rot in the new file.

@@ -11,7 +11,7 @@ that are synced there, and the manager counts those in place of the 5 s. A start
 **Why it is safe.** The manager's quorums are the same. A correct server that counts now has the deletion after any restart, refuses the volume's grants, and shows the record to a manager that recovers. A start on an outdated
 file is like a late message from the manager, and the member keeps the record with the higher revision.
 
-**The tests.** `a_deletion_that_stuck_servers_have_only_in_memory_discards_nothing` failed with the old rule. `a_deletion_that_is_reported_as_saved_outlives_a_store_that_syncs_nothing` has the server's part.
+**The tests.** `a_deletion_that_stuck_servers_have_only_in_memory_discards_nothing` failed with the old rule. `a_deletion_that_is_reported_as_saved_outlives_a_store_that_syncs_nothing` has the server's part, and fails if a start ignores the saved deletions.
 
 **A test that changed.** The stuck servers of `a_deleted_volume_is_discarded_once_its_deletion_is_durable_or_the_stores_are_stuck` now report the deletion as saved, and must discard within 1 s where they had 4 s.
 

@@ -13,6 +13,6 @@ header in every page.
 
 **What failed.** A longer file alone: at 1.5 MiB the server was not in sync after 150 s, and at 1 MiB, later, after 125 s. With both changes two runs took 15 and 18 s, though the machine was less busy by then.
 
-**The tests.** `hundreds_of_pages_are_saved_with_one_write_and_all_are_put_back` and `a_small_disk_has_a_double_write_file_for_many_writes` pin the two sizes. The script is unchanged.
+**The tests.** `hundreds_of_pages_are_saved_with_one_write_and_all_are_put_back` and `a_small_disk_has_a_double_write_file_for_many_writes` pin the two sizes, and each fails with the old one. The script is unchanged.
 
 **The cost.** A disk below 2 GiB holds up to 2 MiB less. Overwrites still cost more than before L27, so a server that cannot keep up is reached at a lower load. The counts of syncs in 0127 are from before this change.

@@ -355,6 +355,34 @@ fn nor_if_the_power_fails_again_while_the_saved_pages_are_put_back() {
     }
 }
 
+/// The file system refuses a write in place halfway, and the next batch is ready at once.
+#[test]
+fn nor_if_the_write_that_garbles_it_was_refused_halfway() {
+    const CELLS: usize = 4;
+    for seed in 0..200 {
+        let files = FakeFiles::new(seed);
+        let mut rig = Rig::try_open(&files, &Options::default(), TINY, seed).unwrap();
+        rig.write_all(0..CELLS * 32, &data(1));
+        (0..400).for_each(|_| rig.turn(10).unwrap());
+        files.state().refuses_halfway = true;
+        files.state().garbles = true;
+
+        for cell in 0..CELLS {
+            rig.write_all([cell * 32], &data(2));
+            (0..25).for_each(|_| rig.turn(10).unwrap());
+        }
+        files.state().changes_left = seed % 20;
+        (0..400).try_for_each(|_| rig.turn(10)).ok();
+        drop(rig);
+        files.state().restore_power();
+
+        let mut rig = Rig::open(&files);
+        let expected = |number| data(if number % 32 == 0 { 2 } else { 1 });
+        let is_whole = (0..CELLS * 32).all(|number| rig.holds(number, &expected(number)));
+        assert!(is_whole, "seed {seed}");
+    }
+}
+
 /// N521: with one batch for each sync, the journal outruns the write-back.
 #[test]
 fn hundreds_of_pages_are_saved_with_one_write_and_all_are_put_back() {
