@@ -6,11 +6,11 @@ The new holder's 8 MiB hung until the manager fenced it.
 **The cause,** inferred from what cures it. A full member of 32 MiB has room for about two long writes of one volume. The eight were retransmitted at random times, so members took different ones, and none got m+f tags.
 This is the third stall of [0145](0145-one-bound-for-all-volumes.md), within one client.
 
-**The fix.** Once a client has met a full server, a write that waits for room is not retransmitted while an older write of its volume waits too. It yields for at most 10 s, since the older one may be stalled for another reason.
+**The fix.** Once a client has met a full server, a write that waits for room is not retransmitted while an older write of its volume waits too ([unless it lacks only one tag](0680-a-write-held-the-room-and-yielded.md)). It yields for at most 10 s, since the older one may be stalled for another reason.
 
 **Why it is safe.** The rule only leaves out some retransmissions of a write whose secret is hidden, as a network that loses them would.
 
-**The test.** That one, unchanged, passed 20 of 20 runs under the same load. It shows the bug only by chance, so the rule has no mutant.
+**The test.** That one, unchanged, passed 20 of 20 runs under the same load. It shows the bug only by chance. `one_holders_waiting_writes_do_not_split_the_room_that_comes_free` fails every time without the rule, whose mutant is `writes_do_not_yield_room`.
 
 **What is left.** This makes the wait rare, and does not rule it out. A write's first Prepare does not yield, and neither do the writes of different clients or threads.
 

@@ -1,7 +1,7 @@
 //! Full disks on which pending versions have taken all the room that is kept for them.
 
 use stonework_lab_sim::Mark;
-use stonework_lab_sim::story::{Access, Group};
+use stonework_lab_sim::story::{Access, Group, Host};
 
 use crate::SECOND;
 
@@ -110,4 +110,54 @@ fn two_writes_that_each_reach_half_of_the_crowded_members_first_both_succeed() {
         !group.is_waiting(first) && !group.is_waiting(second),
         "the writes wait for each other"
     );
+}
+
+/// A holder that has met a full server, and has written the blocks of so many extents.
+fn holder_beside_full_disks(extents: u32) -> (Group, Host) {
+    let mut group = Group::with_extents("4+2", extents);
+    let holder = group.attach(Access::Exclusive);
+    group.fill_disk(0);
+    for extent in 0..extents as usize {
+        group.begin_write_in(holder, extent);
+        group.end(holder).unwrap();
+        group.wait(SECOND);
+        group.set_full(0, false);
+    }
+    group.wait(10 * SECOND);
+    (group, holder)
+}
+
+/// N522: each member gets room for one write at another time.
+#[test]
+fn one_holders_waiting_writes_do_not_split_the_room_that_comes_free() {
+    let (mut group, holder) = holder_beside_full_disks(8);
+    (0..6).for_each(|server| group.crowd(server, 0));
+    (0..8).for_each(|extent| group.begin_write_in(holder, extent));
+    group.wait(2 * SECOND);
+
+    let before = group.committed(0);
+    for server in 0..6 {
+        group.crowd(server, 1);
+        group.wait(SECOND / 2);
+    }
+    group.wait(3 * SECOND);
+    assert_ne!(group.committed(0), before, "the writes wait for each other");
+}
+
+/// N680: the older write has no room until the younger one has ended.
+#[test]
+fn a_write_that_lacks_one_tag_does_not_yield_to_an_older_one_that_waits_for_its_room() {
+    let (mut group, holder) = holder_beside_full_disks(2);
+    (0..6).for_each(|server| group.crowd(server, 0));
+    group.begin_write_in(holder, 1);
+    group.wait(2 * SECOND);
+
+    // The younger write is the first at four members, and then at the two others.
+    let before = group.committed(0);
+    (0..4).for_each(|server| group.crowd(server, 1));
+    group.begin_write_in(holder, 0);
+    group.wait(SECOND);
+    (4..6).for_each(|server| group.crowd(server, 2));
+    group.wait(3 * SECOND);
+    assert_ne!(group.committed(0), before, "it holds the room and yields");
 }
