@@ -171,6 +171,12 @@ impl ActiveRequests {
         self.0[&id].ids.len() > 1
     }
 
+    /// Whether the request is a trim that will fail for lack of room.
+    pub fn is_refused_trim(&self, id: RequestId) -> bool {
+        let request = &self.0[&id];
+        request.was_refused && matches!(request.reply, PartialReply::Trim(_))
+    }
+
     /// Takes the result of a subrequest that has found no room for these bytes of the volume.
     pub fn handle_subrequest_refused(&mut self, id: RequestId, bytes: Range<u64>) {
         let request = self.get(id);

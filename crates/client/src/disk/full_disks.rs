@@ -3,7 +3,7 @@
 //! **Problem.** A guest that gets ENOSPC is paused, or remounts its file system read-only, so even
 //! a passing refusal is an outage.
 //!
-//! **Rule.** A refused write is tried again twice a second, for a time that the driver sets. The
+//! **Rule.** A refused write or trim is tried again twice a second, for a time that the driver sets. The
 //! refused attempt was never revealed, so no reader can see the write twice. The rewrite of a
 //! listed block is tried again for ever, because the generation cannot be closed without it.
 //!

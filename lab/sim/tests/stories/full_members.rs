@@ -72,3 +72,33 @@ fn a_block_that_was_written_past_a_full_member_is_overwritten_beside_a_dead_one(
     group.wait(60 * SECOND);
     assert!(!group.is_waiting(holder), "the overwrite hangs");
 }
+
+/// A holder trims a block of which two members without room for a record have refused a write.
+fn trim_that_finds_no_room() -> (Group, Host) {
+    let mut group = Group::new("4+2");
+    let holder = group.attach(Access::Exclusive);
+    group.wait(SECOND);
+    group.allow_refusals();
+    (0..2).for_each(|server| group.overfill(server));
+    group.write_as(holder).unwrap_err();
+
+    group.let_wait_for_room(holder, 20 * SECOND);
+    group.begin_trim(holder);
+    group.wait(2 * SECOND);
+    (group, holder)
+}
+
+/// N682: a server has no room for a moment whenever its file system has refused a write.
+#[test]
+fn a_trim_waits_out_a_passing_lack_of_room() {
+    let (mut group, holder) = trim_that_finds_no_room();
+    (0..2).for_each(|server| group.set_full(server, false));
+    group.end(holder).expect("the trim has not waited");
+}
+
+#[test]
+fn a_trim_waits_for_room_no_longer_than_a_write() {
+    let (mut group, holder) = trim_that_finds_no_room();
+    group.wait(20 * SECOND);
+    assert!(!group.is_waiting(holder) && group.end(holder).is_err());
+}
