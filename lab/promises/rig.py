@@ -285,7 +285,8 @@ class Rig(storms.RelayedCluster):
         logged = re.findall(r'accuser="([^"]+)" suspect="([^"]+)" kind="([^"]+)"', text)
         counts = Counter((suspect, kind) for accuser, suspect, kind in logged if accuser not in self.faulty)
         for suspect in self.status().get("suspects", []):
-            key = suspect["name"], suspect["kind"]
+            # A liar that has been removed is listed under its key.
+            key = suspect["name"].removesuffix(" (old key)"), suspect["kind"]
             if not self.faulty & set(suspect["accusers"]):
                 counts[key] = max(counts[key], suspect["count"])
         return {key: count for key, count in counts.items() if key[1] in CERTAIN + LIKELY}
