@@ -23,6 +23,8 @@ Two first results were errors of the new stories, which were corrected.
 
 `stays` demanded that a liar be named even in a short run that had drawn only silences and absences. Its first round is now always the lie `corrupt`, and the demand is the same.
 
+Since [N606](0606-a-removed-host-went-on-writing.md) a removed liar is listed as `KEY (old key)`, and the check took that for a correct node. It now compares the key.
+
 The audit's recorder could go on dialling a dead gateway after SIGTERM, because `asyncio.wait_for` swallows a cancellation that meets a refused dial. It now looks at its flag.
 
 ## The checks that had been loosened
@@ -31,19 +33,19 @@ The audit's recorder could go on dialling a dead gateway after SIGTERM, because 
 |---|---|---|
 | W1 | The comeback tests turned quick writes off, or added a spare. | Strict: default settings, and no spare. |
 | W2 | The simulator excused stalls beside a quick version. | Strict: that went with quick writes. |
-| W3 | The simulator excused disks that were lost in quick succession. | Strict in the simulator. **Still loose in the model,** which lacks confirmations. |
+| W3 | The simulator excused disks that were lost in quick succession. | Strict, in the simulator and in [the model](0512-the-model-excuses-less.md). |
 | W4 | The audit made liars honest after 20 s. | Strict. |
 | W5 | The audit undid faults after 6 s. | Strict. |
 | W6 | Seeds with f+1 faults get no spare and no moves. | **Still loose.** Nothing random checks the answers of a move beyond the bound. |
 | W7 | A move to a dead server excused every group. | Narrowed to that group's volumes. It still excuses their reads, as well as writes and closes. |
 | W8 | The check of a close left out a server with a new key and a lost disk. | Strict. |
-| W9 | Torture let the shared volume wait for the manager after used-up timestamps, or any close in the round. | The first excuse is gone. A close now excuses the sharers only until each has had a call served behind its fence. What is left is H25. |
+| W9 | Torture let the shared volume wait for the manager after used-up timestamps, or any close in the round. | The first excuse is gone. A close now excuses the sharers only until each has had [a trim](0622-torture-took-a-spared-grant-for-a-new-one.md) served behind its fence. What is left is H25. |
 | W10 | Torture demanded no progress beside a move. | Strict. |
 | W11 | Lying clients avoided the timestamps of quick writes. | Lapsed with quick writes. |
 | W12 | A full server never had to get back what it had lost. | Strict for a server in sync, in the audit's `full`, and for one that is not, in `full_and_forgetful`. |
 | W13 | A false close excuses later reads of its block. | Fair: the liar could have written that block. |
-| W14 | No simulated trim is larger than a small quota. | **Still loose:** it hides [N333](0201-a-trim-larger-than-a-quota.md). |
+| W14 | No simulated trim is larger than a small quota. | Strict, since the fix of [N333](0201-a-trim-larger-than-a-quota.md). |
 | W15 | A test demanded a false accusation, and seeds failed only on `certain` ones. | The test is turned round, and seeds fail on `forgot` and `invented`. They still allow the other `likely` kinds, which only the check's P34 counts. |
 | W16 | A failed run of the audit was repeated with new seeds. | Fair now: its cause is [fixed](0154-a-piece-that-pins-the-ring.md), and every run is recorded. |
 
-With W9's change, torture passed two runs of 240 s with 71 faults of the manager (`--seed 11` and `12`, `--only manager,client,server,lie`). It used the excuse once.
+With W9's first form, which took any call as evidence, torture passed two runs of 240 s with 71 faults of the manager (`--seed 11` and `12`, `--only manager,client,server,lie`). It used the excuse once.
