@@ -24,7 +24,8 @@ So the trims were refused too, and what was left crowded out everybody's overwri
 
 **Tests that changed.** With that room, the fixed loads of some tests no longer crowded their stores. These now run with both sizes set to zero, and so on the very store that they had:
 `a_volume_whose_unfinished_writes_have_crowded_a_full_disk_can_still_trim`, `a_liar_with_eight_volumes_leaves_room_for_a_bystanders_overwrite` and the pinned seeds of the search of full stores. That search's
-usual seeds run both ways. The tests with a tiny journal have 64 KiB of each.
+usual seeds run both ways. The first two have twins with the product's sizes, in which the load is larger: `so_can_one_that_has_used_up_the_spare_room_too`, and
+`a_liar_with_many_volumes_leaves_room_for_a_bystanders_overwrite`, where a liar needs more than nine volumes. The tests with a tiny journal have 64 KiB of each.
 
-**What is left.** The headroom is a size and not a proof: more long writes in flight can use it up, and a `capacity_bytes` on a larger file system has only the room for trims. The bounds of
+**What is left.** `a_store_has_room_to_collect_as_many_last_writes_as_it_takes` offers 64 writes at 16+4, and the store refuses in time. Still, the headroom is a size and not a proof: more long writes in flight can use it up, and a `capacity_bytes` on a larger file system has only the room for trims. The bounds of
 [0145](0145-one-bound-for-all-volumes.md) then apply, and what is open there.
