@@ -13,6 +13,9 @@ This is the third stall of [0145](0145-one-bound-for-all-volumes.md), within one
 **The test.** That one, unchanged, passed 20 of 20 runs under the same load. It shows the bug only by chance. `one_holders_waiting_writes_do_not_split_the_room_that_comes_free` fails every time without the rule, whose mutant is `writes_do_not_yield_room`.
 
 **What is left.** This makes the wait rare, and does not rule it out. A write's first Prepare does not yield, and neither do the writes of different clients or threads. With twelve to sixteen runs at once on a busy machine, the test still failed in 3 of 172. In the two that were traced, the guest's first Prepares took the room
-of the members for which the close's rewrites were waiting.
+of the members for which the close's rewrites were waiting. `a_new_write_leaves_the_room_to_an_older_one_that_holds_some` has that schedule, and is expected to fail.
+
+**An attempt that was not kept.** A new write of data sent nothing, for up to 10 s, while an older one of its volume had tags and was called crowded by more than f members. That story then passed, but the test on real
+processes still failed in 1 of 120 runs, which was not traced.
 
 **The cost.** Such a write can take up to 10 s longer. A liar that claims to lack room can delay by as much the retransmission of a message that was lost.

@@ -161,3 +161,19 @@ fn a_write_that_lacks_one_tag_does_not_yield_to_an_older_one_that_waits_for_its_
     group.wait(3 * SECOND);
     assert_ne!(group.committed(0), before, "it holds the room and yields");
 }
+
+/// N522: the new write begins just as the three members for which the older one waits have room.
+#[test]
+#[should_panic(expected = "the writes wait for each other")]
+fn a_new_write_leaves_the_room_to_an_older_one_that_holds_some() {
+    let (mut group, holder) = holder_beside_full_disks(2);
+    (0..6).for_each(|server| group.crowd(server, usize::from(server < 3)));
+    let before = group.committed(0);
+    group.begin_write_in(holder, 0);
+    group.wait(2 * SECOND);
+
+    (3..6).for_each(|server| group.crowd(server, 1));
+    group.begin_write_in(holder, 1);
+    group.wait(3 * SECOND);
+    assert_ne!(group.committed(0), before, "the writes wait for each other");
+}
