@@ -6,7 +6,7 @@
 | run | what shows that it can fail |
 |---|---|
 | `standbys`, `standbys_with_late_commits` | Both break P40 at 0551526 (L26). The judge's new rule has a planted record. |
-| `resends`, `resends_with_late_fin`, `reconnects_behind_proxy` | Each breaks P45 at 0551526 (N362, L7). The judge's new rule has a planted record. |
+| `resends`, `resends_with_late_fin`, `reconnects_behind_proxy` | Each breaks P45 at 0551526 (N362, L7). `reconnects_behind_declared_proxy` is the last with `behind_proxy` set. The judge's new rule has a planted record. |
 | `deletions`, `unheard_deletion` | They share their verdicts, and the second breaks P44 and P56 at 0551526 (L13). |
 | `placement`, `seeing`, `linux`, `lost_commands`, the power cuts | Each has a `control_` run, which must find its promise broken. |
 | `full_and_forgetful` | It stops unless its samples show both blocks that the full server holds and blocks that it lacks. |

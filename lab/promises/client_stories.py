@@ -214,8 +214,8 @@ class SlowProxy:
             client.shutdown(socket.SHUT_WR)
 
 
-def reconnects_behind_proxy(c):
-    c.set_up(c.n, gateways=1)
+def reconnects_behind_proxy(c, gateway_settings=""):
+    c.set_up(c.n, gateways=1, gateway_settings=gateway_settings)
     listen_on_tcp(c)
     proxy = SlowProxy(c.address())
 
@@ -224,6 +224,10 @@ def reconnects_behind_proxy(c):
         return [await send(client, link, [(WRITE, block, 1)], 0.05)]
 
     return resend(c, held_up, 2.5, is_other_open=False, proxy=proxy)
+
+
+def reconnects_behind_declared_proxy(c):
+    return reconnects_behind_proxy(c, "behind_proxy = true\n")
 
 
 def standbys(c, are_commits_late=False):

@@ -56,7 +56,7 @@ PARTS = {
     "restore": ["restores-4+2", "revoked_after_restore-4+2", "interrupted_recovery-4+2", "forgotten_sharer-4+2"],
     "deletions": ["deletions-4+2", "unheard_deletion-4+2"],
     "messages": ["late_opens-4+2", "lost_opens-4+2", "late_commands-4+2", "lost_commands-4+2", "late_reports-4+2"],
-    "reconnects": ["reconnects-4+2", "reconnects_over_tcp-4+2", "reconnects_behind_proxy-4+2", "detaches-4+2"],
+    "reconnects": ["reconnects-4+2", "reconnects_over_tcp-4+2", "reconnects_behind_proxy-4+2", "reconnects_behind_declared_proxy-4+2", "detaches-4+2"],
     "resends": ["resends-4+2", "resends_with_late_fin-4+2"],
     "standbys": ["standbys-4+2", "standbys_with_late_commits-4+2"],
     "hoarders": ["hoarders-4+2", "hoarders_on_full_disks-4+2"],
