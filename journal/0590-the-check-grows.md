@@ -25,6 +25,8 @@ Two first results were errors of the new stories, which were corrected.
 
 Since [N606](0606-a-removed-host-went-on-writing.md) a removed liar is listed as `KEY (old key)`, and the check took that for a correct node. It now compares the key.
 
+The admin of the power cuts passed `volume delete` an option that it does not have. So no deletion succeeded, and until that was corrected no run showed that a deleted volume stays deleted.
+
 The audit's recorder could go on dialling a dead gateway after SIGTERM, because `asyncio.wait_for` swallows a cancellation that meets a refused dial. It now looks at its flag.
 
 ## The checks that had been loosened

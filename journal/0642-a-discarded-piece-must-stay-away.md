@@ -8,4 +8,4 @@ The real store does not do that. It logs the removal of every durable piece, and
 **Now** the contract does, and the store's tests of power cuts demand that no removed piece is back in the prefix that is found. They passed at once. The simulator's disk is as harsh as before, so the variant is not kept. A random
 seed that met this schedule would raise a false alarm. None has been seen to.
 
-**A check that is stricter.** `check_closed_block` overlooks a returned source only if it is in its old position, since only such a one denies its pieces.
+**A check that is stricter** than N552 had left it. `check_closed_block` overlooks a returned source only if it is in its old position, since only such a one denies its pieces.
