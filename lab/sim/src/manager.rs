@@ -311,6 +311,15 @@ impl Manager {
         self.groups.push(sign(group));
     }
 
+    pub fn force_out(&mut self, source: ServerId) {
+        let mut group = Group::clone(self.group());
+        assert_eq!(group.sources.len(), Group::MAX_SOURCES);
+        group.revision += 1;
+        group.sources.retain(|it| it.endpoint.server != source);
+        group.dormant_sources.retain(|&it| it != source);
+        self.groups.push(sign(group));
+    }
+
     pub fn drop_sources(&mut self) {
         let mut group = Group::clone(self.group());
         group.revision += 1;

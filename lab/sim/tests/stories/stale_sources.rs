@@ -1,8 +1,8 @@
 //! A close has left out a server that had left the group. If that server is given its old position
 //! and loses it again, it is a source, and its old pieces must not bring a dead write back (N552).
 
-use stonework_lab_sim::story::{Access, Flaws, Group, Kind};
-use stonework_protocol::Positions;
+use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind, Value};
+use stonework_protocol::{Positions, RunVersion};
 
 use crate::SECOND;
 use crate::takeover::{hide, try_to_surface};
@@ -68,7 +68,21 @@ fn nor_one_that_was_replaced_again_before_it_had_compared_its_disk() {
 #[test]
 #[should_panic(expected = "after a close, block 1.0.0 could read as any of")]
 fn a_piece_that_a_former_liar_has_hidden_brings_no_dead_write_back() {
-    let mut group = Group::new("4+2");
+    surface_with_a_second_liar(Group::new("4+2"));
+}
+
+/// Server 3 hides the write from a close that does not hear server 5, and then stops lying.
+fn close_beside_liar_3(group: &mut Group, version: &RunVersion, old: Value) -> Host {
+    hide(group, 3, version);
+    group.lose(|it| it.kind == Kind::ListPending && it.server.0 == 5);
+    let holder = group.attach(Access::Exclusive);
+    assert_eq!(group.read_as(holder), old);
+    group.reform(3);
+    group.wait_until_in_sync();
+    holder
+}
+
+fn surface_with_a_second_liar(mut group: Group) {
     let old = group.write();
     let flaws = Flaws {
         skipped: Positions::from_iter([1, 2, 4]),
@@ -77,14 +91,53 @@ fn a_piece_that_a_former_liar_has_hidden_brings_no_dead_write_back() {
     let (version, _) = group.lying_write(group.rank_in(1), flaws);
     group.shard(0, 6);
 
-    hide(&mut group, 3, &version);
-    group.lose(|it| it.kind == Kind::ListPending && it.server.0 == 5);
-    let holder = group.attach(Access::Exclusive);
-    assert_eq!(group.read_as(holder), old);
-    group.reform(3);
-    group.wait_until_in_sync();
-
+    let holder = close_beside_liar_3(&mut group, &version, old);
     let liar = hide(&mut group, 4, &version);
     try_to_surface(&mut group, &liar, &version, &[1, 2, 3, 5, 6]);
+    assert_eq!(group.read_as(holder), old, "the block has changed");
+}
+
+/// The same story, played on until the holder reads the dead write.
+#[test]
+#[should_panic(expected = "the block has changed")]
+fn nor_does_the_holder_read_that_write() {
+    let mut group = Group::new("4+2");
+    group.await_wrong_read();
+    surface_with_a_second_liar(group);
+}
+
+/// N643 with one liar, and a write that has had m+f true tags, as a correct writer's must. Servers 1 and 2
+/// lose it in turn. After the close, server 1 becomes a source, and is then restored to a copy that has it.
+/// A reader that knows the secret finishes the write.
+#[test]
+#[should_panic(expected = "the block has changed")]
+fn nor_does_it_beside_a_source_that_is_restored() {
+    let mut group = Group::new("4+2");
+    group.await_wrong_read();
+    let old = group.write();
+    group.wait(SECOND);
+    let without = [1, 2].map(|server| (server, group.snapshot(server)));
+    let flaws = Flaws {
+        skipped: Positions::only(4),
+        ..Flaws::default()
+    };
+    let (version, _) = group.lying_write(group.rank_in(1), flaws);
+    let with = group.snapshot(1);
+    for (server, copy) in without {
+        group.swap_disk(server, Some(copy));
+        group.wait(10 * SECOND);
+        assert!(group.is_in_sync(server));
+    }
+    group.shard(0, 6);
+
+    let holder = close_beside_liar_3(&mut group, &version, old);
+    group.wait(10 * SECOND);
+    assert!(group.is_in_sync(3));
+    group.shard(1, 7);
+    group.swap_disk(1, Some(with));
+    group.wait(SECOND);
+
+    let reader = group.ephemeral(Access::ReadOnly);
+    try_to_surface(&mut group, &reader, &version, &[2, 3, 4, 5, 6, 7]);
     assert_eq!(group.read_as(holder), old, "the block has changed");
 }
