@@ -185,3 +185,32 @@ fn a_standby_reads_the_block_of_a_dead_holders_write_without_the_manager() {
         "the standby's read waits for the manager"
     );
 }
+
+/// N721: members 0 to 4 hold the block's first write. Servers with no room for a placeholder replace 0
+/// and 1, member 4 lies, and the other two holders are slow. A hole is a read of zeros.
+#[test]
+fn a_standby_is_not_told_of_a_hole_where_members_have_inherited_the_writes_rank() {
+    let mut group = Group::with_extents("4+2", 2);
+    prepare_only_at(&mut group, &[0, 1, 2, 3, 4]);
+    for (position, joiner) in [(0, 6), (1, 7)] {
+        group.overfill(joiner);
+        group.shard(position, joiner);
+        assert_eq!(group.placeholders(joiner), 0);
+    }
+
+    let scan = RequestBody::Scan {
+        volume: group.block().extent.volume,
+        from: 1,
+        until: 2,
+    };
+    let reader = group.ephemeral(Access::ReadOnly);
+    let nothing = group.ask(&reader, 4, scan);
+    group.play(4, move |request| match request.body {
+        RequestBody::Scan { .. } => vec![(request.id, nothing.clone())],
+        _ => Vec::new(),
+    });
+    group.delay(SECOND / 10, |it| (2..=3).contains(&it.server.0));
+
+    let standby = group.attach_standby();
+    assert!(!group.is_hole_for(standby), "the write may yet appear");
+}
