@@ -24,4 +24,4 @@ No disk need be lost. It is enough that server 2 is replaced too, and then takes
 
 **Cost.** A server that restarts beside more than f such sources shows as `unconfirmed` until the move ends or they are dormant. Its peers already confirmed only once they lacked nothing, so that is usually the manager's next step. No format changes.
 
-**What is left.** A source that the admin has removed by force may make room for a thirteenth. Its pieces are then lost for good, which counts as a fault while the other sources last.
+A source that the admin has removed by force may also make room for a thirteenth. That is [N720](0720-a-holder-that-made-room-for-a-thirteenth-source.md).

@@ -70,6 +70,12 @@ impl Group {
             .count()
     }
 
+    /// Whether a further source needs another one's room. Only such a record can have lost a source
+    /// that was still needed, and it stays full until the move ends.
+    pub fn is_full(&self) -> bool {
+        self.sources.len() >= Self::MAX_SOURCES
+    }
+
     /// The members, then the sources.
     pub fn shards(&self) -> impl Iterator<Item = &Shard> {
         self.members.iter().chain(&self.sources)

@@ -2,7 +2,7 @@
 //! other holders to list a write that those have committed, and none of them may vanish (N551).
 
 use stonework_lab_sim::story::{Access, Flaws, Group, Kind};
-use stonework_protocol::Positions;
+use stonework_protocol::{Positions, RunVersion};
 
 use crate::SECOND;
 use crate::takeover::{hide, try_to_surface};
@@ -14,15 +14,7 @@ fn play(prelude: impl Fn(&mut Group, &dyn Fn(&mut Group))) {
     let old = group.write();
     group.wait(SECOND);
     let copy = group.snapshot(2);
-    let flaws = Flaws {
-        skipped: Positions::only(5),
-        ..Flaws::default()
-    };
-    let (version, _) = group.lying_write(group.rank_in(1), flaws);
-    for server in [0, 1] {
-        group.lying_commit(&version, server);
-        group.silence(server);
-    }
+    let version = commit_at_two_and_cut_them_off(&mut group);
     prelude(&mut group, &|group| {
         group.swap_disk(2, Some(copy.clone()));
         group.wait(10 * SECOND);
@@ -37,6 +29,19 @@ fn play(prelude: impl Fn(&mut Group, &dyn Fn(&mut Group))) {
 
     try_to_surface(&mut group, &liar, &version, &[2, 3, 5, 6, 7]);
     assert_eq!(group.read_as(holder), old, "the block has changed");
+}
+
+fn commit_at_two_and_cut_them_off(group: &mut Group) -> RunVersion {
+    let flaws = Flaws {
+        skipped: Positions::only(5),
+        ..Flaws::default()
+    };
+    let (version, _) = group.lying_write(group.rank_in(1), flaws);
+    for server in [0, 1] {
+        group.lying_commit(&version, server);
+        group.silence(server);
+    }
+    version
 }
 
 fn replace(group: &mut Group, moves: &[(u8, u32)]) {
@@ -85,4 +90,34 @@ fn nor_if_a_third_source_takes_a_shard() {
         group.make_sources_dormant();
         replace(group, &[(2, 2)]);
     });
+}
+
+/// N720: server 2 is replaced too, and then makes room for a thirteenth source. The manager makes the
+/// sources dormant only if the close does not end without that.
+#[test]
+fn nor_if_a_third_source_has_made_room_for_a_thirteenth() {
+    let mut group = Group::with_spares("4+2", 13);
+    group.write();
+    group.wait(SECOND);
+    let version = commit_at_two_and_cut_them_off(&mut group);
+    replace(&mut group, &[(0, 6), (1, 7), (2, 8)]);
+    (9..18).for_each(|joiner| replace(&mut group, &[(0, joiner)]));
+    group.begin_move_without(2, 0, 18);
+    group.wait(3 * SECOND);
+
+    group.await_wrong_read();
+    let liar = hide(&mut group, 4, &version);
+    group.heal();
+    group.silence(2);
+    group.lose(|it| it.kind == Kind::ListPending && it.server.0 == 3);
+    let holder = group.attach(Access::Exclusive);
+    group.wait(SECOND);
+    if !group.has_closed_generation(holder) {
+        group.make_sources_dormant();
+        group.renew_credentials(holder);
+    }
+    let before = group.read_as(holder);
+
+    try_to_surface(&mut group, &liar, &version, &[3, 5, 7, 8, 18]);
+    assert_eq!(group.read_as(holder), before, "the block has changed");
 }
