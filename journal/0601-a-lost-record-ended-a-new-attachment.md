@@ -13,4 +13,4 @@
 
 **Cost.** At most one more record for each volume in each term.
 
-**Limit.** A deletion that the admin has ordered and the manager has lost can still take effect late, until the volume is attached, opened by a holder or changed in any other way.
+A lost deletion could still destroy a volume that nobody attached anew. That is [N700](0700-a-lost-deletion-destroyed-later-writes.md).

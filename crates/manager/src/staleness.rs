@@ -21,10 +21,10 @@
 
 use stonework_control::message::{AdminRequest, NodeRequest, Request};
 use stonework_control::{Purpose, Refusal, RefusalKind, Role};
-use stonework_map::{Group, PublicKey, ServerId, VolumeId};
+use stonework_map::{Group, GroupId, PublicKey, ServerId, VolumeId};
 
 use crate::liveness::Liveness;
-use crate::registry::{Registry, members};
+use crate::registry::{FoundDeletion, Registry, members};
 
 /// A record has taken effect only once m+f members hold it. Of those, m-1 are correct members of
 /// the epoch before, and any m members include one of them.
@@ -45,10 +45,46 @@ pub(crate) fn awaits_promises(registry: &Registry, liveness: &Liveness) -> bool 
 }
 
 fn has_quorum_in(registry: &Registry, liveness: &Liveness, group: &Group, term: u64) -> bool {
-    let has_promised = |&server: &ServerId| {
+    promisers(registry, liveness, group, term).count() >= group.code.decision_quorum()
+}
+
+/// Whether m correct members have promised, and are not joiners. They would refute a lost deletion.
+pub(crate) fn has_witnesses(registry: &Registry, liveness: &Liveness, id: GroupId) -> bool {
+    let entry = &registry.groups[&id];
+    let group = entry.record.claim();
+    let settled = promisers(registry, liveness, group, registry.meta.term)
+        .filter(|it| !entry.joiners.contains(it));
+    settled.count() >= group.code.durability_quorum()
+}
+
+fn promisers(
+    registry: &Registry,
+    liveness: &Liveness,
+    group: &Group,
+    term: u64,
+) -> impl Iterator<Item = ServerId> {
+    members(group).filter(move |&server| {
         liveness[server].has_promised(term) && !registry.unheard.contains_key(&server)
-    };
-    members(group).filter(has_promised).count() >= group.code.decision_quorum()
+    })
+}
+
+/// Whether m settled members of one of the volume's groups have promised `term`, and lack the
+/// deletion. It has then not been [confirmed](crate::confirmation).
+pub(crate) fn is_refuted(
+    registry: &Registry,
+    liveness: &Liveness,
+    deletion: &FoundDeletion,
+    term: u64,
+) -> bool {
+    let groups = deletion.record.claim().groups.iter();
+    groups
+        .filter_map(|id| registry.groups.get(id))
+        .any(|entry| {
+            let group = entry.record.claim();
+            let lacking = promisers(registry, liveness, group, term)
+                .filter(|it| !deletion.shown_by.contains(it) && !entry.joiners.contains(it));
+            lacking.count() >= group.code.decision_quorum()
+        })
 }
 
 /// Whether the check is under way and has now passed.
@@ -161,12 +197,12 @@ pub(crate) fn check_volume(
     liveness: &Liveness,
     id: VolumeId,
 ) -> Result<(), Refusal> {
-    if registry
-        .volume(id)
-        .groups
-        .iter()
-        .any(|&group| is_known_up_to_date(registry, liveness, registry.group(group)))
-    {
+    let is_up_to_date = match registry.found_deletions().get(&id) {
+        Some(deletion) => is_refuted(registry, liveness, deletion, registry.meta.term),
+        None => (registry.volume(id).groups.iter())
+            .any(|&group| is_known_up_to_date(registry, liveness, registry.group(group))),
+    };
+    if is_up_to_date {
         return Ok(());
     }
     Err(not_known_up_to_date(&format!(

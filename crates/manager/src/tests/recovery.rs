@@ -951,6 +951,8 @@ fn a_deletion_that_only_an_absent_server_has_heard_of_is_not_undone() {
             world
                 .manager
                 .learn_from_records([&SignedRecord::Volume(deletion)]);
+            assert!(is_recovering(&world) || world.manager.registry().volume(id).deleted);
+            resume(&mut world, true).unwrap();
             assert!(
                 world.manager.registry().volume(id).deleted,
                 "a deleted volume is back"
@@ -1225,4 +1227,176 @@ fn a_lost_group_that_turns_up_after_the_recovery_reaches_its_members() {
     world.run(GRACE);
     assert!(world.servers.iter().all(|it| it.groups.contains_key(&id)));
     assert_eq!(world.status().health, Health::Ok);
+}
+
+/// The deletion of `v`, of which no server has heard, and which the manager has lost.
+fn lose_deletion(world: &mut World) -> Signed<Volume> {
+    let (id, copy) = (world.volume().id, world.copy_rows());
+    pause_servers(world, true);
+    world.run(2 * SECOND);
+    let (name, force) = ("v".into(), true);
+    world
+        .admin(AdminRequest::DeleteVolume { name, force })
+        .unwrap();
+    let lost = world.manager.registry().volumes[&id].record.clone();
+    world.restart_manager_on(copy);
+    lost
+}
+
+/// N700: the holder never opens the volume again, so no later record is signed.
+#[test]
+fn a_lost_deletion_that_turns_up_late_destroys_nothing_that_the_holder_has_written_since() {
+    for (servers, code, faults) in [(6, "4+2", 1), (12, "8+4", 2)] {
+        for is_restored in [false, true] {
+            let mut world = World::new(servers);
+            world.create("v", code, GIB).unwrap();
+            world.attach_and_open("a", Access::Exclusive);
+            world.run(5 * SECOND);
+            let (id, copy) = (world.volume().id, world.copy_rows());
+            let lost = lose_deletion(&mut world);
+            pause_servers(&mut world, false);
+            world.run(GRACE);
+            let refusal = world.admin(AdminRequest::CheckDeletion(id)).unwrap_err();
+            assert_eq!(refusal.kind, RefusalKind::Overtaken);
+
+            if is_restored {
+                world.restart_manager_on(copy);
+            }
+            (0..faults).for_each(|liar| world.servers[liar].take(lost.clone()));
+            resume(&mut world, false).unwrap();
+            world.run(5 * SECOND);
+            assert_eq!(count_discarding(&world, id), 0);
+            assert!(!is_recovering(&world));
+            assert!(world.servers.iter().all(|it| !it.volumes[&id].deleted));
+            open(&mut world, "a").unwrap();
+        }
+    }
+}
+
+/// N700: two correct servers serve the holder, but are cut off from the manager. They have promised
+/// nothing, and so take the deletion when the liar hands it to them.
+#[test]
+fn nor_if_the_liar_hands_it_to_servers_that_have_not_heard_the_manager() {
+    let mut world = World::with_volume(6);
+    world.attach_and_open("a", Access::Exclusive);
+    world.run(SECOND);
+    let id = world.volume().id;
+    let lost = lose_deletion(&mut world);
+    pause_all_but(&mut world, 2..6);
+    world.run(GRACE / 2);
+    let refusal = world.admin(AdminRequest::CheckDeletion(id)).unwrap_err();
+    assert_eq!(refusal.kind, RefusalKind::Overtaken);
+
+    (0..3).for_each(|index| world.servers[index].take(lost.clone()));
+    pause_servers(&mut world, false);
+    resume(&mut world, false).unwrap();
+    world.run(5 * SECOND);
+    assert_eq!(count_discarding(&world, id), 0);
+}
+
+/// N701: the sharer calls only after the admin has changed the volume.
+#[test]
+fn a_change_that_moves_no_fence_goes_on_sparing_a_sharer_that_has_yet_to_prove_its_attachment() {
+    let mut world = World::with_volume(6);
+    world.stuck_volumes.insert(world.volume().id);
+    let staying = forget(&mut world, |world| {
+        let [_, staying] = ["a", "b"].map(|it| world.attach_and_open(it, Access::Shared));
+        world.detach("a");
+        staying
+    });
+    grow(&mut world);
+    prove_attachment(&mut world, "b", &staying).unwrap();
+}
+
+/// N702: the servers have reported all of this term before the record turns up.
+#[test]
+fn a_fence_that_turns_up_after_the_recovery_does_not_hold_before_the_servers_have_it() {
+    let mut world = World::with_volume(6);
+    let id = world.volume().id;
+    world.attach_and_open("a", Access::Exclusive);
+    let lost = forget_unnoticed(&mut world, |world| {
+        world.detach("a");
+        world.manager.registry().volumes[&id].record.clone()
+    });
+    forget(&mut world, |it| it.create("w", "4+2", GIB).unwrap());
+    world.run(5 * SECOND);
+
+    let generation = lost.claim().generation;
+    (world.manager).learn_from_records([&SignedRecord::Volume(lost)]);
+    assert!(!world.manager.views().volume(id).fence_holds);
+    world.run(5 * SECOND);
+    assert!(world.manager.views().volume(id).fence_holds);
+    assert!((world.servers.iter()).all(|it| it.volumes[&id].generation == generation));
+}
+
+/// N702: the command that has revoked `a` is still waiting, and so signs no second record.
+#[test]
+fn a_revocation_that_is_relearned_is_not_confirmed_before_the_servers_have_it() {
+    let revoke = |world: &mut World, who: &str| {
+        let (who, force) = (who.into(), false);
+        world.admin(AdminRequest::Revoke { who, force }).unwrap();
+        let revocations = &world.manager.registry().revocations;
+        revocations.values().next_back().unwrap().clone()
+    };
+    for is_restored in [false, true] {
+        let mut world = World::with_volume(6);
+        let lost = forget_unnoticed(&mut world, |it| revoke(it, "a"));
+        if is_restored {
+            forget(&mut world, grow);
+        }
+        revoke(&mut world, "b");
+        world.run(5 * SECOND);
+
+        (world.manager).learn_from_records([&SignedRecord::Revocation(lost)]);
+        let check = AdminRequest::CheckRevocation(key("a"));
+        world.admin(check.clone()).unwrap_err();
+        resume(&mut world, false).unwrap();
+        world.run(5 * SECOND);
+        world.admin(check).unwrap();
+    }
+}
+
+/// N700's price: two correct servers have the lost deletion. The liar lacks it, and never promises.
+#[test]
+#[should_panic(expected = "the volume is neither deleted nor usable")]
+fn a_volume_whose_deletion_is_refuted_can_be_attached_beside_a_liar() {
+    let mut world = World::with_volume(6);
+    let id = world.volume().id;
+    let lost = lose_deletion(&mut world);
+    (1..3).for_each(|index| world.servers[index].take(lost.clone()));
+    world.servers[0].withholds_promise = true;
+    pause_servers(&mut world, false);
+    resume(&mut world, false).unwrap();
+    world.run(GRACE);
+    assert!(
+        world.manager.registry().volume(id).deleted
+            || world.attach("a", Access::Exclusive, false).is_ok(),
+        "the volume is neither deleted nor usable"
+    );
+}
+
+/// N700: the back-up is of the lost manager, and was made between the deletion and the loss.
+#[test]
+fn a_back_up_with_a_deletion_that_was_lost_destroys_nothing_that_was_written_since() {
+    let mut world = World::with_volume(6);
+    world.attach_and_open("a", Access::Exclusive);
+    world.run(SECOND);
+    let id = world.volume().id;
+    let back_up = forget_unnoticed(&mut world, |world| {
+        let (name, force) = ("v".into(), true);
+        world
+            .admin(AdminRequest::DeleteVolume { name, force })
+            .unwrap();
+        world.copy_rows()
+    });
+    world.run(GRACE);
+
+    world.restart_manager_on(back_up);
+    resume(&mut world, false).unwrap();
+    world.run(5 * SECOND);
+    assert_eq!(
+        count_discarding(&world, id),
+        0,
+        "the holder's data is discarded"
+    );
 }
