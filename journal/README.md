@@ -151,7 +151,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [0124](0124-no-data-in-temporary-directories.md) | L24: a `data_dir` under /tmp was erased at every stop |
 | [0125](0125-past-members.md) | L25: past members answer a client that has an old record |
 | [0126](0126-a-standby-and-a-dead-holder.md) | L26: a standby reads A, and later a dead holder's B |
-| [0127](0127-a-garbled-sector.md) | L27: a sector that a power cut garbles takes a neighbour's block |
+| [0127](0127-a-garbled-sector.md) | L27: a sector that a power cut garbles took a neighbour's block |
 | [0131](0131-a-revoked-host-went-on-writing.md) | S1: a revoked host went on reading and writing after a restore |
 | [0132](0132-a-manager-without-its-database.md) | S2: a manager without its database trusted itself |
 | [0133](0133-proofs-of-attachments.md) | S3: proofs of attachments were believed |
@@ -197,7 +197,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [0176](0176-an-empty-ballast.md) | T6: a power cut leaves the ballast empty for good |
 | [0177](0177-import-beside-a-liar.md) | T6: beside a liar, import refused an empty volume |
 | [0200](0200-unconfirmed-beside-a-dead-peer.md) | A server is not in sync beside a peer that cannot confirm its start |
-| [0201](0201-a-trim-larger-than-a-quota.md) | The simulator still sends no trim that is larger than a small quota |
+| [0201](0201-a-trim-larger-than-a-quota.md) | N333: a trim that was larger than a small quota was refused for ever |
 | [0210](0210-a-loss-beyond-the-bound-judged-as-within.md) | The simulator judged two faults at once as one |
 | [0250](0250-refused-writes-use-up-a-full-store.md) | H9: refused writes use up a full store, and their blocks cannot be read |
 | [0260](0260-libvirt-waits-for-the-sockets.md) | T6: libvirt started before the gateway's sockets existed |
@@ -236,3 +236,56 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [0420](0420-a-detach-that-was-lost-while-it-waited.md) | N420: `volume detach` succeeded though its change had been lost |
 | [0430](0430-no-room-to-collect-the-last-writes.md) | N430: no room to collect the last writes of a full file system |
 | [0440](0440-proofs-came-five-seconds-apart.md) | N440: a gateway's proofs to a restored manager came 5 s apart |
+| [0500](0500-a-dispute-with-an-unheard-peer.md) | N500: a restarted member disputed the tags of a peer that it could not reach |
+| [0510](0510-a-late-report-ended-a-move.md) | N510: a report that arrived late ended a move |
+| [0511](0511-a-trim-with-the-rank-of-a-dead-write.md) | N511: a trim with the rank of a dead write hid that write |
+| [0512](0512-the-model-excuses-less.md) | The model has confirmations and placeholders, and no excuse for quick turns |
+| [0520](0520-a-deletion-only-in-memory.md) | N520: stuck servers discarded a volume whose deletion they had only in memory |
+| [0521](0521-a-short-double-write-file.md) | N521: the double-write file kept a busy server from catching up |
+| [0522](0522-one-holders-writes-on-full-disks.md) | N522: one holder's overwrites of very small full disks waited for each other |
+| [0540](0540-acknowledged-before-it-was-safe.md) | N540: a deletion, a revocation and a change of key were acknowledged before they were safe |
+| [0541](0541-a-forced-removal-and-a-deletion.md) | N541: servers that were removed by force counted towards a deletion |
+| [0542](0542-a-replaced-manager-handed-out-lost-records.md) | N542: a replaced manager that still ran handed out lost records |
+| [0543](0543-two-lost-managers.md) | N543: the record of a second lost manager undid a move |
+| [0550](0550-an-early-read-and-a-withheld-record.md) | N550: an early read counted members that had not taken its record |
+| [0551](0551-a-write-that-only-sources-had-committed.md) | N551: a write that only sources had committed escaped a close |
+| [0552](0552-a-source-on-a-stale-disk.md) | N552: a source on a stale disk brought a dead write back |
+| [0553](0553-invented-beside-sources.md) | N553: correct servers were accused of inventing a version that only sources held |
+| [0554](0554-a-refusal-from-before-an-outage.md) | N554: an outage still had a correct holder fenced, if a refusal came just before it |
+| [0570](0570-a-failed-import-deleted-anothers-volume.md) | N570: a failed import deleted a volume that another command had filled |
+| [0571](0571-an-unnoticed-old-copy-set-the-count-back.md) | N571: a late delete got past a start on an old copy |
+| [0572](0572-a-rename-undid-a-revocation.md) | N572: `manager rename` let a revoked key in again |
+| [0573](0573-a-fence-that-no-server-had.md) | N573: a fence was said to hold that no server had |
+| [0574](0574-assurances-from-an-old-copy.md) | N574: four assurances of a manager on an old copy were false |
+| [0575](0575-a-lost-detach-of-a-reader.md) | N575: the detach of a reader succeeded though its change had been lost |
+| [0576](0576-a-sharer-that-an-old-copy-lacks.md) | N576: a sharer that an old copy lacked outlived its detach |
+| [0577](0577-a-lost-growth-in-one-group.md) | N577: a volume could shrink over data in a group that the manager had not heard |
+| [0578](0578-a-restore-just-after-a-takeover.md) | N578: a guest lost its disk in a restore just after its live migration |
+| [0579](0579-a-link-in-a-servers-directory.md) | N579: `join` could be led to give any file to the servers' account |
+| [0580](0580-placement-grew-with-each-start.md) | N580: each start of the manager made every placement take more memory |
+| [0581](0581-a-restore-ended-spared-grants.md) | N581: a restore took their disks from the sharers that a fence had spared |
+| [0590](0590-the-check-grows.md) | The check of the promises grows, and the state of W1 to W16 |
+| [0595](0595-a-standby-that-took-over-at-once.md) | N595: `volume attach --standby` failed if its standby took over at once |
+| [0600](0600-a-fence-that-fell.md) | N600: a fence could fall in a group that the manager had not heard |
+| [0601](0601-a-lost-record-ended-a-new-attachment.md) | N601: a lost record ended an attachment that was made after the loss |
+| [0602](0602-a-late-group-was-never-sent.md) | N602: a lost group that turned up after a recovery never reached its members |
+| [0603](0603-a-relearned-revocation-counted-as-confirmed.md) | N603: `revoke` succeeded though no server refused the key |
+| [0604](0604-revocations-without-volumes.md) | N604: a revoked admin could come back in a cluster without volumes |
+| [0605](0605-a-found-server-waited.md) | N605: a server that a recovery had just found was not heard for 5 s |
+| [0606](0606-a-removed-host-went-on-writing.md) | N606: a host went on writing after `node remove` |
+| [0607](0607-a-group-shown-by-a-revoked-admin.md) | N607: a revoked admin got past a back-up from before the first volume |
+| [0620](0620-a-spared-read-counted-unfenced-members.md) | N620: a spared read counted members that had not fenced a detached sharer |
+| [0621](0621-a-liars-plea-of-quota.md) | N621: one liar made a spared sharer's write wait for the manager |
+| [0622](0622-torture-took-a-spared-grant-for-a-new-one.md) | N622: torture took a spared grant for a new one |
+| [0640](0640-a-record-that-went-with-the-disk.md) | N640: an early read counted a member that had lost its record with its disk |
+| [0641](0641-retries-stopped-the-routine-cycles.md) | N641: one piece that could not be rebuilt stopped a member's routine cycles |
+| [0642](0642-a-discarded-piece-must-stay-away.md) | A discarded piece must stay away |
+| [0643](0643-a-former-liars-hidden-piece.md) | N643: a piece that a former liar has hidden can bring a dead write back |
+| [0660](0660-parts-that-outgrew-their-room.md) | N660: one NBD client stopped all of a gateway's volumes, with parts that outgrew their room |
+| [0661](0661-replies-that-needed-no-room.md) | N661: replies that needed no room used up a gateway's reserve |
+| [0662](0662-sixteen-volumes-took-every-connection.md) | N662: sixteen volumes took every connection of a small gateway |
+| [0663](0663-hundreds-of-stalled-volumes.md) | N663: hundreds of stalled volumes stop a gateway's others |
+| [0680](0680-a-write-held-the-room-and-yielded.md) | N680: a write held the room, and yielded to one that needed it |
+| [0681](0681-a-garbled-header-of-the-database.md) | N681: a sector that a power cut garbles destroyed the manager's database |
+| [0682](0682-a-trim-did-not-wait-for-room.md) | N682: a trim got ENOSPC at once, where a write would have waited |
+| [0799](0799-what-the-fixes-cost.md) | What the fixes cost in speed |

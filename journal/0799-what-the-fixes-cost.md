@@ -1,0 +1,36 @@
+# 0799. What the fixes cost in speed
+
+Six servers at 4+2 on an otherwise idle AMD EPYC VM with 32 cores. Two builds took turns, three runs each. A figure is the median, with the range in brackets. Each table is a series of its own, on a VM of its own, so
+figures compare only within a row.
+
+The cached rows are runs of 6 s of `stonework-lab nbd-load --volume-size 64M --passes 1` on a dev cluster: `--rate 6000` for the main load, and otherwise 16 volumes with 8 requests in flight each, or 2 for 1 MiB.
+
+**The first fixes,** up to `0551526`. The cost is about that of [removing quick writes](0101-a-quick-write-was-destroyed.md#what-it-costs) alone.
+
+| cached | `70b0f0b` | `0551526` |
+|---|--:|--:|
+| a lone 4 KiB write, median, ms | 0.74 (0.72 to 0.77) | 1.21 (1.19 to 1.22) |
+| the main load: write median, ms | 2.12 (1.93 to 2.16) | 2.86 (2.83 to 3.03) |
+| the main load: I/Os per CPU-second | 1,792 (1,770 to 1,971) | 1,566 (1,527 to 1,582) |
+| 4 KiB writes a second | 38,800 (36,700 to 42,100) | 33,900 (32,400 to 35,200) |
+| 4 KiB reads a second | 170,000 (166,000 to 187,000) | 171,000 (159,000 to 184,000) |
+| 1 MiB writes, MB/s | 555 (550 to 590) | 551 (508 to 586) |
+
+**The next fixes,** up to `1f3e6f9`. Scattered writes lose a fifth to a quarter of their rate, and their tail grows. The likely cause is [the double-write file](0127-a-garbled-sector.md), which was not timed by itself.
+The rows marked *full* are from `stonework-lab bench --data 2G --duration 10 --max-age-duration 20`: disks that are 85% full, with a cache of 1/64.
+
+| | `0551526` | `1f3e6f9` |
+|---|--:|--:|
+| a lone 4 KiB write, median, ms | 1.27 (1.17 to 1.41) | 1.21 (1.13 to 1.29) |
+| the main load: write median, ms | 2.56 (2.56 to 3.07) | 2.61 (2.55 to 2.91) |
+| the main load: write p99.9, ms | 8.8 (8.7 to 9.7) | 10.7 (10.1 to 16.1) |
+| the main load: I/Os per CPU-second | 1,619 (1,484 to 1,669) | 1,641 (1,519 to 1,680) |
+| 4 KiB writes a second | 35,700 (29,300 to 35,800) | 28,000 (24,600 to 29,200) |
+| their p99, ms | 6.1 (6.0 to 7.3) | 11.6 (11.1 to 13.9) |
+| 4 KiB reads a second | 177,000 (157,000 to 184,000) | 180,000 (164,000 to 208,000) |
+| 1 MiB writes, MB/s | 534 (473 to 574) | 554 (478 to 625) |
+| full: 4 KiB writes a second | 9,650 (9,150 to 10,200) | 7,260 (7,090 to 8,990) |
+| full: 64 KiB writes, MB/s | 293 (245 to 304) | 237 (228 to 279) |
+| full: 1 MiB writes, MB/s | 532 (464 to 544) | 475 (433 to 528) |
+
+Nothing was timed under faults, and neither were the manager's commits or the admin's commands.
