@@ -24,5 +24,11 @@ moves and fences nothing for that. A gateway does not say which volume's request
 **The library** at first reported nothing. A node whose oldest request has waited for 10 s now sends the report that a gateway would, for as long as that lasts (`crates/client/src/wait_reporter.rs`). `lab/reproducers/library-call-hangs.sh` fails
 without that and passes with it. It costs one more thread for each `Runtime`, and up to two small requests a second to the manager from each such node, or fewer in a large fleet. The health stays `unavailable` until the last report has lapsed, which takes 2 to 20 s.
 
-**Still open: a host that cannot reach the manager.** Its guests can hang while the health is `ok`, which breaks P29. `lab/reproducers/silent_gateway.py` is expected to fail. No health can be right in every such case. Take two runs in which a gateway is cut off from the manager at the same moment. In one its guests are idle, or it has been switched off. In the other it is cut off from the servers too, and its guests hang. No other node
+**A silent gateway.** A gateway that was paused or cut off said nothing, so its guests hung while the health was `ok`. No health can be right in every such case. Take two runs in which a gateway is cut off from the manager at the same moment. In one its guests are idle, or its host has lost power. In the other it is cut off from the servers too, and its guests hang. No other node
+gets a message from it in either. So the manager now assumes the worse: a gateway's volumes are `unavailable` once its next watch is 10 s late, unless it closed its link while it was up. `lab/reproducers/silent_gateway.py` fails without that and passes with it.
+
+That costs a critical alert for a host that loses power, or only its path to the manager, until it is back or its volumes are detached. `status --wait-ok` asks about the servers, so it shows the gateway in a note and can still say `ok`. `can-stop`, takeovers and moves do not read the health.
+
+**Still open.** The health stays `ok` if the gateway has closed its link, as when its process exits, or if it fell silent before this manager started, or if the silent node is a program that uses the library. `silent_gateway.py unheard` is expected to fail.
+To count every absent gateway would be simple, and was not tried. One word could then no longer show that the servers have recovered while a gateway is down, which `successive_losses.py` and the story `turns` wait for. To tell the two apart after a restart, the manager would have to store which gateways hung up.
 gets a message from it in either, so the health is the same in both, though a request hangs in only one. To say `unavailable` in both would raise the critical alert for every host that is switched off with a volume attached. That would keep P29, so this is a choice between two false reports, and the silent one was chosen. The gateway's own `gateway_oldest_request_seconds` does tell them apart.

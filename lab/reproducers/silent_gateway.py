@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""T2: a gateway falls silent towards the manager and the servers, and its guest's read hangs. `status` must show that."""
+"""T2: a gateway falls silent towards the manager and the servers, and its guest's read hangs. `status` must show that.
+
+With `unheard`, the manager restarts meanwhile, and so has never heard from the gateway.
+"""
 
 import select
 
@@ -12,7 +15,12 @@ with Cluster() as c:
 
     c.pause("g0")
     time.sleep(1)
+    if "unheard" in sys.argv:
+        c.kill("manager")
+        c.start("manager")
     guest.s.sendall(Nbd.head(READ, 0, 4096))
     assert not select.select([guest.s], [], [], 30)[0]
     health = json.loads(c.sh("status", "--json", check=False))["health"]
+    # The wait for the servers does not wait for the gateway.
+    c.sh("status", "--wait-ok", 60)
     verdict(health != "unavailable", f"a guest's request hangs, and the health is {health}")

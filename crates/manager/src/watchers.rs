@@ -12,13 +12,15 @@ use std::time::{Duration, Instant};
 
 use stonework_control::{AttachmentId, Serving};
 
-use crate::liveness::MAX_SILENCE;
+use crate::liveness::{Liveness, MAX_SILENCE};
 use crate::long_polls::Link;
 
 /// Long enough for an ephemeral client to find the manager again after a break in the network.
 const EPHEMERAL_GRACE: Duration = Duration::from_secs(15);
 /// Opening a volume takes milliseconds, so one that is not served after this long is stuck.
 const MAX_OPENING_TIME: Duration = Duration::from_secs(10);
+/// A node whose watch is this late may have requests that have hung for as long.
+const MAX_LATENESS: Duration = Duration::from_secs(10);
 const MAX_URI_BYTES: usize = 512;
 
 #[derive(Default)]
@@ -33,6 +35,8 @@ struct Watcher {
     revisions: BTreeMap<AttachmentId, u64>,
     /// The link on which it said what it serves.
     serving_link: Link,
+    /// When its next watch is due, unless it has hung up in time.
+    expected_at: Option<Instant>,
     /// For an ephemeral client, since when the manager has been listening for it in vain.
     missed_since: Option<Instant>,
 }
@@ -71,6 +75,7 @@ impl Watchers {
             .map(|id| (*id, *watcher.unserved_since.get(id).unwrap_or(&now)))
             .collect();
         watcher.serving_link = link;
+        watcher.expected_at = Some(until);
         watcher.links.insert(link, until + MAX_SILENCE);
     }
 
@@ -85,14 +90,26 @@ impl Watchers {
         self.by_node.get(node)?.revisions.get(&attachment).copied()
     }
 
-    pub(crate) fn handle_link_down(&mut self, node: &str, link: Link) {
+    pub(crate) fn handle_link_down(&mut self, node: &str, link: Link, liveness: &Liveness) {
+        let was_silent = !self.is_up(node, liveness.now()) && !liveness.is_in_grace_period();
         let Some(watcher) = self.by_node.get_mut(node) else {
             return;
         };
         if watcher.links.remove(&link).is_some() && watcher.serving_link == link {
             watcher.serving.clear();
             watcher.unserved_since.clear();
+            // The link of a silent node times out, which is no word from the node.
+            watcher.expected_at.take_if(|_| !was_silent);
         }
+    }
+
+    /// The nodes that have long stopped watching without having hung up, each with the time. Such a
+    /// node is paused or cut off, or its host has lost power.
+    pub(crate) fn silent(&self, now: Instant) -> impl Iterator<Item = (&str, Duration)> {
+        self.by_node.iter().filter_map(move |(node, watcher)| {
+            let time = now.saturating_duration_since(watcher.expected_at?);
+            (time >= MAX_LATENESS).then_some((node.as_str(), time))
+        })
     }
 
     /// The attachments that a node which is up has long failed to serve, each with the node and
@@ -159,6 +176,7 @@ impl Watchers {
     pub(crate) fn forget_watches(&mut self, node: &str) {
         if let Some(watcher) = self.by_node.get_mut(node) {
             watcher.links.clear();
+            watcher.expected_at = None;
             watcher.serving.clear();
         }
     }
