@@ -24,7 +24,7 @@ A write in parts has one [claim](0362-a-write-sent-again-on-another-connection.m
 part of it fails, the gateway hangs up.
 
 **Tests.** `memory_of_many_volumes.py`, with and without `stalled`, and `requests_in_parts.py 70` fail without the fix and pass with it. The last also checks a bystander's data, through simple and structured replies. With 250 volumes and no quorum, the gateway took
-348 MiB of 512, and 928 of 2,048. `any_number_of_stalled_volumes_stay_within_the_budget_and_it_takes_many_to_use_it_up` has 10,000 accounts, and the tests in `parts.rs` have parts that fail. `parts_cut_short.py` has parts probed, hung up on, fenced and refused, also under TLS. The NBD fuzzer passed on a build that took every request of over a block in parts.
+348 MiB of 512, and 928 of 2,048. `as_many_stalled_volumes_as_are_served_stay_within_the_budget` checks the accounts, and the tests in `parts.rs` have parts that fail. `parts_cut_short.py` has parts probed, hung up on, fenced and refused, also under TLS. The NBD fuzzer passed on a build that took every request of over a block in parts.
 
 **Cost.** None of it was timed.
 
@@ -32,7 +32,7 @@ part of it fails, the gateway hangs up.
 - A gateway with the least memory takes 256 connections.
 - A request in parts holds up its connection's later requests, and a read holds up the replies to earlier ones too. Each part counts as a request, for the metrics and for a limit on IOPS.
 - A write whose client hangs up amid it may have been made in part. It was never answered. A client that sends nothing for 10 s amid such a write, and cannot be probed, is dropped if another connection waits for that write.
-- Enough stalled volumes now make the others wait. That is [N663](0663-hundreds-of-stalled-volumes.md), which is open. At first far fewer were enough ([N660](0660-parts-that-outgrew-their-room.md),
+- Enough stalled volumes made the others wait, until the number of volumes got a limit ([N663](0663-hundreds-of-stalled-volumes.md)). At first far fewer were enough ([N660](0660-parts-that-outgrew-their-room.md),
   [N661](0661-replies-that-needed-no-room.md), [N662](0662-sixteen-volumes-took-every-connection.md)).
 
 **Not counted.** An attachment's own records and tables, which only an admin can add. With 250 idle volumes, each with a connection, a gateway had 122 MiB, and with 60 it had 64.

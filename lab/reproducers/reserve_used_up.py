@@ -6,6 +6,10 @@
   refused  N661. Each of 60 guests sends bad requests for as long as the gateway takes any, and reads no reply.
   owed     N661. One guest opens its volume on 850 connections, each behind many options whose replies it does not read.
   many     N662. Each of 16 guests opens 16 connections to the least gateway, and sends nothing.
+  volumes  N663. The admin attaches 300 volumes to a gateway with 544 MiB. Each guest that gets in stops amid a write.
+  detached N730. Sixteen times, a guest opens 16 connections, its volume is detached, and it keeps them open.
+  kept     N731. A guest reads no replies, and keeps its connection while its volume is detached. The gateway must hang up.
+  dead     N732. The bystander's former host has stopped amid a write, over TCP. Other guests then use up the shared budget.
 """
 
 import contextlib
@@ -86,6 +90,47 @@ def open_connections(c):
     return [Nbd(uri) for uri in uris for _ in range(16)]
 
 
+def stall_many_volumes(c):
+    """The bystander's volume and 258 more are served, and the log tells why the others are not."""
+    for index in range(300):
+        c.sh("volume", "create", name := f"hog{index}", "--size", "32M", "--block-size", "64K")
+        c.attach(name, 0, "--wait", 60 if index == 257 else 0)
+
+    def uris():
+        volumes = json.loads(c.sh("volume", "list", "--json"))
+        return [uri for it in volumes if (uri := it["attachments"][0]["uri"]) and uri != bystander]
+
+    c.wait(lambda: len(uris()) == 300 or len(uris()) == 258 and "as its `memory_bytes` allows" in c.log("g0"))
+    # The first guests take the shared budget and half of the reserve.
+    return [begin_write(uri, 0, 7 * M if index < 3 else M - 1024) for index, uri in enumerate(uris())]
+
+
+def keep_detached_connections(c):
+    c.sh("volume", "create", "hog", "--size", "32M")
+    hogs = []
+    for _ in range(16):
+        uri = c.attach("hog")
+        hogs += [Nbd(uri) for _ in range(16)]
+        c.sh("volume", "detach", "hog")
+    return hogs
+
+
+def keep_unread_replies(c):
+    hog = Nbd(c.volume("hog", "32M"))
+    hog.s.sendall(Nbd.head(READ, 0, 8 * M))
+    assert hog.reply()[0] == 0
+    c.sh("volume", "detach", "hog")
+    (hang_up := select.poll()).register(hog.s, select.POLLRDHUP)
+    verdict(not hang_up.poll(40_000), "a detached volume's connection keeps its memory")
+
+
+def die_amid_a_write(c):
+    """The gateway cannot tell this host from one that is dead, until the keep-alive's first probe after 60 s."""
+    hogs = [begin_write(bystander, 0, 2 * M)]
+    time.sleep(1)
+    return hogs + [begin_write(c.volume(f"hog{index}", "32M"), 0, 2 * M) for index in range(12)]
+
+
 def is_served(uri):
     try:
         guest = Nbd(uri, timeout=40)
@@ -94,8 +139,18 @@ def is_served(uri):
         return False
 
 
-with Cluster(gateway_toml=f"workers = 1\nmemory_bytes = {(640 if mode in ('growth', 'owed') else 512) * M}") as c:
+memory_mib = {"growth": 640, "owed": 640, "volumes": 544}.get(mode, 512)
+with Cluster(gateway_toml=f"workers = 1\nmemory_bytes = {memory_mib * M}", tcp=mode == "dead") as c:
     bystander = c.volume("bystander", "16M", "--block-size", "64K")
     assert is_served(bystander)
-    hogs = {"growth": grow, "refused": send_bad_requests, "owed": open_behind_unread_replies, "many": open_connections}[mode](c)
+    hogs = {
+        "growth": grow,
+        "refused": send_bad_requests,
+        "owed": open_behind_unread_replies,
+        "many": open_connections,
+        "volumes": stall_many_volumes,
+        "detached": keep_detached_connections,
+        "kept": keep_unread_replies,
+        "dead": die_amid_a_write,
+    }[mode](c)
     verdict(not is_served(bystander), "other volumes' guests have shut out a bystander")

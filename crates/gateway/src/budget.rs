@@ -10,9 +10,11 @@
 //! [taken in parts](crate::parts). A connection that holds nothing may take a block even if the
 //! volume's other connections have used up its share, since those may be stalled.
 //!
-//! **Invariant.** The gateway holds no more than both budgets together, and about a block for each
-//! worker. The reserve is used up only by many stalled volumes: each gets
-//! at most [`MAX_RESERVED_BYTES`] of its first half, and one block at a time of the second.
+//! A volume gets at most [`MAX_RESERVED_BYTES`] of the reserve's first half. The second half is set
+//! aside, a block for each volume, and the gateway serves no more volumes than that allows.
+//!
+//! **Invariant.** A volume that holds nothing has room. The gateway holds no more than both budgets
+//! together, and about a block for each worker.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -21,6 +23,9 @@ use stonework_client::disk::Request;
 use stonework_nbd::MAX_PAYLOAD_BYTES;
 
 const MAX_RESERVED_BYTES: u64 = 1 << 20;
+
+/// What is set aside for each volume: a request of the largest block.
+const SET_ASIDE_BYTES: u64 = (64 << 10) + REQUEST_OVERHEAD_BYTES;
 
 /// What a request counts for beyond its data.
 const REQUEST_OVERHEAD_BYTES: u64 = 1 << 10;
@@ -85,12 +90,19 @@ impl Budget {
             held_bytes: AtomicU64::new(0),
         })
     }
+
+    /// How many volumes the reserve has a block for.
+    pub fn max_volumes(&self) -> usize {
+        (self.reserve_bytes / 2 / SET_ASIDE_BYTES) as usize
+    }
 }
 
 /// One volume's account, over all its connections.
 pub(crate) struct Account {
     budget: Arc<Budget>,
     held_bytes: AtomicU64,
+    /// How often a connection that holds nothing has had input, and no room for it.
+    shortages: AtomicU64,
 }
 
 impl Account {
@@ -98,6 +110,7 @@ impl Account {
         Self {
             budget,
             held_bytes: AtomicU64::new(0),
+            shortages: AtomicU64::new(0),
         }
     }
 
@@ -105,6 +118,28 @@ impl Account {
     /// request of one block.
     pub fn room_bytes(&self) -> u64 {
         self.room_beside(self.budget.held_bytes.load(Ordering::Relaxed))
+    }
+
+    /// Charges a volume that holds nothing one byte, so that only one of its connections takes the
+    /// block that is set aside for it.
+    pub fn take_first_byte(&self) -> bool {
+        let held = &self.held_bytes;
+        let is_first = held
+            .compare_exchange(0, 1, Ordering::Relaxed, Ordering::Relaxed)
+            .is_ok();
+        if is_first {
+            self.budget.held_bytes.fetch_add(1, Ordering::Relaxed);
+        }
+        is_first
+    }
+
+    pub fn note_shortage(&self) {
+        self.shortages.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// This rises for as long as one of the volume's connections is kept out by the others.
+    pub fn shortages(&self) -> u64 {
+        self.shortages.load(Ordering::Relaxed)
     }
 
     /// Whether a connection that holds nothing may take a request of one block, although the volume
@@ -155,7 +190,7 @@ impl Account {
         } = *self.budget;
         let reserved_bytes = match total.saturating_sub(shared_bytes) {
             used if used < reserve_bytes / 2 => MAX_RESERVED_BYTES,
-            used => u64::from(used < reserve_bytes),
+            _ => 1,
         };
 
         let held_here = self.held_bytes.load(Ordering::Relaxed);
@@ -197,7 +232,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "stalled volumes have shut out another")]
     fn a_thousand_stalled_volumes_do_not_shut_out_another() {
         let budget = Budget::new(233 << 20, 59 << 20);
         for stalled in (0..1000).map(|_| Account::new(budget.clone())) {
@@ -210,20 +244,33 @@ mod tests {
     }
 
     #[test]
-    fn any_number_of_stalled_volumes_stay_within_the_budget_and_it_takes_many_to_use_it_up() {
+    fn as_many_stalled_volumes_as_are_served_stay_within_the_budget() {
         const BLOCK_BYTES: u64 = 64 << 10;
         let budget = Budget::new(16 << 20, 32 << 20);
-        let mut served = 0;
-        for account in (0..10_000).map(|_| Account::new(budget.clone())) {
-            served += usize::from(account.room_bytes() > 0);
+        assert_eq!(budget.max_volumes(), 252);
+        let accounts: Vec<_> = (0..252).map(|_| Account::new(budget.clone())).collect();
+        let stall = |account: &Account| {
+            assert!(account.room_bytes() > 0);
             while account.room_bytes() > 0 {
                 if !account.take_all(32 << 20) {
                     let part_bytes = account.take_up_to(32 << 20);
-                    account.adjust(part_bytes, part_bytes.max(BLOCK_BYTES));
+                    account.adjust(
+                        part_bytes,
+                        part_bytes.max(Kind::Write.weight_of(BLOCK_BYTES)),
+                    );
                 }
             }
-        }
-        assert_eq!(budget.held_bytes.load(Ordering::Relaxed), 48 << 20);
-        assert_eq!(served, 4 + 16 + 256);
+        };
+        accounts.iter().for_each(stall);
+        assert!(budget.held_bytes.load(Ordering::Relaxed) <= 48 << 20);
+    }
+
+    #[test]
+    fn only_one_connection_takes_the_block_that_is_set_aside() {
+        let account = Account::new(Budget::new(0, 0));
+        assert!(account.take_first_byte() && !account.take_first_byte());
+        assert_eq!(account.room_bytes(), 0);
+        account.adjust(1, 0);
+        assert!(account.take_first_byte());
     }
 }

@@ -5,12 +5,13 @@
 //!
 //! **Rule.** A new connection evicts one from the owner that has most. Each attachment is an owner,
 //! and loses its newest connection, which is least likely to be its guest's. The clients that have
-//! yet to open an attachment count as one owner, and lose their oldest.
+//! yet to open an attachment count as one owner, and lose their oldest. An attachment that has
+//! ended has no share, and its connections go first.
 //!
 //! **Invariant.** An attachment never loses one of its first [`FAIR_CONNECTIONS`], if the gateway
 //! has so many for each. Otherwise it keeps an even share, and at least one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use mio::Token;
@@ -79,6 +80,16 @@ impl Connections {
             token,
             only,
         }
+    }
+
+    /// Chooses a connection whose attachment is no longer on offer, for its worker to close.
+    pub fn evict_ended(&self, offered: &BTreeSet<AttachmentId>) -> Option<(usize, Token)> {
+        let mut table = self.table();
+        let mut owners = table.owners.iter();
+        let (&owner, open) =
+            owners.find(|(owner, _)| owner.is_some_and(|id| !offered.contains(&id)))?;
+        let (&token, _) = open.first_key_value()?;
+        table.remove(owner, token).map(|worker| (worker, token))
     }
 
     /// Chooses a connection for its worker to close, unless every one is within its attachment's

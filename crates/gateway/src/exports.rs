@@ -10,7 +10,7 @@
 //! **Invariant.** A name that a client sent may be a capability, so no refusal and no log repeats
 //! it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -20,6 +20,9 @@ use stonework_map::Access;
 
 use crate::budget::{Account, Budget};
 use crate::disconnects::{Claims, Path};
+
+pub(crate) const TOO_MANY_VOLUMES: &str =
+    "the gateway has as many volumes as its `memory_bytes` allows; raise that, or detach one";
 
 /// An open volume.
 pub(crate) struct Export {
@@ -64,13 +67,14 @@ struct Entry {
     id: AttachmentId,
     name: String,
     export: Option<Arc<Export>>,
+    /// The attachment is not to be opened, for lack of memory.
+    is_refused: bool,
 }
 
 impl Entry {
     fn is_usable(&self) -> bool {
-        self.export
-            .iter()
-            .all(|export| export.attachment.ended().is_none())
+        let is_live = |export: &Arc<Export>| export.attachment.ended().is_none();
+        self.export.as_ref().map_or(!self.is_refused, is_live)
     }
 }
 
@@ -102,21 +106,28 @@ impl Exports {
         }
     }
 
+    /// The attachments that the memory allows for, and the rest. The list is in order of age, so a
+    /// new attachment never takes the place of an older one.
+    pub fn split_at_limit<'a, T>(&self, list: &'a [T]) -> (&'a [T], &'a [T]) {
+        list.split_at(self.budget.max_volumes().min(list.len()))
+    }
+
     /// Offers these attachments and no others.
     pub fn replace(
         &self,
         list: &[control::Attachment],
         export_of: impl Fn(AttachmentId) -> Option<Arc<Export>>,
     ) {
-        let entry = |listed: &control::Attachment| {
+        let entry = |(index, listed): (usize, &control::Attachment)| {
             let entry = Entry {
                 id: listed.id,
                 name: listed.name.clone(),
                 export: export_of(listed.id),
+                is_refused: index >= self.budget.max_volumes(),
             };
             (key_of(&listed.capability.export_name()), entry)
         };
-        *self.table() = Some(list.iter().map(entry).collect());
+        *self.table() = Some(list.iter().enumerate().map(entry).collect());
     }
 
     /// Offers an attachment that has just been opened. It replaces whichever attachment was listed
@@ -144,6 +155,7 @@ impl Exports {
                 id,
                 name,
                 export: Some(export.clone()),
+                is_refused: false,
             },
         );
         export
@@ -151,11 +163,16 @@ impl Exports {
 
     /// How many attachments are on offer.
     pub fn count(&self) -> usize {
+        self.offered().len()
+    }
+
+    pub fn offered(&self) -> BTreeSet<AttachmentId> {
         self.table()
             .iter()
             .flat_map(Table::values)
             .filter(|entry| entry.is_usable())
-            .count()
+            .map(|entry| entry.id)
+            .collect()
     }
 
     /// The volumes that a client may open by name. There are none for a client that came by the
@@ -201,13 +218,14 @@ impl Exports {
 
         match entry
             .filter(|entry| only.is_none_or(|only| entry.id == only))
-            .map(|entry| &entry.export)
+            .map(|entry| (&entry.export, entry.is_refused))
         {
             None => Lookup::Missing(
                 "no attachment has this address; use the URI that `volume attach` prints".into(),
             ),
-            Some(None) => Lookup::Opening,
-            Some(Some(export)) => match export.attachment.ended() {
+            Some((None, true)) => Lookup::Missing(TOO_MANY_VOLUMES.into()),
+            Some((None, false)) => Lookup::Opening,
+            Some((Some(export), _)) => match export.attachment.ended() {
                 None => Lookup::Open(export.clone()),
                 Some(reason) => Lookup::Missing(reason.to_string()),
             },

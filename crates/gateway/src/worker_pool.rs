@@ -91,8 +91,10 @@ impl WorkerPool {
             return true;
         }
 
-        let even_share = max_connections / self.exports.count().max(1);
-        let Some((worker, token)) = self.connections.evict(even_share) else {
+        let offered = self.exports.offered();
+        let even_share = max_connections / offered.len().max(1);
+        let ended = self.connections.evict_ended(&offered);
+        let Some((worker, token)) = ended.or_else(|| self.connections.evict(even_share)) else {
             return false;
         };
         self.workers[worker].send(WorkerCommand::Evict(token));

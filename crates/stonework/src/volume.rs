@@ -377,7 +377,7 @@ fn attach(
         ensure!(
             started.elapsed().as_secs() < wait,
             "{name} is attached to {node}, which has not begun to serve it in {wait} s\n\
-             hint: it will as soon as it can; check that it runs (`stonework node list`), and `stonework status`"
+             hint: it will as soon as it can; check that it runs (`stonework node list`), its log, and `stonework status`"
         );
         pause_before_asking_again(started);
         volume = ask_patiently(started, wait, || manager.show_volume(&name))?;
