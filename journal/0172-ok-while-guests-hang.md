@@ -31,4 +31,3 @@ That costs a critical alert for a host that loses power, or only its path to the
 
 **Still open.** The health stays `ok` if the gateway has closed its link, as when its process exits, or if it fell silent before this manager started, or if the silent node is a program that uses the library. `silent_gateway.py unheard` is expected to fail.
 To count every absent gateway would be simple, and was not tried. One word could then no longer show that the servers have recovered while a gateway is down, which `successive_losses.py` and the story `turns` wait for. To tell the two apart after a restart, the manager would have to store which gateways hung up.
-gets a message from it in either, so the health is the same in both, though a request hangs in only one. To say `unavailable` in both would raise the critical alert for every host that is switched off with a volume attached. That would keep P29, so this is a choice between two false reports, and the silent one was chosen. The gateway's own `gateway_oldest_request_seconds` does tell them apart.
