@@ -2,7 +2,8 @@
 //! and loses it again, it is a source, and its old pieces must not bring a dead write back (N552).
 
 use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind, Value};
-use stonework_protocol::{Positions, RunVersion};
+use stonework_protocol::wire::{Found, RequestBody, ResponseBody};
+use stonework_protocol::{Incarnations, Positions, Revealed, RunVersion};
 
 use crate::SECOND;
 use crate::takeover::{hide, try_to_surface};
@@ -82,7 +83,8 @@ fn close_beside_liar_3(group: &mut Group, version: &RunVersion, old: Value) -> H
     holder
 }
 
-fn surface_with_a_second_liar(mut group: Group) {
+/// Leaves the dead write with source 0 and servers 3 and 5, after a holder has read the old value.
+fn close_over_three_pieces(group: &mut Group) -> (Value, RunVersion, Host) {
     let old = group.write();
     let flaws = Flaws {
         skipped: Positions::from_iter([1, 2, 4]),
@@ -91,7 +93,12 @@ fn surface_with_a_second_liar(mut group: Group) {
     let (version, _) = group.lying_write(group.rank_in(1), flaws);
     group.shard(0, 6);
 
-    let holder = close_beside_liar_3(&mut group, &version, old);
+    let holder = close_beside_liar_3(group, &version, old);
+    (old, version, holder)
+}
+
+fn surface_with_a_second_liar(mut group: Group) {
+    let (old, version, holder) = close_over_three_pieces(&mut group);
     let liar = hide(&mut group, 4, &version);
     try_to_surface(&mut group, &liar, &version, &[1, 2, 3, 5, 6]);
     assert_eq!(group.read_as(holder), old, "the block has changed");
@@ -140,4 +147,54 @@ fn nor_does_it_beside_a_source_that_is_restored() {
     let reader = group.ephemeral(Access::ReadOnly);
     try_to_surface(&mut group, &reader, &version, &[2, 3, 4, 5, 6, 7]);
     assert_eq!(group.read_as(holder), old, "the block has changed");
+}
+
+/// N643, where the next closer itself finishes the write. Server 3 now lists the block, and server 4 claims
+/// to have committed the write. The closer does not get the old value's pieces from servers 1 and 2 in time.
+#[test]
+#[should_panic(expected = "the block has changed")]
+fn nor_does_the_next_close_finish_it() {
+    let mut group = Group::new("4+2");
+    group.await_wrong_read();
+    let (old, version, _) = close_over_three_pieces(&mut group);
+
+    let RequestBody::Vouch { secret, .. } = group.vouch(&version) else {
+        unreachable!()
+    };
+    let reader = group.ephemeral(Access::ReadOnly);
+    let read = RequestBody::Read {
+        run: version.run(),
+        with_pieces: false,
+    };
+    let mut claim = group.ask(&reader, 4, read);
+    let (_, dead) = version.versions().next().unwrap();
+    if let ResponseBody::Reports { reports, .. } = &mut claim {
+        reports[0].committed = Revealed {
+            version: dead,
+            secret,
+        };
+    }
+    let pieces = group.piece(&version, 4);
+    let fetched = ResponseBody::Fetched {
+        incarnations: Incarnations::default(),
+        found: vec![Found {
+            piece_bytes: Some(pieces.len() as u32),
+            reached: true,
+        }],
+        pieces,
+    };
+    group.play(4, move |request| match &request.body {
+        RequestBody::Read { .. } => vec![(request.id, claim.clone())],
+        RequestBody::Fetch { wanted, .. } if wanted[0].1 == dead => {
+            vec![(request.id, fetched.clone())]
+        }
+        _ => Vec::new(),
+    });
+
+    group.heal();
+    group.delay(5 * SECOND, |it| {
+        matches!(it.kind, Kind::Read | Kind::Fetch) && (1..=2).contains(&it.server.0)
+    });
+    let successor = group.attach(Access::Exclusive);
+    assert_eq!(group.read_as(successor), old, "the block has changed");
 }
