@@ -1,7 +1,7 @@
 //! A close has left out a server that had left the group. If that server is given its old position
 //! and loses it again, it is a source, and its old pieces must not bring a dead write back (N552).
 
-use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind, Value};
+use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind, Node, Value};
 use stonework_protocol::wire::{Found, RequestBody, ResponseBody};
 use stonework_protocol::{Incarnations, Positions, Revealed, RunVersion};
 
@@ -197,4 +197,31 @@ fn nor_does_the_next_close_finish_it() {
     });
     let successor = group.attach(Access::Exclusive);
     assert_eq!(group.read_as(successor), old, "the block has changed");
+}
+
+/// N643 without a source or a close. Servers 0 and 5 are cut off, so the holder's first read is an early one.
+#[test]
+#[should_panic(expected = "the block has changed")]
+fn nor_does_it_appear_over_an_early_read() {
+    let mut group = Group::new("4+2");
+    group.await_wrong_read();
+    let old = group.write();
+    group.wait(SECOND);
+    let flaws = Flaws {
+        skipped: Positions::from_iter([1, 2, 4]),
+        ..Flaws::default()
+    };
+    let (version, _) = group.lying_write(group.rank_in(1), flaws);
+
+    hide(&mut group, 3, &version);
+    group.lose(|it| matches!(it.requester.node, Node::Host(_)) && [0, 5].contains(&it.server.0));
+    let holder = group.attach(Access::Exclusive);
+    assert_eq!(group.read_as(holder), old);
+    group.reform(3);
+    group.wait_until_in_sync();
+
+    let liar = hide(&mut group, 4, &version);
+    try_to_surface(&mut group, &liar, &version, &[0, 1, 2, 3, 5]);
+    group.heal();
+    assert_eq!(group.read_as(holder), old, "the block has changed");
 }
