@@ -1,15 +1,51 @@
 # 0643. N643: a piece that a former liar has hidden can bring a dead write back
 
-**How it showed.** In a story at 4+2, with a lying writer and one lying server at a time. A source, server 5 and server 3 hold the dead write B. Server 3 hides it from a close, which hears neither of the other two. Server 3 is then
-correct again, on its own disk, and gets in sync. The simulator's check fails there: three correct servers hold B, so the next liar, which can have its piece from the writer, makes the fourth.
+**How it showed.** In stories at 4+2. Server 3 hides the dead write B from a close, which does not hear server 5 or a source, and both have B too. The holder reads the old value. Server 3 is then
+correct again, on its own disk, and gets in sync. Three correct servers now hold B, and one more fault gives the fourth piece. No two servers are ever faulty together, so every story is within the bound.
 
-**Cause.** A close allows for f liars. A server that stops lying keeps what it has hidden, and each further liar can add a piece. So no larger quorum would help. By counting, a source that is restored to an old copy with B can
-take the place of the second liar, and the writer need then not lie. That was not played.
+| story in `stale_sources` | the fourth piece | who finishes B |
+|---|---|---|
+| `a_piece_that_a_former_liar_has_hidden_brings_no_dead_write_back` | | nobody: the simulator's check fails first |
+| `nor_does_the_holder_read_that_write` | a second liar's, from a lying writer | that liar |
+| `nor_does_it_beside_a_source_that_is_restored` | a source's that is restored to an old copy. B has had m+f true tags, so the writer need not lie | a lying reader that knows the secret |
+| `nor_does_the_next_close_finish_it` | a second liar's, which claims to have committed B | the next closer, which is correct |
+| `nor_does_it_appear_over_an_early_read` | a second liar's. Two members are unheard, and there is no source | that liar |
 
-**State: open.** `a_piece_that_a_former_liar_has_hidden_brings_no_dead_write_back` is expected to fail. A server that has lied should come back only on an empty disk. B can also no longer appear once the block is written or collected.
+In the last four, a holder reads B after the old value has been read.
 
-**Considered, and not built.**
+**Cause.** A close allows for f unheard members, f unheard sources and f liars, and an early read for 2f unheard members and f liars. But a server that stops lying keeps what it has hidden, and f others may be faulty later. That makes 4f, which is m.
+
+**State: open.** All five stories are expected to fail. A server that has lied should come back only on an empty disk. B can also no longer appear once the block is written or collected.
+
+## Attempt 1: only a closer finishes an older generation's write
+
+A member reconstructed such a version for a Vouch only if f+1 members had committed it, or if the holder or the steward asked. A client sent such a Vouch only on the word of f+1 members, or in a rewrite.
+
+That cured the second and third stories, but not the fourth. (The fifth was written later.) It also stalled 7 of 10,000 seeds, such as 373, 2235 and 6635, with members that never got in sync, calls that never ended, or a volume that could not be opened.
+Members can no longer finish a lone commit by themselves, and a close may in turn wait for their handovers. Three older stories failed too, and were not looked into.
+
+No rule of this kind can do without a memory of the earlier close. A closer hears one member say that it has committed B, three serve pieces of A, and one that has missed A. The sixth is silent.
+In one run the first lies, the sixth is slow, and an earlier holder has read A: the closer must wait. In the other, the first has truly committed B and dropped A, the sixth is the liar, and nobody has read: the closer must finish B, or one liar stalls it for good.
+That the earlier generation was reported closed would tell the runs apart. But a holder reads unlisted blocks before it reports, and may die between the two. For the same reason it is too late for members to drop or refuse B once the close is done.
+
+## Attempt 2: a close leaves room for a second liar
+
+The closer always asked the sources, and heard all but f of the members and sources together. Or else it counted handovers, where the other members, the sources that are not dormant and 2f liars had to be fewer than m.
+The manager made the sources dormant as soon as m+f members were in sync and any member or source was down. Then f unheard servers, f that hide B and f later faults are fewer than m.
+
+That cured the first four stories, and 10,000 seeds and the hostile search passed. **The fifth still failed.** The same count would have an early read wait for m+f members, which is what it exists to avoid. By counting, a write that only one source has committed
+would also still escape, as in [N551](0551-a-write-that-only-sources-had-committed.md); that was not played.
+
+It also brought a stall back. While a dead server's successor is rebuilding, one more silent member would keep every volume of the group from being opened, until the rebuild has ended.
+`a_superseded_source_takes_the_place_of_a_dead_member_and_writes_go_on` failed for that, since its sources never become dormant. `nor_one_that_the_successor_gets_after_the_close` failed because its close no longer ended at once.
+So it was not kept. With early reads on m+f members, and no restart confirmed beside any source that is not dormant, it may be a cure at that price.
+
+## Considered, and not built
 
 - To quarantine pending pieces at a restart, or under a new key. A correct server would then lose pieces without a fault, and beside one liar an acknowledged write with them. Nor need a liar restart.
-- To have m+f members store the close's list before the holder uses an unlisted block, and refuse to rebuild an older generation's version in any other. That looks like a cure. But the list must outlast lost disks and moves, as a fence does,
+- To have m+f members store the close's list before the holder uses an unlisted block, and refuse to rebuild an older generation's version in any other. That looks like a cure for all but early reads. But the list must outlast lost disks and moves, as a fence does,
   and a lying closer could then keep members from finishing a version that one has committed.
+- To have the holder refuse an older version that its close did not see. A close sees no committed versions, so the holder would have to remember every block that it has read. And B's Commit has destroyed A by then.
+- To have the holder rewrite every older block before it first returns it. Reads would need m+f members and room, even in unwritten blocks.
+
+**What no rule can cure.** If a server counted as correct while its disk held what it had made up as a liar, m liars in turn could leave the pieces of a version that nobody wrote. The stories need no such disk.
