@@ -16,6 +16,6 @@ This is the third stall of [0145](0145-one-bound-for-all-volumes.md), within one
 of the members for which the close's rewrites were waiting. `a_new_write_leaves_the_room_to_an_older_one_that_holds_some` has that schedule, and is expected to fail.
 
 **An attempt that was not kept.** A new write of data sent nothing, for up to 10 s, while an older one of its volume had tags and was called crowded by more than f members. That story then passed, but the test on real
-processes still failed in 1 of 120 runs, which was not traced.
+processes still failed in 1 of 120 runs, which was not traced. [Long writes now take turns](0683-long-writes-split-the-room.md), so what is left concerns short ones.
 
 **The cost.** Such a write can take up to 10 s longer. A liar that claims to lack room can delay by as much the retransmission of a message that was lost.

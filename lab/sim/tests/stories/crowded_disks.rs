@@ -1,7 +1,7 @@
 //! Full disks on which pending versions have taken all the room that is kept for them.
 
 use stonework_lab_sim::Mark;
-use stonework_lab_sim::story::{Access, Group, Host};
+use stonework_lab_sim::story::{Access, Group, Host, Kind};
 
 use crate::SECOND;
 
@@ -176,4 +176,51 @@ fn a_new_write_leaves_the_room_to_an_older_one_that_holds_some() {
     group.begin_write_in(holder, 1);
     group.wait(3 * SECOND);
     assert_ne!(group.committed(0), before, "the writes wait for each other");
+}
+
+/// A holder that has written 128 blocks, and has last heard that all members are full.
+fn holder_of_long_writes() -> (Group, Host) {
+    let mut group = Group::with_blocks("4+2", 128);
+    let holder = group.attach(Access::Exclusive);
+    for is_full in [false, true] {
+        (0..6)
+            .filter(|_| is_full)
+            .for_each(|it| group.fill_disk(it));
+        group.begin_write_of(holder, 0..128);
+        group.end(holder).unwrap();
+        group.wait(10 * SECOND);
+    }
+    (0..6).for_each(|server| group.set_full(server, false));
+    (group, holder)
+}
+
+/// N683: each member has room for one of them, and the first is slow on its way to three members.
+#[test]
+fn two_long_writes_of_one_holder_do_not_split_the_room_of_full_members() {
+    let (mut group, holder) = holder_of_long_writes();
+    (0..6).for_each(|server| group.crowd(server, 64));
+    let is_early = std::rc::Rc::new(std::cell::Cell::new(true));
+    let seen = is_early.clone();
+    group.delay(SECOND / 10, move |it| {
+        seen.get() && it.kind == Kind::Prepare && it.server.0 < 3
+    });
+
+    group.begin_write_of(holder, 0..64);
+    is_early.set(false);
+    group.begin_write_of(holder, 64..128);
+    group.wait(20 * SECOND);
+    assert!(!group.is_waiting(holder), "the writes wait for each other");
+}
+
+/// The first write never has its tags. The second is short of them too, but must be sent.
+#[test]
+fn a_long_write_does_not_wait_for_the_turn_of_one_that_an_outage_holds_up() {
+    let (mut group, holder) = holder_of_long_writes();
+    (0..6).for_each(|server| group.fill_disk(server));
+    (4..6).for_each(|server| group.silence(server));
+    let before = group.pieces(0);
+    group.begin_write_of(holder, 64..128);
+    group.begin_write_of(holder, 0..64);
+    group.wait(4 * SECOND);
+    assert_eq!(group.pieces(0), before + 128);
 }
