@@ -24,7 +24,7 @@ now also demands that those writes succeed. Without the overdraft,
 search showed that the overdraft could take the catalog's space, so a disk below 256 MiB now keeps a margin for it.
 
 **The tests.** `the_unfinished_overwrites_of_many_volumes_do_not_stop_a_full_disk` failed without the fix. It now asks the store what the
-member asks before a Prepare. The stories are in `crowded_disks.rs`. The script passes with `dies` and with `lives`.
+member asks before a Prepare. The stories are in `crowded_disks.rs`. The script passed with `dies` and with `lives`, but `dies` [now often fails](0684-spare-room-and-many-closes.md).
 
 `no_writers_stop_a_full_store` is a random search: up to 48 volumes on a full disk of 32 to 128 MiB, at every code and block
 size, whose writers abandon writes and trims, write past the member, bring long pieces and reopen. It repeats the member's
