@@ -7,7 +7,7 @@ At any later time a liar shows the deletion. The manager obeyed it, and after `r
 
 **Fix.** A deletion that is found begins a recovery, and is obeyed only at its end. It is *refuted* if m members of one of the volume's groups, not counting joiners, have shown all their records and lack it. The volume is then signed anew.
 
-- At most m-1 members lack a confirmed deletion, liars included: three at 4+2, and seven at 8+4. So that is never refuted.
+- At most m-1 members lack a confirmed deletion, liars included: three at 4+2, and seven at 8+4. So that is not refuted, unless a move has added one more ([N741](0741-a-joiner-undid-a-confirmed-deletion.md)).
 - The new record waits until m of those that lack the deletion have promised the new term, or a replaced manager could still have it confirmed.
 - If m+f members have promised a term in which the volume is live, m are correct, and never take the deletion. If fewer have in each of its groups 4 s after the start, the manager signs the volume anew, which outranks the deletion.
 - A deletion in the state itself is judged in the same way, if a recovery is shown a live record before the data has been discarded.
@@ -31,4 +31,5 @@ None fails without the last two rules above, or without the fixes of N543, N577,
   `a_volume_whose_deletion_is_refuted_can_be_attached_beside_a_liar` is expected to fail.
 
 **Limit.** A deletion that too few members lack is obeyed. So is one that `resume --force` leaves unrefuted, and the refusal of a plain `resume` warns of that.
-Writes that were acknowledged since the `volume delete` then go with it. With every server present, that takes a manager that never got as far as m+f promises or the volume's new record.
+Writes that were acknowledged since the `volume delete` then go with it. With every server present, that takes a manager that never got as far as m+f promises or the volume's new record,
+or a witness that has since been replaced or has lost its disk. That is [N742](0742-an-unrefuted-deletion.md), which is open.

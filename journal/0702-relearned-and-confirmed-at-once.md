@@ -13,4 +13,4 @@ A first fix began a recovery for each relearned revocation. Three tests rightly 
 
 **Cost.** One more record for each volume that turns up late.
 
-**Limit.** A response holds 256 revocations. In a cluster with more, a relearned one may be confirmed a few responses early. That is by reading.
+In a cluster with more than 256 revocations, a relearned one was still confirmed early. That is [N743](0743-confirmed-before-its-page.md).

@@ -123,7 +123,8 @@ pub(crate) fn check_old_keys(
     let has_revocation = |server: &ServerLiveness| {
         server.has_promised(registry.meta.term)
             && server.revoked_through >= revision
-            && (liveness.relearned_at).is_none_or(|moment| server.has_spoken_since(moment))
+            && (liveness.relearned_at.max(server.paged_at))
+                .is_none_or(|moment| server.has_spoken_since(moment))
     };
     let is_confirmed = if registry.groups.is_empty() {
         // A cluster that is being set up has no quorum, and no grant to refuse. A server is stopped

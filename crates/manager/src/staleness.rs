@@ -57,6 +57,24 @@ pub(crate) fn has_witnesses(registry: &Registry, liveness: &Liveness, id: GroupI
     settled.count() >= group.code.durability_quorum()
 }
 
+/// Whether the state has each confirmed record of the group's volumes. A recovery may have found a
+/// new member in the place of one that confirmed such a record. So while any member has yet to show
+/// its records, those that have replaced a source do not count.
+fn knows_volumes(registry: &Registry, liveness: &Liveness, group: &Group) -> bool {
+    let is_any_unheard = members(group).any(|it| registry.unheard.contains_key(&it));
+    let is_new = |server| predecessors(group, server).next().is_some();
+    let counted = promisers(registry, liveness, group, registry.meta.term)
+        .filter(|&it| !(is_any_unheard && is_new(it)));
+    counted.count() >= group.code.decision_quorum()
+}
+
+/// The sources whose place the member has taken.
+fn predecessors(group: &Group, member: ServerId) -> impl Iterator<Item = ServerId> {
+    (group.sources.iter())
+        .filter(move |it| group.members[usize::from(it.position)].endpoint.server == member)
+        .map(|it| it.endpoint.server)
+}
+
 fn promisers(
     registry: &Registry,
     liveness: &Liveness,
@@ -69,7 +87,7 @@ fn promisers(
 }
 
 /// Whether m settled members of one of the volume's groups have promised `term`, and lack the
-/// deletion. It has then not been [confirmed](crate::confirmation).
+/// deletion, as do the sources in their places. It has then not been [confirmed](crate::confirmation).
 pub(crate) fn is_refuted(
     registry: &Registry,
     liveness: &Liveness,
@@ -81,8 +99,10 @@ pub(crate) fn is_refuted(
         .filter_map(|id| registry.groups.get(id))
         .any(|entry| {
             let group = entry.record.claim();
+            let has_shown = |server| deletion.shown_by.contains(&server);
             let lacking = promisers(registry, liveness, group, term)
-                .filter(|it| !deletion.shown_by.contains(it) && !entry.joiners.contains(it));
+                .filter(|it| !entry.joiners.contains(it))
+                .filter(|&it| !has_shown(it) && !predecessors(group, it).any(has_shown));
             lacking.count() >= group.code.decision_quorum()
         })
 }
@@ -200,7 +220,7 @@ pub(crate) fn check_volume(
     let is_up_to_date = match registry.found_deletions().get(&id) {
         Some(deletion) => is_refuted(registry, liveness, deletion, registry.meta.term),
         None => (registry.volume(id).groups.iter())
-            .any(|&group| is_known_up_to_date(registry, liveness, registry.group(group))),
+            .any(|&group| knows_volumes(registry, liveness, registry.group(group))),
     };
     if is_up_to_date {
         return Ok(());

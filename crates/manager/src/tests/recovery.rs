@@ -1400,3 +1400,175 @@ fn a_back_up_with_a_deletion_that_was_lost_destroys_nothing_that_was_written_sin
         "the holder's data is discarded"
     );
 }
+
+/// N740: the replaced manager still runs. The new one refutes the deletion, but restarts before
+/// enough of those that lack it have promised. The deletion is not the newest record of its holders.
+#[test]
+fn a_restart_does_not_forget_who_holds_a_refuted_deletion() {
+    let mut world = World::with_volume(6);
+    let (id, copy) = (world.volume().id, world.copy_rows());
+    pause_all_but(&mut world, 0..3);
+    world.run(2 * SECOND);
+    let live = world.manager.registry().volumes[&id].record.clone();
+    world.create("newest", "4+2", GIB).unwrap();
+    delete(&mut world);
+    let (name, size_bytes, force) = ("newest".into(), 2 * GIB, false);
+    let resize = AdminRequest::ResizeVolume {
+        name,
+        size_bytes,
+        force,
+    };
+    world.admin(resize).unwrap();
+    world.run(2 * SECOND);
+    let replaced = world.swap_manager(None);
+
+    // The first server lies. The last two are cut off before they hear of the recovery's end.
+    world.servers[0].take(live);
+    world.restart_manager_on(copy);
+    pause_servers(&mut world, false);
+    world.run(5 * SECOND);
+    pause_all_but(&mut world, 0..4);
+    (4..6).for_each(|index| world.servers[index].withholds_promise = true);
+    world.admin(AdminRequest::Resume { force: false }).unwrap();
+    world.run(5 * SECOND);
+    world.restart_manager(SECOND);
+    world.run(5 * SECOND);
+
+    let current = world.swap_manager(Some(replaced));
+    pause_all_but(&mut world, 4..6);
+    world.run(5 * SECOND);
+    assert_eq!(count_discarding(&world, id), 2);
+
+    world.swap_manager(Some(current));
+    (4..6).for_each(|index| world.servers[index].withholds_promise = false);
+    pause_servers(&mut world, false);
+    resume(&mut world, false).unwrap();
+    let volume = world.manager.registry().volume(id);
+    assert!(volume.deleted, "a discarded volume is back");
+}
+
+/// The fourth server confirms a deletion, and is replaced by one that has yet to hear of it. A
+/// manager on an old copy is then forced on without the three correct servers that have it.
+fn replace_a_witness_of_a_deletion() -> (World, VolumeId) {
+    let mut world = World::with_volume(6);
+    world.create("w", "4+2", GIB).unwrap();
+    world.run(5 * SECOND);
+    let (id, copy) = (world.volume().id, world.copy_rows());
+    let live = world.manager.registry().volumes[&id].record.clone();
+    (4..6).for_each(|index| world.servers[index].syncs_only_through = Some(0));
+    delete(&mut world);
+    world.run(2 * SECOND);
+    world.admin(AdminRequest::CheckDeletion(id)).unwrap();
+    world.add_server("rack-3");
+    world.servers[6].stuck = true;
+    world.drain(3).unwrap();
+    world.run(2 * SECOND);
+
+    // The first server lies, and the last three lose power before they have synced the deletion.
+    for index in [0, 4, 5, 6] {
+        world.servers[index].take(live.clone());
+    }
+    (1..4).for_each(|index| world.servers[index].paused = true);
+    world.restart_manager_on(copy);
+    resume(&mut world, true).unwrap();
+    world.run(5 * SECOND);
+
+    // It catches up from members that are cut off only from the manager.
+    world.servers[6].stuck = false;
+    world.run(10 * SECOND);
+    pause_servers(&mut world, false);
+    (world, id)
+}
+
+#[test]
+fn a_joiner_does_not_help_to_undo_a_confirmed_deletion() {
+    let (mut world, id) = replace_a_witness_of_a_deletion();
+    resume(&mut world, false).unwrap();
+    let volume = world.manager.registry().volume(id);
+    assert!(volume.deleted, "a deleted volume is back");
+}
+
+/// What is left of N741, a known issue.
+#[test]
+#[should_panic(expected = "a deleted volume is back")]
+fn a_joiner_whose_source_stays_away_does_not_help_to_undo_a_confirmed_deletion() {
+    let (mut world, id) = replace_a_witness_of_a_deletion();
+    world.servers[3].paused = true;
+    resume(&mut world, true).unwrap();
+    let volume = world.manager.registry().volume(id);
+    assert!(volume.deleted, "a deleted volume is back");
+}
+
+/// N742, a known issue. The admin is told that the deletion is not in force, and the holder goes on
+/// writing. The liar then hands it to two servers that have yet to hear the new manager.
+#[test]
+#[should_panic(expected = "the holder's data is discarded")]
+fn a_lost_deletion_that_too_few_members_lack_destroys_nothing() {
+    let mut world = World::with_volume(6);
+    world.attach_and_open("a", Access::Exclusive);
+    world.run(SECOND);
+    let id = world.volume().id;
+    let lost = lose_deletion(&mut world);
+    world.run(GRACE);
+    let refusal = world.admin(AdminRequest::CheckDeletion(id)).unwrap_err();
+    assert_eq!(refusal.kind, RefusalKind::Overtaken);
+
+    (0..3).for_each(|index| world.servers[index].take(lost.clone()));
+    pause_servers(&mut world, false);
+    resume(&mut world, false).unwrap();
+    world.run(5 * SECOND);
+    let discarding = count_discarding(&world, id);
+    assert_eq!(discarding, 0, "the holder's data is discarded");
+}
+
+/// N742, a known issue. Only the liar has the deletion, and shows it while two servers are down.
+#[test]
+#[should_panic(expected = "the holder's data is discarded")]
+fn a_lost_deletion_that_a_forced_resume_leaves_unrefuted_destroys_nothing() {
+    let mut world = World::with_volume(6);
+    world.attach_and_open("a", Access::Exclusive);
+    world.run(SECOND);
+    let id = world.volume().id;
+    let lost = lose_deletion(&mut world);
+    pause_servers(&mut world, false);
+    world.run(GRACE);
+
+    pause_all_but(&mut world, 0..4);
+    world.servers[0].take(lost);
+    resume(&mut world, true).unwrap();
+    pause_servers(&mut world, false);
+    resume(&mut world, false).unwrap();
+    world.run(5 * SECOND);
+    let discarding = count_discarding(&world, id);
+    assert_eq!(discarding, 0, "the holder's data is discarded");
+}
+
+/// N743: the relearned revocation is not in the first response.
+#[test]
+fn a_relearned_revocation_is_not_confirmed_before_its_page_is_sent() {
+    let revoke = |world: &mut World, name: &str| {
+        let (who, force) = (key(name).to_string(), false);
+        world.admin(AdminRequest::Revoke { who, force }).unwrap();
+        let revocations = &world.manager.registry().revocations;
+        revocations.values().next_back().unwrap().clone()
+    };
+    let mut world = World::with_volume(6);
+    for index in 0..2 * stonework_control::Revocation::PAGE {
+        revoke(&mut world, &format!("old-{index}"));
+    }
+    world.run(5 * SECOND);
+    let lost = forget_unnoticed(&mut world, |it| revoke(it, "a"));
+    forget(&mut world, grow);
+    revoke(&mut world, "b");
+    world.run(5 * SECOND);
+
+    (world.manager).learn_from_records([&SignedRecord::Revocation(lost.clone())]);
+    let check = AdminRequest::CheckRevocation(key("a"));
+    let is_confirmed = (0..100).any(|_| {
+        world.run(SECOND / 10);
+        world.admin(check.clone()).is_ok()
+    });
+    assert!(is_confirmed);
+    let having = (world.servers.iter()).filter(|it| it.revocations.contains(lost.claim()));
+    assert!(having.count() > 3, "too few have a confirmed revocation");
+}
