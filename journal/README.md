@@ -284,8 +284,22 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [0660](0660-parts-that-outgrew-their-room.md) | N660: one NBD client stopped all of a gateway's volumes, with parts that outgrew their room |
 | [0661](0661-replies-that-needed-no-room.md) | N661: replies that needed no room used up a gateway's reserve |
 | [0662](0662-sixteen-volumes-took-every-connection.md) | N662: sixteen volumes took every connection of a small gateway |
-| [0663](0663-hundreds-of-stalled-volumes.md) | N663: hundreds of stalled volumes stop a gateway's others |
+| [0663](0663-hundreds-of-stalled-volumes.md) | N663: hundreds of stalled volumes stopped a gateway's others |
 | [0680](0680-a-write-held-the-room-and-yielded.md) | N680: a write held the room, and yielded to one that needed it |
 | [0681](0681-a-garbled-header-of-the-database.md) | N681: a sector that a power cut garbles destroyed the manager's database |
 | [0682](0682-a-trim-did-not-wait-for-room.md) | N682: a trim got ENOSPC at once, where a write would have waited |
+| [0683](0683-long-writes-split-the-room.md) | N683: two long writes split the room before any refusal was heard |
+| [0684](0684-spare-room-and-many-closes.md) | N684: with the spare room, many new holders wait for each other, and are fenced |
+| [0700](0700-a-lost-deletion-destroyed-later-writes.md) | N700: a lost deletion destroyed what a holder had written since |
+| [0701](0701-a-change-ended-the-sparing.md) | N701: after a restore, any change of a volume took its disk from a spared sharer |
+| [0702](0702-relearned-and-confirmed-at-once.md) | N702: a relearned record was confirmed before any server had it |
+| [0720](0720-a-holder-that-made-room-for-a-thirteenth-source.md) | N720: a dead write escaped a close after its holder had made room for a thirteenth source |
+| [0721](0721-a-standbys-scan-beside-inherited-ranks.md) | N721: a standby's block status called the block of an unfinished write a hole |
+| [0730](0730-connections-of-detached-volumes.md) | N730: the connections of detached volumes shut every guest out |
+| [0731](0731-memory-of-detached-volumes.md) | N731: a detached volume's connection kept its memory |
+| [0732](0732-a-dead-host-kept-its-volumes-room.md) | N732: a dead host's half-sent write kept its successor out |
+| [0740](0740-a-restart-forgot-a-refuted-deletion.md) | N740: a restart forgot who held a refuted deletion, and a discarded volume came back |
+| [0741](0741-a-joiner-undid-a-confirmed-deletion.md) | N741: a joiner helped to undo a confirmed deletion |
+| [0742](0742-an-unrefuted-deletion.md) | N742: a lost deletion that is not refuted destroys later writes |
+| [0743](0743-confirmed-before-its-page.md) | N743: a relearned revocation was confirmed before its page was sent |
 | [0799](0799-what-the-fixes-cost.md) | What the fixes cost in speed |

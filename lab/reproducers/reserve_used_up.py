@@ -153,4 +153,6 @@ with Cluster(gateway_toml=f"workers = 1\nmemory_bytes = {memory_mib * M}", tcp=m
         "kept": keep_unread_replies,
         "dead": die_amid_a_write,
     }[mode](c)
-    verdict(not is_served(bystander), "other volumes' guests have shut out a bystander")
+    is_shut_out = not is_served(bystander)
+    assert is_shut_out or mode != "volumes" or len(hogs) == 258, "more volumes are served than the memory allows for"
+    verdict(is_shut_out, "other volumes' guests have shut out a bystander")
