@@ -346,3 +346,28 @@ fn managers_notice_that_etcd_has_gone_back_in_time_and_a_back_up_restores_into_i
     a_new_volume_works(&cluster, "w");
     load.finish();
 }
+
+/// N750: if there were two, a command that died between them would leave the key good.
+#[test]
+fn a_host_is_removed_and_revoked_in_one_change() {
+    let cluster = TestCluster::on_etcd(FLAGS);
+    let admin = NodeConfig::load(&cluster.admin_config()).unwrap();
+    let count_changes = || {
+        let mut link = dial(&cluster, cluster.manager_that_leads(), &admin);
+        let count = Request::Admin(AdminRequest::CountChanges);
+        link.send(&message::encode(&count)).unwrap();
+        let Some(Reply::Number(changes)) = answer(&mut link) else {
+            panic!("the leader does not count its changes")
+        };
+        changes
+    };
+    let key = stonework_map::NodeKey::from_seed([7; 32]).public();
+    let add = format!("node add leaver --key {key}");
+    cluster.command(&add).succeeds();
+
+    let before = count_changes();
+    cluster.command("node remove leaver").succeeds();
+    assert_eq!(count_changes(), before + 1);
+    cluster.command("node remove leaver").fails_with("leaver");
+    cluster.command(&add).fails_with("revoked");
+}
