@@ -31,5 +31,5 @@ None fails without the last two rules above, or without the fixes of N543, N577,
   `a_volume_whose_deletion_is_refuted_can_be_attached_beside_a_liar` is expected to fail.
 
 **Limit.** A deletion that too few members lack is obeyed. So is one that `resume --force` leaves unrefuted, and the refusal of a plain `resume` warns of that.
-Writes that were acknowledged since the `volume delete` then go with it. With every server present, that takes a manager that never got as far as m+f promises or the volume's new record,
-or a witness that has since been replaced or has lost its disk. That is [N742](0742-an-unrefuted-deletion.md), which is open.
+Writes that were acknowledged since the `volume delete` are then kept, but cannot be read. With every server present, that takes a manager that never got as far as m+f promises or the volume's new record,
+or a witness that has since been replaced or has lost its disk. That is [N742](0742-an-unrefuted-deletion.md), which is partly open.

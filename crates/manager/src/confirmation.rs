@@ -16,6 +16,7 @@ use stonework_control::{Refusal, RefusalKind};
 use stonework_map::{GroupId, PublicKey, VolumeId};
 
 use crate::liveness::{Liveness, ServerLiveness};
+use crate::names::UNNAMED;
 use crate::registry::{Principal, Registry, members};
 
 /// Whether `has_change` is true of enough members of the group.
@@ -79,10 +80,15 @@ pub(crate) fn check_deletion(
         return Err(lost("deletion"));
     };
     // A first record from before the last recovery may be below one of another lost manager.
-    let volume = entry.record.claim();
-    let may_be_outranked = volume.keeps_data && volume.revision < registry.meta.resumed_at;
-    if !may_be_outranked
-        && is_confirmed(registry, liveness, id)
+    if registry.is_in_doubt(id) {
+        let message = format!(
+            "{} is deleted, but the manager has had to recover since, and keeps its data",
+            entry.name
+        );
+        let hint = format!("run `stonework volume delete {UNNAMED}volume-{id}`");
+        return Err(Refusal::new(RefusalKind::Unconfirmed, message).hint(hint));
+    }
+    if is_confirmed(registry, liveness, id)
         && !has_unconfirmed_deletion(registry, liveness, &entry.name)
     {
         return Ok(());

@@ -169,11 +169,17 @@ pub(crate) fn delete(
     name: &str,
     force: bool,
 ) -> Result<VolumeId, Refusal> {
-    let id = registry.find_volume(name).map_err(|refusal| {
-        if confirmation::has_unconfirmed_deletion(registry, liveness, name) {
-            return refusal.hint("it is deleted, but too few servers have confirmed that yet");
+    let id = registry.find_volume(name).or_else(|refusal| {
+        let in_doubt = registry.volumes_in_doubt().find(|(_, it)| it == name);
+        if let Some((id, _)) = in_doubt {
+            // A repetition of this request looks it up by that name.
+            registry.rename_volume(id, name.into());
+            return Ok(id);
         }
-        refusal
+        if confirmation::has_unconfirmed_deletion(registry, liveness, name) {
+            return Err(refusal.hint("it is deleted, but too few servers have confirmed that yet"));
+        }
+        Err(refusal)
     })?;
     if !force && registry.attached(id).next().is_some() {
         let nodes = names::list(registry.attached(id).map(|(_, entry)| entry.node.as_str()));
@@ -225,7 +231,8 @@ pub(crate) fn discard_deleted(registry: &mut Registry, liveness: &Liveness) {
                 && members(group).filter(is_not_awaited).count() >= group.code.durability_quorum()
         })
     };
-    let known = registry.kept_volumes().iter().copied().filter(is_known);
+    let kept = registry.kept_volumes().iter().copied();
+    let known = kept.filter(|&id| !registry.is_in_doubt(id) && is_known(&id));
     for id in known.collect::<Vec<_>>() {
         registry.discard_volume(id);
     }

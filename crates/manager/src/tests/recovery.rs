@@ -1499,10 +1499,9 @@ fn a_joiner_whose_source_stays_away_does_not_help_to_undo_a_confirmed_deletion()
     assert!(volume.deleted, "a deleted volume is back");
 }
 
-/// N742, a known issue. The admin is told that the deletion is not in force, and the holder goes on
+/// N742. The admin is told that the deletion is not in force, and the holder goes on
 /// writing. The liar then hands it to two servers that have yet to hear the new manager.
 #[test]
-#[should_panic(expected = "the holder's data is discarded")]
 fn a_lost_deletion_that_too_few_members_lack_destroys_nothing() {
     let mut world = World::with_volume(6);
     world.attach_and_open("a", Access::Exclusive);
@@ -1521,9 +1520,8 @@ fn a_lost_deletion_that_too_few_members_lack_destroys_nothing() {
     assert_eq!(discarding, 0, "the holder's data is discarded");
 }
 
-/// N742, a known issue. Only the liar has the deletion, and shows it while two servers are down.
+/// N742. Only the liar has the deletion, and shows it while two servers are down.
 #[test]
-#[should_panic(expected = "the holder's data is discarded")]
 fn a_lost_deletion_that_a_forced_resume_leaves_unrefuted_destroys_nothing() {
     let mut world = World::with_volume(6);
     world.attach_and_open("a", Access::Exclusive);
@@ -1541,6 +1539,68 @@ fn a_lost_deletion_that_a_forced_resume_leaves_unrefuted_destroys_nothing() {
     world.run(5 * SECOND);
     let discarding = count_discarding(&world, id);
     assert_eq!(discarding, 0, "the holder's data is discarded");
+}
+
+/// Only the liar has the deletion, and a forced `resume` obeys it. With `is_outgrown`, a lost growth
+/// turns up too, for which a live volume would be signed anew.
+fn obey_a_lost_deletion(is_outgrown: bool) -> (World, VolumeId) {
+    let mut world = World::with_volume(6);
+    world.attach_and_open("a", Access::Exclusive);
+    world.run(SECOND);
+    let live = world.volume().clone();
+    let lost = lose_deletion(&mut world);
+    pause_servers(&mut world, false);
+    world.run(GRACE);
+
+    pause_all_but(&mut world, 0..4);
+    let id = live.id;
+    if is_outgrown {
+        let (revision, size_bytes) = (live.revision - 1, 2 * live.size_bytes);
+        let larger = Volume {
+            revision,
+            size_bytes,
+            ..live
+        };
+        let records = [lost.clone(), Signed::new(larger, &manager_key())];
+        (world.manager).learn_from_records(&records.map(SignedRecord::Volume));
+    }
+    world.servers[0].take(lost);
+    resume(&mut world, true).unwrap();
+    pause_servers(&mut world, false);
+    resume(&mut world, false).unwrap();
+    world.run(5 * SECOND);
+    (world, id)
+}
+
+#[test]
+fn the_data_of_a_deletion_in_doubt_is_kept_until_the_admin_deletes_it_again() {
+    for is_outgrown in [false, true] {
+        let (mut world, id) = obey_a_lost_deletion(is_outgrown);
+        world.create("v", "4+2", GIB).unwrap();
+        world.restart_manager(SECOND);
+        world.run(GRACE);
+        assert!(world.servers.iter().all(|it| it.volumes[&id].keeps_data));
+        world.admin(AdminRequest::CheckDeletion(id)).unwrap_err();
+
+        let (name, force) = (format!("recovered-volume-{id}"), false);
+        assert!(world.status().notes.iter().any(|it| it.contains(&name)));
+        world
+            .admin(AdminRequest::DeleteVolume { name, force })
+            .unwrap();
+        world.run(5 * SECOND);
+        world.admin(AdminRequest::CheckDeletion(id)).unwrap();
+        assert_eq!(count_discarding(&world, id), 6);
+        world.attach_and_open("a", Access::Exclusive);
+    }
+}
+
+/// What is left of N742, a known issue.
+#[test]
+#[should_panic(expected = "the holder's data cannot be read")]
+fn a_lost_deletion_does_not_take_a_volume_from_its_holder() {
+    let (mut world, _) = obey_a_lost_deletion(false);
+    let opened = open(&mut world, "a");
+    assert!(opened.is_ok(), "the holder's data cannot be read");
 }
 
 /// N743: the relearned revocation is not in the first response.
