@@ -303,4 +303,5 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [0742](0742-an-unrefuted-deletion.md) | N742: a lost deletion that is not refuted destroys later writes |
 | [0743](0743-confirmed-before-its-page.md) | N743: a relearned revocation was confirmed before its page was sent |
 | [0750](0750-a-removal-in-two-requests.md) | N750: `node remove` could leave the key good |
+| [0760](0760-a-sources-old-lie-made-good-disks-stale.md) | N760: a source's old lie helped the next liar to have good disks set aside |
 | [0799](0799-what-the-fixes-cost.md) | What the fixes cost in speed |

@@ -64,9 +64,9 @@ impl Starts {
         self.latest[usize::from(self.position)] = start;
     }
 
-    /// Notes a peer's new notice. What it has passed on before no longer counts, or servers that
-    /// lied at different times could add up to f+1.
-    pub fn note_notice(&mut self, peer: Position) {
+    /// Stops counting what a peer has passed on, as at its new notice. Otherwise servers that lied
+    /// at different times could add up to f+1.
+    pub fn forget_claims_of(&mut self, peer: Position) {
         self.passed_on.remove(&peer);
     }
 
