@@ -2,8 +2,9 @@
 
 **How it showed.** By reading. The command removed the node, and then [revoked its key](0606-a-removed-host-went-on-writing.md). If it died in between, the key stayed good, and a second run said "not found".
 
-**Fix.** The command sends only the revocation, which removes the node in the same change. It asks for a removal first only where it expects a refusal: for a host that has volumes, without `--force`.
+**This is open.** `a_host_is_removed_and_revoked_in_one_change` counts the changes, and is expected to fail. Neither run exits with 0, and `revoke KEY` finishes the removal.
 
-**Test.** `a_host_is_removed_and_revoked_in_one_change` counts the changes. It fails without the fix and passes with it.
+**Tried, and undone.** The command sent only the revocation, which removes the node in the same change. But the manager refuses no revocation for a host that is in use. So without `--force`, the command would have ended an attachment that was
+made between its look at the node and its request. That takes a guest's disk away, which is worse.
 
-**Cost.** Without `--force`, the command ends an attachment that is made between its look at the node and its request. If the host's last attachment ends just then, there are still two requests.
+**Left to try.** The manager could revoke the key as part of the removal.

@@ -76,13 +76,10 @@ pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
 fn remove(manager: &mut ManagerClient, name: &str, force: bool, wait_seconds: u64) -> Result<()> {
     let mut nodes = manager.list_nodes()?.into_iter();
     let host = nodes.find(|node| node.name == name && node.role != Role::Admin);
-    let key = host.as_ref().map(|node| node.key);
+    let key = host.map(|node| node.key);
 
     fence_node(manager, name, wait_seconds, |manager| {
-        // A revocation removes the host in the same change, but would not refuse one that is in use.
-        if host.is_none_or(|node| node.volumes > 0 && !force) {
-            manager.remove_node(name, force)?;
-        }
+        manager.remove_node(name, force)?;
         key.map_or(Ok(()), |key| manager.revoke(&key.to_string(), false))
     })?;
     key.map_or(Ok(()), |key| {
