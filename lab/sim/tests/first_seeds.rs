@@ -32,3 +32,10 @@ fn calls_end_in_seed_1000112392() {
 fn the_group_heals_in_seed_2000111274() {
     replay(2_000_111_274);
 }
+
+/// N763. The same holds here.
+#[test]
+#[should_panic(expected = "a call of host 17 never ended")]
+fn calls_end_in_seed_3000112513() {
+    replay(3_000_112_513);
+}
