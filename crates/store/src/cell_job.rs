@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 use stonework_protocol::Revealed;
 
 use crate::format::frame::Entry;
-use crate::format::saved_page::SavedPage;
+use crate::format::saved_page::{FrameMark, SavedPage};
 use crate::format::{
     Allocation, Cell, CellIdentity, CellKey, CellLocation, CellShape, Contents, FrameNumber,
     SecretHashes, Trim, set_bits,
@@ -43,8 +43,9 @@ pub(crate) struct CellJob {
     /// The written blocks that the journal could not restore when the job began. It keeps the others
     /// until the job ends, even if they change meanwhile.
     neighbours: u32,
-    /// The first frame that was not durable when the job began.
+    /// The first frame that was not durable when the job began, and the frame before it.
     frame: FrameNumber,
+    follows: FrameMark,
     /// The cell as the job will leave it. It is known once the write has been prepared.
     outcome: Option<Cell>,
     failed_reads: u8,
@@ -104,6 +105,7 @@ impl CellJob {
             in_place,
             neighbours: written & !ready,
             frame: state.journal.durable_frames(),
+            follows: state.journal.mark(),
             outcome: None,
             failed_reads,
             fulfilled_pages: 0,
@@ -162,6 +164,7 @@ impl CellJob {
                 page: (start / PAGE_BYTES) as u16,
                 neighbours: overlapping & self.neighbours,
                 frame: self.frame,
+                follows: self.follows,
             };
             (saved.neighbours != 0).then_some((saved, start - pages.start))
         };

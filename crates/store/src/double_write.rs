@@ -10,7 +10,8 @@
 //!
 //! **Invariant.** A saved page is put back only if that changes no slot on which the store relies.
 //! Its cell has not moved, and each written block with a byte in the page either is dirty, or is a
-//! neighbour for which the journal has no later record.
+//! neighbour for which the journal has no later record. The journal can tell that only if it still has
+//! the frame that the page follows, since the numbers of lost frames are used again.
 
 use std::io;
 use std::sync::Arc;
@@ -18,8 +19,8 @@ use std::sync::Arc;
 use foldhash::HashMap;
 
 use crate::capacity::Capacity;
-use crate::format::saved_page::{MAX_BATCH_PAGES, SavedPage, encode_batch, parse_batch};
-use crate::format::{Allocation, CellKey, FrameNumber, PieceKey};
+use crate::format::saved_page::{FrameMark, MAX_BATCH_PAGES, SavedPage, encode_batch, parse_batch};
+use crate::format::{Allocation, CellKey, CellShape, FrameNumber, PieceKey, set_bits};
 use crate::io::{
     Buffer, Disk, Durability, File, Owner, PAGE_BYTES, Task, is_out_of_space, read_salvaging,
 };
@@ -158,6 +159,8 @@ impl DoubleWrite {
 #[derive(Default)]
 pub(crate) struct SavedPages {
     cells: HashMap<CellKey, Vec<(SavedPage, Buffer)>>,
+    /// The frames that the replay has found, each by the number of its successor.
+    predecessors: HashMap<FrameNumber, FrameMark>,
     /// The part of the file that holds the headers of these pages.
     used_bytes: usize,
 }
@@ -174,29 +177,36 @@ impl SavedPages {
         }
     }
 
+    /// Notes a frame that the replay has found.
+    pub fn handle_frame(&mut self, number: FrameNumber, mark: FrameMark) {
+        self.predecessors.insert(number + 1, mark);
+    }
+
     /// Gives all pages up. After a gap in the journal, nothing shows which of them are outdated.
     pub fn distrust(&mut self) {
         self.cells.clear();
     }
 
     /// Puts the pages back, and then erases them. Until they are synced the file stays as it is, so
-    /// a power cut in here only makes the next start do the same.
+    /// a power cut in here only makes the next start do the same. Nothing relies on the erasing.
     ///
     /// The sync also covers the writes that a killed process has left unsynced.
     pub fn restore(self, state: &State) -> io::Result<()> {
         let mut writes: Vec<_> = (self.cells.values().flatten())
-            .filter_map(|(saved, page)| Some((place_of(saved, state)?, page)))
+            .filter(|(saved, _)| self.predecessors.get(&saved.frame) == Some(&saved.follows))
+            .filter_map(|(saved, page)| Some((Place::of(saved, state)?, page)))
             .collect();
-        writes.sort_by_key(|&(place, _)| place);
+        writes.sort_by_key(|(place, _)| (place.allocation, place.start));
 
         for in_one_file in
-            writes.chunk_by(|((one, _), _), ((other, _), _)| one.pages == other.pages)
+            writes.chunk_by(|(one, _), (other, _)| one.allocation.pages == other.allocation.pages)
         {
-            let ((first, _), _) = in_one_file[0];
-            let file = state.allocator.file(first);
-            for &((allocation, start), page) in in_one_file {
-                // A page that takes no space was a deleted volume's, or is never written in place.
-                unless_out_of_space(file.write(page, allocation.offset() + start as u64))?;
+            let file = state.allocator.file(in_one_file[0].0.allocation);
+            for (place, page) in in_one_file {
+                match file.write(page, place.offset()) {
+                    Err(error) if is_out_of_space(&error) && !place.is_garbled(&*file, page)? => {}
+                    result => result?,
+                }
             }
             file.sync()?;
         }
@@ -209,23 +219,57 @@ impl SavedPages {
     }
 }
 
-/// The page's allocation and its offset there, unless the page is outdated.
-fn place_of(saved: &SavedPage, state: &State) -> Option<(Allocation, usize)> {
-    let identity = state.table.identity(saved.key)?;
-    let cell = identity.cell;
-    let allocation = cell.location.allocation()?;
-    let start = usize::from(saved.page) * PAGE_BYTES;
+/// Where a saved page belongs.
+struct Place {
+    allocation: Allocation,
+    shape: CellShape,
+    /// The page's offset in the allocation.
+    start: usize,
+    /// The slots with a byte in the page that the journal cannot restore.
+    relied_on: u32,
+}
 
-    let (_, overlapping) = cell
-        .location
-        .shape()?
-        .slots_in(&(start..start + PAGE_BYTES));
-    let dirty = state.memory.cell(saved.key).map_or(0, |it| it.dirty);
-    let relied_on = overlapping & cell.counters.written() & !dirty;
-    let has_not_moved =
-        (identity.salt, cell.moves, cell.location) == (saved.salt, saved.moves, saved.location);
-    (has_not_moved && start < allocation.bytes() && relied_on & !saved.neighbours == 0)
-        .then_some((allocation, start))
+impl Place {
+    /// Returns `None` if the page is outdated.
+    fn of(saved: &SavedPage, state: &State) -> Option<Self> {
+        let identity = state.table.identity(saved.key)?;
+        let cell = identity.cell;
+        let allocation = cell.location.allocation()?;
+        let shape = cell.location.shape()?;
+        let start = usize::from(saved.page) * PAGE_BYTES;
+
+        let (_, overlapping) = shape.slots_in(&(start..start + PAGE_BYTES));
+        let dirty = state.memory.cell(saved.key).map_or(0, |it| it.dirty);
+        let relied_on = overlapping & cell.counters.written() & !dirty;
+        let has_not_moved =
+            (identity.salt, cell.moves, cell.location) == (saved.salt, saved.moves, saved.location);
+        let is_good =
+            has_not_moved && start < allocation.bytes() && relied_on & !saved.neighbours == 0;
+        is_good.then_some(Self {
+            allocation,
+            shape,
+            start,
+            relied_on,
+        })
+    }
+
+    fn offset(&self) -> u64 {
+        self.allocation.offset() + self.start as u64
+    }
+
+    /// Whether `saved` has the only good copy of some slot's bytes. A start must then not go on
+    /// without it, even on a full file system. A hole was a deleted volume's.
+    fn is_garbled(&self, file: &dyn File, saved: &[u8]) -> io::Result<bool> {
+        let mut found = Buffer::zeroed(PAGE_BYTES);
+        file.read(&mut found, self.offset())?;
+        let differs = |slot| {
+            let range = self.shape.range(slot);
+            let range =
+                range.start.saturating_sub(self.start)..PAGE_BYTES.min(range.end - self.start);
+            found[range.clone()] != saved[range]
+        };
+        Ok(found.iter().any(|&byte| byte != 0) && set_bits(self.relied_on).any(differs))
+    }
 }
 
 /// A full file system must not keep the store from starting.

@@ -24,6 +24,7 @@ from rig import Broken, Rig, enter_own_namespace, first_port, say, wait_for
 FUSES = [("*", 30000), ("*", 30000), ("*", 3000), ("dsync:journal", 3000), ("write:cells", 3000), ("sync:cells", 60)]
 FUSES += [("dsync:catalog", 40), ("create:catalog", 4), ("remove:catalog", 4), ("syncdir:", 6), ("punch:", 30)]
 FUSES += [("truncate:journal", 1), ("write:manager", 200), ("sync:manager", 30)]
+GARBLING_FUSES = [("write:cells", 300), ("sync:cells", 6), ("sync:cells", 6), ("dsync:double-write", 6), ("write:manager", 200)]
 BAD_NEWS = ["panicked", "files are damaged", "since no catalog says", "starting afresh"]
 # The calls that --errors makes fail.
 FAILING = ["dsync:journal", "write:cells", "sync:cells", "dsync:catalog", "syncdir:", "sync:journal"]
@@ -66,6 +67,7 @@ def run(options):
         flags = {"small": [], "mid": ["--block-size", "16K"], "large": ["--block-size", "64K"]}
         uris = {name: rig.volume(name, "16M", "--code", options.code, *more) for name, more in flags.items()}
         rig.power("ignore", options.ignore)
+        rig.power("garble", int(options.garble))
         if options.preload:
             rig.wrapper = ["env", f"LD_PRELOAD={options.preload}"]
             rig.kill(*rig.servers, number=signal.SIGTERM)
@@ -141,7 +143,7 @@ def run(options):
                     rig.power("fail", chance.choice([errno.EIO, errno.ENOSPC]), chance.choice(FAILING), *rig.servers)
                     time.sleep(chance.uniform(0.2, 2))
                     rig.power("fail", 0, "*", *rig.servers)
-                fired = [burn(machines, *chance.choice(FUSES), 8)]
+                fired = [burn(machines, *chance.choice(GARBLING_FUSES if options.garble else FUSES), 8)]
             finally:
                 # Later writes would hide what the cut has lost.
                 admin.ending.set()
@@ -181,7 +183,7 @@ def run(options):
         rig.kill(*chance.sample(rig.servers, parity))
         finish(load("--duration", 0, "--read-all"))
         say(check_history())
-        say({key: value for key, value in rig.report().items() if key.startswith("undone")})
+        say({key: value for key, value in rig.report().items() if key.startswith(("undone", "garbled"))})
 
 
 if __name__ == "__main__":
@@ -192,6 +194,7 @@ if __name__ == "__main__":
     parser.add_argument("--port", type=int, default=first_port(25000), help="the first of about 50")
     parser.add_argument("--moves", action="store_true", help="there is one server more, and each cut comes during a drain")
     parser.add_argument("--errors", action="store_true", help="before each cut, writes and syncs fail at all servers at once")
+    parser.add_argument("--garble", action="store_true", help="a cut leaves noise in some of the sectors that were being written")
     parser.add_argument("--ignore", default="nothing", help="a control: syncs that match do nothing, e.g. dsync:journal")
     parser.add_argument("--preload", help="a control: LD_PRELOAD for the nodes, e.g. buffered.so with NEVER_SYNC=1")
     parser.add_argument("--only-answers", action="store_true", help="let stores report damage")

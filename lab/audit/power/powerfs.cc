@@ -105,11 +105,13 @@ static std::map<string, Machine> &machines = *new std::map<string, Machine>;
 static std::unordered_map<u64, NodePtr> known;
 static std::multimap<u64, std::function<void()>> timers;
 static std::mt19937_64 random_bits;
-static u64 last_ino = 1, last_change = 0, undone_sectors = 0, undone_names = 0, undone_lengths = 0;
+static u64 last_ino = 1, last_change = 0, undone_sectors = 0, undone_names = 0, undone_lengths = 0, garbled_sectors = 0;
 // Syncs that match this do nothing. It is for controls.
 static string ignored_syncs = "nothing";
 // Whether a sync of a file also makes all names of its machine durable, as it usually does on ext4.
 static bool is_lenient = false;
+// Whether a sector whose change a cut interrupts may be left with noise.
+static bool garbles = false;
 static u64 sync_microseconds = 1500;
 // The power of `machines` fails during the `left`-th of their changes that matches `pattern`.
 static struct {
@@ -252,6 +254,11 @@ static void roll_back(Node &node) {
             if (tears_pages) chosen = choose();
             if (chosen) memcpy(page->data() + start, chosen->data() + start, SECTOR), is_hole = false;
             undone_sectors += chosen != history.later.back().second;
+            // Only what is written can be garbled, and not a hole.
+            if (garbles && history.later.back().second && chance(0.125)) {
+                std::generate_n(page->data() + start, SECTOR, [] { return char(random_bits()); });
+                is_hole = false, garbled_sectors++;
+            }
         }
         node.put(index, is_hole ? nullptr : page);
     }
@@ -286,6 +293,7 @@ static void roll_back(Node &node) {
 //     stall MS PATTERN M...     the next write that matches reaches the disk so much later
 //     ignore PATTERN            syncs that match do nothing
 //     lenient 0|1               see `is_lenient`
+//     garble 0|1                see `garbles`
 //     latency MICROSECONDS      the usual time of a sync
 static int command(const string &line) {
     std::istringstream words(line);
@@ -294,6 +302,7 @@ static int command(const string &line) {
     words >> verb;
     if (verb == "ignore") return words >> ignored_syncs, 0;
     if (verb == "lenient") return words >> is_lenient, 0;
+    if (verb == "garble") return words >> garbles, 0;
     if (verb == "latency") return words >> sync_microseconds, 0;
     if (verb == "fuse" || verb == "fail" || verb == "stall") words >> number >> pattern;
     if (verb == "capacity") words >> number;
@@ -323,7 +332,8 @@ static int command(const string &line) {
 static string report() {
     std::ostringstream out;
     out << "{\"fired\":\"" << fuse_wire.fired << "\",\"undone_sectors\":" << undone_sectors << ",\"undone_lengths\":"
-        << undone_lengths << ",\"undone_names\":" << undone_names << ",\"changes\":{";
+        << undone_lengths << ",\"undone_names\":" << undone_names << ",\"garbled_sectors\":" << garbled_sectors
+        << ",\"changes\":{";
     for (auto &[name, machine] : machines) out << (name == machines.begin()->first ? "\"" : ",\"") << name << "\":" << machine.changes;
     return out.str() + "}}";
 }

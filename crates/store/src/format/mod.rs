@@ -13,9 +13,7 @@ mod shape;
 mod slot;
 
 pub(crate) use cell::{Allocation, Cell, CellLocation, Counters, Spilled, Trim};
-#[cfg(test)]
-pub(crate) use encoding::checksum;
-pub(crate) use encoding::{Span, append};
+pub(crate) use encoding::{Span, append, checksum};
 pub(crate) use keys::{
     CELL_BLOCKS, CELLS_IN_EXTENT, CellKey, ExtentKey, FrameNumber, PieceKey, bits_below, set_bits,
 };

@@ -36,6 +36,19 @@ pub(crate) struct SavedPage {
     pub neighbours: u32,
     /// The first frame that was not durable. A record from here on is newer than the page.
     pub frame: FrameNumber,
+    /// The frame before that one.
+    pub follows: FrameMark,
+}
+
+/// Tells a frame from the others that have had its number. A store that has lost frames uses their
+/// numbers again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct FrameMark(u32);
+
+impl FrameMark {
+    pub fn new(boot: u32, entries_checksum: u32) -> Self {
+        Self(boot ^ entries_checksum)
+    }
 }
 
 pub(crate) fn encode_batch(nonce: u64, pages: &[(SavedPage, &[u8])]) -> Buffer {

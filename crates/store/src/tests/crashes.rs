@@ -458,6 +458,130 @@ fn an_outdated_saved_page_is_put_back_neither_over_a_later_write_nor_over_anothe
     write(&mut rig, 32..64, data(7));
 }
 
+/// Writes the blocks, and waits until their slots have them. The store is never quiet for so long
+/// that it takes a checkpoint, so the frames stay in the journal.
+fn write_back(rig: &mut Rig, numbers: Range<usize>, new: &Revealed) {
+    rig.write_all(numbers, new);
+    (0..100).for_each(|_| rig.turn(10).unwrap());
+    rig.store.set_metadata(b"notice", None);
+    rig.run_until(10, |store| store.state.memory.journaled_bytes() == 0);
+}
+
+/// Pages are saved, and the journal loses some frames from before then. `keep_pages` makes the next
+/// start leave the pages in their file, and later writes get the numbers of the lost frames.
+fn outlives_lost_frames(lost: Range<usize>, keep_pages: impl Fn(&FakeFiles) -> Rig) {
+    let files = FakeFiles::new(0);
+    let mut rig = Rig::try_open(&files, &Options::default(), Tuning::USUAL, 0).unwrap();
+    rig.write_all(0..32, &data(1));
+    rig.rest();
+    let first = rig.store.state.journal.end();
+    for _ in 0..20 {
+        rig.store.set_metadata(b"notice", None);
+        rig.sync();
+    }
+    write_back(&mut rig, 1..2, &data(2));
+    drop(rig);
+
+    for page in files.state().file("journal").chunks_mut(PAGE_BYTES) {
+        let number = frame::Header::parse(page).and_then(|it| it.number.checked_sub(first));
+        if number.is_some_and(|number| lost.contains(&(number as usize))) {
+            page.fill(0);
+        }
+    }
+    let mut rig = keep_pages(&files);
+
+    // A write of the whole cell saves no page. Three bring a slot's counter round.
+    (3..6).for_each(|timestamp| write_back(&mut rig, 0..32, &data(timestamp)));
+
+    // Block 1 is in the journal, so only its neighbours can show that its pages are outdated.
+    rig.write_all([1], &data(5));
+    drop(rig);
+    let mut rig = Rig::open(&files);
+    for number in 0..32 {
+        let found = rig.store.record(block(number));
+        let timestamp = found.map(|record| record.committed.version.rank.timestamp);
+        assert_eq!(timestamp, Ok(5), "block {number}");
+    }
+}
+
+/// N850: a file system that copies on write has no room to erase the pages.
+#[test]
+fn a_saved_page_that_a_start_could_not_erase_is_not_put_back_over_later_writes() {
+    for lost in [1..4, 1..100] {
+        outlives_lost_frames(lost, |files| {
+            files.state().next_write = Some(("double-write", Err(ErrorKind::StorageFull)));
+            Rig::try_open(files, &Options::default(), Tuning::USUAL, 0).unwrap()
+        });
+    }
+}
+
+#[test]
+fn nor_one_that_a_start_could_not_read() {
+    outlives_lost_frames(1..4, |files| {
+        files.state().unreadable = Some(("double-write".into(), 0));
+        let rig = Rig::try_open(files, &Options::default(), Tuning::USUAL, 0).unwrap();
+        files.state().unreadable = None;
+        rig
+    });
+}
+
+#[test]
+fn nor_one_that_comes_back_with_an_old_copy_of_its_file() {
+    outlives_lost_frames(1..4, |files| {
+        let old = files.state().file("double-write").clone();
+        let rig = Rig::try_open(files, &Options::default(), Tuning::USUAL, 0).unwrap();
+        *files.state().file("double-write") = old;
+        rig
+    });
+}
+
+/// N851: the start that meets the refusal may fail, but must not give the saved pages up.
+#[test]
+fn a_garbled_page_is_mended_though_a_start_finds_no_room_to_put_it_back() {
+    let refused_start = |files: &FakeFiles| {
+        files.state().next_write = Some(("cells", Err(ErrorKind::StorageFull)));
+        drop(Rig::try_open(files, &Options::default(), TINY, 0));
+        files.state().next_write = None;
+    };
+    let lost = (0..20).map(|seed| cut_under_runs_and(seed, true, 64 << 10, refused_start));
+    assert_eq!(lost.sum::<usize>(), 0);
+}
+
+#[test]
+fn a_start_needs_no_room_to_put_back_a_page_that_is_not_garbled() {
+    let refused_start = |files: &FakeFiles| {
+        files.state().next_write = Some(("cells", Err(ErrorKind::StorageFull)));
+        Rig::try_open(files, &Options::default(), TINY, 0).unwrap();
+        files.state().next_write = None;
+    };
+    assert!((0..20).all(|seed| cut_under_runs_and(seed, false, 64 << 10, refused_start) == 0));
+}
+
+/// Each start meets another fault of the double-write file. None of them comes with a garbled page.
+#[test]
+fn no_fault_of_the_double_write_file_alone_loses_a_block() {
+    for seed in 0..20 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut copies = Vec::new();
+        let harm = |files: &FakeFiles| {
+            let mut state = files.state();
+            let file = state.file("double-write");
+            copies.push(file.clone());
+            let old = &copies[random.random_range(0..copies.len())];
+            match random.random_range(0..5) {
+                0 => file.clone_from(old),
+                1 => (file.chunks_mut(512).zip(old.chunks(512)))
+                    .filter(|_| random.random())
+                    .for_each(|(sector, old)| sector.copy_from_slice(old)),
+                2 => file.chunks_mut(16 << 10).for_each(|it| it[7000] ^= 1),
+                3 => file.rotate_left(PAGE_BYTES),
+                _ => state.next_write = Some(("double-write", Err(ErrorKind::StorageFull))),
+            }
+        };
+        assert_eq!(cut_under_runs_and(seed, false, 64 << 10, harm), 0);
+    }
+}
+
 #[test]
 fn a_failed_write_or_sync_stops_the_store_though_the_disk_works_again() {
     for failing in ["journal", "cells", "double-write", "catalog", "sync"] {

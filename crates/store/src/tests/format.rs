@@ -7,7 +7,7 @@ use super::{block, data, piece, trim};
 use crate::directory::FORMAT;
 use crate::format::checkpoint::{self, Delta};
 use crate::format::frame::{self, Entry, FrameLink, Region};
-use crate::format::saved_page::{MAX_BATCH_PAGES, SavedPage, encode_batch, parse_batch};
+use crate::format::saved_page::{FrameMark, MAX_BATCH_PAGES, SavedPage, encode_batch, parse_batch};
 use crate::format::{
     Allocation, Cell, CellIdentity, CellKey, CellLocation, CellShape, Contents, ExtentKey,
     PieceKey, SecretHashes, Span, Spilled, append, checksum,
@@ -150,6 +150,7 @@ fn the_bytes_belong_to_the_formats_version() {
         page: 1,
         neighbours: 48,
         frame: 3,
+        follows: FrameMark::new(2, 5),
     };
     let pages = [(saved, &[7; 4096][..]); MAX_BATCH_PAGES];
     let batch = encode_batch(1, &pages);
@@ -160,8 +161,8 @@ fn the_bytes_belong_to_the_formats_version() {
     assert_eq!(
         (FORMAT, sums),
         (
-            "slots-6",
-            [147_218_446, 3_834_624_168, 2_926_884_711, 2_110_944_455]
+            "slots-7",
+            [147_218_446, 3_834_624_168, 2_926_884_711, 703_387_589]
         )
     );
 }
