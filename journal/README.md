@@ -304,5 +304,6 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [0743](0743-confirmed-before-its-page.md) | N743: a relearned revocation was confirmed before its page was sent |
 | [0750](0750-a-removal-in-two-requests.md) | N750: `node remove` could leave the key good |
 | [0760](0760-a-sources-old-lie-made-good-disks-stale.md) | N760: a source's old lie helped the next liar to have good disks set aside |
-| [0761](0761-three-seeds-that-stall.md) | N761 to N763: three seeds that stall |
+| [0761](0761-a-replaced-joiner-hid-its-source.md) | N761 and N762: a replaced joiner hid the source before it |
+| [0763](0763-a-holder-cut-the-steward-short.md) | N763: each holder cut short the steward that was to make room for it |
 | [0799](0799-what-the-fixes-cost.md) | What the fixes cost in speed |

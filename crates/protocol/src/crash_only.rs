@@ -5,7 +5,7 @@ use stonework_map::{NodeKey, PublicKey};
 
 use crate::Incarnation;
 
-pub(crate) const PROTOCOL_NAME: &str = "stonework-unchecked-data/6";
+pub(crate) const PROTOCOL_NAME: &str = "stonework-unchecked-data/7";
 
 pub(crate) type Hash = u32;
 

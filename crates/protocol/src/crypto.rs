@@ -8,7 +8,7 @@ use subtle::ConstantTimeEq;
 
 use crate::Incarnation;
 
-pub(crate) const PROTOCOL_NAME: &str = "stonework-data/7";
+pub(crate) const PROTOCOL_NAME: &str = "stonework-data/8";
 
 pub(crate) type Hash = [u8; 32];
 

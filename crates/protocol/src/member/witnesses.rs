@@ -7,9 +7,12 @@
 //! catches up from that member in turn. A read would return an older value.
 //!
 //! **The rule.** Where 3f+1 servers are m, such a joining member needs m peers that have caught up
-//! themselves, or else m+1 witnesses. The source that it replaces may be one of those, unless that
-//! source was still joining when it was replaced. At every code, a source that stands in counts as
-//! a peer that has caught up (see `stand_in`).
+//! themselves, or else m+1 witnesses. The source that it replaces may be one of those. At every code,
+//! a source that stands in counts as a peer that has caught up (see `stand_in`).
+//!
+//! A source that was still joining when it was replaced has what it has acknowledged itself, and may
+//! lack all that is older. So it is a witness only together with the source before it, and so on
+//! back to one that had joined. Such a *line* of sources counts as one witness.
 //!
 //! **The invariant.** With at most f+1 liars and old disks, of which at most f lie, one of the
 //! witnesses has each complete version or a higher one.
@@ -21,13 +24,14 @@ use super::catch_up::CatchUp;
 use super::membership::Membership;
 use crate::Positions;
 
-/// The rule for one member. In its sets of positions, the member's own stands for its source.
+/// The rule for one member. In its sets of positions, the member's own stands for its line of
+/// sources.
 #[derive(Clone, Copy)]
 pub(super) struct Witnesses {
     quorum: usize,
     position: Position,
-    /// The source that the member replaces, while the member is joining.
-    pub source: Option<ServerId>,
+    /// The member is joining, and replaces a source.
+    pub has_source: bool,
     /// It has one, and m peers are not always enough.
     pub is_exposed: bool,
     /// The only source of the position, which may stand in for a peer. It does so also in the
@@ -39,23 +43,21 @@ impl Witnesses {
     pub fn new(membership: &Membership, catch_up: &CatchUp) -> Self {
         let code = membership.code();
         let quorum = code.decision_quorum();
-        let mut sources = membership.group.sources.iter();
-        let source =
-            sources.rfind(|shard| catch_up.is_joining() && shard.position == membership.position);
+        let has_source = catch_up.is_joining() && sources_of(membership).next().is_some();
         Self {
             quorum: quorum - usize::from(mutant!(catches_up_from_too_few)),
             position: membership.position,
-            source: source.map(|shard| shard.endpoint.server),
-            is_exposed: source.is_some()
+            has_source,
+            is_exposed: has_source
                 && 3 * code.faults() + 1 >= quorum
                 && !mutant!(joiner_believes_old_disks),
             predecessor: membership.predecessor(),
         }
     }
 
-    /// The position that stands for a server which is no peer, if it is the source.
-    pub fn position_of_source(&self, server: ServerId) -> Option<Position> {
-        (self.source.or(self.predecessor) == Some(server)).then_some(self.position)
+    /// The position that stands for the line of sources, if that counts at all.
+    pub fn position_of_line(&self) -> Option<Position> {
+        (self.has_source || self.predecessor.is_some()).then_some(self.position)
     }
 
     /// Whether the word of these `servers` is enough, given that some have `caught_up` themselves.
@@ -72,4 +74,33 @@ impl Witnesses {
         };
         are_many || caught_up.len() >= self.quorum
     }
+}
+
+/// The sources that have had the member's position, from the latest.
+pub(super) fn sources_of(membership: &Membership) -> impl Iterator<Item = ServerId> {
+    let sources = membership.group.sources.iter().rev();
+    sources
+        .filter(|shard| shard.position == membership.position)
+        .map(|shard| shard.endpoint.server)
+}
+
+/// The line of sources, or none if one of them has yet to say whether it `had_joined`.
+pub(super) fn line_of_sources(
+    membership: &Membership,
+    had_joined: impl Fn(ServerId) -> Option<bool>,
+) -> Vec<ServerId> {
+    let mut line = Vec::new();
+    for source in sources_of(membership) {
+        line.push(source);
+        match had_joined(source) {
+            Some(true) => return line,
+            // A full record may have lost the source before this one.
+            Some(false) if !membership.group.is_full() && !mutant!(no_line_of_sources) => {
+                mutant!(line_omits_joiners => line.clear());
+            }
+            None if mutant!(line_omits_joiners) => line.clear(),
+            _ => break,
+        }
+    }
+    Vec::new()
 }

@@ -68,6 +68,70 @@ fn a_source_that_never_caught_up_is_no_witness() {
     play_with_joiners(&[1, 3], true, &[6, 7]);
 }
 
+/// Server 6 acknowledges a write that server 0 never hears of, and is replaced before it has joined.
+fn write_between_two_joiners(is_first_write: bool, silent: &[u32]) {
+    let mut group = Group::new("4+2");
+    if !is_first_write {
+        group.write();
+    }
+    group.wait(SECOND);
+    let copies = [1, 3].map(|it| (it, group.snapshot(it)));
+    group.lose(|message| message.kind == Kind::ListDigests);
+    group.lose(|message| message.kind == Kind::Commit && [4, 5].contains(&message.server.0));
+    group.begin_move(0, 6);
+    let writer = group.attach(Access::Shared);
+    group.write_as(writer).unwrap();
+    group.crash(writer);
+    group.wait(SECOND);
+    assert!(group.committed(6) > group.committed(4));
+
+    group.begin_move(0, 7);
+    group.heal();
+    silent.iter().for_each(|&it| group.silence(it));
+    for (server, copy) in copies {
+        group.swap_disk(server, Some(copy));
+    }
+    let reader = group.attach(Access::ReadOnly);
+    group.wait(2 * SECOND);
+    group.begin_read(reader);
+    group.wait(2 * SECOND);
+    group.heal();
+
+    // The check of the history judges what this read returns.
+    group.end(reader).unwrap();
+}
+
+#[test]
+fn an_earlier_source_is_no_witness_to_what_a_replaced_joiner_has_acknowledged() {
+    for is_first_write in [false, true] {
+        write_between_two_joiners(is_first_write, &[2]);
+        write_between_two_joiners(is_first_write, &[2, 6]);
+    }
+}
+
+/// N761 and N762. Only server 5 is faulty, and both sources are up.
+#[test]
+fn a_replaced_joiner_does_not_keep_its_successor_from_catching_up() {
+    for is_write_unfinished in [false, true] {
+        let mut group = Group::new("4+2");
+        let value = group.write();
+        if is_write_unfinished {
+            group.start_write().commit_only_at([]).crash();
+        }
+        group.compromise(5);
+        group.lose(|message| matches!(message.kind, Kind::ListDigests | Kind::ListVersions));
+        group.begin_move(0, 6);
+        group.begin_move(0, 7);
+        group.restart(1);
+        group.heal();
+
+        group.wait(30 * SECOND);
+        assert!(group.lacks_nothing(7), "the joiner has not caught up");
+        assert!(group.lacks_nothing(1));
+        assert_eq!(group.read(), value);
+    }
+}
+
 /// A cure must not cost this: a power cut during a move, beside one silent liar.
 #[test]
 fn a_group_that_restarts_during_a_move_catches_up_beside_a_silent_member() {
