@@ -4,6 +4,7 @@
 //! documents state.
 
 mod beyond_the_bound;
+mod cleared_starts;
 mod colliding_sharers;
 mod commit_at_a_source;
 mod dead_write_among_moves;
