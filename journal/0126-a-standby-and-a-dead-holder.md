@@ -45,3 +45,12 @@ retransmission, at least 20 ms. Beside a dead holder whose Commits are lost, a r
 long as no manager runs, which is an exception to P43
 (`a_standby_reads_the_block_of_a_dead_holders_write_without_the_manager` is expected to fail). It also waits while a live holder's write of that block is stalled, as with 2f servers
 down, and a lying holder can make it wait until the takeover. Other readers are as they were. Nothing was timed.
+
+**Beside one dead and one lying member** a read can wait until the takeover. A dead holder's Prepare has reached one correct member, and the liar claims it too. Three reports are then too few for the floor. The liar reports no
+garbage, and the manager fences no holder on one member's word. `a_standby_reads_beside_a_dead_member_and_a_lying_one` is expected to fail. That is more than the f dead or lying servers beside which calls must end.
+
+Two cures were counted, and not built.
+
+- 2f+1 reports that lack B would do in place of m, if only f members lack B and f lie. But the standby sees the same in this run: one member gave a tag without storing B and lies no longer, one has missed B, and a third now hides it.
+  The silent member and the two that report B hold it, which with the liar makes m. B can then appear. No two servers are faulty together there, as in [N643](0643-a-former-liars-hidden-piece.md), so the standby must wait.
+- The manager could fence a silent holder on one member's report. But then any liar could have a correct holder fenced that is only cut off from the manager, and the close would still need the liar's list.

@@ -33,9 +33,11 @@ durable round. A read under a spared grant takes four rounds, and one that meets
 **What is left.**
 
 - A block with an unfinished write, or with a claim, cannot be read until it is rewritten. `a_block_with_an_unfinished_write_is_read_while_the_close_is_stuck` is expected to fail, and 0165 shows why it must. Beside a dead member, a liar that lists blocks and then gives no
-  tags can thus hold up as many as the steward rewrites at a time, which is 2 MiB.
-- In a group with sources, the check needs more than m members.
-- Block status and the search of a trim wait for the close.
-- Readers beside an exclusive attachment wait as before, and so do those beyond the first 128.
+  tags can thus hold up as many as the steward rewrites at a time, which is 2 MiB (`a_block_that_only_a_liar_has_listed_is_read_while_the_close_is_stuck`).
+- In a group with sources, the check needs more than m members (`a_spared_reader_reads_beside_a_dead_member_and_two_sources`).
+- Block status and the search of a trim wait for the close (`a_spared_reader_gets_a_block_status_while_the_close_is_stuck`, `a_spared_sharer_trims_without_the_manager`).
+- Readers beside an exclusive attachment wait as before, and so do those beyond the first 128 (`a_reader_beside_a_new_holder_is_spared`, `the_129th_reader_is_spared`).
+
+All those tests are expected to fail.
 
 The health is `unavailable` during a stuck close ([0172](0172-ok-while-guests-hang.md)).

@@ -5,8 +5,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind, Value};
-use stonework_protocol::Run;
 use stonework_protocol::wire::{Refusal, RequestBody, ResponseBody};
+use stonework_protocol::{Positions, Run};
 
 use crate::SECOND;
 
@@ -324,6 +324,81 @@ fn a_block_with_an_unfinished_write_is_read_while_the_close_is_stuck() {
     group.begin_read(reader);
     group.wait(600 * SECOND);
     assert!(!group.is_waiting(reader), "the read waits for the close");
+}
+
+/// What is left of H17: the steward has claimed a block that only a liar has listed while member 5
+/// was away. That member takes no Prepare, so the claim needs a tag that the liar does not give.
+#[test]
+#[should_panic(expected = "the read waits for the steward's claim")]
+fn a_block_that_only_a_liar_has_listed_is_read_while_the_close_is_stuck() {
+    let mut group = Group::new("4+2");
+    group.write();
+    let reader = group.attach(Access::ReadOnly);
+    // Member 4 plays the liar: it alone has a pending version, and it takes no Prepare afterwards.
+    let flaws = Flaws {
+        skipped: Positions::all(6) - Positions::only(4),
+        ..Flaws::default()
+    };
+    group.lying_write(group.rank_in(1), flaws);
+    group.lose(|it| it.server.0 == 4 && it.kind == Kind::Prepare);
+    group.fence_sparing(&[reader]);
+    group.read_as(reader);
+
+    group.silence(5);
+    group.start_steward();
+    group.wait(10 * SECOND);
+    group.heal();
+    group.lose(|it| it.server.0 >= 4 && it.kind == Kind::Prepare);
+    group.begin_read(reader);
+    group.wait(600 * SECOND);
+    assert!(
+        !group.is_waiting(reader),
+        "the read waits for the steward's claim"
+    );
+}
+
+/// Nobody closes the generation, and a member is dead. So many others have been replaced.
+fn read_beside_sources(sources: u8) {
+    let mut group = Group::new("4+2");
+    group.write();
+    for position in 0..sources {
+        group.shard(position, 6 + u32::from(position));
+    }
+    let reader = group.attach(Access::ReadOnly);
+    group.silence(5);
+    group.fence_sparing(&[reader]);
+    group.begin_read(reader);
+    group.wait(600 * SECOND);
+    assert!(!group.is_waiting(reader), "the read waits for the close");
+}
+
+#[test]
+fn control_without_sources() {
+    read_beside_sources(0);
+}
+
+/// What is left of H17: an early read takes every source for a holder of a dead write.
+#[test]
+#[should_panic(expected = "the read waits for the close")]
+fn a_spared_reader_reads_beside_a_dead_member_and_two_sources() {
+    read_beside_sources(2);
+}
+
+/// What is left of H17: a spared grant allows no search for holes.
+#[test]
+#[should_panic(expected = "the block status waits for the close")]
+fn a_spared_reader_gets_a_block_status_while_the_close_is_stuck() {
+    let mut group = Group::new("4+2");
+    group.write();
+    let reader = group.attach(Access::ReadOnly);
+    group.fence_sparing(&[reader]);
+    group.read_as(reader);
+    group.begin_status(reader);
+    group.wait(600 * SECOND);
+    assert!(
+        !group.is_waiting(reader),
+        "the block status waits for the close"
+    );
 }
 
 /// N600: the fence was lost with its manager. The next one has heard only the volume's other groups,

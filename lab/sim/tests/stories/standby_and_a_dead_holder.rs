@@ -186,6 +186,46 @@ fn a_standby_reads_the_block_of_a_dead_holders_write_without_the_manager() {
     );
 }
 
+/// Member 5 is dead, and the holder's Prepare has reached only member 0. Member 1 says that it has
+/// the write too if it `lies`, but never reports it as abandoned. No steward comes for what only one
+/// member reports.
+fn read_beside_a_dead_member(lies: bool) {
+    let mut group = Group::new("4+2");
+    let a = group.write();
+    prepare_only_at(&mut group, &[0]);
+    if lies {
+        let (reader, first) = (group.ephemeral(Access::ReadOnly), group.block());
+        let read = RequestBody::Read {
+            run: Run { first, count: 1 },
+            with_pieces: false,
+        };
+        let with_pending = group.ask(&reader, 0, read);
+        group.play(1, move |request| vec![(request.id, with_pending.clone())]);
+    }
+    group.silence(5);
+    assert_eq!(group.read(), a, "a plain reader waits for nothing");
+
+    let standby = group.attach_standby();
+    group.begin_read(standby);
+    group.wait(600 * SECOND);
+    assert!(
+        !group.is_waiting(standby),
+        "the standby's read waits for its takeover"
+    );
+}
+
+#[test]
+fn control_beside_a_dead_member_alone() {
+    read_beside_a_dead_member(false);
+}
+
+/// The price of L26.
+#[test]
+#[should_panic(expected = "the standby's read waits for its takeover")]
+fn a_standby_reads_beside_a_dead_member_and_a_lying_one() {
+    read_beside_a_dead_member(true);
+}
+
 /// N721: members 0 to 4 hold the block's first write. Servers with no room for a placeholder replace 0
 /// and 1, member 4 lies, and the other two holders are slow. A hole is a read of zeros.
 #[test]
