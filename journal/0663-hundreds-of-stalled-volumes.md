@@ -11,7 +11,7 @@ Some limit must exist if memory is to be bounded: a gateway cannot know that a w
 
 **Tests.** `lab/reproducers/reserve_used_up.py volumes` and `a_thousand_stalled_volumes_do_not_shut_out_another` fail without the fix and pass with it.
 
-**Cost.** A gateway serves 252 volumes with the least `memory_bytes`, and 464 with the default and 8 workers. The manager's limit of 2,048 for a node takes about 8.3 GiB. The design target is 8 for each host. The manager does not know the gateway's limit, so
+**Cost.** A gateway serves 252 volumes with the least `memory_bytes`, and 464 with the default and 8 workers. The manager's limit of 2,048 for a node takes about 8.3 GiB. The design target is 8 for each host. Unless [it would take the volume from somebody](0870-a-takeover-by-a-full-gateway.md),
 `volume attach` records the attachment, and fails only when its wait ends. The health is then `unavailable`, and names the volume. A gateway that is upgraded with more volumes than its limit needs a larger `memory_bytes` first.
 
 **Changed test.** `any_number_of_stalled_volumes_stay_within_the_budget_and_it_takes_many_to_use_it_up` asserted that only 276 of 10,000 accounts get room, which is this bug. `as_many_stalled_volumes_as_are_served_stay_within_the_budget` replaces it. It has the same

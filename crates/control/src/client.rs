@@ -87,6 +87,7 @@ pub struct ManagerClient {
     key: NodeKey,
     manager: ManagerAddress,
     timeout: Duration,
+    max_volumes: Option<u32>,
     link: Option<Connection>,
     /// The address to try first, which is the last that worked.
     preferred: usize,
@@ -112,6 +113,7 @@ impl ManagerClient {
             key,
             manager,
             timeout: Duration::from_secs(15),
+            max_volumes: None,
             link: None,
             preferred: 0,
             last_change: 0,
@@ -122,6 +124,14 @@ impl ManagerClient {
     /// the last sign that one is coming. The default is 15 s.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    /// Has each watch say that the node serves no more than so many of its attachments.
+    pub fn with_max_volumes(self, count: usize) -> Self {
+        Self {
+            max_volumes: count.try_into().ok(),
+            ..self
+        }
     }
 
     /// The key that signs the map.
@@ -318,6 +328,7 @@ impl ManagerClient {
         let request = Request::Node(NodeRequest::Watch {
             seen,
             serving: serving.to_vec(),
+            max_volumes: self.max_volumes,
             wait_ms,
         });
         reply!(

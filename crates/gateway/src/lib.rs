@@ -63,9 +63,11 @@ pub fn run(config: Config, shutdown: Arc<AtomicBool>) -> Result<(), Error> {
     // by mistake fails here, and fences nobody.
     let listener = Listener::bind(&config)?;
 
-    let manager = ManagerClient::new(key.clone(), config.manager.clone());
+    let budget = Budget::new(config.request_bytes(), config.reserve_bytes());
+    let manager = ManagerClient::new(key.clone(), config.manager.clone())
+        .with_max_volumes(budget.max_volumes());
     let exports = Arc::new(Exports::new(
-        Budget::new(config.request_bytes(), config.reserve_bytes()),
+        budget,
         config.path(),
         config.named_volumes.clone(),
     ));

@@ -37,6 +37,8 @@ struct Watcher {
     serving_link: Link,
     /// When its next watch is due, unless it has hung up in time.
     expected_at: Option<Instant>,
+    /// How many of its attachments it last said that it can serve, if it has a limit.
+    max_volumes: Option<u32>,
     /// For an ephemeral client, since when the manager has been listening for it in vain.
     missed_since: Option<Instant>,
 }
@@ -83,6 +85,15 @@ impl Watchers {
     pub(crate) fn note_revision(&mut self, node: &str, attachment: AttachmentId, revision: u64) {
         let watcher = self.by_node.entry(node.into()).or_default();
         watcher.revisions.insert(attachment, revision);
+    }
+
+    pub(crate) fn note_max_volumes(&mut self, node: &str, max_volumes: Option<u32>) {
+        self.by_node.entry(node.into()).or_default().max_volumes = max_volumes;
+    }
+
+    /// How many attachments the node has told this process that it can serve, the oldest first.
+    pub(crate) fn max_volumes(&self, node: &str) -> Option<usize> {
+        Some(self.by_node.get(node)?.max_volumes? as usize)
     }
 
     /// The revision of the attachment's records that its node has told this process that it has.

@@ -97,6 +97,7 @@ impl World {
         let watch = NodeRequest::Watch {
             seen: 0,
             serving,
+            max_volumes: None,
             wait_ms: 0,
         };
         let Ok(Reply::Attachments(attachments)) = self.node(node, watch) else {
@@ -189,6 +190,7 @@ fn a_takeover_needs_force_wakes_the_new_gateway_at_once_and_lets_readers_back_in
         Request::Node(NodeRequest::Watch {
             seen,
             serving: Vec::new(),
+            max_volumes: None,
             wait_ms: 30_000,
         }),
     );

@@ -164,6 +164,7 @@ fn a_volume_is_unavailable_while_a_gateway_that_is_up_does_not_serve_it() {
             let watch = NodeRequest::Watch {
                 seen: 0,
                 serving: serving.into(),
+                max_volumes: None,
                 wait_ms: 0,
             };
             world.node("a", watch).unwrap();

@@ -236,6 +236,7 @@ fn no_two_managers_let_out_different_records_under_one_number() {
             let watch = NodeRequest::Watch {
                 seen: 0,
                 serving: Vec::new(),
+                max_volumes: None,
                 wait_ms: 0,
             };
             for (link, request) in links.iter_mut().zip([

@@ -1,0 +1,12 @@
+# 0870. N870: a takeover by a gateway at its limit left the volume with nobody
+
+**How it showed.** A gateway had the 252 volumes that [its memory allows for](0663-hundreds-of-stalled-volumes.md). `volume attach --force` of one more fenced the old holder, whose guest lost its disk, and the new gateway served nothing.
+
+**Cause.** The manager did not know the gateway's limit.
+
+**Fix.** A gateway names its limit in each watch. The manager refuses an attach that would end an attachment, or promote a standby, if the gateway would not serve the result (`crates/manager/src/requests/attachments.rs`). An attach that takes nothing
+from anybody is still recorded, and waits for room.
+
+**Test.** `lab/reproducers/takeover_by_a_full_gateway.py` fails without the fix and passes with it.
+
+**Cost.** The control protocol's version is 7. The limit is not stored, so it is unknown for a gateway that this manager process has not heard from. A forced attach to such a gateway goes ahead, as it does to any host that is down.
