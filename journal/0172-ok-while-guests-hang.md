@@ -25,9 +25,16 @@ moves and fences nothing for that. A gateway does not say which volume's request
 without that and passes with it. It costs one more thread for each `Runtime`, and up to two small requests a second to the manager from each such node, or fewer in a large fleet. The health stays `unavailable` until the last report has lapsed, which takes 2 to 20 s.
 
 **A silent gateway.** A gateway that was paused or cut off said nothing, so its guests hung while the health was `ok`. No health can be right in every such case. Take two runs in which a gateway is cut off from the manager at the same moment. In one its guests are idle, or its host has lost power. In the other it is cut off from the servers too, and its guests hang. No other node
-gets a message from it in either. So the manager now assumes the worse: a gateway's volumes are `unavailable` once its next watch is 10 s late, unless it closed its link while it was up. `lab/reproducers/silent_gateway.py` fails without that and passes with it.
+gets a message from it in either. So the manager now assumes the worse: a gateway's volumes are `unavailable` once its next watch is 10 s late. `lab/reproducers/silent_gateway.py` fails without that and passes with it.
 
 That costs a critical alert for a host that loses power, or only its path to the manager, until it is back or its volumes are detached. `status --wait-ok` asks about the servers, so it shows the gateway in a note and can still say `ok`. `can-stop`, takeovers and moves do not read the health.
 
-**Still open.** The health stays `ok` if the gateway has closed its link, as when its process exits, or if it fell silent before this manager started, or if the silent node is a program that uses the library. `silent_gateway.py unheard` is expected to fail.
-To count every absent gateway would be simple, and was not tried. One word could then no longer show that the servers have recovered while a gateway is down, which `successive_losses.py` and the story `turns` wait for. To tell the two apart after a restart, the manager would have to store which gateways hung up.
+**An absent gateway.** At first a gateway did not count if it had closed its link, as when its process exits, or if this manager had never heard from it. Guests that reconnect hang all the same. Now every gateway counts whose watch is 10 s late, from the
+moment at which the manager takes watches, which is 5 s after its start. `silent_gateway.py unheard` and `exits` fail without that and pass with it. The cost is the same alert for a gateway that was stopped on purpose, or has never run, while it has volumes.
+
+**Changed tests.** `successive_losses.py`, and the stories `turns` and `turns_staged` of the check, leave their gateway dead and wait for plain `status` to be `ok` before the next fault. They now wait until it says that all groups are ok, which the old condition implied, so the next fault comes no
+later. Two of the manager's tests had a gateway that never watched, and asserted `ok`. It now watches once before that.
+
+**Still open.** The health stays `ok` if a program that uses the library is cut off from the manager. `a_volume_is_unavailable_while_a_program_that_has_it_open_is_cut_off` is expected to fail.
+Such a node is attached whether or not its program runs. Take one run in which the program exits while no manager is up, and another in which it is cut off at that moment and its calls hang. The manager gets the same messages in both.
+So it could only assume the worse, and raise the critical alert for each attached program that is not running, which is a normal state. Narrowing it needs a stored word from the program that it has closed a volume, and was not tried.

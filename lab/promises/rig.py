@@ -108,6 +108,11 @@ class Rig(storms.RelayedCluster):
     def status(self):
         return json.loads(self.attempt("status", "--json").stdout or '{"health": null, "reasons": [], "notes": []}')
 
+    def are_groups_ok(self):
+        """What plain `status` says of the servers. The health as a whole is never ok while a volume's gateway is down."""
+        status = self.status()
+        return bool(status["health"]) and status["groups_ok"] == status["groups"]
+
     def is_ok_within(self, seconds):
         return not self.attempt("status", "--wait-ok", seconds).returncode
 

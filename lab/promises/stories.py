@@ -154,7 +154,7 @@ def turns(c):
         order = random.sample(c.servers, c.n)
         for first in range(0, c.n, c.f):
             c.spoil_disks(names := order[first : first + c.f], how := random.choice(["old", "empty"]))
-            if not c.soon(lambda: c.status()["health"] == "ok", REPAIR_SECONDS):
+            if not c.soon(c.are_groups_ok, REPAIR_SECONDS):
                 c.verdict("P24", False, f"{names} are back with {how} disks, and not in sync: {c.status()['reasons']}")
                 break
         c.start("g0")
@@ -178,11 +178,11 @@ def turns_staged(c):
 
     def lose_disk(name, how):
         with c.dead(name):
-            c.soon(lambda: c.status()["health"] != "ok")
+            c.soon(lambda: not c.are_groups_ok())
             shutil.rmtree(c.disk(name))
             if how == "old":
                 (c.directory / name / "old").rename(c.disk(name))
-        is_ok = c.soon(lambda: c.status()["health"] == "ok", REPAIR_SECONDS)
+        is_ok = c.soon(c.are_groups_ok, REPAIR_SECONDS)
         return c.verdict("P24", is_ok, f"{name} gets in sync from an {how} disk {c.status()['reasons']}")
 
     for _ in c.rounds(0.5):

@@ -3,7 +3,7 @@
 
 1. A is acknowledged by s0 to s4, and the disk of s0 is copied.
 2. B is prepared at s0 to s4. Only s3 gets its Commit, and so drops A. The gateway dies.
-3. s0 is restored from the copy, which lacks B. The script waits until the health is ok.
+3. s0 is restored from the copy, which lacks B. The script waits until all groups are ok.
 4. s1 gets an empty disk. Unless B has been finished meanwhile, A and B now have three pieces each.
 
 The script exits with 1 if the block cannot be read. The proxies only drop messages, as a network may: no server lies.
@@ -63,8 +63,10 @@ def servers():
     return json.loads(sw("server", "list", "--json"))
 
 
-def health():
-    return json.loads(sw("status", "--json"))["health"].lower()
+def are_groups_ok():
+    """The health as a whole is never ok while the gateway is down."""
+    status = json.loads(sw("status", "--json"))
+    return status["groups_ok"] == status["groups"]
 
 
 def start_server(index):
@@ -171,10 +173,10 @@ def play():
         kill("s0")
         shutil.rmtree(f"{DIR}/disk0")
         os.rename(f"{DIR}/copy0", f"{DIR}/disk0")
-        until("s0 is down", lambda: health() != "ok")
+        until("s0 is down", lambda: not are_groups_ok())
         start_server(0)
         say("first fault: s0 is restored from a copy")
-    until("health is ok", lambda: health() == "ok")
+    until("all groups are ok", are_groups_ok)
     say("status: ok")
 
     kill("s1")

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use stonework_control::{AttachmentId, Serving};
 
-use crate::liveness::{Liveness, MAX_SILENCE};
+use crate::liveness::MAX_SILENCE;
 use crate::long_polls::Link;
 
 /// Long enough for an ephemeral client to find the manager again after a break in the network.
@@ -35,7 +35,7 @@ struct Watcher {
     revisions: BTreeMap<AttachmentId, u64>,
     /// The link on which it said what it serves.
     serving_link: Link,
-    /// When its next watch is due, unless it has hung up in time.
+    /// When its next watch is due.
     expected_at: Option<Instant>,
     /// How many of its attachments it last said that it can serve, if it has a limit.
     max_volumes: Option<u32>,
@@ -46,6 +46,8 @@ struct Watcher {
 #[derive(Default)]
 pub(crate) struct Watchers {
     by_node: BTreeMap<String, Watcher>,
+    /// Since when the manager has been taking watches, if it is.
+    listening_since: Option<Instant>,
 }
 
 impl Watchers {
@@ -101,26 +103,25 @@ impl Watchers {
         self.by_node.get(node)?.revisions.get(&attachment).copied()
     }
 
-    pub(crate) fn handle_link_down(&mut self, node: &str, link: Link, liveness: &Liveness) {
-        let was_silent = !self.is_up(node, liveness.now()) && !liveness.is_in_grace_period();
+    pub(crate) fn handle_link_down(&mut self, node: &str, link: Link) {
         let Some(watcher) = self.by_node.get_mut(node) else {
             return;
         };
         if watcher.links.remove(&link).is_some() && watcher.serving_link == link {
             watcher.serving.clear();
-            watcher.unserved_since.clear();
-            // The link of a silent node times out, which is no word from the node.
-            watcher.expected_at.take_if(|_| !was_silent);
         }
     }
 
-    /// The nodes that have long stopped watching without having hung up, each with the time. Such a
-    /// node is paused or cut off, or its host has lost power.
-    pub(crate) fn silent(&self, now: Instant) -> impl Iterator<Item = (&str, Duration)> {
-        self.by_node.iter().filter_map(move |(node, watcher)| {
-            let time = now.saturating_duration_since(watcher.expected_at?);
-            (time >= MAX_LATENESS).then_some((node.as_str(), time))
-        })
+    pub(crate) fn set_listening(&mut self, is_listening: bool, now: Instant) {
+        self.listening_since = is_listening.then(|| self.listening_since.unwrap_or(now));
+    }
+
+    /// How late the node's next watch is, if it is very late. The node has then exited, or is paused
+    /// or cut off, or its host has lost power.
+    pub(crate) fn silence(&self, node: &str, now: Instant) -> Option<Duration> {
+        let expected_at = self.by_node.get(node).and_then(|it| it.expected_at);
+        let since = expected_at.max(Some(self.listening_since?))?;
+        Some(now.saturating_duration_since(since)).filter(|&time| time >= MAX_LATENESS)
     }
 
     /// The attachments that a node which is up has long failed to serve, each with the node and
@@ -187,7 +188,6 @@ impl Watchers {
     pub(crate) fn forget_watches(&mut self, node: &str) {
         if let Some(watcher) = self.by_node.get_mut(node) {
             watcher.links.clear();
-            watcher.expected_at = None;
             watcher.serving.clear();
         }
     }

@@ -2,10 +2,10 @@
 
 use stonework_control::Health::{Degraded, Ok as Fine, Unavailable};
 use stonework_control::message::{AdminRequest, NodeRequest, Reply};
-use stonework_control::{Serving, Traffic, Usage};
+use stonework_control::{Role, Serving, Traffic, Usage};
 use stonework_map::Access::{Exclusive, ReadOnly};
 
-use super::world::{SECOND, World};
+use super::world::{SECOND, World, key};
 
 fn number(world: &mut World, request: AdminRequest) -> u64 {
     let Ok(Reply::Number(number)) = world.admin(request) else {
@@ -204,9 +204,28 @@ fn a_volume_is_unavailable_while_a_close_keeps_its_readers_waiting() {
     world.attach("b", ReadOnly, false).unwrap();
     world.detach("a");
     world.run(15 * SECOND);
+    world.attachments("b", Vec::new());
     assert_eq!(world.status().health, Unavailable);
 
     world.stuck_volumes.clear();
     world.run(SECOND);
     assert_eq!(world.status().health, Fine);
+}
+
+/// The program has the volume open, and its host is then cut off from every other node.
+#[test]
+#[should_panic(expected = "a library's calls may hang, and the health is ok")]
+fn a_volume_is_unavailable_while_a_program_that_has_it_open_is_cut_off() {
+    let mut world = World::with_volume(6);
+    let (name, key, role) = ("d".into(), key("d"), Role::Client);
+    world
+        .admin(AdminRequest::AddNode { name, key, role })
+        .unwrap();
+    world.attach_and_open("d", Exclusive);
+    world.run(300 * SECOND);
+    let health = world.status().health;
+    assert!(
+        health == Unavailable,
+        "a library's calls may hang, and the health is {health}"
+    );
 }
