@@ -53,10 +53,19 @@ either: a live client may have none, and a departed one may have sent two. To wa
 the NBD fuzzer, which reconnects. But the live client above and that of `hot_block_on_connections.py tcp` lost their connections, as the proof says that they must, and so would any client that uses several as NBD allows. So that cannot be the default.
 
 *The setting.* Only the admin knows of a proxy. With `behind_proxy = true` the gateway makes no probe, and does not offer several connections. A connection starts no write once another has been opened, and is hung up on if it sends one. A new connection waits for all writes that have begun.
-So a write starts only while its connection is the newest, and after those of all older ones have ended. A departed client's connection is never newer than its successor's, provided that it waited for the reply that opens the volume before it wrote, as NBD's clients do.
+So a write starts only while its connection is the newest, and after those of all older ones have ended. A departed client's connection is never newer than its successor's, if it waited for the reply that opens the volume before it wrote.
 `reconnect_behind_proxy.py told` passes, with the schedule that fails by default. So did one run of the check of the promises behind its slow proxy. And `behind_a_proxy_only_the_newest_connection_writes_and_only_after_the_older_ones_writes` plays the rule.
-For a client that does not wait, the bug remains, and `told hasty` is expected to fail. A proxy can pass its open on late, and its write once the reply has come, which is just what a live successor sends.
 The setting costs such a gateway its clients with several writing connections. Any program that opens a guest's URI makes the guest reconnect, and waits for the guest's writes in progress, even for stalled ones.
+
+*A client that does not wait for that reply.* A proxy can pass its open on late, after its successor's. But NBD begins with the server's greeting, and a client that has read it was greeted before it departed, and so before its successor connected.
+So a connection also starts no write if one that was greeted after it has been opened before it. The gateway forgets a volume's connections when it closes the volume, so the same holds for a connection that was greeted before the gateway last closed
+any volume, and opens one that was opened since. The rule only refuses more writes. `told hasty greeted`, also with `reattached`, fails without it and passes with it. It costs a client one more reconnection if its negotiation overlaps
+another client's, or the closing of a volume.
+
+*No cure exists for a client that reads nothing at all.* `told hasty` plays one, which sends its flags, its open and its write before the greeting, against NBD's rules. It is expected to fail. Let a proxy hold all its bytes, and connect to the gateway only after the
+successor's write N is acknowledged. In a second run there is no departed client: the one that wrote N connects again, and writes O. A correct client's flags, open and write are fixed by its URI and its data, and do not depend on anything that the gateway
+can vary while NBD's clients still understand it. So the proxy can send the same bytes at the same moments in both runs, each after the gateway's reply. The gateway must make O in the second run, or no client could ever reconnect, and must not in the first. Only a challenge could tell
+them apart. TLS from the client to the gateway is one, since such a client cannot write before it has read the gateway's handshake, which follows the greeting.
 
 **Changed tests.** The unit test of the deleted barriers is replaced by four of the new rule. `the_writes_of_a_closed_connection_land_before_those_of_the_next` now waits until the gateway has taken all
 128 writes before it hangs up. It asserts that they all land, and a departed client's unread writes may now be dropped. Its assertions are unchanged.

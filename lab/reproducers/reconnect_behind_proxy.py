@@ -5,27 +5,38 @@ The proxy passes the old write on late, and the hang-up later still. Its host ac
 so the gateway sees just what a live client with two connections would show it. With `told`, the gateway has
 `behind_proxy` set, and a client that would use four connections must then get by with one. With `hasty` too, the departed
 client has sent its write without waiting for the reply that opens the volume, and the proxy passes the open on late as well.
+That client has not even waited for the gateway's greeting, unless `greeted`. With `reattached`, it opens the volume by name,
+and the volume is detached and attached again before the open arrives.
 """
 
 from rig import *
 
 is_told, is_hasty = "told" in sys.argv, "hasty" in sys.argv
+is_greeted, is_reattached = "greeted" in sys.argv, "reattached" in sys.argv
+settings = "behind_proxy = true\n" * is_told + 'named_volumes = ["guest"]' * is_reattached
 
-with Cluster(tcp=True, gateway_toml="behind_proxy = true" * is_told) as c:
+with Cluster(tcp=True, gateway_toml=settings) as c:
     uri = c.volume("guest", "16M")
+    if is_reattached:
+        uri = uri.rsplit("/", 1)[0] + "/guest"
     if is_told:
         with open(image := f"{c.d}/image", "wb") as file:
             file.write(os.urandom(16 * M))
         subprocess.run(["nbdcopy", "--connections=4", "--threads=4", image, uri], check=True)
         subprocess.run(["qemu-img", "compare", "-f", "raw", "-F", "raw", image, uri], check=True)
 
-    proxy = None if is_hasty else Nbd(uri)
+    proxy = None if is_hasty and not is_greeted else Nbd(uri, opens=not is_hasty)
     old_client, old_at_proxy = socket.socketpair()
     old_client.sendall(Nbd.head(WRITE, 0, 4096) + b"O" * 4096)
     old_client.close()
 
     new = Nbd(uri)
     assert new.write(0, b"N" * 4096) == 0
+    if is_reattached:
+        c.sh("volume", "detach", "guest")
+        c.attach("guest")
+    if is_greeted:
+        proxy.open()
     proxy = proxy or Nbd(uri)
     proxy.s.sendall(old_at_proxy.recv(1 << 16))
     try:
@@ -33,4 +44,5 @@ with Cluster(tcp=True, gateway_toml="behind_proxy = true" * is_told) as c:
     except EOFError:
         say("the gateway has dropped the old write")
     proxy.s.close()
+    new = Nbd(uri) if is_reattached else new
     verdict(new.read(0, 4) != b"NNNN", "a departed client's write replaced its successor's acknowledged one")

@@ -13,6 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
 
 use stonework_client::disk::{Attachment, Error};
 use stonework_control::{self as control, AttachmentId, OpenAttachment};
@@ -92,6 +93,8 @@ pub(crate) struct Exports {
     named_volumes: Vec<String>,
     budget: Arc<Budget>,
     path: Path,
+    /// When an export was last retired, and so the record of its connections was lost.
+    retired_at: Mutex<Option<Instant>>,
     closed: AtomicBool,
 }
 
@@ -102,6 +105,7 @@ impl Exports {
             named_volumes,
             budget,
             path,
+            retired_at: Mutex::default(),
             closed: AtomicBool::new(false),
         }
     }
@@ -143,7 +147,7 @@ impl Exports {
             block_bytes,
             attachment,
             account,
-            claims: Claims::new(self.path),
+            claims: Claims::new(self.path, *lock(&self.retired_at)),
         });
 
         let mut table = self.table();
@@ -159,6 +163,12 @@ impl Exports {
             },
         );
         export
+    }
+
+    /// Ends an export. That must come before another is made for its volume.
+    pub fn retire(&self, export: &Export, reason: Error) {
+        export.attachment.end(reason);
+        *lock(&self.retired_at) = Some(Instant::now());
     }
 
     /// How many attachments are on offer.
@@ -250,6 +260,10 @@ impl Exports {
     }
 
     fn table(&self) -> MutexGuard<'_, Option<Table>> {
-        self.table.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.table)
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
