@@ -10,9 +10,12 @@
   detached N730. Sixteen times, a guest opens 16 connections, its volume is detached, and it keeps them open.
   kept     N731. A guest reads no replies, and keeps its connection while its volume is detached. The gateway must hang up.
   dead     N732. The bystander's former host has stopped amid a write, over TCP. Other guests then use up the shared budget.
+  unproven N871. The same, but that host has sent all of its write, and dies before it can answer the gateway's probe.
+  buffered N871. As `dead`, but the successor's first request comes in one packet with its open.
 """
 
 import contextlib
+import ctypes
 import fcntl
 import resource
 import select
@@ -131,6 +134,28 @@ def die_amid_a_write(c):
     return hogs + [begin_write(c.volume(f"hog{index}", "32M"), 0, 2 * M) for index in range(12)]
 
 
+def die_before_a_probe(c):
+    hog = Nbd(bystander)
+    hog.read(0, 1)
+    Nbd(bystander).read(0, 1)
+    hog.s.sendall(Nbd.head(WRITE, 0, 2 * M) + bytes(2 * M - 1))
+    c.wait(lambda: fcntl.ioctl(hog.s, termios.TIOCOUTQ, bytes(4)) == bytes(4))
+    # From here on the socket's filter drops every packet, so nothing is acknowledged.
+    drop_all, SO_ATTACH_FILTER = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0)), 26
+    hog.s.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(drop_all)))
+    hog.s.sendall(bytes(1))
+    time.sleep(1)
+    return [hog] + [begin_write(c.volume(f"hog{index}", "32M"), 0, 2 * M) for index in range(12)]
+
+
+def read_behind_the_open(c):
+    hogs, guest = die_amid_a_write(c), Nbd(bystander, timeout=40, opens=False)
+    name = guest.name.encode()
+    guest.s.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(name)) + name + Nbd.head(READ, 0, 512))
+    guest.get(10)
+    verdict(not select.select([guest.s], [], [], 40)[0], "other volumes' guests have shut out a bystander")
+
+
 def is_served(uri):
     try:
         guest = Nbd(uri, timeout=40)
@@ -140,7 +165,8 @@ def is_served(uri):
 
 
 memory_mib = {"growth": 640, "owed": 640, "volumes": 544}.get(mode, 512)
-with Cluster(gateway_toml=f"workers = 1\nmemory_bytes = {memory_mib * M}", tcp=mode == "dead") as c:
+is_tcp = mode in ["dead", "unproven", "buffered"]
+with Cluster(gateway_toml=f"workers = 1\nmemory_bytes = {memory_mib * M}", tcp=is_tcp) as c:
     bystander = c.volume("bystander", "16M", "--block-size", "64K")
     assert is_served(bystander)
     hogs = {
@@ -152,6 +178,8 @@ with Cluster(gateway_toml=f"workers = 1\nmemory_bytes = {memory_mib * M}", tcp=m
         "detached": keep_detached_connections,
         "kept": keep_unread_replies,
         "dead": die_amid_a_write,
+        "unproven": die_before_a_probe,
+        "buffered": read_behind_the_open,
     }[mode](c)
     is_shut_out = not is_served(bystander)
     assert is_shut_out or mode != "volumes" or len(hogs) == 258, "more volumes are served than the memory allows for"

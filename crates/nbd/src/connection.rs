@@ -95,6 +95,11 @@ impl Connection {
             && self.output.len() < backlog_chunks * chunk_bytes
     }
 
+    /// Whether some bytes have been read, and are not yet parsed.
+    pub fn has_input(&self) -> bool {
+        self.input.len() > 0
+    }
+
     /// The length of a write whose header has been polled and whose data is still on its way, or 0.
     pub fn arriving_bytes(&self) -> u32 {
         if let Phase::Transmission(transmission) = &self.phase {
