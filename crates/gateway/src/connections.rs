@@ -5,13 +5,16 @@
 //!
 //! **Rule.** A new connection evicts one from the owner that has most. Each attachment is an owner,
 //! and loses its newest connection, which is least likely to be its guest's. The clients that have
-//! yet to open an attachment count as one owner, and lose their oldest. An attachment that has
-//! ended has no share, and its connections go first.
+//! yet to open an attachment count as one owner. They lose the oldest connection of the [`Source`]
+//! that has most, so that a flood does not push out a guest who is still negotiating. An attachment
+//! that has ended has no share, and its connections go first.
 //!
 //! **Invariant.** An attachment never loses one of its first [`FAIR_CONNECTIONS`], if the gateway
 //! has so many for each. Otherwise it keeps an even share, and at least one.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use mio::Token;
@@ -29,10 +32,21 @@ const MAX_LARGE_CONNECTIONS: usize = 192;
 /// The attachment that a connection has opened, if any.
 type Owner = Option<AttachmentId>;
 
+/// All that tells clients apart before they have opened an attachment.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Source {
+    Host(IpAddr),
+    SharedSocket,
+    OwnSocket(AttachmentId),
+}
+
 #[derive(Default)]
 struct ConnectionTable {
     /// Each connection's worker. Tokens rise, so they are in order of age.
     owners: BTreeMap<Owner, BTreeMap<Token, usize>>,
+    /// The connections that have no attachment, by where they have come from, and the reverse.
+    by_source: BTreeMap<Source, BTreeSet<Token>>,
+    sources: BTreeMap<Token, Source>,
     count: usize,
     large_count: usize,
     issued_tokens: usize,
@@ -54,6 +68,14 @@ impl ConnectionTable {
         if connections.is_empty() {
             self.owners.remove(&owner);
         }
+        if let Some(source) = self.sources.remove(&token)
+            && let Some(tokens) = self.by_source.get_mut(&source)
+        {
+            tokens.remove(&token);
+            if tokens.is_empty() {
+                self.by_source.remove(&source);
+            }
+        }
         self.count -= 1;
         Some(worker)
     }
@@ -68,11 +90,17 @@ impl Connections {
         self.table().count
     }
 
-    pub fn admit(self: &Arc<Self>, worker: usize, only: Option<AttachmentId>) -> ConnectionPermit {
+    pub fn admit(self: &Arc<Self>, worker: usize, source: Source) -> ConnectionPermit {
         let mut table = self.table();
         table.issued_tokens += 1;
         let token = Token(WAKER.0 + table.issued_tokens);
         table.insert(None, token, worker);
+        table.sources.insert(token, source);
+        table.by_source.entry(source).or_default().insert(token);
+        let only = match source {
+            Source::OwnSocket(attachment) => Some(attachment),
+            Source::Host(_) | Source::SharedSocket => None,
+        };
         ConnectionPermit {
             connections: self.clone(),
             owner: None,
@@ -102,10 +130,13 @@ impl Connections {
             .iter()
             .filter(|(owner, open)| owner.is_none() || open.len() > share);
         let (&owner, open) = owners.max_by_key(|(_, open)| open.len())?;
-        let (&token, _) = if owner.is_none() {
-            open.first_key_value()
+        let &token = if owner.is_none() {
+            let sources = table.by_source.values();
+            sources
+                .max_by_key(|it| (it.len(), Reverse(it.first())))?
+                .first()
         } else {
-            open.last_key_value()
+            open.keys().next_back()
         }?;
         table.remove(owner, token).map(|worker| (worker, token))
     }
@@ -158,7 +189,7 @@ mod tests {
     fn only_so_many_connections_have_large_buffers_however_many_attachments_there_are() {
         let connections = Arc::<Connections>::default();
         let open = |attachment| {
-            let mut permit = connections.admit(0, None);
+            let mut permit = connections.admit(0, Source::SharedSocket);
             permit.assign(AttachmentId(attachment)).then_some(permit)
         };
         let mut large: Vec<_> = (0..1000).filter_map(open).collect();
@@ -171,7 +202,7 @@ mod tests {
     fn whoever_has_most_gives_way_and_a_guests_own_connections_never_do() {
         let connections = Arc::<Connections>::default();
         let mut open: Vec<_> = (0..FAIR_CONNECTIONS + 3)
-            .map(|_| connections.admit(0, None))
+            .map(|_| connections.admit(0, Source::SharedSocket))
             .collect();
         let (negotiating, attached) = open.split_at_mut(2);
         let within_share = attached

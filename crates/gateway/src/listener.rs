@@ -14,6 +14,7 @@ use stonework_control::AttachmentId;
 
 use crate::address::Address;
 use crate::config::Config;
+use crate::connections::Source;
 use crate::error::Error;
 use crate::socket::Stream;
 use crate::sockets::{BoundSocket, Sockets};
@@ -187,10 +188,10 @@ impl Listener {
     ) -> io::Result<()> {
         for _ in 0..MAX_ACCEPTS_PER_TURN {
             match self.accept(token) {
-                Ok((stream, only)) => {
+                Ok((stream, source)) => {
                     let has_room = pool.make_room(max_connections);
                     if has_room {
-                        pool.hand_over(stream, only);
+                        pool.hand_over(stream, source);
                     } else {
                         let message = format!(
                             "{max_connections} are open; raise `max_connections` or `memory_bytes`"
@@ -205,18 +206,25 @@ impl Listener {
         Ok(())
     }
 
-    /// A new connection, and the attachment whose own socket it came by, if any.
-    fn accept(&self, token: Token) -> io::Result<(Stream, Option<AttachmentId>)> {
+    fn accept(&self, token: Token) -> io::Result<(Stream, Source)> {
         match self.shared.get(FIRST_SHARED_TOKEN - token.0) {
-            Some(SharedListener::Tcp(listener, _)) => Ok((Stream::tcp(listener.accept()?.0), None)),
-            Some(SharedListener::Unix(socket)) => Ok((Stream::Unix(socket.accept()?), None)),
+            Some(SharedListener::Tcp(listener, _)) => {
+                let (stream, address) = listener.accept()?;
+                Ok((Stream::tcp(stream), Source::Host(address.ip())))
+            }
+            Some(SharedListener::Unix(socket)) => {
+                Ok((Stream::Unix(socket.accept()?), Source::SharedSocket))
+            }
             None => {
                 let attachment = AttachmentId(token.0 as u64);
                 let sockets = self
                     .sockets
                     .as_ref()
                     .expect("only the sockets of attachments have other tokens");
-                Ok((Stream::Unix(sockets.accept(attachment)?), Some(attachment)))
+                Ok((
+                    Stream::Unix(sockets.accept(attachment)?),
+                    Source::OwnSocket(attachment),
+                ))
             }
         }
     }

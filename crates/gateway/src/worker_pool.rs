@@ -5,10 +5,9 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use stonework_client::reporter::Reporter;
-use stonework_control::AttachmentId;
 use stonework_map::NodeKey;
 
-use crate::connections::Connections;
+use crate::connections::{Connections, Source};
 use crate::exports::Exports;
 use crate::session::SessionContext;
 use crate::socket::Stream;
@@ -103,7 +102,7 @@ impl WorkerPool {
 
     /// Gives a connection to the worker that has fewest, among as few workers as will do. A worker
     /// that is not used dials no server, and those that are used send fuller frames.
-    pub fn hand_over(&self, stream: Stream, only: Option<AttachmentId>) {
+    pub fn hand_over(&self, stream: Stream, source: Source) {
         let needed = MIN_WORKERS_IN_USE.max(1 + self.connections() / CONNECTIONS_PER_WORKER);
         if let Some((worker, handle)) = self
             .workers
@@ -115,7 +114,7 @@ impl WorkerPool {
             handle.add_connection();
             handle.send(WorkerCommand::Serve(
                 stream,
-                self.connections.admit(worker, only),
+                self.connections.admit(worker, source),
             ));
         }
     }
