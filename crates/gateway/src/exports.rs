@@ -21,6 +21,7 @@ use stonework_map::Access;
 
 use crate::budget::{Account, Budget};
 use crate::disconnects::{Claims, Path};
+use crate::opening::{Opening, State};
 
 pub(crate) const TOO_MANY_VOLUMES: &str =
     "the gateway has as many volumes as its `memory_bytes` allows; raise that, or detach one";
@@ -30,7 +31,7 @@ pub(crate) struct Export {
     pub id: AttachmentId,
     pub name: String,
     pub block_bytes: usize,
-    pub attachment: Attachment,
+    pub opening: Opening,
     pub account: Account,
     pub claims: Claims,
 }
@@ -39,8 +40,8 @@ impl Export {
     /// The export as a client that connects now sees it. NBD has no way to tell a client that is
     /// already connected of a new size.
     pub fn describe(&self) -> stonework_nbd::Export {
-        let volume = self.attachment.credentials().volume;
-        let access = self.attachment.access();
+        let attachment = self.opening.attachment();
+        let (volume, access) = (attachment.credentials().volume, attachment.access());
         stonework_nbd::Export {
             size_bytes: volume.size_bytes,
             read_only: access == Access::ReadOnly,
@@ -74,7 +75,7 @@ struct Entry {
 
 impl Entry {
     fn is_usable(&self) -> bool {
-        let is_live = |export: &Arc<Export>| export.attachment.ended().is_none();
+        let is_live = |export: &Arc<Export>| !export.opening.has_ended();
         self.export.as_ref().map_or(!self.is_refused, is_live)
     }
 }
@@ -145,7 +146,7 @@ impl Exports {
             id,
             name: name.clone(),
             block_bytes,
-            attachment,
+            opening: Opening::new(attachment),
             account,
             claims: Claims::new(self.path, *lock(&self.retired_at)),
         });
@@ -167,7 +168,7 @@ impl Exports {
 
     /// Ends an export. That must come before another is made for its volume.
     pub fn retire(&self, export: &Export, reason: Error) {
-        export.attachment.end(reason);
+        export.opening.end(reason);
         *lock(&self.retired_at) = Some(Instant::now());
     }
 
@@ -235,9 +236,10 @@ impl Exports {
             ),
             Some((None, true)) => Lookup::Missing(TOO_MANY_VOLUMES.into()),
             Some((None, false)) => Lookup::Opening,
-            Some((Some(export), _)) => match export.attachment.ended() {
-                None => Lookup::Open(export.clone()),
-                Some(reason) => Lookup::Missing(reason.to_string()),
+            Some((Some(export), _)) => match export.opening.state() {
+                State::Open(_) => Lookup::Open(export.clone()),
+                State::Suspended => Lookup::Opening,
+                State::Ended(reason) => Lookup::Missing(reason.to_string()),
             },
         }
     }
@@ -251,7 +253,7 @@ impl Exports {
             .flat_map(Table::values)
             .filter_map(|entry| entry.export.as_ref())
         {
-            export.attachment.end(Error::Closed);
+            export.opening.end(Error::Closed);
         }
     }
 

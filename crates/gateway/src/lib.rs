@@ -27,6 +27,7 @@ mod listener;
 mod metrics;
 mod metrics_report;
 mod offload;
+mod opening;
 mod parts;
 mod readiness;
 mod session;
