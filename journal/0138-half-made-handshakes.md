@@ -29,4 +29,4 @@ address, the first write took 4.7 s, and old links went from 624 writes a second
 ## What is left, and the cost
 
 A link from the flood's own address gets in by chance, at one of its retries. A flood from 32 addresses or more has no address that gives
-way, so new links wait in the backlog with it. A host that makes over 128 handshakes at once may have some refused while the table is full.
+way, so new links wait in the backlog with it. A host that makes over 128 handshakes at once may have some refused while the table is full. [N872](0872-a-flood-from-32-addresses.md) has since changed both numbers.

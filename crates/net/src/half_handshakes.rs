@@ -30,13 +30,17 @@ struct Siege {
 
 impl Siege {
     fn new() -> Self {
+        Self::with(Options {
+            max_handshakes: MAX_HANDSHAKES,
+            crowd_handshakes: 128,
+            ..Options::new(PROTOCOL, 1 << 20)
+        })
+    }
+
+    fn with(options: Options) -> Self {
         crate::raise_descriptor_limit().unwrap();
         let poll = Poll::new().unwrap();
         let key = |seed| NodeKey::from_seed([seed; 32]);
-        let options = Options {
-            max_handshakes: MAX_HANDSHAKES,
-            ..Options::new(PROTOCOL, 1 << 20)
-        };
         let links = |seed| Links::new(poll.registry(), &key(seed), options.clone()).unwrap();
         let (mut server, gateway) = (links(1), links(2));
         let address = server.listen((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
@@ -144,5 +148,24 @@ fn many_hosts_that_trickle_a_few_handshakes_each_keep_no_gateway_out() {
             _ = socket.write_all(&[0]);
         }
         turn += 1;
+    });
+}
+
+/// The flood is seven times as fast as the server can answer it.
+#[test]
+fn hosts_that_flood_from_32_addresses_keep_no_other_host_out() {
+    let siege = Siege::with(Options {
+        max_handshakes: 4 * MAX_HANDSHAKES,
+        ..Options::new(PROTOCOL, 1 << 20)
+    });
+    let mut count = 0;
+    siege.assert_gateway_gets_in(|siege| {
+        for _ in 0..56 {
+            siege.begin_handshakes(Ipv4Addr::new(127, 0, 1, (count % 32 + 1) as u8), 1);
+            count += 1;
+        }
+        siege
+            .sockets
+            .retain(|socket| matches!(socket.take_error(), Ok(None)));
     });
 }

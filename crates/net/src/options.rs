@@ -22,6 +22,8 @@ pub struct Options {
     pub max_links: usize,
     /// The most accepted links that may be in their handshakes at once.
     pub max_handshakes: usize,
+    /// An address with more handshakes than this is a *crowd*, and gives way when there is no room.
+    pub crowd_handshakes: usize,
     /// The time allowed for finding the address, connecting and making the handshake. It is long,
     /// because a server that gave up on half-done handshakes under load would get them all again,
     /// and never catch up. `dead_timeout` finds a peer that is not there.
@@ -55,6 +57,7 @@ impl Options {
             turn_handshakes: 8,
             max_links: 1 << 20,
             max_handshakes: 4096,
+            crowd_handshakes: 16,
             handshake_timeout: Duration::from_secs(60),
             idle_timeout: Duration::from_secs(300),
             probe_after: Duration::from_secs(120),

@@ -8,17 +8,22 @@ use std::net::IpAddr;
 
 use crate::link_table::LinkId;
 
-/// An address with more handshakes than this is a *crowd*, and gives way when there is no room.
-const CROWD_HANDSHAKES: usize = 128;
-
 #[derive(Default)]
 pub(crate) struct Sources {
+    crowd_handshakes: usize,
     by_address: HashMap<IpAddr, BTreeSet<LinkId>>,
     crowds: BTreeSet<IpAddr>,
     count: usize,
 }
 
 impl Sources {
+    pub(crate) fn new(crowd_handshakes: usize) -> Self {
+        Self {
+            crowd_handshakes,
+            ..Self::default()
+        }
+    }
+
     /// The number of handshakes.
     pub(crate) fn count(&self) -> usize {
         self.count
@@ -27,7 +32,7 @@ impl Sources {
     pub(crate) fn insert(&mut self, address: IpAddr, link: LinkId) {
         let links = self.by_address.entry(address).or_default();
         self.count += usize::from(links.insert(link));
-        if links.len() > CROWD_HANDSHAKES {
+        if links.len() > self.crowd_handshakes {
             self.crowds.insert(address);
         }
     }
@@ -37,7 +42,7 @@ impl Sources {
             return;
         };
         self.count -= usize::from(links.remove(&link));
-        if links.len() <= CROWD_HANDSHAKES {
+        if links.len() <= self.crowd_handshakes {
             self.crowds.remove(&address);
         }
         if links.is_empty() {
