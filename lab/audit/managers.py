@@ -3,6 +3,7 @@
 import itertools
 import json
 import shutil
+import socket
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
@@ -134,6 +135,11 @@ def leader(c, managers):
         time.sleep(0.005)
 
 
+def is_listening(address):
+    with suppress(OSError), socket.create_connection(tuple(address.split(":"))):
+        return True
+
+
 def depose_each_leader_at_once(c, managers):
     for _ in range(6):
         c.kill(victim := leader(c, managers))
@@ -194,6 +200,8 @@ def on_etcd(c):
             c.record("read-all")
             c.kill(members[2], *managers)
             c.start(*members, *managers)
+            # A command waits for a leader, but not for managers that have yet to open their ports.
+            c.expect_soon(lambda: any(is_listening(c.addresses[name]) for name in managers), "a manager listens")
             attach_works("all managers and members restart", spaced=True)
         finally:
             busy = False

@@ -10,6 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
+from cluster import Broken
 from guest import READ, WRITE, Link
 from rig import MIB, PATIENCE_SECONDS, REPAIR_SECONDS
 from stories import attempt
@@ -23,13 +24,14 @@ class FaultyPath:
 
     The links are encrypted, so a message is chosen by its number, and a story gives each of its paths another number.
     A `late` message waits for `release`, even if its sender has hung up. A `lost` one arrives, and the path then breaks for a while.
+    With `holds_links`, the caller's next link then waits for `release`.
     """
 
     def __init__(self, c, config):
         split = lambda address: (address.split(":")[0], int(address.split(":")[1]))
         address, self.manager = c.address(), split(c.addresses["manager"])
         self.fate, self.countdown, self.released = None, iter([]), threading.Event()
-        self.has_struck, self.broken_until = False, 0
+        self.has_struck, self.broken_until, self.holds_links = False, 0, False
         c.edit(config, f'"{c.addresses["manager"]}"', f'"{address}"')
         threading.Thread(target=self.accept, args=[socket.create_server(split(address))], daemon=True).start()
 
@@ -48,6 +50,8 @@ class FaultyPath:
 
     def requests(self, caller):
         is_lost = threading.Event()
+        if self.holds_links and self.has_struck:
+            self.released.wait()
         with suppress(OSError), caller, socket.create_connection(self.manager) as manager:
             threading.Thread(target=self.responses, args=[manager, caller, is_lost], daemon=True).start()
             while not is_lost.is_set() and (data := caller.recv(1 << 16)) and time.monotonic() > self.broken_until:
@@ -159,7 +163,8 @@ def late_commands(c):
 def lost_commands(c, is_control=False):
     """An admin's command takes effect, but its response is lost. It must not be refused as a repetition, or take effect twice.
 
-    A command whose handshake is lost may say that it cannot reach the manager. In the control the new volumes exist already.
+    A command whose handshake is lost may say that it cannot reach the manager, and must then have had no effect.
+    In the control the new volumes exist already.
     """
     c.set_up(c.n)
     c.create("plain")
@@ -187,11 +192,78 @@ def lost_commands(c, is_control=False):
     found = lambda volume: [(each["size_bytes"], len(each["attachments"])) for each in listed if each["name"] == volume]
     wrong = {volume: found(volume) for volume, verb, _ in cases if volume not in failed and found(volume) != effects[verb]}
     c.verdict("P54", not wrong, f"each of the others has taken effect once {wrong}")
+    untouched = lambda verb: [] if verb == "create" else [(MIB, 0)]
+    wrong = {volume: found(volume) for volume, verb, _ in cases if volume in failed and found(volume) != untouched(verb)}
+    c.verdict("P54", not wrong, f"none of those that failed has taken effect {wrong}")
     c.must_end("P22", "another volume is untouched")
 
 
 def control_lost_commands(c):
     lost_commands(c, is_control=True)
+
+
+def overtaken_commands(c, is_control=False):
+    """A command takes effect, and its response is lost. Before it can ask again, another admin undoes it, and the manager may
+    restart. Only so does a second effect show. In the control the admin gives the command anew.
+
+    Each command loses one message after another, until it is found to have taken effect without knowing so.
+    """
+    c.set_up(c.n)
+    size = ["--size", MIB, "--code", c.code]
+    commands = {"create": size, "attach": ["--node", "g1", "--force"], "detach": [], "delete": ["--force"]}
+    effects = {"create": [[]], "attach": [["g1"]], "detach": [[]], "delete": []}
+    holders = lambda volume: [[it["node"] for it in each["attachments"]] for each in c.ask("volume", "list") if each["name"] == volume]
+
+    def undo(verb, volume):
+        if verb == "create":
+            c.do("volume", "delete", volume)
+            return
+        if verb == "delete":
+            c.do("volume", "create", volume, *size)
+        c.declare(volume, size=MIB)
+        c.give(volume, "g0", "exclusive", "--force")
+        c.must_end("P7", f"{volume} is written", c.pieces(c.attached[-1:], WRITE))
+
+    def is_overtaken(verb, restarts, number):
+        volume = f"{verb}{next(c.numbers)}"
+        if verb != "create":
+            c.do("volume", "create", volume, *size)
+            c.do("volume", "attach", volume, "--node", "g0")
+        shutil.copy(c.directory / c.admin, c.directory / (admin := f"manager/{volume}.toml"))
+        path = FaultyPath(c, admin)
+        path.holds_links = True
+        path.spoil(number, "lost", outage_seconds=0)
+
+        with ThreadPoolExecutor(1) as pool:
+            command = pool.submit(c.attempt, "volume", verb, volume, *commands[verb], admin=admin)
+            c.soon(lambda: path.has_struck or command.done())
+            has_effect = path.has_struck and c.soon(lambda: holders(volume) == effects[verb], 1.5) and not command.done()
+            if has_effect:
+                undo(verb, volume)
+                if restarts:
+                    with c.dead("manager"):
+                        pass
+                    c.heal()
+            path.release()
+        if has_effect:
+            if is_control:
+                c.attempt("volume", verb, volume, *commands[verb])
+            said, expected = command.result().stderr.strip() or "nothing", [] if verb == "create" else [["g0"]]
+            claim = f"`{verb}` is undone before it asks again, {'across a restart, ' * restarts}says {said!r}, and leaves {holders(volume)}"
+            c.verdict("P54", holders(volume) == expected, "CONTROL: " * is_control + claim)
+        return has_effect
+
+    for verb, restarts in itertools.product(commands, [False] if is_control else [False, True]):
+        # The end of the handshake may share a message with the first request, so the change has no fixed number.
+        if not any(is_overtaken(verb, restarts, number) for number in [3, 4, 5, 6] * 10):
+            raise Broken(f"no lost message of `{verb}` was the change itself")
+    if is_control:
+        c.create("plain")
+    c.must_end("P1 P22", "every block is still there", c.pieces(c.attached[-1:] if is_control else c.attached))
+
+
+def control_overtaken_commands(c):
+    overtaken_commands(c, is_control=True)
 
 
 def late_reports(c):
@@ -401,6 +473,112 @@ def unheard_deletion(c):
         must_stay_deleted(c, "P56", "a deletion that one server had heard of was acknowledged", old)
     else:
         c.verdict("P56", True, "a deletion that one server had heard of was not acknowledged")
+    c.must_end("P56", "another volume works")
+
+
+def force_on(c):
+    """Resumes a recovering manager without the servers that are away."""
+    if c.soon(lambda: is_recovering(c), 15):
+        time.sleep(5)
+        c.say("forced on:", c.attempt("manager", "resume", "--force", "--manager-key", "manager/manager.key", "--wait", 3).stderr or "yes")
+
+
+def resume_if_recovering(c, promise, claim):
+    if c.soon(lambda: is_recovering(c), 10):
+        resume(c, promise, claim)
+    c.heal()
+
+
+def lost_deletions(c):
+    """Only f servers hear of a deletion. It is lost with its manager, the command fails, and the holder goes on writing.
+
+    The witnesses then return, either to a whole cluster or while 2f others are down and the admin forces the recovery on.
+    """
+    c.is_relayed = True
+    c.set_up(c.n)
+    c.create("plain")
+    for is_forced, state in itertools.product([False, True], ["an old copy", "a back-up"]):
+        c.create(volume := f"doomed{next(c.numbers)}", size=MIB)
+        holder, order = c.holder(volume), random.sample(c.servers, c.n)
+        witnesses, others = order[: c.f], order[c.f :]
+        c.heal()
+        c.copy_disks(["manager"]) if state == "an old copy" else back_up(c)
+
+        with ThreadPoolExecutor(1) as pool:
+            with c.dead(*others), c.cut(["manager"], ["g0"], both_ways=False):
+                command = pool.submit(c.attempt, "volume", "delete", volume, "--force", "--wait", 30)
+                time.sleep(3)
+                c.crash(*witnesses)
+                lose_state(c, "manager/old" if state == "an old copy" else None)
+                # What the relay has held back from the holder is lost.
+                with c.dead("manager-relay"):
+                    if state == "a back-up":
+                        restore(c)
+                c.start("manager")
+            force_on(c)
+        said = command.result().stderr.strip()
+        promise, claim = "P56" if state == "an old copy" else "P55", f"only {witnesses} hear of a deletion, and the manager returns on {state}"
+        c.verdict(promise, command.result().returncode, f"{claim}: the command does not succeed: {said!r}")
+        if c.must_end(promise, f"{claim}; the holder writes", c.pieces([holder], WRITE)):
+            break
+
+        absent = others[: 2 * c.f * is_forced]
+        c.crash(*absent)
+        c.start(*witnesses)
+        if is_forced:
+            force_on(c)
+        c.start(*absent)
+        resume_if_recovering(c, promise, "the witnesses are back")
+        claim += f"; the witnesses are back{', and it is forced on' * is_forced}"
+        is_listed = volume in [each["name"] for each in c.ask("volume", "list")]
+        c.verdict(promise, is_listed, f"{claim}: the volume is still there")
+        if not is_listed or c.must_end(promise, f"{claim}; the holder reads what it has written since"):
+            c.retire(holder)
+    c.must_end("P55 P56", "the other volumes work")
+    return "P55 P56"
+
+
+def replaced_witness(c):
+    """Just m servers confirm a deletion. One of them is replaced, and another returns on an old disk. An old copy of the manager is
+    forced on while it hears none of the correct witnesses, and again when only the replaced one is still away."""
+    c.is_relayed = True
+    c.set_up(c.n)
+    # The first volume's groups are the first to move.
+    c.create("doomed", size=MIB)
+    c.create("plain")
+    old = c.holder("doomed")
+    forgetful, leaver, *witnesses = c.servers[: c.m]
+    absent = c.servers[c.m :]
+    c.faulty.add(forgetful)
+    c.heal()
+    c.copy_disks(["manager", forgetful])
+
+    c.retire(old)
+    # No move begins beside 2f servers that are known to be down, so they are only paused at first.
+    c.pause(*absent)
+    c.do("volume", "delete", "doomed", "--force")
+    c.join("server", "joiner")
+    c.soon(lambda: not c.attempt("server", "drain", leaver, "--no-wait").returncode)
+    if not c.soon(lambda: f'from="{leaver}" to="joiner"' in (c.directory / "manager.log").read_text()):
+        raise Broken("the witness is not replaced")
+    time.sleep(2)
+
+    c.crash("joiner", leaver, *witnesses, *absent)
+    lose_state(c, "manager/old")
+    c.spoil_disks([forgetful], "old")
+    # A new member has nothing that it must keep.
+    shutil.rmtree(c.disk("joiner"))
+    with c.cut([leaver, *witnesses], ["manager"]):
+        c.start("manager", "joiner", *absent, leaver, *witnesses)
+        force_on(c)
+        time.sleep(10)
+        c.crash(leaver)
+    force_on(c)
+    claim = "a witness of a confirmed deletion is replaced, and an old copy is forced on"
+    must_stay_deleted(c, "P56", f"{claim} without it", old)
+    c.start(leaver)
+    resume_if_recovering(c, "P56", claim)
+    must_stay_deleted(c, "P56", f"{claim}; it is back", old)
     c.must_end("P56", "another volume works")
 
 

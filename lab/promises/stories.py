@@ -5,10 +5,12 @@ Each story returns the further promises that a clean record of it shows.
 
 import asyncio
 import itertools
+import json
 import os
 import random
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from signal import SIGSTOP, SIGTERM
 
@@ -16,7 +18,7 @@ import faults
 import judge
 import record
 from cluster import Broken
-from guest import FLUSH, READ, STATUS, TRIM, WRITE, Guest, Link, Lost, Refused
+from guest import FLUSH, READ, STATUS, TRIM, WRITE, Attachment, Guest, Link, Lost, Refused
 from rig import MIB, PATIENCE_SECONDS, REPAIR_SECONDS, gateway_of, is_opened
 
 HEAVY = {"mix": "writes", "depth": 32, "pause": 0, "most": 16}
@@ -206,6 +208,81 @@ def turns_staged(c):
     return "P11 P45"
 
 
+def liars_in_turn(c):
+    """A holder dies with writes that are prepared, and committed at most at the first liar. That server hides them from the next
+    holder, who does not hear some others either. It is then correct again, and in sync. Another server lies, or returns on a disk that
+    has those writes, and the volume changes hands again. Nobody writes those blocks meanwhile, so they must not change."""
+    c.is_relayed = True
+    c.set_up(c.n + 1)
+    c.create("plain", size=2 * MIB)
+    c.faulty |= set(c.servers)
+    for name in c.servers:
+        faults.lie(c, name, "honest")
+    members = lambda: [server["name"] for server in c.ask("server", "list") if server["groups"]]
+
+    for _ in c.rounds():
+        old, order = c.holder("plain"), random.sample(members(), c.n)
+        first, second, skipped = (order[index * c.f : (index + 1) * c.f] for index in range(3))
+        others = [name for name in c.servers if name not in first + skipped]
+        forgetful = random.choice([[], second, second + order[-c.f :]])
+        gateway, writes = gateway_of(old), c.some_writes([old], 8)
+        c.copy_disks(forgetful)
+
+        with ExitStack() as late_commits:
+            with c.lying(skipped, "silent"), c.lying(others, "lose-commits"):
+                # The tags are held back until the writes are prepared, so that only the Commits are late.
+                with ThreadPoolExecutor(1) as pool:
+                    with c.cut(c.servers, [gateway], both_ways=False):
+                        pool.submit(c.hung, writes, patience=1, width=8)
+                        time.sleep(0.4)
+                        late_commits.enter_context(c.cut([gateway], first, both_ways=False))
+                c.crash(gateway)
+                time.sleep(0.3)
+
+            # The disks that return without the writes are lost in turn, and the copies that are kept have the writes.
+            for name in forgetful:
+                with c.dead(name):
+                    c.soon(lambda: c.status()["health"] != "ok")
+                    for source, target in ("data", "new"), ("old", "data"), ("new", "old"):
+                        (c.directory / name / source).rename(c.directory / name / target)
+                c.heal()
+            if not forgetful:
+                c.copy_disks(second)
+
+            # `attach` waits for a close, so only a restart can have its first reads answered without 2f servers.
+            lie, restarts = random.choice(["stale", "zeros"]), random.random() < 0.4
+            heir, unheard = gateway if restarts else other_gateway(c, "plain"), order[3 * c.f : (4 + restarts) * c.f]
+            with c.lying(first, lie), c.cut([heir], unheard), c.cut(first, c.servers):
+                if restarts or random.random() < 0.5:
+                    late_commits.close()
+                    time.sleep(0.3)
+                c.start(gateway) if restarts else c.hand_over("plain")
+                # Beside a liar and servers that are cut off there may be no quorum, so a read may wait.
+                waiting = c.hung(reads := [(c.holder("plain"), READ, *write[2:]) for write in writes], patience=3, width=8)
+        claim = f"{first} were `{lie}`, {unheard} unheard, {forgetful} rolled back, and {len(waiting)} reads waited"
+        hung = c.must_end("P9", claim, reads)
+        c.start(*{gateway} - set(c.processes))
+        c.heal()
+
+        drained = random.choice([None, second[0]])
+        if drained:
+            c.do("server", "drain", drained, "--no-wait")
+        harm = random.choice(["old", random.choice(LIES)])
+        with c.lying(second, "honest" if harm == "old" else harm):
+            if harm == "old":
+                c.spoil_disks(second, harm)
+            hung = hung or c.must_end("P9", f"then {second} are `{harm}`, and {drained} drains", c.pieces(c.attached))
+            c.hand_over("plain")
+            hung = hung or c.must_end("P9", "and the volume changes hands again", c.pieces(c.attached))
+        if drained:
+            c.attempt("server", "drain", drained, "--cancel")
+        c.heal()
+        if hung or c.must_end("P9", "all are correct again"):
+            break
+        c.heal()
+    return "P39 P40"
+
+
 def other_gateway(c, volume):
     return "g1" if gateway_of(c.holder(volume)) == "g0" else "g0"
 
@@ -280,6 +357,41 @@ def behind_lived_in(c):
 
 def behind_light(c):
     behind(c, f"cache_bytes = {MIB}\ncapacity_bytes = {64 * MIB}\n", 40, ["--pattern", "randwrite", "--rate", "300"], 35)
+
+
+def tail(c):
+    """The p99.9 latency of reads beside one slow server. A busy machine misses the target with no fault at all, and then gives no verdict.
+
+    So each measurement lies between two without the fault. All three pass through the liar's proxy.
+    """
+    c.set_up(c.n, gateways=1)
+    c.create("plain")
+    faults.lie(c, "s0", "honest")
+    c.faulty.add("s0")
+    c.do("volume", "create", "busy", "--size", 64 * MIB, "--code", c.code)
+    uri = c.do("volume", "attach", "busy", "--node", "g0")
+
+    def ratio(passes=0):
+        load = "--pattern", "randread", "--rate", 2000, "--duration", 5, "--passes", passes, "--threads", 1, "--no-read-back"
+        if (result := c.run("stonework-lab", "nbd-load", uri, *load, "--json")).returncode:
+            raise Broken(result.stderr)
+        latency = json.loads(result.stdout)["steps"][0]["read"]
+        return latency["p999_us"] / latency["p50_us"]
+
+    ratio(passes=1)
+    slow = {"silent": lambda: c.lying(["s0"], "silent"), "stuttering": lambda: c.lying(["s0"], "stutter"), "paused": lambda: c.paused("s0")}
+    results, before = {}, ratio()
+    for how, fault in slow.items():
+        with fault():
+            beside = ratio()
+        c.heal()
+        after = ratio()
+        claim = f"beside a {how} server the p99.9 is {beside:.1f} times the median, and with no fault {before:.1f} and {after:.1f} times"
+        results[claim], before = beside <= 3 or (None if max(before, after) > 3 else False), after
+    for claim, holds in results.items():
+        is_judged = holds is False or all(results.values())
+        c.verdict("P16", holds, claim) if is_judged else c.say("no verdict:", claim)
+    c.must_end("P7", "another volume works")
 
 
 # (d) Nobody lies, and nothing is lost, so nobody may be accused
@@ -744,6 +856,34 @@ def full_scattered(c):
             c.must_end("P35", "those blocks are trimmed", [(thin, TRIM, *write[2:]) for write in writes])
             break
     return "P35"
+
+
+def full_restart(c):
+    """Forty guests overwrite full disks while 2f servers are down for a minute. Their gateway restarts as those return, so that
+    all their volumes need room to settle their writes at once."""
+    c.set_up(c.n, gateways=1, gateway_settings="wait_for_room_seconds = 1\n", store=lambda _: f"capacity_bytes = {256 * MIB}\n")
+    for number in range(41):
+        c.create(f"vm{number}", size=4 * MIB, fill=0.5)
+    bystander, *guests = c.attached
+    c.do("volume", "create", "hog", "--size", 2048 * MIB, "--code", c.code)
+    hog = Attachment("hog", "g0", c.do("volume", "attach", "hog", "--node", "g0"), 4096, "exclusive")
+    taken = next(mib for mib in range(2048) if not attempt(hog, WRITE, mib * MIB, MIB))
+    time.sleep(4)
+    taken = next(mib for mib in range(taken, 2048) if not attempt(hog, WRITE, mib * MIB, MIB))
+    c.say(f"new blocks are refused after {taken} MiB")
+
+    overwrites = [(each, WRITE, 0, 2 * MIB // 4096) for each in guests]
+    fences = lambda: (c.directory / "manager.log").read_text().count("the steward fences")
+    with c.dead(*c.servers[: 2 * c.f]):
+        c.hung(overwrites, patience=60, at_stall=lambda: c.crash("g0"))
+        c.start("g0")
+    before, claim = fences(), "on full disks, a gateway restarts with forty guests' overwrites unfinished"
+    c.must_end("P35", f"{claim}; a bystander", c.pieces([bystander]) + c.some_writes([bystander], share=0.5))
+    if not c.must_end("P36", f"{claim}; they read", c.pieces(guests)):
+        c.must_end("P35", f"{claim}; they send them again", overwrites)
+        c.must_end("P36", f"{claim}; they read those", c.pieces(guests))
+    c.verdict("P35", fences() == before, f"{claim}; {fences() - before} correct holders are then fenced, and their guests hung up on")
+    return "P45"
 
 
 # (h) 2f servers down

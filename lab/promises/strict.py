@@ -42,6 +42,7 @@ CONTROLS_MUST_BREAK = {
     "control_linux": "P53",
     "control_power_cuts": "P23",
     "control_lost_commands": "P54",
+    "control_overtaken_commands": "P54",
 }
 
 # A part's runs, each of which is a story and a code.
@@ -50,12 +51,14 @@ PARTS = {
     "two-f": ["two_f-4+2", "two_f-8+4"],
     "blackout": ["blackout-4+2", "blackout-8+4"],
     "stays": ["stays-4+2", "stays-8+4", "stays_staged-4+2", "turns-4+2", "turns-8+4", "turns_staged-4+2"],
+    "liars": ["liars_in_turn-4+2", "liars_in_turn-8+4"],
     "behind": ["behind_cached-4+2", "behind_lived_in-4+2", "behind_light-4+2"],
-    "full": ["full_even-4+2", "full_uneven-4+2", "full_scattered-4+2", "full_and_dead-4+2", "full_and_forgetful-4+2"],
+    "tail": ["tail-4+2"],
+    "full": ["full_even-4+2", "full_uneven-4+2", "full_scattered-4+2", "full_and_dead-4+2", "full_and_forgetful-4+2", "full_restart-4+2"],
     "moves": ["moves-4+2", "two_sources-4+2", "two_sources_rebuilding-4+2"],
     "restore": ["restores-4+2", "revoked_after_restore-4+2", "interrupted_recovery-4+2", "forgotten_sharer-4+2"],
-    "deletions": ["deletions-4+2", "unheard_deletion-4+2"],
-    "messages": ["late_opens-4+2", "lost_opens-4+2", "late_commands-4+2", "lost_commands-4+2", "late_reports-4+2"],
+    "deletions": ["deletions-4+2", "unheard_deletion-4+2", "lost_deletions-4+2", "replaced_witness-4+2"],
+    "messages": ["late_opens-4+2", "lost_opens-4+2", "late_commands-4+2", "lost_commands-4+2", "overtaken_commands-4+2", "late_reports-4+2"],
     "reconnects": ["reconnects-4+2", "reconnects_over_tcp-4+2", "reconnects_behind_proxy-4+2", "reconnects_behind_declared_proxy-4+2", "detaches-4+2"],
     "resends": ["resends-4+2", "resends_with_late_fin-4+2"],
     "standbys": ["standbys-4+2", "standbys_with_late_commits-4+2"],
