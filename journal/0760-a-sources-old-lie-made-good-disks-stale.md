@@ -5,10 +5,19 @@
 **Cause.** A lying source [stood in](0153-a-move-that-stopped-a-group.md) for a peer as its successor rejoined, and passed on invented starts. A peer's claims are forgotten at its next notice, but a source sends none. So when that server
 had gone and another began to lie, the successor had f+1 claims, and kept the invented starts. Together with the liar it then convinced the others.
 
-**Fix.** A member forgets its source's claims as soon as it has rejoined. It has by then learned what m servers had to tell.
+**The first fix** forgot the source's claims once the member had rejoined. The two liars could still add up within one rejoining, which lasts for as long as 2f peers are away.
 
-**Tests.** `a_source_that_lied_as_it_stood_in_does_not_help_the_next_liar_to_invent_a_start` fails without the fix. The seed passes with it. The rule has no mutant, since no story of the simulator plays it.
+**Fix** (`member/starts.rs`). The source is told of the member's notice only when m − 1 peers have recorded it. Its starts count only in a response that shows that notice, only together with the claims that were at hand
+before it was asked, and are not kept.
 
-**Cost.** None.
+**Why that is safe.**
 
-**Left, by reading.** The two liars can still add up if the first stops and the second begins within one rejoining.
+- Nothing less is learned. A member that rejoins with its source's help has still weighed the claims of m servers together, so it learns every start that m servers have recorded.
+- A false start takes f+1 claims. If one is the source's, the other f were made before the source was asked, by peers that have sent no notice since. Those are still faulty, so f+1 servers are faulty at once.
+
+**Tests.** `a_sources_old_lie_does_not_count_with_the_next_liars` and `nor_does_a_sources_old_lie_that_arrives_late` play it within one rejoining. The mutants are `claims_of_sources_are_kept` and
+`source_seconds_later_claims`. `a_source_that_lied_as_it_stood_in_does_not_help_the_next_liar_to_invent_a_start` is unchanged.
+
+**Cost.** A member that needs its source rejoins up to one pause between announcements later.
+
+**Left, by reading.** A *member's* claims stand until its next response, its next notice or the next epoch. So one that has lied, and is then merely switched off, still counts as faulty for this rule.

@@ -12,6 +12,11 @@
 //! also learns the latest that f+1 peers have reached. Its disk is stale if f+1 peers know of a later
 //! start of its own than the disk does.
 //!
+//! **A source's word.** A member that has lied sends a notice before it is correct again, which
+//! withdraws its claims. A source that stands in sends none, so its old lie could add to those of the
+//! next liars. It is therefore asked last, and its word counts only together with the claims that
+//! were at hand before it was asked.
+//!
 //! **The invariant.** A correct member keeps no later start of a correct peer's than the last in
 //! which that peer has durably rejoined.
 
@@ -29,8 +34,12 @@ pub(super) struct Starts {
     /// The latest known start of each member, this one included. The replica keeps them on disk.
     latest: Vec<Start>,
     /// What each peer has last passed on in this epoch.
-    passed_on: BTreeMap<Position, Vec<Start>>,
+    passed_on: Claims,
+    /// What they had passed on when the member's source could first be asked.
+    before_source: Option<Claims>,
 }
+
+type Claims = BTreeMap<Position, Vec<Start>>;
 
 impl Starts {
     pub fn new(code: Code, position: Position, mut latest: Vec<Start>) -> Self {
@@ -40,6 +49,7 @@ impl Starts {
             position,
             latest,
             passed_on: BTreeMap::new(),
+            before_source: None,
         }
     }
 
@@ -68,6 +78,21 @@ impl Starts {
     /// at different times could add up to f+1.
     pub fn forget_claims_of(&mut self, peer: Position) {
         self.passed_on.remove(&peer);
+        if let Some(claims) = &mut self.before_source {
+            claims.remove(&peer);
+        }
+    }
+
+    /// Notes that the source may be asked from now on, if it is the only server that is missing.
+    pub fn turn_to_source(&mut self) {
+        if self.passed_on.len() + 1 >= self.code.decision_quorum() {
+            self.before_source
+                .get_or_insert_with(|| self.passed_on.clone());
+        }
+    }
+
+    pub fn has_turned_to_source(&self) -> bool {
+        self.before_source.is_some()
     }
 
     /// Keeps a start in which a peer has rejoined, if it is the latest. Returns whether it was.
@@ -83,18 +108,27 @@ impl Starts {
     }
 
     /// Learns the latest start of each peer's that f+1 have reached, now that one has passed on
-    /// these `starts`. Returns whether any was news, which the replica must then save.
+    /// these `starts`. The member's own position stands for its source. Returns whether any was
+    /// news, which the replica must then save.
     #[must_use]
     pub fn learn(&mut self, from: Position, starts: Vec<Start>) -> bool {
         if starts.len() != self.code.width() || mutant!(starts_are_not_passed_on) {
             return false;
         }
-        self.passed_on.insert(from, starts);
+        let passed_on = if from != self.position || mutant!(claims_of_sources_are_kept) {
+            self.passed_on.insert(from, starts);
+            self.passed_on.clone()
+        } else {
+            let mut claims = self.before_source.clone().unwrap_or_default();
+            mutant!(source_seconds_later_claims => claims.clone_from(&self.passed_on));
+            claims.insert(from, starts);
+            claims
+        };
 
         let mut is_news = false;
         for peer in (Positions::all(self.code.width()) - Positions::only(self.position)).iter() {
             let of_peer = |starts: &Vec<Start>| starts[usize::from(peer)];
-            let mut claims: Vec<_> = self.passed_on.values().map(of_peer).collect();
+            let mut claims: Vec<_> = passed_on.values().map(of_peer).collect();
             claims.sort_by_key(|start| Reverse((start.epoch, start.incarnation)));
             if let Some(&start) = claims.get(self.code.faults()) {
                 is_news |= self.record(peer, start);
@@ -109,6 +143,7 @@ impl Starts {
             self.latest[usize::from(member)] = Start::default();
         }
         self.passed_on.clear();
+        self.before_source = None;
     }
 }
 

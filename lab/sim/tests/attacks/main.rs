@@ -28,6 +28,7 @@ mod retired_key;
 mod returning_source;
 mod successive_losses;
 mod twice_lost_record;
+mod two_liars_in_turn;
 mod unlisted_commit;
 mod unnoticed_stale_disks;
 mod waiting_reader;
