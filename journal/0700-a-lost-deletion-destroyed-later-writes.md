@@ -1,5 +1,7 @@
 # 0700. N700: a lost deletion destroyed what a holder had written since
 
+The fix below, with its cost and its limit, has since been replaced by [that of N742](0742-an-unrefuted-deletion.md). Its tests remain, and all pass.
+
 **How it showed.** In tests of the manager. `volume delete --force` is lost with its manager, and fails with "not in force". The holder stays open and goes on writing, so no later record is signed.
 At any later time a liar shows the deletion. The manager obeyed it, and after `resume` the servers discarded the volume (P55). So they did after a restore of a back-up that the lost manager had made.
 
@@ -32,4 +34,4 @@ None fails without the last two rules above, or without the fixes of N543, N577,
 
 **Limit.** A deletion that too few members lack is obeyed. So is one that `resume --force` leaves unrefuted, and the refusal of a plain `resume` warns of that.
 Writes that were acknowledged since the `volume delete` are then kept, but cannot be read. With every server present, that takes a manager that never got as far as m+f promises or the volume's new record,
-or a witness that has since been replaced or has lost its disk. That is [N742](0742-an-unrefuted-deletion.md), which is partly open.
+or a witness that has since been replaced or has lost its disk. That is [N742](0742-an-unrefuted-deletion.md).

@@ -1,5 +1,7 @@
 # 0740. N740: a restart forgot who held a refuted deletion, and a discarded volume came back
 
+The fix below has since been replaced by [that of N742](0742-an-unrefuted-deletion.md). Its test remains.
+
 **How it showed.** In a test of the manager, with one liar and a replaced manager that still runs. Two correct members hold a deletion, and a recovery [refutes](0700-a-lost-deletion-destroyed-later-writes.md) it.
 The manager restarts before m of the others have promised. It then counted the two among those that lack the deletion, and signed the volume anew. The replaced manager reached the last two members, and had them discard their data. The volume stayed live.
 

@@ -5,14 +5,17 @@ the liar, the joiner and the two members that lack the deletion. It signed the v
 
 **Cause.** At most m-1 members lack a [confirmed](0540-acknowledged-before-it-was-safe.md) record, but a later move can add one more.
 
-**Fix.** A move that the state lacks begins a recovery. So while any member of a group has yet to show its records, the members that have replaced a source do not count among the m that a volume's next record waits for.
-Nor does a member help to [refute](0700-a-lost-deletion-destroyed-later-writes.md) a deletion that a source in its place has shown. A first fix left out only joiners, and failed once the joiner had caught up.
+**Fix.** Three rules keep the count.
 
-**Test.** `a_joiner_does_not_help_to_undo_a_confirmed_deletion` fails without the fix and passes with it.
+- A move that the state lacks begins a recovery. So while any member of a group has yet to show its records, the members that have replaced a source do not count among the m that a volume's next record waits for. The others were members when the record was confirmed.
+- A joiner counts as joined, and its move can end, only when it has synced the manager's records up to the group's. So at most m-1 members that are not joiners lack a confirmed record, after any number of moves. With at most 2f joiners, all members together include a witness.
+- Nothing [refutes](0742-an-unrefuted-deletion.md) a deletion any more, so the absent witnesses are believed whenever they are back.
 
-**Cost.** After `resume --force`, a volume whose group is in a move may wait until an absent member is back or is replaced. A lost deletion that a source holds is harder to refute ([N742](0742-an-unrefuted-deletion.md)).
+The same schedule let a revoked admin force the manager on, or be served after a true admin had done so and the manager had restarted. The checks of admins now count as those of volumes do, and so does the hint of a refused `resume`.
 
-**What is left.** A new member that has caught up still helps to refute a deletion if its source stays away through a forced `resume`. The volume is then back, with its data.
-Not to count that member would have more lost deletions obeyed, which destroys data. `a_joiner_whose_source_stays_away_does_not_help_to_undo_a_confirmed_deletion` is expected to fail.
+**Tests.** `a_joiner_does_not_help_to_undo_a_confirmed_deletion`, `a_joiner_whose_source_stays_away_does_not_help_to_undo_a_confirmed_deletion`, `a_move_does_not_end_before_its_joiner_keeps_what_was_confirmed` and
+`a_joiner_does_not_help_a_revoked_admin`. Each failed without its part. The reports of the unit tests' helper `report_in_sync` now say that the records are durable.
 
-**Not tested.** New members still count where the manager decides whether it has heard of every revocation.
+**Cost.** After `resume --force`, a volume whose group is in a move may wait until an absent member is back or is replaced. If that is so of most groups, an admin needs `--manager-key`. A move waits for one sync at its joiner.
+
+**Limit.** If all 2f+1 correct witnesses stay away through a forced `resume`, against its warning, and are then replaced, nobody is left to show the record. That is more than f servers gone for good.

@@ -80,8 +80,8 @@ impl Contents {
     fn of(state: &State) -> Self {
         let volumes = state
             .volumes
-            .values()
-            .filter(|entry| !entry.record.claim().deleted)
+            .keys()
+            .filter(|&&id| !state.is_deleted(id))
             .count();
         Self {
             servers: state.servers.len(),

@@ -16,8 +16,8 @@ use stonework_control::{Refusal, RefusalKind};
 use stonework_map::{GroupId, PublicKey, VolumeId};
 
 use crate::liveness::{Liveness, ServerLiveness};
-use crate::names::UNNAMED;
 use crate::registry::{Principal, Registry, members};
+use crate::staleness;
 
 /// Whether `has_change` is true of enough members of the group.
 pub(crate) fn has_quorum(
@@ -65,8 +65,10 @@ pub(crate) fn has_unconfirmed_deletion(
     liveness: &Liveness,
     name: &str,
 ) -> bool {
-    let mut kept = registry.kept_volumes().iter();
-    kept.any(|id| registry.volumes[id].name == name && !is_confirmed(registry, liveness, *id))
+    let is_named = |id: &&VolumeId| registry.volumes[id].name == name;
+    let mut kept = registry.kept_volumes().iter().filter(is_named);
+    registry.deletions.keys().any(|id| is_named(&id))
+        || kept.any(|&id| registry.volume(id).deleted && !is_confirmed(registry, liveness, id))
 }
 
 /// Refuses unless the volume is deleted for good, and so is any other that had its name.
@@ -75,18 +77,23 @@ pub(crate) fn check_deletion(
     liveness: &Liveness,
     id: VolumeId,
 ) -> Result<(), Refusal> {
-    let entry = registry.volumes.get(&id);
-    let Some(entry) = entry.filter(|it| it.record.claim().deleted) else {
-        return Err(lost("deletion"));
+    let Some(entry) = registry.volumes.get(&id) else {
+        let message =
+            "the manager has lost the volume with its deletion, and cannot tell the outcome";
+        return Err(Refusal::new(RefusalKind::Overtaken, message).hint("see `stonework status`"));
     };
-    // A first record from before the last recovery may be below one of another lost manager.
-    if registry.is_in_doubt(id) {
-        let message = format!(
-            "{} is deleted, but the manager has had to recover since, and keeps its data",
+    if !registry.is_deleted(id) {
+        // Until its live record is confirmed, a deletion that the state lacks may yet be obeyed.
+        if is_confirmed(registry, liveness, id)
+            && staleness::check_volume(registry, liveness, id).is_ok()
+        {
+            return Err(lost("deletion"));
+        }
+        return Err(unconfirmed(&format!(
+            "the manager has lost track of the deletion of {}, and its outcome is unknown until it \
+             has recovered and the servers have reported",
             entry.name
-        );
-        let hint = format!("run `stonework volume delete {UNNAMED}volume-{id}`");
-        return Err(Refusal::new(RefusalKind::Unconfirmed, message).hint(hint));
+        )));
     }
     if is_confirmed(registry, liveness, id)
         && !has_unconfirmed_deletion(registry, liveness, &entry.name)

@@ -12,6 +12,7 @@ mod closing;
 mod config;
 mod confirmation;
 mod database;
+mod deletion;
 mod heartbeats;
 mod liveness;
 mod long_polls;

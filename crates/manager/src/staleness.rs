@@ -21,10 +21,10 @@
 
 use stonework_control::message::{AdminRequest, NodeRequest, Request};
 use stonework_control::{Purpose, Refusal, RefusalKind, Role};
-use stonework_map::{Group, GroupId, PublicKey, ServerId, VolumeId};
+use stonework_map::{Group, PublicKey, ServerId, VolumeId};
 
 use crate::liveness::Liveness;
-use crate::registry::{FoundDeletion, Registry, members};
+use crate::registry::{Registry, members};
 
 /// A record has taken effect only once m+f members hold it. Of those, m-1 are correct members of
 /// the epoch before, and any m members include one of them.
@@ -33,7 +33,7 @@ pub(crate) fn is_known_up_to_date(registry: &Registry, liveness: &Liveness, grou
 }
 
 /// Whether m members have shown what they hold, whatever they have promised.
-pub(crate) fn is_heard(registry: &Registry, liveness: &Liveness, group: &Group) -> bool {
+fn is_heard(registry: &Registry, liveness: &Liveness, group: &Group) -> bool {
     has_quorum_in(registry, liveness, group, 0)
 }
 
@@ -48,31 +48,25 @@ fn has_quorum_in(registry: &Registry, liveness: &Liveness, group: &Group, term: 
     promisers(registry, liveness, group, term).count() >= group.code.decision_quorum()
 }
 
-/// Whether m correct members have promised, and are not joiners. They would refute a lost deletion.
-pub(crate) fn has_witnesses(registry: &Registry, liveness: &Liveness, id: GroupId) -> bool {
-    let entry = &registry.groups[&id];
-    let group = entry.record.claim();
-    let settled = promisers(registry, liveness, group, registry.meta.term)
-        .filter(|it| !entry.joiners.contains(it));
-    settled.count() >= group.code.durability_quorum()
-}
-
-/// Whether the state has each confirmed record of the group's volumes. A recovery may have found a
-/// new member in the place of one that confirmed such a record. So while any member has yet to show
-/// its records, those that have replaced a source do not count.
-fn knows_volumes(registry: &Registry, liveness: &Liveness, group: &Group) -> bool {
+/// Whether the state has each change that the group has [confirmed](crate::confirmation), by the
+/// word of members that have promised `term`.
+///
+/// A recovery may have found a new member in the place of one that confirmed such a change. So while
+/// any member has yet to show its records, those that have replaced a source do not count.
+pub(crate) fn knows_confirmed(
+    registry: &Registry,
+    liveness: &Liveness,
+    group: &Group,
+    term: u64,
+) -> bool {
     let is_any_unheard = members(group).any(|it| registry.unheard.contains_key(&it));
-    let is_new = |server| predecessors(group, server).next().is_some();
-    let counted = promisers(registry, liveness, group, registry.meta.term)
-        .filter(|&it| !(is_any_unheard && is_new(it)));
+    let is_new = |server| {
+        let position = group.position_of(server);
+        (group.sources.iter()).any(|it| Some(it.position) == position)
+    };
+    let counted =
+        promisers(registry, liveness, group, term).filter(|&it| !(is_any_unheard && is_new(it)));
     counted.count() >= group.code.decision_quorum()
-}
-
-/// The sources whose place the member has taken.
-fn predecessors(group: &Group, member: ServerId) -> impl Iterator<Item = ServerId> {
-    (group.sources.iter())
-        .filter(move |it| group.members[usize::from(it.position)].endpoint.server == member)
-        .map(|it| it.endpoint.server)
 }
 
 fn promisers(
@@ -84,27 +78,6 @@ fn promisers(
     members(group).filter(move |&server| {
         liveness[server].has_promised(term) && !registry.unheard.contains_key(&server)
     })
-}
-
-/// Whether m settled members of one of the volume's groups have promised `term`, and lack the
-/// deletion, as do the sources in their places. It has then not been [confirmed](crate::confirmation).
-pub(crate) fn is_refuted(
-    registry: &Registry,
-    liveness: &Liveness,
-    deletion: &FoundDeletion,
-    term: u64,
-) -> bool {
-    let groups = deletion.record.claim().groups.iter();
-    groups
-        .filter_map(|id| registry.groups.get(id))
-        .any(|entry| {
-            let group = entry.record.claim();
-            let has_shown = |server| deletion.shown_by.contains(&server);
-            let lacking = promisers(registry, liveness, group, term)
-                .filter(|it| !entry.joiners.contains(it))
-                .filter(|&it| !has_shown(it) && !predecessors(group, it).any(has_shown));
-            lacking.count() >= group.code.decision_quorum()
-        })
 }
 
 /// Whether the check is under way and has now passed.
@@ -141,7 +114,7 @@ fn knows_revocations(registry: &Registry, liveness: &Liveness) -> bool {
     }
     let heard = registry
         .all_groups()
-        .filter(|it| is_heard(registry, liveness, it));
+        .filter(|it| knows_confirmed(registry, liveness, it, 0));
     2 * heard.count() > registry.groups.len()
 }
 
@@ -154,8 +127,9 @@ pub(crate) fn check_admin(
     caller: &PublicKey,
     request: &Request,
 ) -> Result<(), Refusal> {
-    // Without an admin that is vouched for, a manager with groups signs only when it has heard most.
-    if vouched.is_none() && registry.may_sign() && !registry.groups.is_empty() {
+    // Unless it was forced on, a manager with groups signs only when it has heard most.
+    let was_forced = vouched.is_some() || !registry.unheard.is_empty();
+    if !was_forced && registry.may_sign() && !registry.groups.is_empty() {
         return Ok(());
     }
     let admin = match request {
@@ -185,8 +159,9 @@ pub(crate) fn check_admin(
 /// The servers may know that the caller's key is revoked, and an admin that it made now would
 /// outlast that news. So not even `resume --force` lets anyone make an admin without them.
 fn check_may_make_admin(registry: &Registry, liveness: &Liveness) -> Result<(), Refusal> {
+    let is_known = |group: &&Group| knows_confirmed(registry, liveness, group, registry.meta.term);
     let all = registry.groups.len();
-    if all == 0 || 2 * count_up_to_date(registry, liveness) > all {
+    if all == 0 || 2 * registry.all_groups().filter(is_known).count() > all {
         return Ok(());
     }
     Err(not_known_up_to_date("most groups")
@@ -217,12 +192,15 @@ pub(crate) fn check_volume(
     liveness: &Liveness,
     id: VolumeId,
 ) -> Result<(), Refusal> {
-    let is_up_to_date = match registry.found_deletions().get(&id) {
-        Some(deletion) => is_refuted(registry, liveness, deletion, registry.meta.term),
-        None => (registry.volume(id).groups.iter())
-            .any(|&group| knows_volumes(registry, liveness, registry.group(group))),
+    let is_known = |&group| {
+        knows_confirmed(
+            registry,
+            liveness,
+            registry.group(group),
+            registry.meta.term,
+        )
     };
-    if is_up_to_date {
+    if registry.volume(id).groups.iter().any(is_known) {
         return Ok(());
     }
     Err(not_known_up_to_date(&format!(

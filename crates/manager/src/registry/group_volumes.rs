@@ -18,19 +18,21 @@ pub(crate) struct GroupVolumes {
 }
 
 impl GroupVolumes {
-    pub(super) fn insert(&mut self, volume: &Volume) {
-        if volume.deleted {
+    /// A volume counts as deleted from the admin's request on.
+    pub(super) fn insert(&mut self, volume: &Volume, is_deleted: bool) {
+        if is_deleted {
             self.deleted.insert(volume.revision, volume.id);
         } else {
             self.live.insert(volume.id);
+            self.bytes += share_bytes(volume);
         }
-        self.bytes += share_bytes(volume);
     }
 
     /// Takes out a record that is about to be replaced by a newer one.
     pub(super) fn remove(&mut self, volume: &Volume) {
-        self.bytes -= share_bytes(volume);
-        self.live.remove(&volume.id);
+        if self.live.remove(&volume.id) {
+            self.bytes -= share_bytes(volume);
+        }
         self.deleted.remove(&volume.revision);
     }
 
@@ -49,9 +51,5 @@ impl GroupVolumes {
 
 /// What a volume could put in each of its groups.
 fn share_bytes(volume: &Volume) -> u128 {
-    if volume.deleted {
-        0
-    } else {
-        u128::from(volume.size_bytes) / volume.groups.len() as u128
-    }
+    u128::from(volume.size_bytes) / volume.groups.len() as u128
 }

@@ -10,9 +10,9 @@ use stonework_control::{Placement, Refusal, RefusalKind, Size, VolumeSpec};
 use stonework_map::{Limits, PublicKey, ServerId, Volume, VolumeId};
 
 use crate::audit::audit;
-use crate::liveness::{Liveness, ServerLiveness};
+use crate::liveness::Liveness;
 use crate::planner::Planner;
-use crate::registry::{Intent, Registry, members};
+use crate::registry::{Registry, members};
 use crate::{confirmation, names};
 
 pub(crate) fn create(
@@ -169,18 +169,15 @@ pub(crate) fn delete(
     name: &str,
     force: bool,
 ) -> Result<VolumeId, Refusal> {
-    let id = registry.find_volume(name).or_else(|refusal| {
-        let in_doubt = registry.volumes_in_doubt().find(|(_, it)| it == name);
-        if let Some((id, _)) = in_doubt {
-            // A repetition of this request looks it up by that name.
-            registry.rename_volume(id, name.into());
-            return Ok(id);
-        }
-        if confirmation::has_unconfirmed_deletion(registry, liveness, name) {
-            return Err(refusal.hint("it is deleted, but too few servers have confirmed that yet"));
-        }
-        Err(refusal)
-    })?;
+    let id =
+        registry.find_volume(name).map_err(
+            |refusal| match confirmation::has_unconfirmed_deletion(registry, liveness, name) {
+                true => {
+                    refusal.hint("it is being deleted, but too few servers have confirmed that yet")
+                }
+                false => refusal,
+            },
+        )?;
     if !force && registry.attached(id).next().is_some() {
         let nodes = names::list(registry.attached(id).map(|(_, entry)| entry.node.as_str()));
         return Err(
@@ -190,7 +187,7 @@ pub(crate) fn delete(
         );
     }
 
-    registry.delete_volume(id);
+    registry.begin_deletion(id);
     audit!(
         INFO,
         volume = name,
@@ -206,36 +203,9 @@ pub(crate) fn delete(
 pub(crate) fn last_deleted(registry: &Registry, name: &str) -> Result<VolumeId, Refusal> {
     let mut volumes = registry.volumes.iter();
     volumes
-        .rfind(|(_, entry)| entry.name == name && entry.record.claim().deleted)
+        .rfind(|&(&id, entry)| entry.name == name && registry.is_deleted(id))
         .map(|(&id, _)| id)
         .ok_or_else(|| names::not_found("volume", name))
-}
-
-/// Lets the servers discard each deleted volume that no later manager can take for a live one.
-///
-/// That needs the quorum of a [confirmation] in each of its groups. For a margin, it also waits for
-/// m+f members, among which a server that the admin has removed by force counts. Such a server does
-/// not count towards the quorum, since a manager on an old copy would not know of its removal.
-pub(crate) fn discard_deleted(registry: &mut Registry, liveness: &Liveness) {
-    let is_known = |&id: &VolumeId| {
-        let Some(revision) = confirmation::awaited_revision(registry, id) else {
-            return false;
-        };
-        let knows = |server: &ServerLiveness| server.keeps_deletion(registry.volume(id), revision);
-        let is_not_awaited = |&server: &ServerId| {
-            knows(&liveness[server]) || registry.servers[&server].intent == Intent::Abandon
-        };
-        registry.volume(id).groups.iter().all(|&id| {
-            let group = registry.group(id);
-            confirmation::has_quorum(registry, liveness, id, knows)
-                && members(group).filter(is_not_awaited).count() >= group.code.durability_quorum()
-        })
-    };
-    let kept = registry.kept_volumes().iter().copied();
-    let known = kept.filter(|&id| !registry.is_in_doubt(id) && is_known(&id));
-    for id in known.collect::<Vec<_>>() {
-        registry.discard_volume(id);
-    }
 }
 
 fn check_size(size_bytes: u64, block_bytes: u32) -> Result<(), Refusal> {

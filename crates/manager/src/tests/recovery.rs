@@ -9,6 +9,7 @@ use stonework_control::{
 };
 use stonework_map::{Access, Group, GroupId, NodeKey, ServerId, Signed, Volume, VolumeId};
 
+use super::deletions::sign_deletion_for;
 use super::world::{GIB, GRACE, HOLDER_GRACE, SECOND, World, key, manager_key, new_rows};
 use crate::registry::TERM_SPAN;
 
@@ -815,7 +816,14 @@ fn delete(world: &mut World) {
         .unwrap();
 }
 
-fn count_discarding(world: &World, id: VolumeId) -> usize {
+pub fn delete_by_force(world: &mut World) {
+    let (name, force) = ("v".into(), true);
+    world
+        .admin(AdminRequest::DeleteVolume { name, force })
+        .unwrap();
+}
+
+pub fn count_discarding(world: &World, id: VolumeId) -> usize {
     let records = world.servers.iter().filter_map(|it| it.volumes.get(&id));
     records.filter(|volume| volume.is_discarded()).count()
 }
@@ -829,7 +837,7 @@ fn a_volume_whose_deletion_is_undone_has_all_its_data() {
     let copy = world.copy_rows();
     delete(&mut world);
     world.run(10 * SECOND);
-    assert!(world.servers[0].volumes[&id].deleted);
+    assert!(world.servers[0].volumes[&id].keeps_data);
 
     world.restart_manager_on(copy);
     pause_all_but(&mut world, 2..6);
@@ -1356,9 +1364,8 @@ fn a_revocation_that_is_relearned_is_not_confirmed_before_the_servers_have_it() 
     }
 }
 
-/// N700's price: two correct servers have the lost deletion. The liar lacks it, and never promises.
+/// N700: two correct servers have the lost deletion. The liar lacks it, and never promises.
 #[test]
-#[should_panic(expected = "the volume is neither deleted nor usable")]
 fn a_volume_whose_deletion_is_refuted_can_be_attached_beside_a_liar() {
     let mut world = World::with_volume(6);
     let id = world.volume().id;
@@ -1401,17 +1408,15 @@ fn a_back_up_with_a_deletion_that_was_lost_destroys_nothing_that_was_written_sin
     );
 }
 
-/// N740: the replaced manager still runs. The new one refutes the deletion, but restarts before
+/// N740: the replaced manager still runs. The new one finds the deletion, but restarts before
 /// enough of those that lack it have promised. The deletion is not the newest record of its holders.
 #[test]
 fn a_restart_does_not_forget_who_holds_a_refuted_deletion() {
     let mut world = World::with_volume(6);
     let (id, copy) = (world.volume().id, world.copy_rows());
-    pause_all_but(&mut world, 0..3);
-    world.run(2 * SECOND);
     let live = world.manager.registry().volumes[&id].record.clone();
     world.create("newest", "4+2", GIB).unwrap();
-    delete(&mut world);
+    sign_deletion_for(&mut world, 0..3);
     let (name, size_bytes, force) = ("newest".into(), 2 * GIB, false);
     let resize = AdminRequest::ResizeVolume {
         name,
@@ -1488,9 +1493,7 @@ fn a_joiner_does_not_help_to_undo_a_confirmed_deletion() {
     assert!(volume.deleted, "a deleted volume is back");
 }
 
-/// What is left of N741, a known issue.
 #[test]
-#[should_panic(expected = "a deleted volume is back")]
 fn a_joiner_whose_source_stays_away_does_not_help_to_undo_a_confirmed_deletion() {
     let (mut world, id) = replace_a_witness_of_a_deletion();
     world.servers[3].paused = true;
@@ -1499,7 +1502,7 @@ fn a_joiner_whose_source_stays_away_does_not_help_to_undo_a_confirmed_deletion()
     assert!(volume.deleted, "a deleted volume is back");
 }
 
-/// N742. The admin is told that the deletion is not in force, and the holder goes on
+/// N742. The admin is told that the outcome is unknown, and the holder goes on
 /// writing. The liar then hands it to two servers that have yet to hear the new manager.
 #[test]
 fn a_lost_deletion_that_too_few_members_lack_destroys_nothing() {
@@ -1510,7 +1513,7 @@ fn a_lost_deletion_that_too_few_members_lack_destroys_nothing() {
     let lost = lose_deletion(&mut world);
     world.run(GRACE);
     let refusal = world.admin(AdminRequest::CheckDeletion(id)).unwrap_err();
-    assert_eq!(refusal.kind, RefusalKind::Overtaken);
+    assert_eq!(refusal.kind, RefusalKind::Unconfirmed);
 
     (0..3).for_each(|index| world.servers[index].take(lost.clone()));
     pause_servers(&mut world, false);
@@ -1518,6 +1521,9 @@ fn a_lost_deletion_that_too_few_members_lack_destroys_nothing() {
     world.run(5 * SECOND);
     let discarding = count_discarding(&world, id);
     assert_eq!(discarding, 0, "the holder's data is discarded");
+    let refusal = world.admin(AdminRequest::CheckDeletion(id)).unwrap_err();
+    assert_eq!(refusal.kind, RefusalKind::Overtaken);
+    open(&mut world, "a").unwrap();
 }
 
 /// N742. Only the liar has the deletion, and shows it while two servers are down.
@@ -1541,9 +1547,9 @@ fn a_lost_deletion_that_a_forced_resume_leaves_unrefuted_destroys_nothing() {
     assert_eq!(discarding, 0, "the holder's data is discarded");
 }
 
-/// Only the liar has the deletion, and a forced `resume` obeys it. With `is_outgrown`, a lost growth
-/// turns up too, for which a live volume would be signed anew.
-fn obey_a_lost_deletion(is_outgrown: bool) -> (World, VolumeId) {
+/// Only the liar has the deletion, and shows it before a forced `resume`. With `is_outgrown`, a lost
+/// growth turns up too.
+fn find_a_lost_deletion(is_outgrown: bool) -> (World, VolumeId) {
     let mut world = World::with_volume(6);
     world.attach_and_open("a", Access::Exclusive);
     world.run(SECOND);
@@ -1575,30 +1581,24 @@ fn obey_a_lost_deletion(is_outgrown: bool) -> (World, VolumeId) {
 #[test]
 fn the_data_of_a_deletion_in_doubt_is_kept_until_the_admin_deletes_it_again() {
     for is_outgrown in [false, true] {
-        let (mut world, id) = obey_a_lost_deletion(is_outgrown);
-        world.create("v", "4+2", GIB).unwrap();
+        let (mut world, id) = find_a_lost_deletion(is_outgrown);
         world.restart_manager(SECOND);
         world.run(GRACE);
-        assert!(world.servers.iter().all(|it| it.volumes[&id].keeps_data));
+        assert!(world.servers.iter().all(|it| !it.volumes[&id].deleted));
         world.admin(AdminRequest::CheckDeletion(id)).unwrap_err();
+        open(&mut world, "a").unwrap();
 
-        let (name, force) = (format!("recovered-volume-{id}"), false);
-        assert!(world.status().notes.iter().any(|it| it.contains(&name)));
-        world
-            .admin(AdminRequest::DeleteVolume { name, force })
-            .unwrap();
+        delete_by_force(&mut world);
         world.run(5 * SECOND);
         world.admin(AdminRequest::CheckDeletion(id)).unwrap();
         assert_eq!(count_discarding(&world, id), 6);
-        world.attach_and_open("a", Access::Exclusive);
     }
 }
 
-/// What is left of N742, a known issue.
+/// N742.
 #[test]
-#[should_panic(expected = "the holder's data cannot be read")]
 fn a_lost_deletion_does_not_take_a_volume_from_its_holder() {
-    let (mut world, _) = obey_a_lost_deletion(false);
+    let (mut world, _) = find_a_lost_deletion(false);
     let opened = open(&mut world, "a");
     assert!(opened.is_ok(), "the holder's data cannot be read");
 }

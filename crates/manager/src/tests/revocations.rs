@@ -356,6 +356,43 @@ fn a_revoked_admin_adds_no_server_to_a_copy_from_before_the_first_server() {
     assert!(response.is_err(), "a revoked admin has added a server");
 }
 
+/// N741: the fourth server confirms the revocation, and is replaced by one that lacks it. The first
+/// lies, and the last two were never told.
+#[test]
+fn a_joiner_does_not_help_a_revoked_admin() {
+    for is_forced_by_thief in [true, false] {
+        let mut world = World::new(6);
+        world.manager.settings_mut().shards_per_server = 1;
+        world.create("v", "4+2", GIB).unwrap();
+        world.run(5 * SECOND);
+        add(&mut world, "thief", Role::Admin);
+        world.add_server("rack-3");
+        world.servers[6].stuck = true;
+        world.run(SECOND);
+        let copy = world.copy_rows();
+        revoke(&mut world, "thief");
+        world.drain(3).unwrap();
+        world.run(2 * SECOND);
+
+        for index in [0, 4, 5, 6] {
+            world.servers[index].revocations = Default::default();
+        }
+        (1..4).for_each(|index| world.servers[index].paused = true);
+        world.restart_manager_on(copy);
+        world.run(5 * SECOND);
+        if is_forced_by_thief {
+            let _ = force_as_thief(&mut world);
+        } else {
+            resume(&mut world, true).unwrap();
+            world.run(5 * SECOND);
+            world.restart_manager(SECOND);
+            world.run(5 * SECOND);
+        }
+        let response = world.call("thief", add_a_server());
+        assert!(response.is_err(), "a revoked admin has added a server");
+    }
+}
+
 /// N603: the servers have a later revocation, and are cut off when a liar shows the lost one.
 #[test]
 fn a_later_revocation_does_not_confirm_one_that_is_relearned() {

@@ -218,3 +218,14 @@ fn a_deletion_that_may_yet_be_undone_fences_every_grant_and_keeps_the_data() {
     (0..6).for_each(|server| group.tell_of_volume(server, 2, |_| {}));
     assert_eq!(group.read(), value);
 }
+
+/// N810: the deletion was lost with its manager, and the host has the next manager's record.
+#[test]
+fn a_deletion_that_was_outranked_fences_nobody() {
+    let mut group = Group::new("4+2");
+    let holder = group.attach(Access::Exclusive);
+    let deletion = group.earlier_deletion();
+    let refusal = ResponseBody::Refused(Refusal::Fenced(Box::new(deletion)));
+    group.tell(holder, stonework_map::ServerId(0), refusal);
+    group.write_as(holder).unwrap();
+}

@@ -1,0 +1,246 @@
+//! Managers that are lost in the middle of a deletion.
+
+use std::ops::Range;
+
+use stonework_control::RefusalKind;
+use stonework_control::message::AdminRequest;
+use stonework_map::{Access, Signed, Volume, VolumeId};
+
+use super::recovery::{count_discarding, delete_by_force, pause_all_but, pause_servers, resume};
+use super::world::{GIB, GRACE, SECOND, World};
+
+/// Every server confirms the announcement of the deletion of `v`. Those that are not `hearing` are
+/// cut off before they get the deletion itself, which is returned.
+pub fn sign_deletion_for(world: &mut World, hearing: Range<usize>) -> Signed<Volume> {
+    let id = world.volume().id;
+    for (index, server) in world.servers.iter_mut().enumerate() {
+        server.misses_deletions = !hearing.contains(&index);
+    }
+    delete_by_force(world);
+    world.run(2 * SECOND);
+    (world.servers.iter_mut()).for_each(|server| server.misses_deletions = false);
+
+    let deletion = world.manager.registry().volumes[&id].record.clone();
+    assert!(deletion.claim().deleted);
+    deletion
+}
+
+fn check(world: &mut World, id: VolumeId) -> Result<(), RefusalKind> {
+    let response = world.admin(AdminRequest::CheckDeletion(id));
+    response.map(drop).map_err(|refusal| refusal.kind)
+}
+
+fn with_holder(code: &str, width: usize) -> (World, VolumeId) {
+    let mut world = World::new(width);
+    world.create("v", code, GIB).unwrap();
+    world.attach_and_open("a", Access::Exclusive);
+    world.run(5 * SECOND);
+    let id = world.volume().id;
+    (world, id)
+}
+
+/// The first f servers lie, and hide all of the deletion until the admin has had an answer. They
+/// then show it to a manager on any of three states, as does the lost manager, which still runs.
+#[test]
+fn what_the_admin_is_told_of_a_lost_deletion_stays_true() {
+    for (code, width, faults) in [("4+2", 6, 1), ("8+4", 12, 2)] {
+        for (heard, absent) in (0..=3 * faults + 1).flat_map(|it| [(it, 0), (it, 2 * faults)]) {
+            let (mut world, id) = with_holder(code, width);
+            let live = world.manager.registry().volumes[&id].record.clone();
+            let before = world.copy_rows();
+            let deletion = sign_deletion_for(&mut world, 0..heard);
+            let was_confirmed = check(&mut world, id).is_ok();
+            assert_eq!(was_confirmed, heard > 3 * faults);
+            let after = world.copy_rows();
+            let lost_manager = world.swap_manager(None);
+
+            (0..faults).for_each(|liar| world.servers[liar].take(live.clone()));
+            pause_servers(&mut world, false);
+            (faults..faults + absent).for_each(|index| world.servers[index].paused = true);
+            world.restart_manager_on(before.clone());
+            resume(&mut world, true).unwrap();
+            world.run(5 * SECOND);
+            let told = check(&mut world, id);
+            let is_deleted = heard > faults + absent;
+            assert_eq!(told.err(), (!is_deleted).then_some(RefusalKind::Overtaken));
+
+            let current = world.swap_manager(Some(lost_manager));
+            pause_servers(&mut world, false);
+            world.run(5 * SECOND);
+            world.swap_manager(Some(current));
+            for rows in [world.copy_rows(), before, after] {
+                world.restart_manager_on(rows);
+                (0..faults).for_each(|liar| world.servers[liar].take(deletion.clone()));
+                resume(&mut world, false).unwrap();
+                world.run(5 * SECOND);
+                assert_eq!(check(&mut world, id), told);
+                assert_eq!(
+                    count_discarding(&world, id),
+                    if is_deleted { width } else { 0 }
+                );
+            }
+        }
+    }
+}
+
+/// The second manager withdraws the announcement, but is lost before any server hears of that.
+#[test]
+fn a_deletion_is_not_called_lost_while_it_can_still_be_obeyed() {
+    let (mut world, id) = with_holder("4+2", 6);
+    let copy = world.copy_rows();
+    let deletion = sign_deletion_for(&mut world, 0..0);
+    world.restart_manager_on(copy.clone());
+    pause_servers(&mut world, false);
+    world.run(5 * SECOND);
+    assert_eq!(check(&mut world, id), Err(RefusalKind::Unconfirmed));
+
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    world.admin(AdminRequest::Resume { force: false }).unwrap();
+    world.run(5 * SECOND);
+    assert_eq!(check(&mut world, id), Err(RefusalKind::Unconfirmed));
+
+    world.restart_manager_on(copy);
+    world.servers[0].take(deletion);
+    pause_servers(&mut world, false);
+    resume(&mut world, false).unwrap();
+    world.run(5 * SECOND);
+    assert_eq!(check(&mut world, id), Ok(()));
+}
+
+/// The admin has been told that the deletion is not in force. The manager that has it comes back, or
+/// is started again, and hears only the liar and the servers that know of no other manager.
+#[test]
+fn a_lost_manager_deletes_nothing() {
+    for restarts in [false, true] {
+        let (mut world, id) = with_holder("4+2", 6);
+        let copy = world.copy_rows();
+        pause_servers(&mut world, true);
+        world.run(2 * SECOND);
+        delete_by_force(&mut world);
+        let lost_manager = world.swap_manager(None);
+        world.restart_manager_on(copy);
+        pause_all_but(&mut world, 2..6);
+        world.run(5 * SECOND);
+        assert_eq!(check(&mut world, id), Err(RefusalKind::Overtaken));
+
+        world.swap_manager(Some(lost_manager));
+        if restarts {
+            world.restart_manager(SECOND);
+        }
+        world.kill(2);
+        world.start(2);
+        pause_all_but(&mut world, 0..3);
+        world.run(10 * SECOND);
+        let is_deleted = world
+            .servers
+            .iter()
+            .any(|it| it.volumes.get(&id).is_some_and(|it| it.deleted));
+        assert!(!is_deleted, "the holder has lost its volume");
+
+        pause_servers(&mut world, false);
+        resume(&mut world, false).unwrap();
+        world.run(5 * SECOND);
+        world.attach_and_open("a", Access::Exclusive);
+        assert_eq!(world.volume().id, id);
+    }
+}
+
+/// The old `v` is on the first six servers, which stay away, and the new one is on the others.
+#[test]
+fn a_deletion_is_not_confirmed_while_an_older_volume_of_that_name_can_come_back() {
+    let mut world = World::with_volume(6);
+    let old = world.volume().id;
+    (6..12).for_each(|index| world.add_server(&format!("rack-{index}")));
+    pause_all_but(&mut world, 6..12);
+    world.run(10 * SECOND);
+    delete_by_force(&mut world);
+    world.create("v", "4+2", GIB).unwrap();
+    let new = world.volume().id;
+    delete_by_force(&mut world);
+    world.run(5 * SECOND);
+    assert_eq!(count_discarding(&world, new), 6);
+    assert_eq!(check(&mut world, new), Err(RefusalKind::Unconfirmed));
+
+    pause_servers(&mut world, false);
+    world.run(5 * SECOND);
+    assert_eq!([old, new].map(|id| check(&mut world, id)), [Ok(()); 2]);
+}
+
+/// The manager is forced on without the servers, and so lacks the deletion, which the admin repeats.
+/// Another recovery gives that up.
+#[test]
+fn an_announcement_outranks_no_confirmed_deletion() {
+    let (mut world, id) = with_holder("4+2", 6);
+    let copy = world.copy_rows();
+    sign_deletion_for(&mut world, 0..4);
+    assert_eq!(check(&mut world, id), Ok(()));
+
+    pause_servers(&mut world, true);
+    world.restart_manager_on(copy);
+    resume(&mut world, true).unwrap();
+    delete_by_force(&mut world);
+    world.restart_manager(SECOND);
+    resume(&mut world, true).unwrap();
+    pause_servers(&mut world, false);
+    resume(&mut world, false).unwrap();
+    world.run(5 * SECOND);
+    assert_eq!(check(&mut world, id), Ok(()));
+}
+
+/// N741: the fourth server confirms a deletion, and its successor gets in sync without syncing that.
+#[test]
+fn a_move_does_not_end_before_its_joiner_keeps_what_was_confirmed() {
+    let mut world = World::with_volume(6);
+    let (id, copy) = (world.volume().id, world.copy_rows());
+    let live = world.manager.registry().volumes[&id].record.clone();
+    (4..6).for_each(|index| world.servers[index].syncs_only_through = Some(0));
+    delete_by_force(&mut world);
+    world.run(2 * SECOND);
+    assert_eq!(check(&mut world, id), Ok(()));
+    world.add_server("rack-3");
+    world.servers[6].syncs_only_through = Some(0);
+    world.drain(3).unwrap();
+    world.run(GRACE);
+
+    // The first server lies, and the last three lose power.
+    for index in [0, 4, 5, 6] {
+        world.servers[index].take(live.clone());
+    }
+    (1..4).for_each(|index| world.servers[index].paused = true);
+    world.restart_manager_on(copy);
+    resume(&mut world, true).unwrap();
+    world.run(5 * SECOND);
+    let attached = world.attach("a", Access::Exclusive, false);
+    assert!(attached.is_err(), "a deleted volume is back");
+}
+
+/// N811: a manager starts on the lost one's database, and hears only the liar at first. Another
+/// starts on a copy from that moment, and must still be shown the term that the servers had promised.
+#[test]
+fn a_recovering_manager_does_not_hide_another_ones_term() {
+    let (mut world, id) = with_holder("4+2", 6);
+    let copy = world.copy_rows();
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    delete_by_force(&mut world);
+    world.restart_manager(SECOND);
+    world.run(SECOND);
+    let lost = world.copy_rows();
+    world.restart_manager_on(copy);
+    pause_all_but(&mut world, 1..6);
+    world.run(5 * SECOND);
+    assert_eq!(check(&mut world, id), Err(RefusalKind::Overtaken));
+
+    world.restart_manager_on(lost);
+    pause_all_but(&mut world, 0..1);
+    world.run(SECOND);
+    let lost = world.copy_rows();
+    pause_servers(&mut world, false);
+    world.run(5 * SECOND);
+
+    world.restart_manager_on(lost);
+    world.run(5 * SECOND);
+    let volume = world.manager.registry().volume(id);
+    assert!(!volume.deleted, "the holder has lost its volume");
+}
