@@ -728,6 +728,18 @@ impl ManagerClient {
         self.admin(AdminRequest::RemoveNode {
             name: name.into(),
             force,
+            revoke: false,
+        })
+        .map(drop)
+    }
+
+    /// The same, and revokes the key in that change, unless it is an admin's. That is safe once
+    /// [`Self::check_revocation`] succeeds.
+    pub fn remove_and_revoke_node(&mut self, name: &str, force: bool) -> Result<(), Error> {
+        self.admin(AdminRequest::RemoveNode {
+            name: name.into(),
+            force,
+            revoke: true,
         })
         .map(drop)
     }

@@ -79,8 +79,7 @@ fn remove(manager: &mut ManagerClient, name: &str, force: bool, wait_seconds: u6
     let key = host.map(|node| node.key);
 
     fence_node(manager, name, wait_seconds, |manager| {
-        manager.remove_node(name, force)?;
-        key.map_or(Ok(()), |key| manager.revoke(&key.to_string(), false))
+        manager.remove_and_revoke_node(name, force)
     })?;
     key.map_or(Ok(()), |key| {
         await_confirmation(wait_seconds, || manager.check_revocation(key))

@@ -54,6 +54,29 @@ pub(crate) fn remove(
     Ok(())
 }
 
+/// An admin has no grants, and may be removing itself, so its key is not revoked.
+pub(crate) fn remove_and_revoke(
+    registry: &mut Registry,
+    liveness: &Liveness,
+    admin: PublicKey,
+    name: &str,
+    force: bool,
+) -> Result<(), Refusal> {
+    let host = registry.nodes.get(name).filter(|it| it.role != Role::Admin);
+    let key = host.map(|it| it.key);
+    remove(registry, liveness, name, force)?;
+    if let Some(key) = key {
+        registry.retire_key(key, name, None);
+        audit!(
+            WARN,
+            who = name,
+            by = registry.name_of(&admin),
+            "revoked a key"
+        );
+    }
+    Ok(())
+}
+
 pub(super) fn check_unused(
     registry: &Registry,
     name: &str,

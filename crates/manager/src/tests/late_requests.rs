@@ -81,6 +81,7 @@ fn a_late_change_is_refused_only_if_a_later_one_concerns_the_same_thing() {
     let remove_node = AdminRequest::RemoveNode {
         name: "a".into(),
         force: true,
+        revoke: false,
     };
     let remove_server = AdminRequest::RemoveServer {
         name: "s0".into(),

@@ -150,6 +150,7 @@ fn a_change_that_signs_no_record_is_missed_too() {
         .admin(AdminRequest::RemoveNode {
             name: "c".into(),
             force: false,
+            revoke: false,
         })
         .unwrap();
     world.run(3 * SECOND);
@@ -413,6 +414,7 @@ fn nothing_revises_a_volume_whose_servers_have_not_answered() {
         world.admin(AdminRequest::RemoveNode {
             name: "b".into(),
             force: true,
+            revoke: false,
         }),
     ];
     assert_eq!(

@@ -350,7 +350,6 @@ fn managers_notice_that_etcd_has_gone_back_in_time_and_a_back_up_restores_into_i
 
 /// N750: if there were two, a command that died between them would leave the key good.
 #[test]
-#[should_panic(expected = "the removal and the revocation are two changes")]
 fn a_host_is_removed_and_revoked_in_one_change() {
     let cluster = TestCluster::on_etcd(FLAGS);
     let admin = NodeConfig::load(&cluster.admin_config()).unwrap();
