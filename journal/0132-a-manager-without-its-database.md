@@ -22,10 +22,14 @@ The one exception is an admin for whom the manager's own key has vouched, by `re
 
 The tests are `control_plane.py revoked-admin-forces`, `a_revoked_admin_cannot_force_a_manager_on_an_old_copy_that_hears_no_server`, and their neighbours in `tests/revocations.rs`.
 
-**What is left.** On a copy from before any server had reported, the manager has nobody to wait for. It has the same state and the same requests as that of a new cluster after a restart, whose first admin must be able to add servers.
-To demand the manager's key there too would be a cure, at the price of every installation that restarts its manager early, and was not taken. `a_revoked_admin_adds_no_server_to_a_copy_from_before_the_first_server` is expected to fail.
+**A copy from before the first server.** Such a manager has nobody to wait for, and has the state of a new cluster after a restart. So both now wait until a server reports, or the manager's key vouches for an admin.
+`a_revoked_admin_adds_no_server_to_a_copy_from_before_the_first_server` was expected to fail, and passes. The price is that command, in an installation whose manager restarts or loses the lead between its first change and its first server.
 
-**Tests that changed.** The test of forcing no longer demands that the thief's `resume` succeeds, and its assertion is the same. `a_revoked_admin_makes_no_other_admin_while_the_servers_are_away` has the manager's key vouch for the thief, so that it still gets that far.
+**What is left.** A copy from before the very first change is, byte for byte, what `init` has left. Its manager hears no server, and an admin in its file asks to add one. In a new cluster it must agree, and after that admin's revocation it must not.
+Only a secret beside the admin's key could tell the two runs apart, which every installation would then have to give. `a_revoked_admin_adds_no_server_to_a_copy_from_before_the_first_change` is expected to fail.
+
+**Tests that changed.** `a_token_lets_one_key_in_for_a_while_and_no_other` and `a_revoked_admin_loses_its_open_connection_and_its_tokens` restart a manager without servers, and now vouch for their admins. Their assertions are the same.
+The test of forcing no longer demands that the thief's `resume` succeeds, and its assertion is the same. `a_revoked_admin_makes_no_other_admin_while_the_servers_are_away` has the manager's key vouch for the thief, so that it still gets that far.
 The true admin is vouched for where it acts without the servers: in the tests' forced `resume`, in `hostile_schedules`, `any_mixture_of_faults_keeps_the_rules_and_ends_even_and_ok`, `a_server_that_was_added_again_to_an_old_copy_keeps_its_key_and_its_shards`, `a_manager_that_may_be_on_an_old_copy_calls_no_server_drained` and `revoke-shrinks`.
 
 **Cost.** While most groups have not reported since the start, every change needs the manager's key once, even adding or draining a server. The control protocol has one more request. A new admin can be added only in the manager's file. With etcd, the manager that `init` has set up must be the first to start. Whoever writes a manager's files by hand must make `new-cluster` too.

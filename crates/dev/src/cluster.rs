@@ -341,6 +341,11 @@ impl Cluster {
     fn bring_up(&mut self) -> Result<()> {
         self.launch(&[self.manager()])?;
         let mut admin = self.admin()?;
+        // If an earlier attempt was cut short here, the manager has restarted without any server.
+        if self.settings.registered_servers == 0 && self.register(&mut admin).is_err() {
+            let key = load_or_create_key(&self.file("keys", "manager", "key"))?;
+            ManagerClient::new(key, self.manager_address()?).vouch_for(self.key_of("admin")?)?;
+        }
         self.register(&mut admin)?;
         self.launch(&self.nodes())?;
         let volume = match admin.show_volume(VOLUME) {

@@ -110,7 +110,9 @@ fn knows_revocations(registry: &Registry, liveness: &Liveness) -> bool {
         let (heard, unheard): (Vec<_>, Vec<_>) = known.partition(|&(id, _)| {
             liveness[*id].has_reported() && !registry.unheard.contains_key(id)
         });
-        return unheard.is_empty() || heard.len() > unheard.len();
+        // Only the first start of a cluster is known to have no past in which servers have joined.
+        let is_new = registry.meta.term == 0;
+        return is_new && unheard.is_empty() || heard.len() > unheard.len();
     }
     let heard = registry
         .all_groups()
@@ -151,7 +153,7 @@ pub(crate) fn check_admin(
     }
     let message = "too few servers have reported for the manager to know which admins are revoked";
     Err(Refusal::new(RefusalKind::Unavailable, message).hint(
-        "start the servers; if most are gone for good, run `stonework manager resume --force \
+        "start the servers; if most are gone for good, or none has joined yet, run `stonework manager resume --force \
          --manager-key FILE`",
     ))
 }

@@ -9,7 +9,7 @@ use stonework_map::{Access, NodeKey, Signed};
 use super::recovery::{
     change_key, forget, is_fenced, is_recovering, open, pause_all_but, pause_servers, resume,
 };
-use super::world::{GIB, GRACE, SECOND, World, key, manager_key};
+use super::world::{GIB, GRACE, SECOND, World, key, manager_key, new_rows};
 use crate::registry::State;
 
 const SECRET: TokenSecret = TokenSecret([1; 16]);
@@ -347,12 +347,35 @@ fn a_revoked_admins_token_is_no_good_on_a_copy_from_before_the_first_volume() {
     assert_eq!(response.unwrap_err().kind, RefusalKind::Unavailable);
 }
 
-/// A known issue: nothing tells this manager from that of a cluster which has no server yet.
 #[test]
-#[should_panic(expected = "a revoked admin has added a server")]
 fn a_revoked_admin_adds_no_server_to_a_copy_from_before_the_first_server() {
     let mut world = forget_a_thief(World::new(0));
     let response = world.call("thief", add_a_server());
+    assert!(response.is_err(), "a revoked admin has added a server");
+}
+
+#[test]
+fn a_cluster_whose_manager_restarts_before_the_first_server_goes_on_with_the_managers_key() {
+    let mut world = World::new(0);
+    world.restart_manager(SECOND);
+    world.call("admin", add_a_server()).unwrap_err();
+    resume(&mut world, true).unwrap();
+    world.call("admin", add_a_server()).unwrap();
+}
+
+/// What is left of S2, a known issue. The admin is one of those in the manager's file.
+#[test]
+#[should_panic(expected = "a revoked admin has added a server")]
+fn a_revoked_admin_adds_no_server_to_a_copy_from_before_the_first_change() {
+    let mut world = World::new(6);
+    add(&mut world, "heir", Role::Admin);
+    let (who, force) = (key("admin").to_string(), false);
+    let revoke = Request::Admin(AdminRequest::Revoke { who, force });
+    world.call("heir", revoke).unwrap();
+    world.run(3 * SECOND);
+    pause_servers(&mut world, true);
+    world.restart_manager_on(new_rows());
+    let response = world.call("admin", add_a_server());
     assert!(response.is_err(), "a revoked admin has added a server");
 }
 

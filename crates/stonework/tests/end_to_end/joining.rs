@@ -106,6 +106,7 @@ fn a_token_lets_one_key_in_for_a_while_and_no_other() {
     std::thread::sleep(std::time::Duration::from_secs(2));
     site.start("manager");
     eventually("the manager is back", || site.admin().status().is_ok());
+    site.vouch_for("first/admin");
 
     let token: Token = lasting.parse().unwrap();
     let guess = Token {

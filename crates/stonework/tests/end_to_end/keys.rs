@@ -278,12 +278,14 @@ fn a_revoked_admin_loses_its_open_connection_and_its_tokens() {
     eventually("the manager is back", || ann.status().is_ok());
     site.command("status").fails_with("revoked");
 
+    site.vouch_for("desk/admin");
     site.join(
         "lair",
         &ann.make_token("bob", admin, TIMEOUT).unwrap().to_string(),
     )
     .succeeds();
     let mut bob = site.client(&site.key("lair/admin"));
+    site.vouch_for("lair/admin");
     bob.revoke("ann", false).unwrap();
     assert_eq!(
         ann.status().unwrap_err().refusal(),

@@ -148,6 +148,12 @@ impl Site {
         ManagerClient::new(key.clone(), self.manager()).with_timeout(TIMEOUT)
     }
 
+    /// A manager that has restarted before its first server obeys only the admin with this key.
+    pub fn vouch_for(&self, key: &str) {
+        let mut manager = self.client(&self.key("first/manager"));
+        manager.vouch_for(self.key(key).public()).unwrap();
+    }
+
     /// A copy of the key in `path` and `.key`, as a thief would take it.
     pub fn key(&self, path: &str) -> NodeKey {
         load_key(&self.path(&format!("{path}.key"))).unwrap()
