@@ -5,7 +5,8 @@ The gateway is paused amid its close while a reader waits, as in pause_gives_io_
 
   overlap   Two of the writes overlap, so either could be seen twice. Neither may be repeated.
   takeover  Before the gateway goes on, the volume is taken over and written. The old guest's writes must not land.
-  twin      The same, but by a second process with the gateway's key, which the steward then fences in turn. So the manager
+  unheard   The same, and the manager then dies. The old guest must still be hung up on.
+  twin      The takeover is by a second process with the gateway's key, which the steward then fences in turn. So the manager
             tells the first process that its attachment has no holder, just as if nobody else had held it.
 """
 
@@ -33,7 +34,7 @@ with Cluster(gateways=2, tcp=True) as c:
     time.sleep(1)
     have_steward_fence(c, "g0", servers)
 
-    if mode == "takeover":
+    if mode in ["takeover", "unheard"]:
         uri = c.attach("guest", 1, "--force")
         assert Nbd(uri).write(0, b"N" * 4096) == 0
     elif mode == "twin":
@@ -45,6 +46,8 @@ with Cluster(gateways=2, tcp=True) as c:
         c.wait(lambda: openings(c, "g1"))
         assert Nbd(uri.replace(f":{c.port + 3}/", f":{c.port + 4}/")).write(0, b"N" * 4096) == 0
         have_steward_fence(c, "g1", c.restart_without_quorum("g1"))
+    if mode == "unheard":
+        c.kill("manager")
     c.resume("g0")
 
     try:
