@@ -10,6 +10,8 @@ The gateway is paused amid its close while a reader waits, as in pause_gives_io_
             tells the first process that its attachment has no holder, just as if nobody else had held it.
 """
 
+from urllib.request import build_opener, ProxyHandler
+
 from rig import *
 
 mode = (sys.argv[1:] or ["pause"])[0]
@@ -31,7 +33,8 @@ with Cluster(gateways=2, tcp=True) as c:
     guest, idle = Nbd(uri, timeout=120), Nbd(uri, timeout=120)
     for cookie, offset in enumerate([0, 512 if mode == "overlap" else 4096]):
         guest.s.sendall(Nbd.head(WRITE, offset, 4096, cookie) + b"A" * 4096)
-    time.sleep(1)
+    metrics = lambda: build_opener(ProxyHandler({})).open(f"http://127.0.0.1:{c.port + 6}/metrics").read()
+    c.wait(lambda: b"\nstonework_gateway_requests_in_progress 2" in metrics())
     have_steward_fence(c, "g0", servers)
 
     if mode in ["takeover", "unheard"]:
