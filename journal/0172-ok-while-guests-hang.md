@@ -29,8 +29,8 @@ gets a message from it in either. So the manager now assumes the worse: a gatewa
 
 That costs a critical alert for a host that loses power, or only its path to the manager, until it is back or its volumes are detached. `status --wait-ok` asks about the servers, so it shows the gateway in a note and can still say `ok`. `can-stop`, takeovers and moves do not read the health.
 
-**An absent gateway.** At first a gateway did not count if it had closed its link, as when its process exits, or if this manager had never heard from it. Guests that reconnect hang all the same. Now every gateway counts whose watch is 10 s late, from the
-moment at which the manager takes watches, which is 5 s after its start. `silent_gateway.py unheard` and `exits` fail without that and pass with it. The cost is the same alert for a gateway that was stopped on purpose, or has never run, while it has volumes.
+**An absent gateway.** At first a gateway did not count if it had closed its link, as when its process exits, or if this manager had never heard from it. Guests that reconnect hang all the same. Now every gateway counts whose watch is 10 s late, counted at the earliest from
+5 s after the manager's start, or from its resumption. `silent_gateway.py unheard` and `exits` fail without that and pass with it. The cost is the same alert for a gateway that was stopped on purpose, or has never run, while it has volumes.
 
 **Changed tests.** `successive_losses.py`, and the stories `turns` and `turns_staged` of the check, leave their gateway dead and wait for plain `status` to be `ok` before the next fault. They now wait until it says that all groups are ok, which the old condition implied, so the next fault comes no
 later. Two of the manager's tests had a gateway that never watched, and asserted `ok`. It now watches once before that.
