@@ -26,7 +26,7 @@ That is safe for these reasons:
 - *It is not seen twice.* A reader could see the first copy, then another write, and then the second copy. So the gateway notes which writes have shared a byte while both were in hand, and repeats none of those: it hangs up on their connections. A write that comes after a repetition has begun waits for it. A partial
   write is repeated as one, so it changes no other byte of its block.
 
-`fence_is_a_pause.py` fails without this and passes with it. Its variants `overlap`, `takeover`, `unheard` and `twin` assert that nothing is repeated that must not be. `a_write_is_repeated_only_if_no_other_can_fall_between_its_two_copies` plays the last rule.
+`fence_is_a_pause.py` fails without this and passes with it. Its variants `overlap`, `takeover`, `unheard` and `twin` assert that nothing is repeated that must not be. With the check of generations taken out, `twin` lost an acknowledged write, and without that of overlaps, `overlap` failed. `a_write_is_repeated_only_if_no_other_can_fall_between_its_two_copies` plays the last rule.
 
 It costs each write a pass over its volume's writes in hand, and keeps a merged write's data until it has ended. Neither was timed. A gateway that has really lost a volume, and cannot reach the manager, hangs up 45 s later than before, and keeps new clients waiting for that time. It acknowledges nothing meanwhile.
 
