@@ -3,7 +3,7 @@
 
 use stonework_map::{NodeKey, PublicKey};
 
-use crate::Incarnation;
+use crate::Start;
 
 pub(crate) const PROTOCOL_NAME: &str = "stonework-unchecked-data/7";
 
@@ -39,7 +39,7 @@ impl MacKey {
         [Self, Self]
     }
 
-    pub fn mac(&self, subject: &Hash, _incarnation: Incarnation) -> Mac {
+    pub fn mac(&self, subject: &Hash, _start: Start) -> Mac {
         subject.to_le_bytes()
     }
 }

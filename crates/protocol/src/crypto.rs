@@ -6,7 +6,7 @@ use aes::cipher::{BlockBackend, BlockClosure, BlockEncrypt, BlockSizeUser, KeyIn
 use stonework_map::{NodeKey, PublicKey};
 use subtle::ConstantTimeEq;
 
-use crate::Incarnation;
+use crate::Start;
 
 pub(crate) const PROTOCOL_NAME: &str = "stonework-data/8";
 
@@ -55,12 +55,13 @@ impl MacKey {
     }
 
     /// CBC-MAC is sound here because every message has exactly three blocks.
-    pub fn mac(&self, subject: &Hash, incarnation: Incarnation) -> Mac {
-        let incarnation = u128::from(incarnation.0).to_le_bytes();
+    pub fn mac(&self, subject: &Hash, start: Start) -> Mac {
+        let number = u64::from(start.epoch.0) << 32 | u64::from(start.incarnation.0);
+        let start = (u128::from(start.nonce) << 64 | u128::from(number)).to_le_bytes();
         let halves = subject.as_chunks().0;
         let mut state = Mac::default();
         self.0.encrypt_with_backend(Chain {
-            blocks: [&incarnation, &halves[0], &halves[1]],
+            blocks: [&start, &halves[0], &halves[1]],
             state: &mut state,
         });
         state

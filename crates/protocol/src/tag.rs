@@ -6,7 +6,7 @@
 //! each member gives a MAC for each other member, under a key that only those two share, and the
 //! client carries the MACs along with its Commit.
 //!
-//! A tag covers the group, the epoch, the run's versions and its giver's incarnation, so it cannot
+//! A tag covers the group, the epoch, the run's versions and its giver's start, so it cannot
 //! be replayed for another write, after a change of members, or after the giver has restarted.
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,7 +15,7 @@ use stonework_map::{Epoch, GroupId, NodeKey, Position, PublicKey};
 
 pub use crate::crypto::Mac;
 use crate::crypto::{self, MacKey};
-use crate::{Incarnation, RunVersion, SmallList};
+use crate::{RunVersion, SmallList, Start};
 
 /// One server's tags for a version: a MAC for each member, in order.
 pub type Macs = SmallList<Mac, 6>;
@@ -25,8 +25,8 @@ pub type Macs = SmallList<Mac, 6>;
 pub struct Tag {
     /// The member that gave the tag.
     pub from: Position,
-    /// The giver's incarnation.
-    pub incarnation: Incarnation,
+    /// The start in which it did so.
+    pub start: Start,
     /// Only the giver and the receiver can check it.
     pub mac: Mac,
 }
@@ -61,12 +61,12 @@ impl PairKeys {
     }
 
     /// The MAC of this server's tag for the peer.
-    pub fn give(&self, subject: &Subject, incarnation: Incarnation) -> Mac {
-        self.giving.mac(&subject.0, incarnation)
+    pub fn give(&self, subject: &Subject, start: Start) -> Mac {
+        self.giving.mac(&subject.0, start)
     }
 
     /// Whether the peer gave `tag` for this server.
     pub fn accepts(&self, subject: &Subject, tag: &Tag) -> bool {
-        crypto::macs_match(self.taking.mac(&subject.0, tag.incarnation), tag.mac)
+        crypto::macs_match(self.taking.mac(&subject.0, tag.start), tag.mac)
     }
 }

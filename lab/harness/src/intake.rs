@@ -17,17 +17,17 @@ use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use serde::Serialize;
 use stonework_control::{Size, VolumeSpec, load_key};
-use stonework_dev::Cluster;
+use stonework_dev::{Cluster, wait_until};
 use stonework_map::{
-    Access, BlockId, Credentials, EXTENT_BYTES, Endpoint, Group, NodeKey, Position, Verified,
+    Access, BlockId, Credentials, EXTENT_BYTES, Endpoint, Group, NodeKey, Position, Shard, Verified,
 };
-use stonework_net::{Event, Links, Options};
+use stonework_net::{Connection, Event, Links, Options};
 use stonework_protocol::tag::{PairKeys, Subject, Tag};
 use stonework_protocol::wire::{
     AuthRecords, MAX_MESSAGE_BYTES, Message, PROTOCOL_NAME, Refusal, Request, RequestBody,
     RequestId, Response, ResponseBody,
 };
-use stonework_protocol::{Incarnation, Rank, Run, RunVersion, Secret};
+use stonework_protocol::{Rank, Run, RunVersion, Secret, Start};
 use stonework_seal::SealDigest;
 
 use crate::generator::report::{Latency, MAX_NS, cpu_seconds};
@@ -40,8 +40,6 @@ const VOLUME_BYTES: u64 = 1 << 44;
 const POOL_BYTES: u64 = 1 << 30;
 const ENDLESS: Duration = Duration::from_secs(1 << 30);
 const TIMEOUT: Duration = Duration::from_secs(60);
-/// This incarnation is so late that no member takes its tags for outdated.
-const LATE_INCARNATION: Incarnation = Incarnation(u32::MAX - 1);
 
 /// Measure how fast one server of a dev cluster takes in fragments, with real Prepares and Commits
 /// over TLS.
@@ -108,8 +106,8 @@ struct Target {
     group: Verified<Group>,
     position: Position,
     endpoint: Endpoint,
-    /// The keys of m+f members, for making their tags to the server.
-    givers: Vec<PairKeys>,
+    /// The keys and the starts of m+f members, for making their tags to the server.
+    givers: Vec<(PairKeys, Start)>,
 }
 
 /// A run's digests, and the server's pieces of it.
@@ -182,6 +180,34 @@ pub fn measure(arguments: &Arguments) -> Result<Intake> {
     intake
 }
 
+/// The starts that the server has on record for the first m+f members. It tells only a `peer`.
+fn ask_for_starts(group: &Group, server: &Endpoint, peer: &NodeKey) -> Result<Vec<Start>> {
+    let mut frame = Vec::new();
+    let request = Request {
+        id: RequestId::NONE,
+        group: group.id,
+        epoch: group.epoch,
+        grant: None,
+        body: RequestBody::AnnounceIncarnation {
+            notice: Default::default(),
+        },
+    };
+    request.encode(&mut frame);
+
+    let mut link = Connection::connect(&server.address, peer, &server.key, PROTOCOL_NAME, TIMEOUT)?;
+    let (mut known, quorum) = (Vec::new(), group.code.durability_quorum());
+    let has_all = wait_until(TIMEOUT, Duration::from_millis(100), || {
+        link.send(&frame)?;
+        let response = Response::decode(link.receive(MAX_MESSAGE_BYTES)?.into())?;
+        if let ResponseBody::IncarnationRecorded { starts, .. } = response.body {
+            known = starts.into_iter().take(quorum).collect();
+        }
+        Ok(known.iter().filter(|start| start.nonce != 0).count() == quorum)
+    })?;
+    ensure!(has_all, "the server has not heard from its peers");
+    Ok(known)
+}
+
 impl Target {
     fn find(cluster: &Cluster, key_file: &Path) -> Result<Self> {
         let config = cluster.add_client(NAME)?;
@@ -201,13 +227,15 @@ impl Target {
             .map(|server| load_key(&server.key_file))
             .collect();
         let keys = keys?;
+        let key_of = |member: &Shard| {
+            let own = keys.iter().find(|own| own.public() == member.endpoint.key);
+            own.context("a member has no key file")
+        };
+        let peer = &group.members[usize::from(shard.position == 0)];
+        let starts = ask_for_starts(group, &shard.endpoint, key_of(peer)?)?;
         let mut givers = Vec::new();
-        for giver in &group.members[..group.code.data() + group.code.faults()] {
-            let own = keys
-                .iter()
-                .find(|own| own.public() == giver.endpoint.key)
-                .context("a member has no key file")?;
-            givers.push(PairKeys::new(own, &key));
+        for (giver, start) in group.members.iter().zip(starts) {
+            givers.push((PairKeys::new(key_of(giver)?, &key), start));
         }
         let group = group.clone();
         let position = shard.position;
@@ -483,10 +511,10 @@ impl<'a> Feeder<'a> {
             version, secret, ..
         } = self.flights.get(&task).context("an answer to nothing")?;
         let subject = Subject::new(self.target.group.id, self.target.group.epoch, version);
-        let tag = |(from, keys): (_, &PairKeys)| Tag {
+        let tag = |(from, (keys, start)): (_, &(PairKeys, Start))| Tag {
             from,
-            incarnation: LATE_INCARNATION,
-            mac: keys.give(&subject, LATE_INCARNATION),
+            start: *start,
+            mac: keys.give(&subject, *start),
         };
         let tags = (0..).zip(&self.target.givers).map(tag).collect();
         self.send(

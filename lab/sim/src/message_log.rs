@@ -7,7 +7,7 @@ use stonework_map::{BlockId, Code, Epoch, GroupId, Position, ServerId};
 use stonework_protocol::tag::Mac;
 use stonework_protocol::wire::DigestEntry;
 use stonework_protocol::{
-    Incarnation, IncarnationNotice, Rank, Revealed, RunVersion, Secret, SecretHash, Version,
+    IncarnationNotice, Rank, Revealed, RunVersion, Secret, SecretHash, Start, Version,
 };
 use stonework_seal::SealDigest;
 
@@ -18,7 +18,7 @@ pub struct Tags {
     pub version: RunVersion,
     pub epoch: Epoch,
     pub from: Position,
-    pub incarnation: Incarnation,
+    pub start: Start,
     pub macs: Vec<Mac>,
 }
 

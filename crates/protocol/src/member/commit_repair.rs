@@ -186,15 +186,11 @@ impl CommitRepairs {
         let repair = self.0.get_mut(&task)?;
         match response {
             ResponseBody::Tags {
-                incarnation,
+                start,
                 macs,
                 incarnations,
                 ..
-            } => {
-                _ = repair
-                    .phase
-                    .handle_tags(from, incarnation, macs, incarnations)
-            }
+            } => _ = repair.phase.handle_tags(from, start, macs, incarnations),
             ResponseBody::Committed { incarnations } => {
                 repair.phase.handle_acknowledgement(from, incarnations)
             }

@@ -69,6 +69,13 @@ impl Starts {
         (starts.get(own)).is_some_and(|start| start.is_after(&self.latest[own]))
     }
 
+    /// Whether f+1 peers have passed on just this start as the `member`'s latest.
+    pub fn is_passed_on_by_one_correct(&self, member: Position, start: Start) -> bool {
+        let claims = self.passed_on.values();
+        let same = claims.filter(|starts| starts[usize::from(member)] == start);
+        same.count() >= self.code.one_correct_quorum()
+    }
+
     /// Notes that m peers have recorded this member's start.
     pub fn finish(&mut self, start: Start) {
         self.latest[usize::from(self.position)] = start;

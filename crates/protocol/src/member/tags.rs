@@ -2,7 +2,8 @@
 //!
 //! A member must not commit a version that cannot be read back. So a Commit needs tags from m+f
 //! members, of which at least m are correct and hold the version durably. A tag counts only in the
-//! epoch in which it was given, and only until its giver takes a new incarnation.
+//! epoch in which it was given, and only until its giver takes a new incarnation. A liar could name
+//! an incarnation that is still to come, so a tag must name a start that is known to have happened.
 
 use std::sync::Arc;
 
@@ -15,7 +16,7 @@ use super::rejoin::Rejoin;
 use crate::storage::Storage;
 use crate::tag::{Mac, PairKeys, Subject, Tag};
 use crate::wire::Refusal;
-use crate::{Incarnation, Misbehaviour, Positions, RunVersion};
+use crate::{Misbehaviour, Positions, RunVersion, Start};
 
 /// The keys that this member shares with each member of a group, itself included.
 pub(super) struct TagKeys(Vec<Arc<PairKeys>>);
@@ -35,12 +36,12 @@ impl TagKeys {
         &self,
         membership: &Membership,
         version: &RunVersion,
-        incarnation: Incarnation,
+        start: Start,
     ) -> T {
         let subject = Subject::new(membership.id(), membership.group.epoch, version);
         self.0
             .iter()
-            .map(|keys| keys.give(&subject, incarnation))
+            .map(|keys| keys.give(&subject, start))
             .collect()
     }
 
@@ -63,7 +64,7 @@ impl TagKeys {
                 .get(usize::from(tag.from))
                 .ok_or(Misbehaviour::Malformed)?;
             let givers = match keys.accepts(&subject, tag) {
-                true if rejoin.believes(tag.from, tag.incarnation) => &mut valid,
+                true if rejoin.believes(tag.from, tag.start) => &mut valid,
                 true => &mut outdated,
                 false => &mut forged,
             };

@@ -6,7 +6,7 @@
 use stonework_map::{BlockId, Group, ServerId, Verified, VolumeId};
 use stonework_protocol::tag::{Subject, Tag};
 use stonework_protocol::wire::{AuthRecords, DigestKey, Request, RequestBody, RequestId};
-use stonework_protocol::{Incarnation, IncarnationNotice, Rank, Run, RunVersion, Secret};
+use stonework_protocol::{Incarnation, IncarnationNotice, Rank, Run, RunVersion, Secret, Start};
 
 use super::LAST_INCARNATION;
 use super::peers::forged_volume;
@@ -157,7 +157,7 @@ impl World {
             if !is_picky || tags.iter().all(|tag| tag.from != given.from) {
                 tags.push(Tag {
                     from: given.from,
-                    incarnation: given.incarnation,
+                    start: given.start,
                     mac: given.macs[place],
                 });
             }
@@ -170,19 +170,25 @@ impl World {
         );
         for liar in self.liars.servers.clone() {
             if let Some(from) = group.position_of(liar) {
+                let start = self
+                    .start_on_record(member, group, from)
+                    .unwrap_or_default();
                 tags.push(Tag {
                     from,
-                    incarnation: LAST_INCARNATION,
+                    start,
                     mac: self
                         .liars
-                        .mac(self.manager.key_of(liar), key, &subject, LAST_INCARNATION),
+                        .mac(self.manager.key_of(liar), key, &subject, start),
                 });
             }
         }
         if !is_picky {
             let forged = |from| Tag {
                 from,
-                incarnation: LAST_INCARNATION,
+                start: Start {
+                    incarnation: LAST_INCARNATION,
+                    ..Start::default()
+                },
                 mac: [7; 16],
             };
             let filler = self.liars.rng.pick(&[

@@ -11,9 +11,7 @@ use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind, Node, Value};
 use stonework_map::{BlockId, ServerId};
 use stonework_protocol::member::Settings;
 use stonework_protocol::wire::{Found, RequestBody, ResponseBody};
-use stonework_protocol::{
-    Incarnation, Incarnations, Positions, Rank, Run, RunVersion, Secret, Version,
-};
+use stonework_protocol::{Incarnations, Positions, Rank, Run, RunVersion, Secret, Version};
 
 use crate::SECOND;
 use crate::used_up_timestamps::climb;
@@ -136,7 +134,7 @@ pub(crate) fn disputing_nobody(liar: usize) -> Incarnations {
 
 fn false_tags(incarnations: Incarnations) -> ResponseBody {
     ResponseBody::Tags {
-        incarnation: Incarnation(1),
+        start: Default::default(),
         macs: vec![[0; 16]; 6].into(),
         highest: Some(Rank::default()),
         incarnations,

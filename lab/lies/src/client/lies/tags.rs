@@ -8,7 +8,7 @@ use anyhow::Result;
 use rand::Rng;
 use stonework_map::Position;
 use stonework_protocol::tag::Tag;
-use stonework_protocol::{Incarnation, RunVersion};
+use stonework_protocol::{Incarnation, RunVersion, Start};
 
 use super::LyingClient;
 use crate::client::lying_client::{Draft, tags_for};
@@ -36,7 +36,10 @@ pub(super) fn forge(client: &mut LyingClient) -> Result<()> {
         },
         &|_, from| Tag {
             from,
-            incarnation: Incarnation(u32::MAX),
+            start: Start {
+                incarnation: Incarnation(u32::MAX),
+                ..Start::default()
+            },
             mac: [0; 16],
         },
     ];
