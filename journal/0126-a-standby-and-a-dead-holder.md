@@ -19,7 +19,7 @@ answer only if f+1 correct ones hold a pending version. A live holder commits th
 garbage, so the steward fences the holder after its grace. The standby's own takeover ends the wait too.
 
 With the usual grace of 180 s, a standby's reads hung for minutes after a plain kill of the holder under load. So beside a standby, a gateway
-may be silent for only 10 s while garbage is confirmed (`a_silent_gateway_with_confirmed_garbage_keeps_its_standby_waiting_only_briefly`). A live
+may be silent for only 10 s while garbage is confirmed (`a_silent_gateway_with_confirmed_garbage_keeps_its_standby_waiting_only_briefly`, which fails without that rule). A live
 gateway always has a watch at the manager, so it is fenced only if it is cut off from the manager and has also left a write unfinished for 15 s. A
 library client calls once a minute, and keeps the usual grace.
 

@@ -17,7 +17,7 @@ earlier, v waits until w has ended. A claim that is withdrawn, after a second wi
 A request that waits no longer holds up its connection's later ones. Otherwise a stalled write would have stopped the reads of every connection that wrote the same block. One probe also serves all the writes that wait.
 
 **Tests.** `lab/reproducers/resend_on_another_connection.py` fails without the fix and passes with it: `queued` and `unread` at 70b0f0b, and `late` also after the first attempt. The unit tests
-`a_write_in_progress_holds_up_another_connections_whether_or_not_its_hang_up_is_known` and `a_late_write_starts_only_if_its_client_is_seen_after_the_writes_that_it_overlaps` play the two orders, the second also with forgotten claims.
+`a_write_in_progress_holds_up_another_connections_whether_or_not_its_hang_up_is_known` and `a_late_write_starts_only_if_its_client_is_seen_after_the_writes_that_it_overlaps` play the two orders, the second also with forgotten claims. The first fails if a write does not wait for earlier claims, and the second if only arrivals call for a probe.
 `hot_block_on_connections.py` has four live connections write one block in turn, with deep queues, and without a quorum.
 
 **Cost.** A client with one connection pays nothing new.

@@ -7,6 +7,7 @@ while `join` is handing over its files, and so gets files of the same names in a
 
 **Fix.** It opens each directory without following links, and changes owners relative to that.
 
-**Test.** `a_directory_that_becomes_a_link_leads_no_walk_out_of_its_tree` makes the swap in the middle of the new walk. It cannot be run on the old one.
+**Test.** `a_directory_that_becomes_a_link_leads_no_walk_out_of_its_tree` makes the swap in the middle of the new walk. It cannot be run on the old one, but fails if the new one is made to resolve whole paths again.
+It passed when the walk was made to follow links, so its tree now also has a link from the start.
 
 **Cost.** None.

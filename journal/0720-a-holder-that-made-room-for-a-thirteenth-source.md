@@ -12,6 +12,6 @@ So that such a close ends, the manager makes the sources of a full record dorman
 
 **Not taken.** To force out only dormant sources would leave a group with m members stuck for good. To make the others dormant at once, without m+f members in sync, could leave a half-committed block unreadable.
 
-**Tests.** `nor_if_a_third_source_has_made_room_for_a_thirteenth` failed before the fix, and `the_sources_of_a_full_record_become_dormant_though_all_are_up` tests the manager. The mutant is `full_records_need_no_handover`.
+**Tests.** `nor_if_a_third_source_has_made_room_for_a_thirteenth` failed before the fix, and `the_sources_of_a_full_record_become_dormant_though_all_are_up` fails without the manager's part. The mutant is `full_records_need_no_handover`.
 
 **Cost.** In a group with 12 sources, a close may wait until m+f members are in sync, even if every source is up. No format changes.

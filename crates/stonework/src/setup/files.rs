@@ -276,6 +276,7 @@ mod tests {
                 fs::write(directory.join(name), "").unwrap();
             }
         }
+        symlink(&outside, tree.join("inner/link")).unwrap();
         let mut visited = Vec::new();
         walk(CWD, tree.as_os_str(), &mut |parent, name| {
             visited.push(rustix::fs::statat(parent, name, AtFlags::SYMLINK_NOFOLLOW)?.st_ino);
