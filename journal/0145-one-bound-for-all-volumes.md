@@ -24,7 +24,7 @@ now also demands that those writes succeed. Without the overdraft,
 search showed that the overdraft could take the catalog's space, so a disk below 256 MiB now keeps a margin for it.
 
 **The tests.** `the_unfinished_overwrites_of_many_volumes_do_not_stop_a_full_disk` failed without the fix. It now asks the store what the
-member asks before a Prepare. The stories are in `crowded_disks.rs`. The script passed with `dies` and with `lives`, but `dies` [now often fails](0684-spare-room-and-many-closes.md).
+member asks before a Prepare. The stories are in `crowded_disks.rs`. The script passed with `dies` and with `lives`. `dies` [later often failed](0684-spare-room-and-many-closes.md), until members lent room.
 
 `no_writers_stop_a_full_store` is a random search: up to 48 volumes on a full disk of 32 to 128 MiB, at every code and block
 size, whose writers abandon writes and trims, write past the member, bring long pieces and reopen. It repeats the member's
@@ -34,8 +34,8 @@ rules on top of the real store, and does not run the member. Without the bound, 
 full disk wait, until the manager fences them after `holder_grace_seconds`, and can then begin again. If they crowd no more than f members of a
 group, the manager does not fence them, and writes need all the other members. Honest writes that still wait for each other pay with a fence.
 
-**What is left.** Each of those three stalls breaks P35, and has a test that is expected to fail:
-`a_liar_with_eight_volumes_leaves_room_for_a_bystanders_overwrite` on a real store, and the last two stories of `crowded_disks.rs`. The stories' disks only
+**What is left.** Each of those three stalls breaks P35. [Loans](0684-spare-room-and-many-closes.md) have cured the third, and the second unless the liar takes those too. The first two have tests that are expected to fail:
+`a_liar_with_eight_volumes_leaves_room_for_a_bystanders_overwrite` on a real store, and `a_member_that_another_tenant_has_crowded_does_not_stop_overwrites_beside_a_dead_one`. The stories' disks only
 count pending pieces and keep no overdraft, so they show what a client does once the members refuse, and not how much it takes to get there.
 
 All three come from two facts. A member may never drop a pending version by itself, since it may hold the m-th piece of one that a peer has committed. And a full disk has a fixed room for them.
@@ -45,7 +45,6 @@ All three come from two facts. A member may never drop a pending version by itse
   For a request of 320 KiB and thousands of volumes at a server, that is more than the reserve. It was not built.
 - *The f crowded members.* Those members' reports are all that the manager has. In one run the tenant has crowded them, and must be fenced. In the other they lie, and the tenant is correct, and must not be. No cure exists that goes by their word,
   and none of the others has a version to show. The overwrite waits only while another member is down.
-- *Writes that wait for each other.* The [overdraft in steps](0137-hoarders-and-the-servers-budget.md) that cures this for the server's budget would work here too, and the store's present overdraft is its first step. It needs m+f steps of 320 KiB
-  beyond the reserve, which is 1.6 MiB at 4+2 and 5.6 MiB at 16+4, and a margin for that on small disks, as seed 499 showed. The steps would be shared by all tenants, so a liar could take them all. It was not tried.
+- *Writes that wait for each other.* The steps of the loans are shared by all tenants, so a liar can take them all. Correct writes can then still wait for each other.
 
 A member also believes any writer who says that others hold its write. To check those tags would not help, since a liar can get true ones.

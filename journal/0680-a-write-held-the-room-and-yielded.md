@@ -9,11 +9,11 @@ too, the younger write could end, and free what it holds. But it was not retrans
 
 **The fix.** A write that lacks only one tag never yields. It cannot split the room with another, since any room that it gets ends it. As before, the rule only leaves out retransmissions of writes whose secrets are hidden.
 
-**The test.** `a_write_that_lacks_one_tag_does_not_yield_to_an_older_one_that_waits_for_its_room` fails without that, which is the mutant `nearly_durable_writes_yield`.
+**The test.** `a_write_that_lacks_one_tag_does_not_yield_to_an_older_one_that_waits_for_its_room` fails without that, which is the mutant `writes_with_tags_yield`.
 
 **An attempt that was undone.** The write with the most tags went first, and the oldest among equals. Then `a_volume_whose_gateway_died_amid_overwrites_of_full_disks_is_overwritten_again` failed in 2 of 24 runs, and stalled for 10 s in others.
 There the oldest writes retire a dead holder's versions, and hold the room at the very members that refuse the write with the most tags.
 
-**What is left.** A write that lacks two tags or more still yields for up to 10 s, even if the older one needs its room.
+**Later.** A write that lacked two tags or more still yielded for up to 10 s, even if the older one needed its room. Since members [lend room](0684-spare-room-and-many-closes.md), no write that has a tag yields.
 
 **The cost.** None.

@@ -15,4 +15,4 @@ for only 2 s behind a write that no member has refused for lack of room, as in a
 
 **The cost.** On full disks, each thread of a client has one long write of a volume in its first round at a time, so long overwrites are slower there. That was not measured. A stalled long write can delay the volume's others by up to 10 s.
 
-**What is left.** Short writes, the writes of different threads or clients, and those that have waited for 10 s can still split the room. That is the third stall of [0145](0145-one-bound-for-all-volumes.md).
+**What is left.** Short writes, the writes of different threads or clients, and those that have waited for 10 s can still split the room. That is the third stall of [0145](0145-one-bound-for-all-volumes.md), which [loans](0684-spare-room-and-many-closes.md) cure.

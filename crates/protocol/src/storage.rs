@@ -80,6 +80,15 @@ pub struct PendingRequest {
     pub is_under_way: bool,
 }
 
+/// How far a write has come, by its writer's word.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    /// The members that hold it already.
+    pub tags: usize,
+    /// The tags with which it is durable.
+    pub needed_tags: usize,
+}
+
 /// Whether a store has room for more pending versions, and if not, who has taken it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PendingRoom {
@@ -230,6 +239,16 @@ pub trait Storage {
     fn room_for_pending(&mut self, _request: PendingRequest) -> PendingRoom {
         PendingRoom::Enough
     }
+
+    /// Whether a request for which there is no room may be stored all the same. Writes that hold the
+    /// last room of different members would otherwise wait for each other. The more tags a write has,
+    /// the more it may borrow, so the one that has come furthest ends.
+    fn can_lend(&mut self, _request: PendingRequest, _progress: Progress) -> bool {
+        false
+    }
+
+    /// Notes that a piece has just been stored on such a loan, which lasts while it is pending.
+    fn lend(&mut self, _block: BlockId, _version: &Version) {}
 
     /// Whether the volume's pending versions are among those that leave no room for the writes of
     /// other volumes, or leave none for its own writers of `generation`.

@@ -24,6 +24,7 @@ mod error;
 mod format;
 mod io;
 mod journal;
+mod loans;
 mod memory;
 mod options;
 mod pace;

@@ -78,6 +78,8 @@ pub(crate) struct Tuning {
     pub max_trim_room_bytes: u64,
     /// The most that a store with a file system of its own keeps from new blocks.
     pub max_own_headroom_bytes: u64,
+    /// The most of the capacity that is set aside for loans.
+    pub max_loan_room_bytes: u64,
 }
 
 impl Tuning {
@@ -88,5 +90,6 @@ impl Tuning {
         small_double_write_bytes: 2 << 20,
         max_trim_room_bytes: 16 << 20,
         max_own_headroom_bytes: 4 << 20,
+        max_loan_room_bytes: 6 << 20,
     };
 }

@@ -13,6 +13,7 @@
 //!    records without data are refused, and so is all else that would enlarge a cell.
 //! 4. The rest is for pending overwrites and trims, which take space only if they are spilled.
 //!    [One bound](SpaceBudget::has_room_for_pending) holds for those of all volumes together.
+//!    Beyond that there are only [loans](crate::loans), which have room of their own.
 //!
 //! **Invariant.** All that the store has accepted fits its capacity, with room for the entries in
 //! the catalog. So the journal can always be emptied.
@@ -32,7 +33,7 @@ const MAX_RESERVE_BYTES: u64 = 1 << 30;
 const LONG_WRITE_BYTES: u64 = 320 << 10;
 
 /// The most that one request's versions take if they are spilled: those of a whole extent's trim.
-const MAX_REQUEST_BYTES: u64 = MAX_BLOCKS_IN_EXTENT as u64 * SPILLED_ENTRY_BYTES;
+pub(crate) const MAX_REQUEST_BYTES: u64 = MAX_BLOCKS_IN_EXTENT as u64 * SPILLED_ENTRY_BYTES;
 
 /// No request enlarges the cells by more than this. A trim of a whole extent can give each of its
 /// blocks a slot of the full length.
@@ -315,6 +316,12 @@ impl SpaceBudget {
             || debt.charged_bytes + more_bytes <= limit_bytes.saturating_sub(taken_bytes) / 2
             || makes_room
                 && taken_bytes + request.piece_bytes as u64 <= limit_bytes + self.overdraft_bytes
+    }
+
+    /// How far `taken_bytes` lies beyond the overdraft, and the one request that may cross its end.
+    pub fn beyond_overdraft(&self, taken_bytes: u64) -> u64 {
+        let limit_bytes = self.repair_room_bytes + self.reserve_bytes;
+        taken_bytes.saturating_sub(limit_bytes + self.overdraft_bytes + MAX_REQUEST_BYTES)
     }
 
     /// Whether the spilled pieces leave a writer with this `debt` no room for a long request.

@@ -5,8 +5,8 @@ use std::rc::Rc;
 
 use stonework_map::{BlockId, DiskId, ExtentId};
 use stonework_protocol::storage::{
-    BlockRecord, Damage, Lost, NoncurrentPiece, PendingRequest, PendingRoom, Sequence, Storage,
-    Summary,
+    BlockRecord, Damage, Lost, NoncurrentPiece, PendingRequest, PendingRoom, Progress, Sequence,
+    Storage, Summary,
 };
 use stonework_protocol::{BlockSet, Rank, Revealed, Run, Version};
 
@@ -137,6 +137,8 @@ pub struct Disk {
     pub(crate) is_overfull: bool,
     /// The most noncurrent pieces for which the disk has room.
     pub(crate) max_pending: Option<usize>,
+    /// Beyond those it lends nothing, as if a liar had borrowed it all.
+    pub(crate) has_nothing_to_lend: bool,
     /// It has so much to read that background work has to wait for any extent's records.
     pub(crate) is_busy: bool,
     /// Its start has found the files damaged, and no scrub has ended since.
@@ -163,6 +165,7 @@ impl Disk {
             has_reserve: false,
             is_overfull: false,
             max_pending: None,
+            has_nothing_to_lend: false,
             is_busy: false,
             suspects_damage: false,
         }
@@ -528,6 +531,13 @@ impl Storage for Disk {
             }
             _ => PendingRoom::Enough,
         }
+    }
+
+    fn can_lend(&mut self, request: PendingRequest, progress: Progress) -> bool {
+        let steps = progress.tags.min(progress.needed_tags - 1);
+        let max_pending = self.max_pending.unwrap_or(0) + steps * request.versions;
+        !self.has_nothing_to_lend
+            && self.noncurrent_pieces().len() + request.versions <= max_pending
     }
 
     fn has_room_for_repairs(&self) -> bool {

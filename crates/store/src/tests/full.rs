@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use stonework_map::{BlockId, ExtentId, Generation, VolumeId};
-use stonework_protocol::storage::{PendingRequest, PendingRoom, Storage};
+use stonework_protocol::storage::{PendingRequest, PendingRoom, Progress, Storage};
 use stonework_protocol::{Revealed, Run};
 use stonework_seal::Code;
 
@@ -65,6 +65,9 @@ struct Search {
     timestamp: u64,
     /// Whether the writers say of every write that other members hold it already.
     claims_under_way: bool,
+    /// Whether they also borrow, with as many tags as they like.
+    borrows: bool,
+    is_loan: bool,
     pending: BTreeMap<BlockId, Vec<Revealed>>,
     prepared: Vec<(Run, Revealed)>,
 }
@@ -117,14 +120,20 @@ impl Search {
         };
 
         let versions = usize::from(run.count);
-        let room = store.room_for_pending(PendingRequest {
+        let request = PendingRequest {
             volume: run.extent().volume,
             generation: new.version.rank.generation,
             versions,
             piece_bytes: versions * bytes,
             is_under_way: self.claims_under_way,
-        });
-        has_room && room == PendingRoom::Enough
+        };
+        let progress = Progress {
+            tags: 4,
+            needed_tags: 5,
+        };
+        let is_enough = store.room_for_pending(request) == PendingRoom::Enough;
+        self.is_loan = !is_enough && self.borrows && store.can_lend(request, progress);
+        has_room && (is_enough || self.is_loan)
     }
 
     fn put(&mut self, block: BlockId, new: &Revealed) {
@@ -136,6 +145,9 @@ impl Search {
         let is_admitted = self.admits(run, new);
         for block in run.blocks().filter(|_| is_admitted) {
             self.put(block, new);
+            if self.is_loan {
+                self.rig.store.lend(block, &new.version);
+            }
             self.pending.entry(block).or_default().push(*new);
         }
         is_admitted
@@ -273,6 +285,10 @@ impl Search {
 }
 
 fn search(seed: u64, tuning: Tuning) {
+    search_with(seed, tuning, false);
+}
+
+fn search_with(seed: u64, tuning: Tuning, borrows: bool) {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let files = FakeFiles::new(seed);
     files.state().capacity_bytes = [32, 48, 128][random.random_range(0..3)] << 20;
@@ -293,11 +309,14 @@ fn search(seed: u64, tuning: Tuning) {
         volumes: volumes.collect(),
         timestamp: 0,
         claims_under_way: false,
+        borrows: false,
+        is_loan: false,
         pending: BTreeMap::new(),
         prepared: Vec::new(),
     };
     search.fill();
     search.claims_under_way = search.random.random();
+    search.borrows = borrows;
 
     for _ in 0..1500 {
         let deed = deeds[search.random.random_range(0..deeds.len())];
@@ -321,6 +340,7 @@ fn search(seed: u64, tuning: Tuning) {
     search.assert_has_settled();
 
     search.claims_under_way = false;
+    search.borrows = false;
 
     // If the bystander has to wait, those who are in its way are reported, and are collected.
     let own = run_of(0, 0, 0, Run::MAX_BYTES / search.volumes[0].block_bytes);
@@ -347,6 +367,11 @@ fn search(seed: u64, tuning: Tuning) {
 #[test]
 fn no_writers_stop_a_full_store() {
     for_each_seed(0..20, |seed| search(seed, Tuning::USUAL));
+}
+
+#[test]
+fn no_writers_stop_a_full_store_with_loans() {
+    for_each_seed(0..20, |seed| search_with(seed, Tuning::USUAL, true));
 }
 
 #[test]

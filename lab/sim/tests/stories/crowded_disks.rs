@@ -5,9 +5,16 @@ use stonework_lab_sim::story::{Access, Group, Host, Kind};
 
 use crate::SECOND;
 
+/// The members lend nothing, as if their disks were tiny or a liar had borrowed it all. Only the
+/// client's rules then keep writes from waiting for each other.
+fn without_loans(group: &mut Group) {
+    (0..6).for_each(|server| group.use_up_loans(server));
+}
+
 #[test]
 fn a_write_that_crowded_members_refuse_leaves_the_room_of_the_others_to_the_write_that_they_hold() {
     let mut group = Group::new("4+2");
+    without_loans(&mut group);
     let [first, second] = [Access::Shared; 2].map(|access| group.attach(access));
     group.write_as(first).unwrap();
     group.wait(10 * SECOND);
@@ -32,6 +39,7 @@ fn a_write_that_crowded_members_refuse_leaves_the_room_of_the_others_to_the_writ
 #[test]
 fn a_holder_asks_for_the_steward_only_if_its_own_write_is_in_the_way() {
     let mut group = Group::new("4+2");
+    without_loans(&mut group);
     let holder = group.attach(Access::Exclusive);
     group.write_as(holder).unwrap();
     group.wait(10 * SECOND);
@@ -50,6 +58,7 @@ fn a_holder_asks_for_the_steward_only_if_its_own_write_is_in_the_way() {
 #[test]
 fn an_outage_does_not_count_as_a_wait_for_room() {
     let mut group = Group::new("4+2");
+    without_loans(&mut group);
     let holder = group.attach(Access::Exclusive);
     group.write_as(holder).unwrap();
     group.wait(10 * SECOND);
@@ -76,6 +85,7 @@ fn an_outage_does_not_count_as_a_wait_for_room() {
 #[should_panic(expected = "the overwrite hangs")]
 fn a_member_that_another_tenant_has_crowded_does_not_stop_overwrites_beside_a_dead_one() {
     let mut group = Group::new("4+2");
+    without_loans(&mut group);
     let holder = group.attach(Access::Exclusive);
     group.write_as(holder).unwrap();
     group.wait(10 * SECOND);
@@ -87,9 +97,63 @@ fn a_member_that_another_tenant_has_crowded_does_not_stop_overwrites_beside_a_de
     assert!(!group.is_waiting(holder), "the overwrite hangs");
 }
 
-/// H5: each write has taken the last room of three members, and only a close takes it back.
+/// The tenant has taken the member's room, but not what the member can lend.
 #[test]
-#[should_panic(expected = "the writes wait for each other")]
+fn a_crowded_member_lends_room_to_an_overwrite_beside_a_dead_one() {
+    let mut group = Group::new("4+2");
+    let holder = group.attach(Access::Exclusive);
+    group.write_as(holder).unwrap();
+    group.wait(10 * SECOND);
+
+    group.crowd(0, 0);
+    group.silence(5);
+    group.begin_write(holder);
+    group.wait(20 * SECOND);
+    assert!(!group.is_waiting(holder), "the overwrite hangs");
+}
+
+/// N684: the four members that stayed up hold a dead holder's writes, and have no room for the
+/// rewrites that would retire those.
+#[test]
+fn a_new_holder_closes_beside_members_that_its_predecessors_writes_have_crowded() {
+    let (mut group, holder) = holder_beside_full_disks(4);
+    (0..2).for_each(|server| group.silence(server));
+    (0..4).for_each(|extent| group.begin_write_in(holder, extent));
+    group.wait(SECOND);
+    group.crash(holder);
+
+    (2..6).for_each(|server| group.crowd(server, 4));
+    group.heal();
+    let heir = group.attach(Access::Exclusive);
+    group.wait(25 * SECOND);
+    assert!(group.has_closed_generation(heir), "the rewrites wait");
+    assert_eq!(group.count(Mark::Exhausted), 0);
+}
+
+/// N684: if the writer died, its successor would find the loans gone.
+#[test]
+fn a_write_borrows_nothing_in_an_outage() {
+    let mut group = Group::new("4+2");
+    let holder = group.attach(Access::Exclusive);
+    group.write_as(holder).unwrap();
+    group.wait(10 * SECOND);
+    for server in 0..2 {
+        group.silence(server);
+        group.tell_of_link(holder, server, false);
+    }
+    group.crowd(2, 0);
+    let before = group.pieces(2);
+    group.begin_write(holder);
+    group.wait(10 * SECOND);
+    assert_eq!(group.pieces(2), before);
+
+    group.heal();
+    (0..2).for_each(|server| group.tell_of_link(holder, server, true));
+    group.end(holder).unwrap();
+}
+
+/// H5: each write has taken the last room of three members.
+#[test]
 fn two_writes_that_each_reach_half_of_the_crowded_members_first_both_succeed() {
     let mut group = Group::new("4+2");
     let [first, second] = [Access::Shared; 2].map(|access| group.attach(access));
@@ -131,6 +195,7 @@ fn holder_beside_full_disks(extents: u32) -> (Group, Host) {
 #[test]
 fn one_holders_waiting_writes_do_not_split_the_room_that_comes_free() {
     let (mut group, holder) = holder_beside_full_disks(8);
+    without_loans(&mut group);
     (0..6).for_each(|server| group.crowd(server, 0));
     (0..8).for_each(|extent| group.begin_write_in(holder, extent));
     group.wait(2 * SECOND);
@@ -148,6 +213,7 @@ fn one_holders_waiting_writes_do_not_split_the_room_that_comes_free() {
 #[test]
 fn a_write_that_lacks_one_tag_does_not_yield_to_an_older_one_that_waits_for_its_room() {
     let (mut group, holder) = holder_beside_full_disks(2);
+    without_loans(&mut group);
     (0..6).for_each(|server| group.crowd(server, 0));
     group.begin_write_in(holder, 1);
     group.wait(2 * SECOND);
@@ -164,7 +230,6 @@ fn a_write_that_lacks_one_tag_does_not_yield_to_an_older_one_that_waits_for_its_
 
 /// N522: the new write begins just as the three members for which the older one waits have room.
 #[test]
-#[should_panic(expected = "the writes wait for each other")]
 fn a_new_write_leaves_the_room_to_an_older_one_that_holds_some() {
     let (mut group, holder) = holder_beside_full_disks(2);
     (0..6).for_each(|server| group.crowd(server, usize::from(server < 3)));
@@ -198,6 +263,7 @@ fn holder_of_long_writes() -> (Group, Host) {
 #[test]
 fn two_long_writes_of_one_holder_do_not_split_the_room_of_full_members() {
     let (mut group, holder) = holder_of_long_writes();
+    without_loans(&mut group);
     (0..6).for_each(|server| group.crowd(server, 64));
     let is_early = std::rc::Rc::new(std::cell::Cell::new(true));
     let seen = is_early.clone();
