@@ -20,6 +20,16 @@ No member can do better while it holds only its own fragment. In one run the ful
 gets the write, and one of the m lies and keeps nothing. The writer sees the same in both. If it acknowledges in the first, it does in the second, where m-1 fragments exist. A cure would have the m members store
 the missing fragments too, so that any m-f of them suffice. That is another layout of the data, and was not tried.
 
+**No rule for the moment of the overwrite can cure it, in any layout.** Let f members have no room at all, and let the group write D bytes past them, until the others are full too. Each of those then has D/m, and a reserve r. Now f of
+them fall silent, and the guest overwrites all D with random bytes. In one run the silent ones are dead and the m others are correct, so P35 demands that every overwrite is acknowledged. In the other the silent ones are only slow, and f of the m
+lie and keep nothing. The writer and the m-f correct members see the same in both. So in the second run all the new data must be in those m-f members, which have (m-f)(D/m + r) bytes. That is less than D once D > m(m-f)r/f, which is 12 r at 4+2.
+
+So a cure must act when the group writes past a member, and there are two ways.
+
+- It refuses such a write. Then one liar that says "full" denies its groups every new block, which breaks P7.
+- The other members set aside f/(m-f) more for each such block, which is a third more at 4+2, and keep a second fragment there while too few members are up. Reads, tags, closes and catching up all count one fragment for each member, and
+  would each need a new argument. This is not shown to be impossible, and was not built.
+
 A write that is in flight when the server dies, or that is sent while the client takes a silent server to be up, is still left pending.
 Its block cannot be read after a takeover, for as long as that lasts. Letting a close use the reserve was not tried: a member cannot tell
 a close's rewrite from another overwrite, and a window of writes is larger than a small disk's reserve. [0250](0250-refused-writes-use-up-a-full-store.md) has what else was considered.
