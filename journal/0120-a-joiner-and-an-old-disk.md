@@ -16,13 +16,20 @@ Random runs with f+1 faults still have no moves. In one trial with them, 8,000 s
 
 **Cost.**
 
-- A new wait, at 4+2. If the source and one member are both silent, and another member restarts before the joining one has caught up, then neither catches up
-  until one of the two answers. The joining member cannot tell this from the schedule above. With the source up, such a group recovers.
-  `a_member_restarts_while_a_dead_server_is_replaced_beside_a_silent_one` shows the wait, and is expected to fail.
+- A new wait, at 4+2. If the source and one member are both silent, and another member restarts before the joining one has caught up, then neither catches up on a block with an unfinished write
+  until one of the two answers. With the source up, such a group recovers. No server need be faulty for this, so it is within the bound. `nor_does_an_unfinished_write_keep_them_waiting` is expected to fail.
 - Formats: `Digests` has `is_caught_up`, and a listing has `behind`. A source answers `ListDigests`.
 
 **No cure exists for that wait in a block with an unfinished write.** The joining member hears four peers at version A, of which one has yet to catch up, and another has B pending. It hears neither the source nor the fifth peer. In one run B was never revealed. In the other, B was
 acknowledged by the source, the fifth peer, the restarted peer and a liar, and the restarted peer has since been restored from a copy. The joining member and the restarted peer see the same in both, and nobody else answers. The first
 run wants them to report A, and in the second that is a stale read. The second has f+1 faults, but an old disk must catch up before it answers.
 
-That does not cover other blocks, nor the one in the test. B needs five tags, so one of the two correct peers that answer holds it. The joining member could perhaps count m peers that list nothing above its version, committed or pending. That was not tried.
+**In other blocks the wait is gone.** Any m peers are enough if none of them has anything above the joining member's version, committed *or pending*.
+
+- A complete version B has had m+f tags, so at most f of the m peers are in positions that gave none, and f+1 may be faulty. That leaves one, since m ≥ 3f+1 > 2f+1. It holds B or has committed a higher version, and so lists that.
+- That peer may have joined since, or have recovered from a loss. If 2f correct servers had committed B by then, it could not overlook them all, and has caught up on B. With fewer, nobody can adopt B, so B became complete on later
+  tags, and the count applies to those. (One whose source stood in can overlook 2f, but only if that source did not hold B, or it holds B itself.)
+
+Within the bound m peers were always enough, so this touches only what happens with f+1 faults. It also made two special cases needless: a round waits for no further page, and no unwritten block is doubtful.
+`a_member_restarts_while_a_dead_server_is_replaced_beside_a_silent_one` was expected to fail, and passes. `one_pending_piece_is_enough_to_hold_the_joiner_back` has the schedule without slack. The mutants are
+`quiet_peers_are_too_few`, `every_page_is_quiet` and `every_listing_is_quiet`. No format changes.

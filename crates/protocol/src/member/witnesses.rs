@@ -10,12 +10,15 @@
 //! themselves, or else m+1 witnesses. The source that it replaces may be one of those. At every code,
 //! a source that stands in counts as a peer that has caught up (see `stand_in`).
 //!
+//! Any m peers will also do if they are *quiet*: they have nothing higher pending either. A complete
+//! version has had m+f tags, and the f that gave none and f+1 faults are fewer than m.
+//!
 //! A source that was still joining when it was replaced has what it has acknowledged itself, and may
 //! lack all that is older. So it is a witness only together with the source before it, and so on
 //! back to one that had joined. Such a *line* of sources counts as one witness.
 //!
 //! **The invariant.** With at most f+1 liars and old disks, of which at most f lie, one of the
-//! witnesses has each complete version or a higher one.
+//! witnesses has each complete version or a higher one, and lists it as committed or pending.
 
 use stonework_map::{Position, ServerId};
 use stonework_mutant::mutant;
@@ -33,7 +36,7 @@ pub(super) struct Witnesses {
     /// The member is joining, and replaces a source.
     pub has_source: bool,
     /// It has one, and m peers are not always enough.
-    pub is_exposed: bool,
+    is_exposed: bool,
     /// The only source of the position, which may stand in for a peer. It does so also in the
     /// resyncs that are left when the member has finished joining.
     predecessor: Option<ServerId>,
@@ -60,19 +63,22 @@ impl Witnesses {
         (self.has_source || self.predecessor.is_some()).then_some(self.position)
     }
 
-    /// Whether the word of these `servers` is enough, given that some have `caught_up` themselves.
-    pub fn are_enough(&self, servers: Positions, caught_up: Positions) -> bool {
+    /// Whether the word of these `servers` is enough, given that some have `caught_up` themselves,
+    /// and that some are `quiet`.
+    pub fn are_enough(&self, servers: Positions, caught_up: Positions, quiet: Positions) -> bool {
         let source = Positions::only(self.position);
         let mut caught_up = servers & caught_up;
         if self.predecessor.is_none() {
             caught_up = caught_up - source;
         }
+        let are_quiet =
+            ((servers & quiet) - source).len() >= self.quorum && !mutant!(quiet_peers_are_too_few);
         let are_many = if self.is_exposed {
             servers.len() > self.quorum
         } else {
             (servers - source).len() >= self.quorum
         };
-        are_many || caught_up.len() >= self.quorum
+        are_many || are_quiet || caught_up.len() >= self.quorum
     }
 }
 

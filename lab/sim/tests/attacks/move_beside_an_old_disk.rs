@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use stonework_lab_sim::story::{Access, Group, Kind};
+use stonework_lab_sim::story::{Access, Flaws, Group, Kind};
+use stonework_protocol::member::SyncState;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -178,10 +179,70 @@ fn control_without_a_restart() {
     replace_a_dead_server(false);
 }
 
+#[test]
+fn a_member_restarts_while_a_dead_server_is_replaced_beside_a_silent_one() {
+    replace_a_dead_server(true);
+}
+
+/// The same schedule, in a group of two extents. A write in one of them is unfinished.
+fn read_beside_an_unfinished_write(extent: u32) {
+    let mut group = Group::with_extents("4+2", 2);
+    let value = group.write();
+    group.lying_write_in(extent, group.rank_in(1), Flaws::default());
+    group.lose(|message| message.kind == Kind::ListDigests);
+    group.begin_move(0, 6);
+    group.restart(1);
+    group.heal();
+    group.silence(0);
+    group.silence(5);
+
+    let reader = group.attach(Access::ReadOnly);
+    group.begin_read(reader);
+    group.wait(600 * SECOND);
+    assert!(!group.is_waiting(reader), "the read has waited ten minutes");
+    assert_eq!(group.end_read(reader), value);
+}
+
+#[test]
+fn an_unfinished_write_elsewhere_does_not_keep_them_waiting() {
+    read_beside_an_unfinished_write(1);
+}
+
 /// A known issue. The joining member sees just what it sees in
 /// [`a_move_beside_two_old_disks_returns_no_older_value`], if the source is slow there.
 #[test]
-#[should_panic(expected = "the joining member has not caught up")]
-fn a_member_restarts_while_a_dead_server_is_replaced_beside_a_silent_one() {
-    replace_a_dead_server(true);
+#[should_panic(expected = "the read has waited ten minutes")]
+fn nor_does_an_unfinished_write_keep_them_waiting() {
+    read_beside_an_unfinished_write(0);
+}
+
+/// Of the four peers that answer, two are on old disks, server 5 has missed the write altogether,
+/// and server 4 has missed its Commit.
+#[test]
+fn one_pending_piece_is_enough_to_hold_the_joiner_back() {
+    for is_first_write in [false, true] {
+        let mut group = Group::new("4+2");
+        if !is_first_write {
+            group.write();
+        }
+        group.wait(SECOND);
+        let copies = [1, 3].map(|it| (it, group.snapshot(it)));
+        group.lose(|it| it.server.0 == 5 || it.server.0 == 4 && it.kind == Kind::Commit);
+        let writer = group.attach(Access::Shared);
+        group.write_as(writer).unwrap();
+        group.crash(writer);
+        group.heal();
+
+        group.silence(0);
+        group.silence(2);
+        for (server, copy) in copies {
+            group.swap_disk(server, Some(copy));
+        }
+        group.begin_move(0, 6);
+        let reader = group.attach(Access::ReadOnly);
+        group.begin_read(reader);
+        group.wait(60 * SECOND);
+        assert!(group.is_waiting(reader));
+        assert_eq!(group.sync_state(6), Some(SyncState::CatchingUp));
+    }
 }
