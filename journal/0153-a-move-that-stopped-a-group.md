@@ -33,19 +33,33 @@ later start is recorded by m peers. `a_disk_from_before_a_start_that_a_source_st
 **What is left.** In these cases a group with 2f failed members is still worse off for a move, until one of them is back. No answer is wrong.
 
 - The source or the joining member restarts or dies as well.
-- One of the m − 1 peers has missed a write. The joining member then stays a joining one, so the manager does not count it among the m from which it would rebuild.
-- The source holds an unfinished write that its successor lacks, or one of an older generation ([0320](0320-a-stand-in-hid-a-dead-write.md)). The joining member then stays a joining one too.
+- One of the m − 1 peers has missed a Prepare, which stops its block without a move too. Or it has missed a Commit, and the group has further sources.
+- The source holds an unfinished write that its successor lacks, or one of an older generation ([0320](0320-a-stand-in-hid-a-dead-write.md)). The joining member then stays a joining one, so the manager does not count it among the m from which it would rebuild.
 - No server is spare, and the manager has learned of the move from the servers, in a recovery. Reads go on, and adding a server ends the wait.
 
-The four `stand_in::a_read_ends_if_…` are expected to fail.
+Three of the `stand_in::a_read_ends_if_…` are expected to fail.
 
 *For the restarts, no cure exists in a block with an unfinished write.* The restarted server and three peers are at version A, one of those has B pending, and two members are silent. In one run B was never revealed. In the other, the restarted server has acknowledged B together with the silent
 two and a liar, and is now on an old copy. The servers that answer see the same. That is also why a group with 2f members down stops if another restarts, without any move.
 
 The second run has f+1 faults, but an old disk must catch up before it answers. And the argument does not cover other blocks: B needs m+f tags, so a correct peer that answers holds it. A rule for blocks in which nothing is pending was not tried.
 
-*For a missed Commit,* the joining member could count its source among the 3f whose word makes it adopt a version. That was not built. The argument for a close needs 2f correct *members* behind each adoption, since the next
-joining member overlooks 2f − 1 peers and need not hear this source ([0116](0116-a-late-adoption-escapes-a-close.md)). For an unfinished write, the first fix did stand in, and that was N320.
+Both restarts stop a group with 2f members down even without a move, so the move does no harm there. No server need be faulty in any of these schedules, so all are within the bound.
+
+For an unfinished write, the first fix did stand in, and that was N320. The successor could reconstruct its piece of that write, and then list it. That was not built: it would not help where fewer than m pieces can be reached.
+
+**A missed Commit: fixed.** Without a move, the member that has missed it adopts the version from the other three. With one, only two of those were members. So a joining member now counts a source that stands in among the 3f whose word
+makes it adopt a version. It does so only in a block on which it has never caught up, and only if that is the group's one source and is not dormant.
+
+The argument for a close needs 2f correct *positions* behind each adoption, since another joining member K overlooks up to 2f − 1 ([0116](0116-a-late-adoption-escapes-a-close.md)). Say that K has caught up below B.
+
+- If K did so before this move, the source was a member, and K has heard it or overlooked it like any other.
+- If K did so later, this member was still behind on the block, and its listing said nothing. So its position is one of those that K has overlooked.
+
+Either way the source's report is for a position that was counted already, and this member has no report of its own. So at most 2f − 1 correct reports and f false ones are for B, which is too few. Afterwards the position has B, as it had before the move.
+Nor can a version spread that no correct server has committed with m+f tags, since 2f of the reports are true. A dormant source does not count, because a close may have left it out.
+
+`a_read_ends_if_a_peer_has_missed_a_commit` was expected to fail, and passes. Its mutant is `stand_in_seconds_nothing`. `seconded_by_a_source::no_mixture_lets_a_write_escape_a_close` attacks the rule at both codes.
 
 **Under the next manager.** At first only the process that began a move knew that the group had had no source then. The database now keeps that epoch with the group, which changes its format. It is a fact about one epoch, and no
 two histories share an epoch, so an old copy cannot make it false. `a_superseded_source_takes_a_shard_under_the_next_manager_too` was expected to fail, and passes.

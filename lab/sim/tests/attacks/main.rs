@@ -26,6 +26,7 @@ mod replayed_notice;
 mod resumed_on_full_disks;
 mod retired_key;
 mod returning_source;
+mod seconded_by_a_source;
 mod successive_losses;
 mod twice_lost_record;
 mod two_liars_in_turn;

@@ -212,7 +212,12 @@ fn control_of_the_stalls_that_are_left() {
     read_beside_2f_dead(false, leave_a_write_unfinished, |_| ());
 }
 
-/// This and the next three are known issues (H13).
+#[test]
+fn a_read_ends_if_a_peer_has_missed_a_commit() {
+    read_beside_2f_dead(true, miss_a_commit, |_| ());
+}
+
+/// This and the next two are known issues (H13).
 #[test]
 #[should_panic(expected = "the read has waited ten minutes")]
 fn a_read_ends_if_the_source_restarts() {
@@ -227,12 +232,6 @@ fn a_read_ends_if_the_successor_restarts() {
         group.restart(6);
     };
     read_beside_2f_dead(true, |_| (), restart);
-}
-
-#[test]
-#[should_panic(expected = "the read has waited ten minutes")]
-fn a_read_ends_if_a_peer_has_missed_a_commit() {
-    read_beside_2f_dead(true, miss_a_commit, |_| ());
 }
 
 #[test]
