@@ -35,6 +35,8 @@ acknowledged, but that member is not in sync until the block is written.
 members are in sync. With a member down, that means the end of the joiner's rebuild.
 `a_volume_is_opened_beside_a_dead_member_while_two_dead_servers_are_being_replaced` is expected to fail.
 
+No server is faulty in that schedule, and m+f members are up, so it is within the bound.
+
 **Why no lists can end that wait.** Five members answer, with nothing pending. In one run there is no dead write. In another, the three silent servers are only cut off, and hold a dead write together with one of the
 five, which lies. The closer sees the same. If it ends, that write can be finished later, unless the sources are dormant.
 

@@ -26,5 +26,8 @@ afterwards, in which the manager can hear it twice. Both rules change only the o
 **What is left.** Members that are all far behind their throttles are in sync at different times: `a_tenant_that_far_outruns_several_throttles_cannot_hold_up_a_move` is expected to fail. A pause of n times
 the length of the rebuild would make those times overlap. It was not taken, since a move beside a dead member does not end, and missed writes would then go unrepaired for days.
 
+The manager could instead remember each member's two reports, and not demand them at one time. By counting that is safe, since it is what happens if the later reports are slow. But it would drop the sources although a member's last word is
+that it lacks a piece, which the test of [N510](0510-a-late-report-ended-a-move.md) forbids. It was not built.
+
 **A test that changed.** `a_member_is_not_whole_until_what_it_rebuilt_is_durable` made its member lack a piece by losing a Prepare, which no longer counts. The piece
 now rots instead, and the assertions are the same.

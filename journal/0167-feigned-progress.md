@@ -15,7 +15,10 @@ needs longer than that. `server remove --force` ends the wait. `a_drain_of_large
 **No limit on the wait can spare correct members.** In one run a correct member rebuilds as slowly as the manager tolerates. In another a liar sends the same reports, fetches the same pieces, and stops just before the
 end. Neither the manager nor a peer can tell them apart until then. So any limit that ends the second run sooner replaces the correct member of the first, whose successor may be as slow. The test's 20 minutes are less than the
 32 that one such shard takes at 64 MiB a second. Only the rate that is tolerated could be chosen differently, which `stall_seconds` does.
-This says nothing against a drain that could end safely without that member's word. No such rule is known.
+
+That settles the case in which the liar is the joining member, since the drain must put the shard somewhere. If it is a member that stays, as in the test, the proof says nothing against a drain that ends without its word.
+The manager might drop a source once its successor has superseded it, as it does for a source that takes another shard ([0153](0153-a-move-that-stopped-a-group.md)). But with the last source goes the duty to make a handover, and the laggard may be a correct member
+that has yet to make its own. It would then give tags on the strength of a version that rests on the successor's word alone, and a close would no longer count handovers. That was not shown to be safe, and was not built.
 
 **Cost.** A correct member that rebuilds a shard at less than a GiB in 20 minutes may now be replaced as stalled. That loses nothing, since it stays a source, and the limit doubles with each such move.
 

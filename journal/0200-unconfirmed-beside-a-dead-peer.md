@@ -37,4 +37,12 @@ unfinished write, the member stays unconfirmed until that is collected. So it do
 The rule must not be used for a restart. No epoch begins then, so the server's old tag can be joined by others that are given *after* the peers have cleared its start. A lying writer prepares B at the server alone, the server loses its disk and
 gets in sync, and B is then prepared at four others, of which one has missed the notice and commits it. `a_restart_is_not_cleared_while_its_old_tags_could_count_with_later_ones` guards that.
 
+**No rule can let every restart off, while members commit on tags alone.** Let X be cut off from its peers, but not from a lying client. The others see what they would if X were dead. Four of them lie in turn, each by giving a tag for a version B that
+nobody holds, and each then restarts. Nothing else sets those restarts apart from harmless ones, so each server gets in sync, and no two are ever faulty together. The client now sends X the Prepare of B, and a Commit with the five tags. X sees what it would if
+B had been written beside one dead member, so it commits B. The highest committed version then has one piece, and X gives tags for lower ones without storing them. No new field in a tag helps, since the liars fill it in.
+
+**That does not cover a single restart,** as in the test. A tag could name the starts that its giver knows, so that the old tag does not count beside later ones. And only peers that *all* members have confirmed could clear a restart, so that
+at 4+2 one or two servers are let off, and no more. By counting, that is safe unless three of those peers lie in turn, where it now takes four. It was not built. It would weaken the bound to change one word in `server list`, while the health stays `degraded`
+as soon as a peer is down or a further server restarts.
+
 The state ends when the peer is back or has been replaced. `a_server_that_restarts_gets_in_sync_beside_a_dead_peer` is expected to fail.
