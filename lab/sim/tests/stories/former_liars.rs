@@ -1,7 +1,7 @@
 //! A server lies, restarts, and is in sync. The restart must also withdraw what it has said in the name
 //! of an incarnation that was still to come, or that would add to the next fault.
 
-use stonework_lab_sim::story::{Access, Group, Host, Kind};
+use stonework_lab_sim::story::{Access, Group, Host, Kind, Node};
 use stonework_protocol::wire::{RequestBody, ResponseBody};
 use stonework_protocol::{Incarnations, Run};
 
@@ -28,7 +28,10 @@ fn a_tag_that_was_dated_ahead_does_not_outlive_its_givers_restart() {
             group.write_as(holder).unwrap();
             group.wait(SECOND);
 
+            group.lose(move |it| it.requester.node == holder.node());
             let value = group.begin_write(holder);
+            group.wait(SECOND);
+            group.heal();
             for liar in data..data + faults {
                 group.give_empty_tags(liar, ahead);
                 lie_and_reform(&mut group, holder, liar);
@@ -58,6 +61,21 @@ fn a_write_ends_with_the_former_liars_true_tag() {
     lie_and_reform(&mut group, holder, 4);
     group.silence(5);
     group.end(holder).unwrap();
+}
+
+/// Member 1 has missed the notice of member 0, and the write needs it. A resync would take 15 s to begin.
+#[test]
+fn a_member_asks_its_peers_about_a_start_that_it_has_missed() {
+    let mut group = Group::new("4+2");
+    let holder = group.attach(Access::Exclusive);
+    group.wait(20 * SECOND);
+    group.lose(|it| matches!(it.requester.node, Node::Server(peer) if peer.0 + it.server.0 == 1));
+    group.restart(0);
+    group.wait(10 * SECOND);
+    group.silence(5);
+    group.begin_write(holder);
+    group.wait(5 * SECOND);
+    assert!(!group.is_waiting(holder));
 }
 
 /// Server 4 acknowledges a Commit that it does not carry out, in the name of this incarnation. The Commit
