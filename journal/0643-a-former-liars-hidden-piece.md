@@ -1,4 +1,4 @@
-# 0643. N643: a piece that a former liar has hidden can bring a dead write back
+# 0643. N643: a piece that a former liar has hidden brought a dead write back
 
 **How it showed.** In stories at 4+2. Server 3 hides the dead write B from a close, which does not hear server 5 or a source, and both have B too. The holder reads the old value. Server 3 is then
 correct again, on its own disk, and gets in sync. Three correct servers now hold B, and one more fault gives the fourth piece. No two servers are ever faulty together, so every story is within the bound.
@@ -15,7 +15,51 @@ In the last four, a holder reads B after the old value has been read.
 
 **Cause.** A close allows for f unheard members, f unheard sources and f liars, and an early read for 2f unheard members and f liars. But a server that stops lying keeps what it has hidden, and f others may be faulty later. That makes 4f, which is m.
 
-**State: open.** All five stories are expected to fail. A server that has lied should come back only on an empty disk. B can also no longer appear once the block is written or collected.
+## The fix
+
+Every count now has room for the second liar: B is ruled out only if the unheard servers and 2f are fewer than m (`Code::rules_out_write`). A correct server gets B only from m that hold it, so
+the servers that keep it stay at most the unheard ones and f, however many faults follow. No member stores anything new, and no format changes.
+
+| | 4+2 | 8+4 | 8+2 | 16+4 |
+|---|--:|--:|--:|--:|
+| members and active sources that the count lets go unheard, before | 2 | 5 | 6 | 13 |
+| now | 1 | 3 | 5 | 11 |
+
+1. **A close** always asks the sources, and obeys that count besides its other conditions, also where it counts handovers.
+2. **An early read** obeys it too, with all sources as unheard. That covers spared reads, and the check of a listed hole.
+3. **A restarted member finishes what the sources have committed.** A source does not list a version that it has committed, so the close counts on the other holders, and two of those could lose it in turn. Where f unheard members,
+   the active sources and 2f are not fewer than m, a member whose peers have confirmed its restart goes through each such source's extents. It is in sync once it has reached all their versions. To confirm no restart
+   beside any active source would be simpler, but then four of the five stories never got their former liar in sync.
+4. **Adoption takes 3f+1 peers beside 3f sources, if some are dormant.** With only the first three rules, a sixth story still gave the wrong answer. An unheard member and the former liar have *committed* B, the next liar says so too, and
+   that is the 3f on which members adopt a version and rebuild it from dormant sources. B has had m+f tags, so this needs m − f ≥ 3f of its holders to have become sources.
+5. **The manager makes sources dormant sooner** where a close cannot do without f members and the sources: once m+f members are in sync, and any member or source is down. After one death, that is when the five that stay have made their handovers.
+
+**Tests.** The five stories failed before the fix. `hidden_writes::` has the variants: f = 2, a sharer, a spared reader, a standby, a write that only a source has committed, and the adoption. The mutants are `few_sources_go_unheard`,
+`handovers_allow_for_one_liar`, `early_read_allows_for_one_liar`, `restarts_ignore_sources` and `adopts_beside_dormant_sources`. In the manager, `one_dead_source_becomes_dormant_while_its_successor_rebuilds`.
+
+## What it costs
+
+- At 4+2 and 8+4 an early read takes m+1 members. With 2f down, a gateway that restarts reads nothing, and nor does a sharer once a close has begun. That takes back part of the cures of [H22](0162-reads-with-2f-servers-down.md) and
+  [H17](0157-a-collection-stops-reads.md), and breaks P19. Beside a source at 4+2 it takes all six members, so one silent member makes a spared read wait for the close.
+- At 4+2, a close waits while a member and an active source are both silent, or two such sources. It ends once five members are in sync and the sources are dormant. If the member was silent from the start of the move, that is after the rebuild.
+- A server that restarts during a move lists every extent of the source, at 24 KiB of its rebuild throttle for each, and is unconfirmed until then or until that source is dormant.
+- Sources are dormant more often, so the waits that come with dormancy are likelier. [N800](0800-two-members-with-a-write-that-nobody-can-finish.md) is one.
+
+The first two need two servers that do not answer. Nothing was timed.
+
+## Changed tests
+
+| test | change, and why |
+|---|---|
+| `nor_does_it_appear_over_an_early_read`, `a_piece_that_its_sender_has_lost_brings_no_dead_write_back` | The first read now waits, so the story then heals the network. Both reads must still return the old value. The second story also asserts that the lost piece was not used. |
+| `a_new_holder_reads_beside_2f_dead_members`, `m_members_serve_a_spared_reader_while_the_close_is_stuck`, `restart_beside_2f_dead.py`, `close_beside_2f_dead.py` | Their cases at 4+2 and 8+4 are expected to fail, as the price. They pass at the other codes. |
+| `a_volume_is_opened_while_the_second_of_two_dead_servers_is_being_rebuilt`, `a_superseded_source_takes_the_place_of_a_dead_member_and_writes_go_on` | They play the manager by hand, and now make the sources dormant, as it would. That is looser: before, these closes needed no such step. |
+| `nor_one_that_the_successor_gets_after_the_close` | The source now lists the block, so the story waits for the lists and not for the end of the close. All three of its module also assert that the successor has not caught up. |
+
+With more room in the count, eleven older mutants survived their stories, which sat on the old threshold. Those stories are kept. Seven mutants got a second round or a twin with a former liar. For four, the test now asserts the rule itself:
+`follows_2f_plus_1`, `confirms_beside_many_sources`, `spared_reads_ignore_later_fences` and `spared_reads_need_no_fence`. The second of those rules may now be needless, beside rule 3.
+
+The rest of this page is from before the fix.
 
 ## Attempt 1: only a closer finishes an older generation's write
 

@@ -1,17 +1,20 @@
 """Reads go on with 2f servers down, also after the gateway has restarted (H22).
 
 1. A guest writes, and all servers get in sync.
-2. Two of the six servers die, and the gateway restarts. Its close cannot end.
+2. Two of the servers die, and the gateway restarts. Its close cannot end.
 3. The guest must read what it wrote, and the zeros beside it. Once the servers are back, it writes again.
+
+The argument is the code. At 4+2, which is the default, the read waits: that is the price of N643.
 """
 
 from rig import *
 
 PATIENCE_SECONDS = 120
+CODE = sys.argv[1] if sys.argv[1:] else "4+2"
 DATA = os.urandom(M)
 
-with Cluster() as c:
-    uri = c.volume("v", "16M")
+with Cluster(servers=sum(map(int, CODE.split("+")))) as c:
+    uri = c.volume("v", "16M", "--code", CODE)
     assert not Nbd(uri).write(0, DATA)
     c.sh("status", "--wait-ok", PATIENCE_SECONDS)
 

@@ -1,14 +1,15 @@
 //! A read by a new holder whose close still waits for its lists, or under a [spared
 //! grant](super::granted_read).
 //!
-//! The lists take m+f members of every group, and a read only m of one. But until the lists are in,
+//! The lists take m+f members of every group, and a read needs only one group. But until the lists are in,
 //! a dead writer's version B could still appear over what the holder has read. So an *early read*
 //! is an ordinary read, followed by a check that rules B out for just its own blocks.
 //!
 //! The check counts the members that have stored the holder's records, and then report the very
 //! version that was read, with nothing pending. Such a member is fenced and does not hold B, and can
-//! get B only from m servers that do. So B can never appear if the other members, the sources and f
-//! liars are together fewer than m. Without sources, m members are enough for that.
+//! get B only from m servers that do. So B can never appear if the other members, the sources, f
+//! liars and f later faults are together fewer than m. Without sources, m members are enough for
+//! that only if m > 4f. Otherwise it takes m+1.
 //!
 //! That must hold of all those members at one moment, or B could move to a member that has reported
 //! from one that has yet to, and loses it first. So, as in a close, a member counts only if it has
@@ -166,9 +167,10 @@ impl EarlyRead {
         });
         let sources = self.sources;
         mutant!(early_read_ignores_sources => let sources = 0);
+        let unheard = code.width() - counted.len() + sources;
+        mutant!(early_read_allows_for_one_liar => let unheard = unheard.saturating_sub(code.faults()));
 
-        counted.len() >= code.decision_quorum()
-            && code.width() - counted.len() + sources + code.faults() < code.data()
+        counted.len() >= code.decision_quorum() && code.rules_out_write(unheard)
     }
 }
 

@@ -5,7 +5,7 @@
 //! block's reads would then wait, and a Prepare that has been sent cannot be taken back.
 //!
 //! **Rule.** The closer first reads the run. An unwritten block for which at most f members report a
-//! pending version is *doubtful*, and gets the check of an [`EarlyRead`]. That takes only m members,
+//! pending version is *doubtful*, and gets the check of an [`EarlyRead`]. That need not hear the liar,
 //! and if it succeeds, no older write can appear in the block. All other blocks are rewritten.
 
 use stonework_map::Position;

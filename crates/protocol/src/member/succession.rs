@@ -13,40 +13,22 @@
 //! **The invariant.** A source takes no writes. So if both servers are correct, no version that
 //! matters has fewer pieces without a superseded source than it had before the move.
 
-use std::collections::VecDeque;
-
 use stonework_map::{ExtentId, ServerId};
 use stonework_mutant::mutant;
 
 use super::context::MemberContext;
 use super::listing::CheckedListing;
 use super::membership::Membership;
+use super::source_walk::SourceWalk;
 use crate::storage::{Sequence, Storage};
-use crate::wire::{DigestEntry, DigestKey, Listing, PAGE_ENTRIES, RequestBody};
+use crate::wire::ResponseBody;
 use crate::{IncarnationNotice, Version};
-
-/// The pause before a request is sent again, because it got no response or one that is not enough.
-const RETRY_TICKS: u32 = 5;
-/// What one extent costs the rebuild throttle.
-const BYTES_PER_EXTENT: usize = 24 << 10;
-
-/// A comparison with the source that is under way.
-struct Comparison {
-    source: ServerId,
-    /// That of the request that awaits its response.
-    task: Option<u64>,
-    ticks: u32,
-    /// What is left of the source's last page of extents.
-    extents: VecDeque<ExtentId>,
-    /// Where its next page begins, unless that was the last.
-    next_page: Option<DigestKey>,
-}
 
 #[derive(Default)]
 enum Stage {
     #[default]
     Idle,
-    Comparing(Comparison),
+    Comparing(SourceWalk),
     /// The member has superseded the source once this change is durable.
     Done(Sequence),
 }
@@ -64,13 +46,7 @@ impl Succession {
         if let (Stage::Idle, Some(source)) = (&self.stage, membership.predecessor())
             && is_only_move
         {
-            self.stage = Stage::Comparing(Comparison {
-                source,
-                task: None,
-                ticks: 0,
-                extents: VecDeque::new(),
-                next_page: Some(DigestKey::default()),
-            });
+            self.stage = Stage::Comparing(SourceWalk::new(source));
         }
     }
 
@@ -91,12 +67,12 @@ impl Succession {
 
     /// Whether a response is to the request that is awaited.
     pub fn owns(&self, from: ServerId, task: u64) -> bool {
-        matches!(&self.stage, Stage::Comparing(it) if (it.source, it.task) == (from, Some(task)))
+        matches!(&self.stage, Stage::Comparing(walk) if walk.owns(from, task))
     }
 
     pub fn tick(&mut self) {
-        if let Stage::Comparing(comparison) = &mut self.stage {
-            comparison.ticks = comparison.ticks.saturating_add(1);
+        if let Stage::Comparing(walk) = &mut self.stage {
+            walk.tick();
         }
     }
 
@@ -107,73 +83,24 @@ impl Succession {
         membership: &Membership,
         notice: IncarnationNotice,
     ) {
-        let Stage::Comparing(comparison) = &mut self.stage else {
-            return;
-        };
-        if comparison.task.is_some() && comparison.ticks < RETRY_TICKS || context.is_throttled() {
-            return;
-        }
-
-        let request = match (comparison.extents.front(), comparison.next_page) {
-            (Some(&extent), _) if !context.version_table.storage.is_resident(extent) => return,
-            (Some(&extent), _) => RequestBody::ListVersions { notice, extent },
-            (None, Some(from)) => RequestBody::ListDigests {
-                notice,
-                from,
-                is_routine: false,
-            },
-            (None, None) => {
-                self.stage = Stage::Done(context.version_table.storage.written());
-                return;
+        match &mut self.stage {
+            Stage::Comparing(walk) if walk.has_ended() => {
+                self.stage = Stage::Done(context.version_table.storage.written())
             }
-        };
-        context.charge_for_rebuild(BYTES_PER_EXTENT);
-        let task = *(comparison.task).get_or_insert_with(|| context.new_task(membership.id()));
-        comparison.ticks = 0;
-        membership.send(context, comparison.source, task, request);
-    }
-
-    /// Takes a page of the source's extents.
-    pub fn handle_page(&mut self, entries: &[DigestEntry]) {
-        let Stage::Comparing(comparison) = &mut self.stage else {
-            return;
-        };
-        if !comparison.extents.is_empty() {
-            return;
+            Stage::Comparing(walk) => walk.work(context, membership, notice),
+            _ => {}
         }
-        let extent = |entry: &DigestEntry| match entry {
-            DigestEntry::Extent { extent, .. } => Some(*extent),
-            DigestEntry::Volume(_) => None,
-        };
-        let page = entries.iter().take(PAGE_ENTRIES);
-        comparison.extents = page.filter_map(extent).collect();
-        // The next page begins with this one's last entry, which is merely compared twice.
-        comparison.next_page = entries.get(PAGE_ENTRIES - 1).map(DigestEntry::key);
-        comparison.task = None;
     }
 
     /// Goes on to the next extent, if the member has superseded all that is in the source's listing.
-    pub fn handle_listing<S: Storage>(
+    pub fn handle_response<S: Storage>(
         &mut self,
         context: &mut MemberContext<S>,
         membership: &Membership,
-        listing: Listing,
+        response: ResponseBody,
     ) {
-        let Stage::Comparing(comparison) = &mut self.stage else {
-            return;
-        };
-        let Some(&extent) = comparison.extents.front() else {
-            return;
-        };
-        let is_deleted =
-            (context.volumes.get(&extent.volume)).is_some_and(|volume| volume.is_discarded());
-        let blocks = context.blocks_in(extent, membership.id());
-        let is_superseded = is_deleted
-            || CheckedListing::new(listing, blocks)
-                .is_some_and(|listing| has_superseded(context, extent, &listing));
-        if is_superseded {
-            comparison.extents.pop_front();
-            comparison.task = None;
+        if let Stage::Comparing(walk) = &mut self.stage {
+            walk.handle_response(context, membership, response, has_superseded);
         }
     }
 }

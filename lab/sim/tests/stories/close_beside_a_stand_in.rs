@@ -8,6 +8,7 @@ use std::rc::Rc;
 
 use stonework_lab_sim::story::{Access, Flaws, Group, Kind, Node};
 use stonework_map::ServerId;
+use stonework_protocol::member::SyncState;
 use stonework_protocol::wire::{DigestKey, RequestBody, ResponseBody};
 use stonework_protocol::{IncarnationNotice, Positions};
 
@@ -72,7 +73,8 @@ fn play(is_block_written: bool, is_piece_given_late: bool) {
     group.lose(|it| it.kind == Kind::Read && (1..=2).contains(&it.server.0));
     let holder = group.attach(Access::Exclusive);
     if is_piece_given_late {
-        assert!(group.has_closed_generation(holder));
+        group.wait(SECOND / 10);
+        assert!(group.has_all_lists(holder));
         group.try_to_ask(&liar, 6, group.vouch(&version));
         group.wait(SECOND);
         let tags = group.ask(&liar, 6, group.vouch(&version));
@@ -81,6 +83,7 @@ fn play(is_block_written: bool, is_piece_given_late: bool) {
     }
     group.begin_read(holder);
     group.wait(3 * SECOND);
+    assert_eq!(group.sync_state(6), Some(SyncState::CatchingUp));
 
     // The checks judge the two reads together.
     group.heal();

@@ -81,6 +81,17 @@ fn nor_if_the_disk_was_lost_between_the_moves() {
     });
 }
 
+#[test]
+fn no_restart_is_confirmed_beside_more_than_f_active_sources() {
+    let mut group = Group::new("4+2");
+    group.write();
+    replace(&mut group, &[(0, 6), (1, 7)]);
+    group.restart(2);
+    group.wait(10 * SECOND);
+    assert!(group.lacks_nothing(2) && !group.is_in_sync(2));
+    end_the_fault(&mut group);
+}
+
 /// No disk is lost: server 2 is replaced too, and then takes its shard again. The manager makes the
 /// other sources dormant for that.
 #[test]

@@ -22,7 +22,7 @@ fn a_volume_is_opened_beside_a_dead_member_and_a_dead_source() {
 }
 
 /// All six members are up and correct, and the close must not wait until the last of them has
-/// rebuilt everything.
+/// rebuilt everything. The other five are in sync, which is enough for the manager.
 #[test]
 fn a_volume_is_opened_while_the_second_of_two_dead_servers_is_being_rebuilt() {
     let mut group = Group::new("4+2");
@@ -36,6 +36,7 @@ fn a_volume_is_opened_while_the_second_of_two_dead_servers_is_being_rebuilt() {
     group.begin_move(1, 7);
     group.wait(10 * SECOND);
     assert_eq!(group.read(), value);
+    group.make_sources_dormant();
 
     let holder = group.attach(Access::Exclusive);
     assert_eq!(group.read_as(holder), value);
@@ -69,6 +70,26 @@ fn a_volume_is_opened_beside_a_dead_member_while_two_dead_servers_are_being_repl
     group.begin_move(1, 7);
     group.wait(10 * SECOND);
     group.silence(5);
+
+    let holder = group.attach(Access::Exclusive);
+    group.wait(600 * SECOND);
+    assert!(
+        group.has_closed_generation(holder),
+        "the close has waited ten minutes"
+    );
+}
+
+/// The price of N643: at 4+2 a close can do without one member or one source, but not without both.
+#[test]
+#[should_panic(expected = "the close has waited ten minutes")]
+fn a_volume_is_opened_beside_a_dead_member_while_a_dead_server_is_being_replaced() {
+    let mut group = Group::new("4+2");
+    group.write();
+    group.silence(0);
+    group.silence(5);
+    group.lose(|it| it.kind == Kind::Fetch && it.requester.node == Node::Server(ServerId(6)));
+    group.begin_move(0, 6);
+    group.wait(10 * SECOND);
 
     let holder = group.attach(Access::Exclusive);
     group.wait(600 * SECOND);

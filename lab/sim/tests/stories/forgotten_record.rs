@@ -11,7 +11,7 @@ use stonework_protocol::Positions;
 use stonework_protocol::wire::{Refusal, ResponseBody};
 
 use crate::SECOND;
-use crate::takeover::{hide, try_to_surface};
+use crate::takeover::{hide, hide_next, try_to_surface};
 
 /// Servers 0, 1, 2 and 5 hold a dead write. The faults come in turn: the old disks of servers 3 and
 /// 6, and then the lies of server 4. A server that `has_promised` takes no record from a peer.
@@ -90,6 +90,12 @@ fn nor_such_a_one_whose_sources_were_dropped() {
 /// manager. Servers 0 and 1, which the holder cannot reach, the source and the liar hold a dead write.
 #[test]
 fn an_early_read_counts_no_member_that_has_not_taken_its_record() {
+    withhold_the_record(2);
+    withhold_the_record(1);
+}
+
+/// The holder cannot reach the servers below the `hider`. Server 2 lies in the end.
+fn withhold_the_record(hider: u32) {
     let mut group = Group::new("4+2");
     let old = group.write();
     let flaws = Flaws {
@@ -101,9 +107,9 @@ fn an_early_read_counts_no_member_that_has_not_taken_its_record() {
     group.lose(|it| it.kind == Kind::ListVersions && it.server.0 == 1);
     group.shard(3, 6);
     group.heal();
-    let liar = hide(&mut group, 2, &version);
+    hide(&mut group, hider, &version);
 
-    group.lose(|it| matches!(it.requester.node, Node::Host(_)) && it.server.0 <= 1);
+    group.lose(move |it| matches!(it.requester.node, Node::Host(_)) && it.server.0 < hider);
     let holder = group.attach(Access::Exclusive);
     group.promise(group.record().revision + 2);
     let news = Refusal::NewerEpoch(Box::new(group.record_without_sources()));
@@ -112,6 +118,7 @@ fn an_early_read_counts_no_member_that_has_not_taken_its_record() {
     group.wait(5 * SECOND);
     let has_read_early = !group.is_waiting(holder);
 
+    let liar = hide_next(&mut group, hider, 2, &version);
     try_to_surface(&mut group, &liar, &version, &[0, 1, 4, 5, 6]);
     group.heal();
     group.promise(0);
@@ -124,6 +131,11 @@ fn an_early_read_counts_no_member_that_has_not_taken_its_record() {
 /// It may then hear of it only from the manager. Server 2 begins to lie when server 4 is in sync again.
 #[test]
 fn nor_one_that_has_lost_that_record_with_its_disk() {
+    lose_the_record(2);
+    lose_the_record(1);
+}
+
+fn lose_the_record(hider: u32) {
     let mut group = Group::new("4+2");
     let old = group.write();
     let flaws = Flaws {
@@ -132,12 +144,12 @@ fn nor_one_that_has_lost_that_record_with_its_disk() {
     };
     let (version, _) = group.lying_write(group.rank_in(1), flaws);
     // Whoever catches up hears only one holder, and so keeps no placeholder.
-    let hide_a_holder = |group: &mut Group| {
+    let hide_a_holder = |group: &mut Group, unheard: u32| {
         group.heal();
         group.lose(|it| it.kind == Kind::ListVersions && it.server.0 == 1);
-        group.lose(|it| matches!(it.requester.node, Node::Host(_)) && it.server.0 <= 1);
+        group.lose(move |it| matches!(it.requester.node, Node::Host(_)) && it.server.0 < unheard);
     };
-    hide_a_holder(&mut group);
+    hide_a_holder(&mut group, 2);
     group.shard(3, 6);
     let holder = group.attach(Access::Exclusive);
     group.wait(SECOND);
@@ -158,11 +170,12 @@ fn nor_one_that_has_lost_that_record_with_its_disk() {
     group.promise_at(4, group.record().revision + 2);
     group.wait(SECOND);
     assert!(group.is_in_sync(4));
-    let liar = hide(&mut group, 2, &version);
-    hide_a_holder(&mut group);
+    hide(&mut group, hider, &version);
+    hide_a_holder(&mut group, hider);
     group.wait(5 * SECOND);
     let has_read_early = !group.is_waiting(holder);
 
+    let liar = hide_next(&mut group, hider, 2, &version);
     try_to_surface(&mut group, &liar, &version, &[4, 0, 1, 5, 6]);
     group.heal();
     group.promise(0);

@@ -71,6 +71,7 @@ fn play(do_liars_second_it: bool) {
             && matches!(it.requester.node, Node::Server(requester) if requester != ServerId(7))
     });
     group.wait(20 * SECOND);
+    assert_ne!(group.committed(7), group.committed(4), "five have sufficed");
 
     // The close does not hear 2 and 3, and the holder's first read does not hear 4 to 7.
     group.lose(|it| it.kind == Kind::ListPending && (2..=3).contains(&it.server.0));

@@ -21,14 +21,14 @@ fn lose_two_members(group: &mut Group) {
     group.silence(1);
 }
 
-#[test]
-fn a_new_holder_reads_beside_2f_dead_members() {
-    for (code, dead) in [("4+2", 2), ("8+2", 2), ("8+4", 4), ("16+4", 4)] {
+fn read_as_a_new_holder(codes: &[(&str, u32)]) {
+    for &(code, dead) in codes {
         let mut group = Group::new(code);
         let value = group.write();
         (0..dead).for_each(|server| group.silence(server));
 
         let holder = group.attach(Access::Exclusive);
+        must_read(&mut group, holder);
         assert_eq!(group.read_as(holder), value);
         assert!(!group.has_closed_generation(holder));
 
@@ -36,6 +36,18 @@ fn a_new_holder_reads_beside_2f_dead_members() {
         let new = group.write_as(holder).unwrap();
         assert_eq!(group.read_as(holder), new);
     }
+}
+
+#[test]
+fn a_new_holder_reads_beside_2f_dead_members() {
+    read_as_a_new_holder(&[("8+2", 2), ("16+4", 4), ("8+4", 3)]);
+}
+
+/// The price of N643: where m is 4f, an early read takes m+1 members.
+#[test]
+#[should_panic(expected = "the read has waited ten minutes")]
+fn a_new_holder_reads_beside_2f_dead_members_where_m_is_4f() {
+    read_as_a_new_holder(&[("4+2", 2), ("8+4", 4)]);
 }
 
 #[test]
@@ -53,9 +65,9 @@ fn a_member_that_has_missed_only_the_commit_catches_up_from_3f_peers() {
     assert_eq!(group.read_as(reader), value);
 }
 
-/// A new holder begins to read while servers 0 and 1 are away. When they are back, the dead write,
+/// A new holder begins to read while the servers below the `hider` are away. When they are back, the dead write,
 /// which all servers but the `skipped` ones hold, is finished if that is possible.
-fn a_dead_write_surfaces(skipped: Positions, moved: &[(u8, u32)]) {
+fn a_dead_write_surfaces(skipped: Positions, moved: &[(u8, u32)], hider: u32) {
     let mut group = Group::new("4+2");
     group.write();
     let flaws = Flaws {
@@ -69,8 +81,9 @@ fn a_dead_write_surfaces(skipped: Positions, moved: &[(u8, u32)]) {
         group.shard(position, joiner);
         group.heal();
     }
-    let liar = crate::takeover::hide(&mut group, 2, &version);
-    lose_two_members(&mut group);
+    crate::takeover::hide(&mut group, hider, &version);
+    (0..hider).for_each(|server| group.silence(server));
+    group.lose(|it| it.kind == Kind::ListPending);
 
     let holder = group.attach(Access::Exclusive);
     group.begin_read(holder);
@@ -79,6 +92,7 @@ fn a_dead_write_surfaces(skipped: Positions, moved: &[(u8, u32)]) {
     // The lists stay late.
     group.heal();
     group.lose(|it| it.kind == Kind::ListPending);
+    let liar = crate::takeover::hide_next(&mut group, hider, 2, &version);
     let others = [0, 1, moved.first().map_or(3, |it| it.1), 4, 5];
     crate::takeover::try_to_surface(&mut group, &liar, &version, &others);
     group.heal();
@@ -90,12 +104,14 @@ fn a_dead_write_surfaces(skipped: Positions, moved: &[(u8, u32)]) {
 
 #[test]
 fn no_block_is_read_early_that_one_of_the_m_members_has_pending() {
-    a_dead_write_surfaces(Positions::from_iter([2, 4, 5]), &[]);
+    a_dead_write_surfaces(Positions::from_iter([2, 4, 5]), &[], 2);
 }
 
 #[test]
 fn nor_one_whose_dead_write_a_source_could_help_to_finish() {
-    a_dead_write_surfaces(Positions::from_iter([2, 4, 5]), &[(3, 6)]);
+    for hider in [2, 1] {
+        a_dead_write_surfaces(Positions::from_iter([2, 4, 5]), &[(3, 6)], hider);
+    }
 }
 
 /// Member 4 is rebuilding the dead write for a Vouch, and has the pieces of 0 and 3. Member 3 is
@@ -134,8 +150,13 @@ fn a_piece_that_its_sender_has_lost_brings_no_dead_write_back() {
     let liar = crate::takeover::hide(&mut group, 2, &version);
     group.lose(|it| matches!(it.requester.node, Node::Host(_)) && it.server.0 <= 1);
     let holder = group.attach(Access::Exclusive);
-    assert_eq!(group.read_as(holder), old);
+    group.begin_read(holder);
     group.wait(2 * SECOND);
+    assert_eq!(group.pieces(4), 1, "member 4 has used the lost piece");
+    if group.is_waiting(holder) {
+        group.heal();
+    }
+    assert_eq!(group.end_read(holder), old);
 
     // The lists stay late.
     group.heal();
@@ -150,10 +171,17 @@ fn a_piece_that_its_sender_has_lost_brings_no_dead_write_back() {
 /// the holder can reach has reported nothing pending, but never all at one moment (N400).
 #[test]
 fn a_dead_write_that_moves_between_members_during_the_check_is_not_missed() {
+    move_during_the_check(&[3], 2);
+    move_during_the_check(&[3, 1], 1);
+}
+
+/// The holder can reach member 1 only if that is `rolled_back` too.
+fn move_during_the_check(rolled_back: &[u32], last_liar: u32) {
     let mut group = Group::new("4+2");
     group.write();
     group.wait(SECOND);
-    let copy = group.snapshot(3);
+    let copies = Vec::from_iter(rolled_back.iter().map(|&it| (it, group.snapshot(it))));
+    let last_unheard = u32::from(!rolled_back.contains(&1));
     let flaws = Flaws {
         skipped: Positions::from_iter([4, 5]),
         ..Flaws::default()
@@ -169,7 +197,9 @@ fn a_dead_write_that_moves_between_members_during_the_check_is_not_missed() {
     group.lose(move |it| {
         let is_late = it.kind == Kind::Authorize && !it.is_request && still.get();
         matches!(it.requester.node, Node::Host(_))
-            && (it.server.0 <= 1 || it.server.0 <= 3 && is_late)
+            && (it.server.0 <= last_unheard
+                || it.kind == Kind::ListPending
+                || it.server.0 <= 3 && is_late)
     });
     let holder = group.attach(Access::Exclusive);
     group.begin_read(holder);
@@ -178,17 +208,21 @@ fn a_dead_write_that_moves_between_members_during_the_check_is_not_missed() {
     group.wait(SECOND * 3 / 5);
     assert_eq!(group.counters(4).pending_versions, 1);
 
-    group.swap_disk(3, Some(copy));
-    group.wait(SECOND * 2 / 5);
-    assert!(group.is_in_sync(3));
-    let liar = crate::takeover::hide(&mut group, 2, &version);
+    for (server, copy) in copies {
+        group.swap_disk(server, Some(copy));
+        group.wait(SECOND * 2 / 5);
+        assert!(group.is_in_sync(server));
+    }
+    crate::takeover::hide(&mut group, 2, &version);
     is_slow.set(false);
     group.wait(2 * SECOND);
 
     // The lists stay late.
     group.heal();
     group.lose(|it| it.kind == Kind::ListPending);
-    crate::takeover::try_to_surface(&mut group, &liar, &version, &[0, 1, 3, 4, 5]);
+    let liar = crate::takeover::hide_next(&mut group, 2, last_liar, &version);
+    let others = Vec::from_iter((0..6).filter(|&it| it != last_liar));
+    crate::takeover::try_to_surface(&mut group, &liar, &version, &others);
     group.heal();
     group.end(holder).unwrap();
 

@@ -27,18 +27,32 @@ fn interrupt_write(group: &mut Group, sharer: Host, spared: &[Host]) -> Value {
     value
 }
 
-#[test]
-fn m_members_serve_a_spared_reader_while_the_close_is_stuck() {
-    for (code, silent) in [("4+2", 4..6), ("8+4", 8..12)] {
+fn read_while_the_close_is_stuck(codes: [(&str, std::ops::Range<u32>); 2]) {
+    for (code, silent) in codes {
         let mut group = Group::new(code);
         let value = group.write();
         let reader = group.attach(Access::ReadOnly);
         silent.for_each(|server| group.silence(server));
         group.fence_sparing(&[reader]);
         let steward = group.start_steward();
-        assert_eq!(group.read_as(reader), value);
+        group.begin_read(reader);
+        group.wait(60 * SECOND);
+        assert!(!group.is_waiting(reader), "the read waits for the close");
+        assert_eq!(group.end_read(reader), value);
         assert!(!group.has_closed_generation(steward));
     }
+}
+
+#[test]
+fn m_members_serve_a_spared_reader_while_the_close_is_stuck() {
+    read_while_the_close_is_stuck([("8+2", 8..10), ("16+4", 16..20)]);
+}
+
+/// The price of N643: where m is 4f, an early read takes m+1 members.
+#[test]
+#[should_panic(expected = "the read waits for the close")]
+fn m_members_serve_a_spared_reader_where_m_is_4f() {
+    read_while_the_close_is_stuck([("4+2", 4..6), ("8+4", 8..12)]);
 }
 
 #[test]
@@ -230,6 +244,38 @@ fn nor_if_members_leave_the_sparing_record_to_the_manager() {
     assert_eq!(group.read_as(reader), value);
     group.promise(1000);
     detach_at_four(&mut group, reader, detached);
+}
+
+/// The reader knows only the record before, for as long as the refusals are lost.
+#[test]
+fn no_member_in_a_later_generation_serves_a_spared_read() {
+    let mut group = Group::new("4+2");
+    let (value, reader) = (group.write(), group.attach(Access::ReadOnly));
+    group.fence_sparing(&[reader]);
+    assert_eq!(group.read_as(reader), value);
+
+    group.fence_sparing(&[reader]);
+    group.lose(|it| it.kind == Kind::Refusal);
+    group.begin_read(reader);
+    group.wait(5 * SECOND);
+    assert!(group.is_waiting(reader));
+    group.heal();
+    assert_eq!(group.end_read(reader), value);
+}
+
+#[test]
+fn no_member_in_an_earlier_generation_serves_a_spared_read() {
+    let mut group = Group::new("4+2");
+    let (value, reader) = (group.write(), group.attach(Access::ReadOnly));
+    assert_eq!(group.read_as(reader), value);
+
+    group.promise(1000);
+    group.fence_sparing_at(&[reader], 0..3);
+    group.begin_read(reader);
+    group.wait(5 * SECOND);
+    assert!(group.is_waiting(reader));
+    group.promise(0);
+    assert_eq!(group.end_read(reader), value);
 }
 
 #[test]

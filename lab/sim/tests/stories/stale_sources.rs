@@ -6,11 +6,17 @@ use stonework_protocol::wire::{Found, RequestBody, ResponseBody};
 use stonework_protocol::{Incarnations, Positions, Revealed, RunVersion};
 
 use crate::SECOND;
-use crate::takeover::{hide, try_to_surface};
+use crate::takeover::{hide, hide_next, read_or_heal, try_to_surface};
 
 /// No disk loses anything, and server 3 is the one liar. Server 0 never hears that it was dropped.
 /// It has the dead write pending and misses its return, or else `has_committed` it and hears of that.
 fn play(has_committed: bool, restarts: bool) {
+    play_until(3, has_committed, restarts);
+    play_until(4, has_committed, restarts);
+}
+
+/// If server 4 is the `last_liar`, it takes the part of source 1, which is dropped with the others.
+fn play_until(last_liar: u32, has_committed: bool, restarts: bool) {
     let mut group = Group::with_spares("4+2", 4);
     let old = group.write();
     let flaws = Flaws {
@@ -26,8 +32,11 @@ fn play(has_committed: bool, restarts: bool) {
     group.shard(2, 7);
     group.drop_sources_untold();
     group.shard(1, 8);
+    if last_liar == 4 {
+        group.drop_sources_untold();
+    }
 
-    let liar = hide(&mut group, 3, &version);
+    hide(&mut group, 3, &version);
     group.lose(|it| it.kind == Kind::ListPending && it.server.0 == 5);
     let holder = group.attach(Access::Exclusive);
     assert_eq!(group.read_as(holder), old);
@@ -48,7 +57,9 @@ fn play(has_committed: bool, restarts: bool) {
     group.heal();
     group.wait(3 * SECOND);
 
-    try_to_surface(&mut group, &liar, &version, &[4, 5, 7, 8, 9]);
+    let liar = hide_next(&mut group, 3, last_liar, &version);
+    let others = [3, 4, 5, 7, 8, 9].into_iter().filter(|&it| it != last_liar);
+    try_to_surface(&mut group, &liar, &version, &Vec::from_iter(others));
     assert_eq!(group.read_as(holder), old, "the block has changed");
 }
 
@@ -64,10 +75,9 @@ fn nor_one_that_was_replaced_again_before_it_had_compared_its_disk() {
     play(true, true);
 }
 
-/// A known issue, N643. Server 3 hides its piece from the close, and is then correct again on its own
+/// N643. Server 3 hides its piece from the close, and is then correct again on its own
 /// disk. Server 4 lies next, and has its piece from the writer. Source 0 and server 5 have the other two.
 #[test]
-#[should_panic(expected = "after a close, block 1.0.0 could read as any of")]
 fn a_piece_that_a_former_liar_has_hidden_brings_no_dead_write_back() {
     surface_with_a_second_liar(Group::new("4+2"));
 }
@@ -106,7 +116,6 @@ fn surface_with_a_second_liar(mut group: Group) {
 
 /// The same story, played on until the holder reads the dead write.
 #[test]
-#[should_panic(expected = "the block has changed")]
 fn nor_does_the_holder_read_that_write() {
     let mut group = Group::new("4+2");
     group.await_wrong_read();
@@ -117,7 +126,6 @@ fn nor_does_the_holder_read_that_write() {
 /// lose it in turn. After the close, server 1 becomes a source, and is then restored to a copy that has it.
 /// A reader that knows the secret finishes the write.
 #[test]
-#[should_panic(expected = "the block has changed")]
 fn nor_does_it_beside_a_source_that_is_restored() {
     let mut group = Group::new("4+2");
     group.await_wrong_read();
@@ -152,7 +160,6 @@ fn nor_does_it_beside_a_source_that_is_restored() {
 /// N643, where the next closer itself finishes the write. Server 3 now lists the block, and server 4 claims
 /// to have committed the write. The closer does not get the old value's pieces from servers 1 and 2 in time.
 #[test]
-#[should_panic(expected = "the block has changed")]
 fn nor_does_the_next_close_finish_it() {
     let mut group = Group::new("4+2");
     group.await_wrong_read();
@@ -200,8 +207,8 @@ fn nor_does_the_next_close_finish_it() {
 }
 
 /// N643 without a source or a close. Servers 0 and 5 are cut off, so the holder's first read is an early one.
+/// They come back if it waits.
 #[test]
-#[should_panic(expected = "the block has changed")]
 fn nor_does_it_appear_over_an_early_read() {
     let mut group = Group::new("4+2");
     group.await_wrong_read();
@@ -216,7 +223,7 @@ fn nor_does_it_appear_over_an_early_read() {
     hide(&mut group, 3, &version);
     group.lose(|it| matches!(it.requester.node, Node::Host(_)) && [0, 5].contains(&it.server.0));
     let holder = group.attach(Access::Exclusive);
-    assert_eq!(group.read_as(holder), old);
+    assert_eq!(read_or_heal(&mut group, holder), old);
     group.reform(3);
     group.wait_until_in_sync();
 

@@ -129,6 +129,8 @@ fn a_superseded_source_takes_the_place_of_a_dead_member_and_writes_go_on() {
 
     group.begin_further_move(5, 0);
     assert_eq!(group.read(), value);
+    group.wait(10 * SECOND);
+    group.make_sources_dormant();
     let holder = group.attach(Access::Exclusive);
     let value = group.write_as(holder).unwrap();
     assert_eq!(group.read_as(holder), value);

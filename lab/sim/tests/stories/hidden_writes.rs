@@ -1,0 +1,290 @@
+//! A server that has hidden a dead write keeps its piece when it is correct again, and others may be
+//! faulty later (N643). The first stories of that bug are in `stale_sources`.
+
+use std::collections::BTreeMap;
+
+use stonework_lab_sim::story::{Access, Ephemeral, Flaws, Group, Host, Kind, Node, Value};
+use stonework_protocol::wire::{DigestKey, RequestBody, ResponseBody};
+use stonework_protocol::{IncarnationNotice, Positions, RunVersion};
+
+use crate::SECOND;
+use crate::takeover::{hide, hiding, read_or_heal, try_to_surface};
+
+/// A group with an old value, and a dead write that only the `holders` have been sent.
+fn plant(code: &str, holders: impl IntoIterator<Item = u8>) -> (Group, Value, RunVersion) {
+    let mut group = Group::with_spares(code, 3);
+    let old = group.write();
+    group.wait(SECOND);
+    let everyone = Positions::all(group.record().code.width());
+    let flaws = Flaws {
+        skipped: everyone - holders.into_iter().collect(),
+        ..Flaws::default()
+    };
+    let (version, _) = group.lying_write(group.rank_in(1), flaws);
+    group.await_wrong_read();
+    (group, old, version)
+}
+
+fn hide_at(group: &mut Group, liars: &[u32], version: &RunVersion) -> Ephemeral {
+    let script = |&liar: &u32| (liar, hiding(group, liar, version));
+    let mut scripts: BTreeMap<_, _> = liars.iter().map(script).collect();
+    group.play_each(liars, move |liar, request| {
+        scripts.get_mut(&liar).unwrap()(request)
+    })
+}
+
+/// The `former` liars are correct again, and then the `next` ones try to finish the write.
+fn surface(group: &mut Group, former: &[u32], next: &[u32], version: &RunVersion) {
+    former.iter().for_each(|&server| group.reform(server));
+    group.wait(10 * SECOND);
+    assert!(former.iter().all(|&server| group.lacks_nothing(server)));
+
+    let liar = hide_at(group, next, version);
+    let record = group.record();
+    let members = record.members.iter().map(|it| it.endpoint.server.0);
+    let correct = Vec::from_iter(members.filter(|it| !next.contains(it)));
+    try_to_surface(group, &liar, version, &correct);
+}
+
+fn cut_hosts_off(group: &mut Group, servers: &'static [u32]) {
+    group.lose(|it| matches!(it.requester.node, Node::Host(_)) && servers.contains(&it.server.0));
+}
+
+fn must_still_read(group: &mut Group, host: Host, first: Value) {
+    group.heal();
+    assert_eq!(group.read_as(host), first, "the block has changed");
+}
+
+#[test]
+fn two_former_liars_and_two_sources_bring_no_dead_write_back_at_8_4() {
+    let (mut group, old, version) = plant("8+4", 0..6);
+    group.shard(0, 12);
+    group.shard(1, 13);
+    hide_at(&mut group, &[4, 5], &version);
+    cut_hosts_off(&mut group, &[0, 1, 2, 3]);
+    let holder = group.attach(Access::Exclusive);
+    assert_eq!(read_or_heal(&mut group, holder), old);
+
+    surface(&mut group, &[4, 5], &[6, 7], &version);
+    must_still_read(&mut group, holder, old);
+}
+
+#[test]
+fn nor_do_they_after_an_early_read_at_8_4() {
+    let (mut group, old, version) = plant("8+4", 0..6);
+    hide_at(&mut group, &[4, 5], &version);
+    cut_hosts_off(&mut group, &[0, 1, 2, 3]);
+    let holder = group.attach(Access::Exclusive);
+    assert_eq!(read_or_heal(&mut group, holder), old);
+
+    surface(&mut group, &[4, 5], &[6, 7], &version);
+    must_still_read(&mut group, holder, old);
+}
+
+#[test]
+fn nor_does_one_if_all_members_have_made_their_handovers_beside_two_sources() {
+    let (mut group, old, version) = plant("4+2", [0, 1, 3]);
+    group.shard(0, 6);
+    group.shard(1, 7);
+    hide(&mut group, 3, &version);
+    cut_hosts_off(&mut group, &[0, 1]);
+    let holder = group.attach(Access::Exclusive);
+    assert_eq!(read_or_heal(&mut group, holder), old);
+
+    surface(&mut group, &[3], &[4], &version);
+    must_still_read(&mut group, holder, old);
+}
+
+#[test]
+fn nor_if_2f_members_are_late_with_their_lists() {
+    let (mut group, old, version) = plant("4+2", [3, 4, 5]);
+    hide(&mut group, 3, &version);
+    group.delay(SECOND / 10, |it| {
+        it.kind == Kind::ListPending && it.server.0 > 3
+    });
+    let holder = group.attach(Access::Exclusive);
+    assert_eq!(group.read_as(holder), old);
+
+    surface(&mut group, &[3], &[0], &version);
+    must_still_read(&mut group, holder, old);
+}
+
+/// Source 0, member 5 and the liar hold the write, and the closer's lists from member 5 are lost.
+fn before_a_close() -> (Group, Value, RunVersion) {
+    let (mut group, old, version) = plant("4+2", [0, 3, 5]);
+    group.shard(0, 6);
+    hide(&mut group, 3, &version);
+    group.lose(|it| it.server.0 == 5 && matches!(it.kind, Kind::ListPending | Kind::ListAbandoned));
+    (group, old, version)
+}
+
+#[test]
+fn nor_under_a_sharer_after_the_stewards_close() {
+    let (mut group, old, version) = before_a_close();
+    group.close_by_steward();
+    let sharer = group.attach(Access::Shared);
+    assert_eq!(group.read_as(sharer), old);
+
+    surface(&mut group, &[3], &[4], &version);
+    must_still_read(&mut group, sharer, old);
+}
+
+#[test]
+fn nor_under_a_standby() {
+    let (mut group, old, version) = before_a_close();
+    let holder = group.attach(Access::Exclusive);
+    assert_eq!(group.read_as(holder), old);
+    let standby = group.attach_standby();
+    assert_eq!(group.read_as(standby), old);
+
+    surface(&mut group, &[3], &[4], &version);
+    must_still_read(&mut group, standby, old);
+}
+
+#[test]
+fn nor_over_what_a_spared_reader_has_read() {
+    let (mut group, old, version) = plant("4+2", [0, 3, 5]);
+    let reader = group.attach(Access::ReadOnly);
+    hide(&mut group, 3, &version);
+    group.fence_sparing(&[reader]);
+    cut_hosts_off(&mut group, &[0, 5]);
+    group.begin_read(reader);
+    group.wait(10 * SECOND);
+    let has_read_early = !group.is_waiting(reader);
+
+    surface(&mut group, &[3], &[4], &version);
+    group.heal();
+    group.end(reader).unwrap();
+    let value = group.read_as(reader);
+    assert!(!has_read_early || value == old, "the block has changed");
+}
+
+/// Servers 0 to 4 hold the write. Server 0 commits it, is cut off, and is replaced. Servers 1 and 2 lose
+/// it in turn. The manager takes its next step only if their faults do not end without it.
+#[test]
+fn nor_one_that_only_a_source_has_committed() {
+    let mut group = Group::new("4+2");
+    group.await_wrong_read();
+    let old = group.write();
+    group.wait(SECOND);
+    let copies = [1, 2].map(|server| (server, group.snapshot(server)));
+    let version = write_to_all_but_5(&mut group);
+    group.lying_commit(&version, 0);
+    group.silence(0);
+    group.shard(0, 6);
+    for (server, copy) in copies {
+        group.swap_disk(server, Some(copy));
+        group.wait(5 * SECOND);
+        if !group.is_in_sync(server) {
+            group.make_sources_dormant();
+            group.wait(SECOND);
+        }
+        assert!(group.is_in_sync(server));
+    }
+
+    hide(&mut group, 3, &version);
+    group.heal();
+    cut_hosts_off(&mut group, &[4]);
+    let holder = group.attach(Access::Exclusive);
+    assert_eq!(group.read_as(holder), old);
+
+    surface(&mut group, &[3], &[1], &version);
+    must_still_read(&mut group, holder, old);
+}
+
+fn write_to_all_but_5(group: &mut Group) -> RunVersion {
+    let flaws = Flaws {
+        skipped: Positions::only(5),
+        ..Flaws::default()
+    };
+    group.lying_write(group.rank_in(1), flaws).0
+}
+
+/// The liar tells its peers and a closer what the `model` would.
+fn imitate(group: &mut Group, liar: u32, model: u32) {
+    let own = group.notice(liar, 1);
+    let (asker, notice) = (group.compromise(liar), IncarnationNotice::default());
+    let (extent, volume) = (group.block().extent, group.block().extent.volume);
+    let digests = RequestBody::ListDigests {
+        notice,
+        from: DigestKey::default(),
+        is_routine: false,
+    };
+    let listing = group.ask(&asker, model, RequestBody::ListVersions { notice, extent });
+    let page = group.ask(&asker, model, digests);
+    let recorded = group.ask(&asker, model, RequestBody::AnnounceIncarnation { notice });
+    let client = group.ephemeral(Access::Exclusive);
+    let list = RequestBody::ListAbandoned { volume, limit: 0 };
+    let mut empty_list = group.ask(&client, model, list);
+    if let ResponseBody::Pending {
+        has_handed_over, ..
+    } = &mut empty_list
+    {
+        *has_handed_over = true;
+    }
+
+    group.play(liar, move |request| {
+        let mut answer = match request.body {
+            RequestBody::AnnounceIncarnation { .. } => recorded.clone(),
+            RequestBody::ListDigests { .. } => page.clone(),
+            RequestBody::ListVersions { .. } => listing.clone(),
+            RequestBody::ListPending { .. } => empty_list.clone(),
+            _ => return Vec::new(),
+        };
+        if let RequestBody::AnnounceIncarnation { notice } = request.body
+            && let ResponseBody::IncarnationRecorded { yours, mine, .. } = &mut answer
+        {
+            (*yours, *mine) = (notice, Some(own));
+        }
+        vec![(request.id, answer)]
+    });
+}
+
+/// Servers 0 and 1 have committed the write, and its three other holders become dormant sources. Server 0
+/// is away, and server 1 lies. Once both are back, server 5 says that it has committed the write too.
+fn claim_beside_dormant_sources() -> (Group, Value, Host) {
+    let mut group = Group::with_spares("4+2", 3);
+    group.await_wrong_read();
+    let old = group.write();
+    group.wait(SECOND);
+    let version = write_to_all_but_5(&mut group);
+    (0..2).for_each(|server| _ = group.lying_commit(&version, server));
+    group.silence(0);
+    imitate(&mut group, 1, 5);
+    for (position, joiner) in [(2, 6), (3, 7), (4, 8)] {
+        group.begin_further_move(position, joiner);
+        group.wait(3 * SECOND);
+        assert!(group.lacks_nothing(joiner));
+    }
+    group.make_sources_dormant();
+    cut_hosts_off(&mut group, &[2, 3, 4]);
+    let holder = group.attach(Access::Exclusive);
+    assert_eq!(group.read_as(holder), old);
+
+    group.reform(1);
+    group.heal();
+    group.wait(10 * SECOND);
+    imitate(&mut group, 5, 0);
+    group.order_sync_check();
+    group.wait(10 * SECOND);
+    group.reform(5);
+    group.begin_read(holder);
+    group.wait(60 * SECOND);
+    (group, old, holder)
+}
+
+#[test]
+fn nor_is_one_adopted_whose_other_holders_are_dormant_sources() {
+    let (mut group, old, holder) = claim_beside_dormant_sources();
+    let is_unchanged = group.is_waiting(holder) || group.end_read(holder) == old;
+    assert!(is_unchanged, "the block has changed");
+}
+
+/// A known issue, N800. Server 5 cannot catch up on the block, since two of its peers are above it.
+#[test]
+#[should_panic(expected = "the read waits until the block is written")]
+fn a_block_is_read_whose_dead_write_two_members_can_never_finish() {
+    let (group, _, holder) = claim_beside_dormant_sources();
+    let has_ended = !group.is_waiting(holder);
+    assert!(has_ended, "the read waits until the block is written");
+}
