@@ -112,9 +112,17 @@ impl Exports {
     }
 
     /// The attachments that the memory allows for, and the rest. The list is in order of age, so a
-    /// new attachment never takes the place of an older one.
-    pub fn split_at_limit<'a, T>(&self, list: &'a [T]) -> (&'a [T], &'a [T]) {
-        list.split_at(self.budget.max_volumes().min(list.len()))
+    /// new attachment never takes the place of an older one. But one that is open keeps its place,
+    /// since a manager that has been restored can list older ones again.
+    pub fn split_at_limit<'a>(
+        &self,
+        list: &'a [control::Attachment],
+        is_open: impl Fn(AttachmentId) -> bool,
+    ) -> (Vec<&'a control::Attachment>, Vec<&'a control::Attachment>) {
+        let open = list.iter().filter(|it| is_open(it.id)).count();
+        let mut places = open..self.budget.max_volumes();
+        list.iter()
+            .partition(|it| is_open(it.id) || places.next().is_some())
     }
 
     /// Offers these attachments and no others.
@@ -123,16 +131,19 @@ impl Exports {
         list: &[control::Attachment],
         export_of: impl Fn(AttachmentId) -> Option<Arc<Export>>,
     ) {
-        let entry = |(index, listed): (usize, &control::Attachment)| {
+        let (allowed, refused) = self.split_at_limit(list, |id| export_of(id).is_some());
+        let entry = |listed: &control::Attachment, is_refused| {
             let entry = Entry {
                 id: listed.id,
                 name: listed.name.clone(),
                 export: export_of(listed.id),
-                is_refused: index >= self.budget.max_volumes(),
+                is_refused,
             };
             (key_of(&listed.capability.export_name()), entry)
         };
-        *self.table() = Some(list.iter().enumerate().map(entry).collect());
+        let allowed = allowed.into_iter().map(|it| entry(it, false));
+        let refused = refused.into_iter().map(|it| entry(it, true));
+        *self.table() = Some(allowed.chain(refused).collect());
     }
 
     /// Offers an attachment that has just been opened. It replaces whichever attachment was listed
