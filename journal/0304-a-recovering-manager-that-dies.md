@@ -23,3 +23,6 @@ the record in the first and refuse it in the second. The word of f+1 peers that 
 
 A related stall was seen in a story that was not kept. Two members hold a lost move, and the manager has since signed a later record with the lower epoch. If the manager sends that to them, the group gets in sync
 with its data. If the manager is away when they come back, no peer hands it to them, and calls wait.
+
+`a_lost_move_is_undone_and_takes_no_write_with_it` now plays the first of these, also with two lost moves whose joiners make up m+f servers with the others. To send the lower epoch is safe because no write can have ended in the higher one.
+At most 3f old members serve that epoch. A joiner serves nothing until m peers that have started have recorded its own start, so no joiner can be the first.

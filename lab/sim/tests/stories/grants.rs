@@ -164,6 +164,33 @@ fn a_lost_record_that_was_taken_before_the_promise_goes_to_the_manager_too() {
     assert_eq!(group.revision_and_withheld(0), (revision + 1, 1));
 }
 
+/// The servers that have the lost moves go back to the lower epoch. No write can end under those
+/// moves, not even if two joiners and a liar make up m+f servers.
+#[test]
+fn a_lost_move_is_undone_and_takes_no_write_with_it() {
+    for (moves, hearing) in [
+        (&[(0, 6)][..], &[0, 1, 6][..]),
+        (&[(0, 6)], &[1, 2, 3, 6]),
+        (&[(0, 6), (1, 7)], &[2, 3, 4, 6, 7]),
+    ] {
+        let mut group = Group::new("4+2");
+        group.write();
+        let holder = group.attach(Access::Exclusive);
+        group.read_as(holder);
+        group.lose_moves(moves, hearing);
+        let value = group.begin_write(holder);
+        group.wait(Duration::from_secs(5));
+        assert!(group.is_waiting(holder));
+
+        group.renew_group();
+        group.renew_credentials(holder);
+        group.end(holder).unwrap();
+        group.wait_until_in_sync();
+        (2..4).for_each(|server| group.silence(server));
+        assert_eq!(group.read_as(holder), value);
+    }
+}
+
 /// The manager has heard another of the volume's groups, which the growth had not reached.
 #[test]
 fn a_lost_growth_goes_to_the_manager_though_that_has_signed_a_later_record() {
