@@ -78,9 +78,7 @@ pub(crate) fn check_deletion(
     id: VolumeId,
 ) -> Result<(), Refusal> {
     let Some(entry) = registry.volumes.get(&id) else {
-        let message =
-            "the manager has lost the volume with its deletion, and cannot tell the outcome";
-        return Err(Refusal::new(RefusalKind::Overtaken, message).hint("see `stonework status`"));
+        return Err(unknown_outcome());
     };
     if !registry.is_deleted(id) {
         // Until its live record is confirmed, a deletion that the state lacks may yet be obeyed.
@@ -159,6 +157,11 @@ pub(crate) fn check_old_keys(
          confirmed it, so the key may still work there, and would be good again if the manager's \
          database were lost now"
     )))
+}
+
+pub(crate) fn unknown_outcome() -> Refusal {
+    let message = "the manager has lost track of the deletion, so its outcome is unknown";
+    Refusal::new(RefusalKind::Overtaken, message).hint("see `stonework volume list`")
 }
 
 fn unconfirmed(message: &str) -> Refusal {

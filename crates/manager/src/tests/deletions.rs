@@ -6,7 +6,10 @@ use stonework_control::RefusalKind;
 use stonework_control::message::AdminRequest;
 use stonework_map::{Access, Signed, Volume, VolumeId};
 
-use super::recovery::{count_discarding, delete_by_force, pause_all_but, pause_servers, resume};
+use super::recovery::{
+    count_discarding, delete_by_force, forget, pause_all_but, pause_servers, prove_attachment,
+    resume,
+};
 use super::world::{GIB, GRACE, SECOND, World};
 
 /// Every server confirms the announcement of the deletion of `v`. Those that are not `hearing` are
@@ -243,4 +246,18 @@ fn a_recovering_manager_does_not_hide_another_ones_term() {
     world.run(5 * SECOND);
     let volume = world.manager.registry().volume(id);
     assert!(!volume.deleted, "the holder has lost its volume");
+}
+
+/// N813: the attachment is from before a recovery, so the manager asks its host for a proof.
+#[test]
+fn no_grant_brings_back_an_attachment_of_a_volume_that_is_being_deleted() {
+    let mut world = World::with_volume(6);
+    let opened = world.attach_and_open("a", Access::Exclusive);
+    forget(&mut world, |it| it.create("w", "4+2", GIB).unwrap());
+    world.run(5 * SECOND);
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    delete_by_force(&mut world);
+    let refusal = prove_attachment(&mut world, "a", &opened).unwrap_err();
+    assert_eq!(refusal.kind, RefusalKind::NotAttached);
 }

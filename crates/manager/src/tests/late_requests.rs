@@ -4,7 +4,7 @@ use stonework_control::RefusalKind;
 use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request, Stamp};
 use stonework_map::Access::{Exclusive, ReadOnly};
 
-use super::recovery::{is_recovering, pause_servers};
+use super::recovery::{is_recovering, pause_servers, resume};
 use super::world::{GIB, SECOND, World};
 
 impl World {
@@ -214,4 +214,26 @@ fn a_late_open_fences_no_later_one() {
         let fresh = world.opening("a");
         assert_eq!(world.deliver("a", fresh), Ok(()));
     }
+}
+
+/// N814: the response is lost, and a recovery gives the deletion up before the request is repeated.
+#[test]
+fn a_repeated_deletion_is_not_confirmed_by_that_of_an_older_volume() {
+    let mut world = World::with_volume(6);
+    world.command(delete());
+    world.run(5 * SECOND);
+    world.create("v", "4+2", GIB).unwrap();
+    world.run(5 * SECOND);
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    let request = world.stamp(delete());
+    world.deliver("admin", request.clone()).unwrap();
+
+    world.restart_manager(SECOND);
+    resume(&mut world, true).unwrap();
+    pause_servers(&mut world, false);
+    resume(&mut world, false).unwrap();
+    world.run(5 * SECOND);
+    assert!(!world.volume().deleted);
+    assert_eq!(world.deliver("admin", request), Err(RefusalKind::Overtaken));
 }

@@ -34,7 +34,7 @@ pub fn open(world: &mut World, node: &str) -> Result<SignedOpenAttachment, Refus
     }
 }
 
-fn prove_attachment(world: &mut World, node: &str, opened: &SignedOpenAttachment) -> Response {
+pub fn prove_attachment(world: &mut World, node: &str, opened: &SignedOpenAttachment) -> Response {
     let SignedOpenAttachment { volume, grant, .. } = opened.clone();
     let proof = AttachmentProof {
         role: Role::Gateway,
