@@ -6,6 +6,7 @@ Each server has a tmpfs to itself. A tenant fills the cluster, and in the end a 
     full_disks.py outage dies|lives [MIB [VOLUMES]]
                                             4+2, nobody lies: guests overwrite while two servers are stopped for a minute.
                                             With `dies`, the gateway is killed and restarted at the end of that minute
+    full_disks.py trims [MIB]               4+2 with a small `capacity_bytes`: a guest trims its volume while two servers are stopped
     full_disks.py shared [CODE [MIB]]       no fault at all: all servers on ONE tmpfs, and a guest that fills it.
                                             The stores must not take the last byte
     full_disks.py swell PROGRAM [MIB]       8+4, one lying client trims its data. PROGRAM is the example `swell` of lab/lies
@@ -76,7 +77,8 @@ class Nbd:
 
 
 class Cluster:
-    def __init__(self, code, mib):
+    def __init__(self, code, mib, capacity_mib=None):
+        self.capacity_mib = capacity_mib
         self.code, self.top, self.processes, self.disks = code, tempfile.mkdtemp(prefix="full-"), {}, []
         self.servers, self.mib = [f"s{index}" for index in range(sum(map(int, code.split("+"))))], mib
 
@@ -96,6 +98,9 @@ class Cluster:
                 subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={self.mib}m", "disk", disk], check=True)
             token = self.do("token", "server", name, "--rack", name)
             self.do("join", token, "--dir", self.top, "--data-dir", f"{disk}/{name}", "--listen", at(10 + index), "--metrics", at(30 + index))
+            if self.capacity_mib:
+                with open(f"{self.top}/servers/{name}.toml", "a") as config:
+                    config.write(f"\n[store]\ncapacity_bytes = {self.capacity_mib * M}\n")
         self.do("join", self.do("token", "gateway", "g"), "--dir", self.top, "--listen", at(3), "--metrics", at(4))
         config = Path(self.top, "gateway.toml")
         config.write_text("wait_for_room_seconds = 1\n" + config.read_text())
@@ -230,6 +235,23 @@ def outage(gateway="lives", mib=256, count=40):
         return 1
 
 
+def trims(mib=48):
+    with Cluster("4+2", 512, capacity_mib=int(mib)) as cluster:
+        cluster.install()
+        uri = cluster.volume("guest", 8 * int(mib))
+        cluster.fill(uri)
+        cluster.stop(signal.SIGTERM, "s0", "s1")
+        say("two servers are stopped, and four connections trim the whole volume")
+        disks, part = [Nbd(uri, 150) for _ in range(4)], int(mib) * M
+        for index, disk in enumerate(disks):
+            disk.send(4, index * part, part)
+        time.sleep(8)
+        cluster.start("s0", "s1")
+        errors = [disk.reply() for disk in disks]
+        say("the trims have ended with", errors)
+        return int(any(errors) or Nbd(uri).read(0, M) != bytes(M))
+
+
 def shared(code="16+4", mib=2048):
     with Cluster(code, int(mib)) as cluster:
         cluster.install(is_shared=True)
@@ -297,4 +319,4 @@ def hoard(program, mib=256):
     return attack("4+2", program, int(mib), 4, "hoard")
 
 
-sys.exit({"outage": outage, "shared": shared, "swell": swell, "hoard": hoard}[sys.argv[1]](*sys.argv[2:]))
+sys.exit({"outage": outage, "trims": trims, "shared": shared, "swell": swell, "hoard": hoard}[sys.argv[1]](*sys.argv[2:]))
