@@ -14,6 +14,11 @@ capacity. Trims do not count on more than half of what the file system has free,
 **The attempt that was undone.** With no credit beyond the capacity, the store's tests passed, and so did 24 runs of `a_write_waits_for_room_while_its_volume_is_read_overwritten_and_trimmed` on a busy machine.
 Then six real servers of 48 MiB were filled, two were stopped for 8 s, and four connections trimmed the whole volume meanwhile. In 2 of 6 runs the guest lost its connections, presumably because the trims
 [waited for each other](0145-one-bound-for-all-volumes.md) until their holder was fenced. With the credit all of 9 runs passed. To lose a disk is worse than to take a few MiB that the file system has to spare.
-A client that sends full servers one trim at a time might need no credit. That was not tried.
+That schedule is `lab/reproducers/full_disks.py trims`.
+
+**A second attempt.** Now that members [lend room](0684-spare-room-and-many-closes.md), trims need no credit in order to end. So the credit beyond the capacity was taken away again, trims and loans each got their own room, and the client
+cut trims to 256 blocks, which fit a step. `full_disks.py trims` then passed 6 of 6 runs, and so did the 11 tests of `full_disks::`. But `overwriting_a_nearly_full_cluster_slows_the_writer_and_never_fails` got ENOSPC: a disk of 64 MiB no longer holds 85% of data.
+So it was not kept. There is less than 1 MiB to spare at that size, and the loans alone need 2 MiB. To leave trims only the rest would bring [a hang](0430-no-room-to-collect-the-last-writes.md) back, by the sums there. That was not played.
+The cure therefore exists, at the price of a 24th more of each disk below 384 MiB.
 
 **The cost.** A server holds a 24th less, and at most 16 MiB less.
