@@ -29,7 +29,7 @@ covers a power cut during the start, and the unsynced writes of a killed process
 Five rules were broken by hand in turn, and tests noticed each: the later records, the location, the clean blocks, the start's sync, and the reuse of the file.
 `nor_if_the_write_that_garbles_it_was_refused_halfway` fails without the sync after a refused write, and the test of `revision` fails if every write goes to one half.
 
-**On real processes,** `lab/audit/power/cuts.py --garble` leaves noise in one of eight sectors that were not durable, in every file of every node. Two runs of 15 cuts, one with `--errors`, garbled 16,142 sectors, and no store lost a block.
+**On real processes,** `lab/audit/power/cuts.py --garble` leaves noise in one of eight sectors that were not durable, in every file of every node. Four runs with 54 cuts, one run with `--errors`, garbled 33,610 sectors, and no store lost a block.
 With `--ignore dsync:double-write`, a store had lost five at the first cut of the servers. [N850](0850-a-saved-page-outlived-its-frames.md) and [N851](0851-no-room-to-put-a-page-back.md) were found in this fix later.
 
 **Tests that changed.**

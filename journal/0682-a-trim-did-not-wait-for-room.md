@@ -11,5 +11,6 @@ That is so at `0551526` too. [The room for trims](0353-trims-beyond-the-capacity
 **Why it is safe.** The refused attempt was never revealed, and the guest's request is still open. A partial write that leaves only zeros has always been tried again as a trim.
 
 **The tests.** `a_trim_waits_out_a_passing_lack_of_room` fails without the fix, and `a_trim_waits_for_room_no_longer_than_a_write` has the bound.
+`a_trim_that_has_waited_for_room_takes_effect_once` and `a_trim_that_waits_for_room_does_not_zero_the_next_holders_write` were attempts to break the fix, and found nothing.
 
 **The cost.** Where the lack of room lasts, such a trim fails later: after `wait_for_room_seconds`, or up to twice that if it is long. If 16 of its parts wait, the parts that would make room wait with them.

@@ -102,3 +102,33 @@ fn a_trim_waits_for_room_no_longer_than_a_write() {
     group.wait(20 * SECOND);
     assert!(!group.is_waiting(holder) && group.end(holder).is_err());
 }
+
+/// N682: the trim holds no lock while it waits, so a later write and a read overtake it.
+#[test]
+fn a_trim_that_has_waited_for_room_takes_effect_once() {
+    let (mut group, holder) = trim_that_finds_no_room();
+    (0..2).for_each(|server| group.set_full(server, false));
+    group.begin_write(holder);
+    group.begin_read(holder);
+    group.wait(5 * SECOND);
+    assert!(!group.is_waiting(holder));
+
+    let value = group.write_as(holder).unwrap();
+    group.wait(30 * SECOND);
+    assert_eq!(group.read_as(holder), value);
+}
+
+/// N682: the room comes only after the volume has changed hands.
+#[test]
+fn a_trim_that_waits_for_room_does_not_zero_the_next_holders_write() {
+    let (mut group, holder) = trim_that_finds_no_room();
+    group.lose(move |message| message.requester.node == holder.node());
+    (0..2).for_each(|server| group.set_full(server, false));
+    let heir = group.attach(Access::Exclusive);
+    let value = group.write_as(heir).unwrap();
+
+    group.heal();
+    group.wait(30 * SECOND);
+    assert!(!group.is_waiting(holder) && group.end(holder).is_err());
+    assert_eq!(group.read_as(heir), value);
+}
