@@ -51,6 +51,7 @@ every move. To keep the rank only in memory is not enough, since a member that r
 
 **Its tests.** `nor_if_a_member_had_no_room_for_its_placeholder` was expected to fail, and passes. `placeholders_stay_within_the_volumes_budget` now also demands that the block without a placeholder is not taken for blank, and
 `nor_does_a_write_fall_below_it_if_no_joiner_had_room` plays a write. Five more stories show how the rank is passed on, kept and ended. There are seven mutants. The simulator's liars claim the largest inherited rank.
+`rank_of_a_dead_write::` mixes moves, lost and full disks, rot and new keys at random, at both codes, and asks every member for its rank after each step. It has found nothing.
 
 **Its cost.** Listings and pages of digests have one more field (`stonework-data/7`), and the store one more kind of metadata (`slots-6`, so older disks are refused). Until the volume's next
 generation, such a member tells sharers that every block may be in use. If more than 2f members do, or fewer beside some that are down, a sharer's trim gives a version to every block in its

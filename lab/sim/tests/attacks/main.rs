@@ -22,6 +22,7 @@ mod old_disk_returns;
 mod over_quota_at_one_server;
 mod overfilled_members;
 mod past_members;
+mod rank_of_a_dead_write;
 mod replayed_notice;
 mod resumed_on_full_disks;
 mod retired_key;
