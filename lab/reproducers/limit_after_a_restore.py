@@ -15,6 +15,12 @@ with Cluster(gateway_toml=f"workers = 1\nmemory_bytes = {512 * M}") as c:
     def openings(name):
         return c.log("g0").count(f"serving {name} (")
 
+    def has_grown(name):
+        try:
+            return Nbd(c.attach(name, 0, "--wait", 60)).read(16 * M, 4) == bytes(4)
+        except OSError:
+            return False
+
     c.sh("volume", "create", "new", "--size", "16M")
     for index in range(LIMIT):
         c.sh("volume", "create", name := f"old{index}", "--size", "16M")
@@ -24,7 +30,8 @@ with Cluster(gateway_toml=f"workers = 1\nmemory_bytes = {512 * M}") as c:
     for server in SERVERS:
         c.kill(server)
     c.sh("volume", "detach", "old0", "--wait", 0)
-    c.attach("new", 0, "--wait", 0)
+    # A holder would have a close to finish first, for which it needs the servers.
+    c.attach("new", 0, "--mode", "read-only", "--wait", 0)
     c.wait(lambda: openings("new") == 1)
 
     c.kill("manager")
@@ -38,8 +45,7 @@ with Cluster(gateway_toml=f"workers = 1\nmemory_bytes = {512 * M}") as c:
 
     # The gateway follows its list in order, so it has passed old0 by the time that it serves old1's new size.
     c.sh("volume", "resize", "old1", "--size", "32M")
-    c.wait(lambda: "cannot serve" in c.log("g0"))
-    Nbd(c.attach("old1", 0, "--wait", 60)).read(16 * M, 4)
+    c.wait(lambda: has_grown("old1"))
     is_passed = openings("old0") > 1
 
     c.sh("volume", "detach", "old2")
