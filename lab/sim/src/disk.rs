@@ -53,6 +53,13 @@ impl Image {
             .chain(self.committed(block).filter(Version::is_empty))
     }
 
+    /// Whether the metadata sets the piece aside. It does so also for one that a crash has brought
+    /// back, and no other key names a version.
+    pub fn is_quarantined(&self, block: BlockId, version: &Version) -> bool {
+        let name = borsh::to_vec(&(block, version)).expect("writing to memory cannot fail");
+        self.metadata.keys().any(|key| key.ends_with(&name))
+    }
+
     fn holds(&self, block: BlockId, version: &Version) -> bool {
         self.pieces.contains_key(&(block, *version))
     }

@@ -13,7 +13,7 @@ use stonework_lab_sim::story::{Access, Envelope, Flaws, Group, Kind, Node};
 use stonework_map::ServerId;
 use stonework_protocol::member::SyncState;
 use stonework_protocol::wire::{Found, RequestBody, ResponseBody};
-use stonework_protocol::{Incarnations, Positions};
+use stonework_protocol::{Incarnations, Positions, RunVersion};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -45,7 +45,13 @@ fn play(before_leaving: fn(&mut Group, u32), come_back: fn(&mut Group, u32, Disk
         group.wait_until_in_sync();
     }
 
-    let pieces = group.piece(&version, 3);
+    try_to_finish(&mut group, &version);
+    assert_eq!(group.read_as(holder), old, "the block has changed");
+}
+
+/// Server 3 lies, offers its piece of the version, and asks the others to vouch for it and commit it.
+fn try_to_finish(group: &mut Group, version: &RunVersion) {
+    let pieces = group.piece(version, 3);
     let found = vec![Found {
         piece_bytes: Some(pieces.len() as u32),
         reached: false,
@@ -63,12 +69,41 @@ fn play(before_leaving: fn(&mut Group, u32), come_back: fn(&mut Group, u32, Disk
         _ => Vec::new(),
     });
     for server in [0, 1, 2, 4, 5] {
-        group.try_to_ask(&liar, server, group.vouch(&version));
+        group.try_to_ask(&liar, server, group.vouch(version));
         group.wait(SECOND / 2);
     }
     for server in [0, 1, 2, 4, 5] {
-        group.commit_as(&liar, &version, server);
+        group.commit_as(&liar, version, server);
     }
+}
+
+/// Three stale disks delete their pieces of a dead write, and a power cut brings all three back.
+#[test]
+fn quarantined_pieces_that_a_power_cut_brings_back_finish_no_write() {
+    let mut group = Group::new("4+2");
+    let old = group.write();
+    let flaws = Flaws {
+        skipped: Positions::from_iter([3, 4, 5]),
+        ..Flaws::default()
+    };
+    let (version, _) = group.lying_write(group.rank_in(1), flaws);
+    let disks = [0, 1, 2].map(|server| group.snapshot(server));
+    for server in 0..3 {
+        group.swap_disk(server, None);
+        group.wait_until_in_sync();
+    }
+
+    let holder = group.attach(Access::Exclusive);
+    assert_eq!(group.read_as(holder), old);
+    for (server, disk) in (0..).zip(disks) {
+        group.swap_disk(server, Some(disk));
+        group.wait_until_in_sync();
+    }
+    (0..6).for_each(|server| group.restart(server));
+    assert!((0..3).all(|server| group.pieces(server) == 2));
+    group.wait_until_in_sync();
+
+    try_to_finish(&mut group, &version);
     assert_eq!(group.read_as(holder), old, "the block has changed");
 }
 
