@@ -1,10 +1,12 @@
 //! What must hold in every run, and the violations that end one.
 //!
-//! There are three kinds of check. `history` judges what the clients saw, as a user could. `disks`
+//! There are three kinds of check. `history` judges what the clients saw, as a user could, and
+//! `dead_writes` adds what they are promised beyond linearizability. `disks`
 //! judges whether the servers' disks can still give back every committed version. `rules` judges
 //! the single steps on which the protocol's proof rests, so that a broken rule is caught without
 //! the bad luck that a wrong answer would take.
 
+mod dead_writes;
 mod disks;
 mod history;
 mod rules;
@@ -29,6 +31,8 @@ pub enum Violation {
     History(stonework_lab_history::Violation),
     /// What one exclusive holder saw cannot be explained by its own writes.
     ChangedUnderHolder(stonework_lab_history::Violation),
+    /// A write that was never acknowledged took effect later than it may.
+    DeadWriteAppeared(stonework_lab_history::Violation),
     /// A write that began after its host was fenced was acknowledged.
     FencedWrite(Node),
     /// A read returned a write whose secret was never shown.
@@ -68,6 +72,9 @@ impl fmt::Display for Violation {
             Self::History(violation) => write!(out, "{violation}"),
             Self::ChangedUnderHolder(violation) => {
                 write!(out, "a block changed under its holder: {violation}")
+            }
+            Self::DeadWriteAppeared(violation) => {
+                write!(out, "a dead write appeared too late: {violation}")
             }
             Self::FencedWrite(host) => write!(
                 out,
@@ -173,6 +180,7 @@ pub struct CheckerState {
     /// if a record of that generation spares the grant.
     pub writes_if_spared: Vec<(Grant, Generation, HistoryEntry)>,
     false_closes: Vec<history::FalseClose>,
+    pub dead_writes: dead_writes::DeadWrites,
     pub rules: rules::RuleChecker,
     pub has_filled_disks: bool,
 }
