@@ -12,7 +12,7 @@ A source that was itself still joining has missed everything, and is no witness.
 **Tests.** Two of `move_beside_an_old_disk::` fail without the fix. `beyond_the_bound::` expected the stale value, and now demands the right one.
 The mutants are `joiner_believes_old_disks` and `joiners_are_witnesses`.
 
-Random runs with f+1 faults still have no moves. In one trial with them, 8,000 seeds gave no wrong answer, and in four a call never ended. Those were not looked into.
+Random runs with f+1 faults [now have moves too](0830-moves-beyond-the-bound.md).
 
 **Cost.**
 

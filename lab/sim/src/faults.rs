@@ -267,10 +267,9 @@ impl World {
     /// The admin drains a server, changes its mind, or gives a server up. The manager decides what
     /// follows, and when.
     pub fn move_a_member(&mut self) {
-        if self.faults.has_been_beyond || self.plan.spares == 0 {
+        if self.plan.spares == 0 {
             return;
         }
-        self.faults.has_ordered_moves = true;
 
         let servers = self.plan.servers();
         let dead = servers
