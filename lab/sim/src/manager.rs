@@ -1,8 +1,8 @@
 //! The keys of a run, and every record that its manager has signed.
 //!
 //! In a random run the records come from the real manager (see [`control`](crate::control)). A
-//! story must say just when each change is made, so there they are signed by hand, for one group
-//! and one volume.
+//! story must say just when each change is made, so there they are signed by hand, for one volume
+//! and as a rule one group.
 
 use std::sync::LazyLock;
 
@@ -116,13 +116,19 @@ impl Manager {
             sources: Vec::new(),
             dormant_sources: Vec::new(),
         };
+        let groups: Vec<_> = (1..=plan.shards_per_server as u32)
+            .map(|id| Group {
+                id: GroupId(id),
+                ..group.clone()
+            })
+            .collect();
         let volume = Volume {
             id: VOLUME,
             revision: 1,
             size_bytes: plan.volume_bytes,
             block_bytes: BLOCK_BYTES as u32,
             code,
-            groups: vec![GROUP],
+            groups: groups.iter().map(|group| group.id).collect(),
             generation: Generation(1),
             read_generation: Generation(1),
             limits: Default::default(),
@@ -131,7 +137,7 @@ impl Manager {
             spared: Vec::new(),
         };
         let (groups, volumes) = if plan.is_story {
-            (vec![sign(group)], vec![sign(volume)])
+            (groups.into_iter().map(sign).collect(), vec![sign(volume)])
         } else {
             Default::default()
         };
@@ -245,7 +251,7 @@ impl Manager {
         Credentials {
             volume: self.volume().clone(),
             grant,
-            groups: vec![self.group().clone()],
+            groups: self.newest_groups().cloned().collect(),
         }
     }
 

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use stonework_map::{
-    BadRecord, ExtentId, GroupId, NodeKey, Position, PublicKey, ServerId, Shard, Signed, Verified,
-    Volume, VolumeId,
+    BadRecord, ExtentId, Group, GroupId, NodeKey, Position, PublicKey, ServerId, Shard, Signed,
+    Verified, Volume, VolumeId,
 };
 use stonework_mutant::mutant;
 use stonework_seal::Layout;
@@ -352,6 +352,15 @@ impl<S: Storage> MemberContext<S> {
     pub fn drop_quarantined(&mut self, group: GroupId) {
         self.version_table
             .drop_quarantined(|extent| is_in_group(&self.volumes, extent, group));
+    }
+
+    /// If the server is a source of the group, takes its pending versions there out of their volumes'
+    /// budgets (see `quota`).
+    pub fn relieve_volumes_at_source(&mut self, group: &Group) {
+        if self.own_shard(&group.sources).is_some() && !mutant!(sources_use_up_budgets) {
+            (self.version_table.pending)
+                .relieve_volumes(|extent| is_in_group(&self.volumes, extent, group.id));
+        }
     }
 
     /// Discards at once all that the server holds in a group. Pieces of an earlier position would
