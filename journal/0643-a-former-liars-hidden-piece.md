@@ -37,6 +37,8 @@ the servers that keep it stay at most the unheard ones and f, however many fault
 **Tests.** The five stories failed before the fix. `hidden_writes::` has the variants: f = 2, a sharer, a spared reader, a standby, a write that only a source has committed, and the adoption. The mutants are `few_sources_go_unheard`,
 `handovers_allow_for_one_liar`, `early_read_allows_for_one_liar`, `restarts_ignore_sources` and `adopts_beside_dormant_sources`. In the manager, `one_dead_source_becomes_dormant_while_its_successor_rebuilds`.
 
+The simulator's random runs have a new scripted attack, `hide_and_reform`. In 2,000 seeds it caught `few_sources_go_unheard` three times and `early_read_allows_for_one_liar` twice, and never `restarts_ignore_sources`.
+
 ## What it costs
 
 - At 4+2 and 8+4 an early read takes m+1 members. With 2f down, a gateway that restarts reads nothing, and nor does a sharer once a close has begun. That takes back part of the cures of [H22](0162-reads-with-2f-servers-down.md) and

@@ -219,6 +219,11 @@ impl World {
     /// reforms.
     pub fn compromise_a_server(&mut self) -> bool {
         let server = self.next_victim();
+        self.compromise(server)
+    }
+
+    /// The same with this server.
+    pub fn compromise(&mut self, server: ServerId) -> bool {
         let key_changes = self.manager.key_changes(server);
         if key_changes == MAX_KEY_CHANGES || !self.may_fail(server) {
             return false;
@@ -241,6 +246,11 @@ impl World {
     /// signed what they liked with the old one. It has an old disk or an empty one. Says whether
     /// the manager agreed.
     pub fn reform(&mut self, liar: ServerId) -> bool {
+        self.reform_with(liar, 0.6)
+    }
+
+    /// The same, with this chance that it keeps its own disk.
+    pub fn reform_with(&mut self, liar: ServerId, own_disk: f64) -> bool {
         let old_key = self.manager.key_of(liar).public();
         if !self.change_key(liar) {
             return false;
@@ -258,7 +268,7 @@ impl World {
         self.server(liar).life += 1;
 
         let own = self.server(liar).disk().map(|disk| disk.snapshot());
-        let disk = own.filter(|_| self.rng.chance(0.6));
+        let disk = own.filter(|_| self.rng.chance(own_disk));
         self.swap_disk(liar, disk);
         self.start_soon(liar);
         true
