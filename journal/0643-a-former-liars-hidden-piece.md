@@ -39,6 +39,8 @@ the servers that keep it stay at most the unheard ones and f, however many fault
 
 The simulator's random runs have a new scripted attack, `hide_and_reform`. In 2,000 seeds it caught `few_sources_go_unheard` three times and `early_read_allows_for_one_liar` twice, and never `restarts_ignore_sources`.
 
+**What is left** is [N801](0801-a-former-liar-that-does-not-restart.md): a half-committed write, and a liar that stops without a restart.
+
 ## What it costs
 
 - At 4+2 and 8+4 an early read takes m+1 members. With 2f down, a gateway that restarts reads nothing, and nor does a sharer once a close has begun. That takes back part of the cures of [H22](0162-reads-with-2f-servers-down.md) and

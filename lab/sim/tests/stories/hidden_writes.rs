@@ -288,3 +288,42 @@ fn a_block_is_read_whose_dead_write_two_members_can_never_finish() {
     let has_ended = !group.is_waiting(holder);
     assert!(has_ended, "the read waits until the block is written");
 }
+
+/// Servers 0 to 2 have committed the write, and the servers cannot compare. Server 3 hides it from a close
+/// that does not hear server 4, and stops lying. Server 2 then reports the old value, as 3 to 5 do.
+fn read_after_a_half_committed_write(restarts: bool) {
+    let (mut group, _, version) = plant("4+2", 0..5);
+    let [first, second] = [3, 2].map(|liar| hiding(&mut group, liar, &version));
+    group.lose(|it| matches!(it.kind, Kind::ListDigests | Kind::ListVersions));
+    (0..3).for_each(|server| _ = group.lying_commit(&version, server));
+    group.lose(|it| it.kind == Kind::ListPending && it.server.0 == 4);
+    let holder = group.play_briefly(3, first, |group| {
+        let holder = group.attach(Access::Exclusive);
+        group.wait(SECOND / 10);
+        assert!(group.has_closed_generation(holder));
+        holder
+    });
+    if restarts {
+        group.restart(3);
+    }
+
+    group.play(2, second);
+    cut_hosts_off(&mut group, &[0, 1]);
+    let before = read_or_heal(&mut group, holder);
+    group.heal();
+    group.reform(2);
+    group.wait_until_in_sync();
+    must_still_read(&mut group, holder, before);
+}
+
+#[test]
+fn a_former_liar_that_restarts_finds_the_write_that_three_have_committed() {
+    read_after_a_half_committed_write(true);
+}
+
+/// A known issue, N801.
+#[test]
+#[should_panic(expected = "the block has changed")]
+fn so_does_one_that_stops_lying_without_a_restart() {
+    read_after_a_half_committed_write(false);
+}
