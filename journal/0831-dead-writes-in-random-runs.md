@@ -9,4 +9,4 @@
 
 The blocks of a volume that a lying client has falsely closed are left out, since that client could have written them.
 
-**What it has found.** Nothing so far.
+**What it has found.** Nothing so far, and it has yet to be seen to fail. The mutant `standby_ignores_pending` survived 14,000 runs with standbys, so chance may seldom play L26. The stories remain what keeps both bugs out.
