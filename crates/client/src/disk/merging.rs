@@ -9,12 +9,16 @@
 //! releases the held write first, so the order of requests is kept, and no write waits for one that
 //! has yet to arrive.
 //!
+//! A merged write is a copy, and the caller may keep the originals until they have ended. So a thread
+//! merges nothing while it has [`MAX_COPIED_BYTES`] of such copies.
+//!
 //! **Invariant.** Merged requests end together, with the same result, unless the disks have no room
 //! for some part. Each then goes on by itself, so that an overwrite does not share the fate of a
 //! new block beside it.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use smallvec::{SmallVec, smallvec};
@@ -25,6 +29,28 @@ use super::request::{CheckedRequest, Request, RequestId, RequestIds};
 
 /// Beyond this, copying the data would cost more than the messages that it saves.
 const MAX_MERGED_BYTES: usize = 128 << 10;
+
+/// As much as one volume may have in flight. Beyond that, copies would only wait.
+const MAX_COPIED_BYTES: usize = super::WINDOW_BYTES;
+
+/// The data of a merged write, which counts in its merger's total for as long as it is kept.
+struct MergedData {
+    data: Vec<u8>,
+    copied_bytes: Arc<AtomicUsize>,
+}
+
+impl AsRef<[u8]> for MergedData {
+    fn as_ref(&self) -> &[u8] {
+        &self.data
+    }
+}
+
+impl Drop for MergedData {
+    fn drop(&mut self) {
+        self.copied_bytes
+            .fetch_sub(self.data.len(), Ordering::Relaxed);
+    }
+}
 
 /// One write, or several that follow each other without a gap.
 struct MergedWrite {
@@ -86,6 +112,7 @@ impl StartedMerge {
 pub(super) struct WriteMerger {
     held: Option<MergedWrite>,
     merged_count: u64,
+    copied_bytes: Arc<AtomicUsize>,
 }
 
 impl WriteMerger {
@@ -102,6 +129,7 @@ impl WriteMerger {
             && held.volume.id == volume.id
             && held.offset + held.bytes as u64 == offset
             && held.bytes + data.len() <= MAX_MERGED_BYTES
+            && self.copied_bytes.load(Ordering::Relaxed) < MAX_COPIED_BYTES
         {
             held.volume = volume;
             held.bytes += data.len();
@@ -129,7 +157,7 @@ impl WriteMerger {
         let (data, merged_lengths) = match held.parts.len() {
             1 => (held.parts.remove(0), Vec::new()),
             _ => (
-                held.parts.concat().into(),
+                self.copy(&held.parts),
                 held.parts.iter().map(Bytes::len).collect(),
             ),
         };
@@ -140,6 +168,12 @@ impl WriteMerger {
             merged_lengths,
         };
         Some((held.volume, request))
+    }
+
+    fn copy(&self, parts: &[Bytes]) -> Bytes {
+        let (data, copied_bytes) = (parts.concat(), self.copied_bytes.clone());
+        copied_bytes.fetch_add(data.len(), Ordering::Relaxed);
+        Bytes::from_owner(MergedData { data, copied_bytes })
     }
 
     /// Abandons the held write if it belongs to `volume`, and returns the ids of its requests.
@@ -160,7 +194,26 @@ impl WriteMerger {
 
 #[cfg(test)]
 mod tests {
+    use stonework_map::Access;
+
+    use super::super::fixtures::credentials;
     use super::*;
+
+    #[test]
+    fn nothing_is_merged_while_too_many_copies_are_kept() {
+        let volume = Arc::new(Volume::clone(&credentials(Access::Exclusive).volume));
+        let mut merger = WriteMerger::default();
+        let mut merge_pair = || {
+            let data = Bytes::from(vec![1; MAX_MERGED_BYTES / 2]);
+            merger.push(1, volume.clone(), 0, data.clone());
+            merger.push(2, volume.clone(), data.len() as u64, data);
+            merger.take().filter(|(_, write)| write.ids.len() == 2)
+        };
+        let mut kept: Vec<_> = (0..1000).filter_map(|_| merge_pair()).collect();
+        assert_eq!(kept.len(), MAX_COPIED_BYTES / MAX_MERGED_BYTES);
+        kept.pop();
+        assert!(merge_pair().is_some());
+    }
 
     #[test]
     fn each_request_goes_on_with_only_its_own_refused_bytes() {
