@@ -27,8 +27,9 @@ That is safe for these reasons:
   write is repeated as one, so it changes no other byte of its block.
 
 `fence_is_a_pause.py` fails without this and passes with it. Its variants `overlap`, `takeover`, `unheard` and `twin` assert that nothing is repeated that must not be. With the check of generations taken out, `twin` lost an acknowledged write, and without that of overlaps, `overlap` failed. `a_write_is_repeated_only_if_no_other_can_fall_between_its_two_copies` plays the last rule.
+The gateway's `fence_tests` play the rules on sessions, also for a departed client and a write in parts. `a_busy_guest_keeps_its_connections_and_its_data_through_fences` has the steward fence a gateway under load.
 
-It costs each write a pass over its volume's writes in hand, and keeps a merged write's data until it has ended. Neither was timed. A gateway that has really lost a volume, and cannot reach the manager, hangs up 45 s later than before, and keeps new clients waiting for that time. It acknowledges nothing meanwhile.
+It costs each write a pass over its volume's writes in hand, and keeps a merged write's data until it has ended, which caused [N920](0920-merged-writes-were-kept-twice.md). Neither was timed. A gateway that has really lost a volume, and cannot reach the manager, hangs up 45 s later than before, and keeps new clients waiting for that time. It acknowledges nothing meanwhile.
 
 **Still open.** A program that uses the library gets `Fenced`. An NBD client is hung up on if it has overlapping writes in flight, if the steward needs a second attempt, or if the manager restarts meanwhile. One liar can bring the fence about while another server is down: `a_liar_cannot_have_a_holder_fenced_while_another_server_reboots` is expected to fail.
 

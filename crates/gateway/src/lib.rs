@@ -23,6 +23,8 @@ mod connections;
 mod disconnects;
 mod error;
 mod exports;
+#[cfg(test)]
+mod fence_tests;
 mod listener;
 mod metrics;
 mod metrics_report;
