@@ -29,12 +29,16 @@ struct Siege {
 }
 
 impl Siege {
-    fn new() -> Self {
-        Self::with(Options {
-            max_handshakes: MAX_HANDSHAKES,
-            crowd_handshakes: 128,
-            ..Options::new(PROTOCOL, 1 << 20)
-        })
+    /// Plays an attack at the default size of a crowd, and at one that only fits into the table once.
+    fn play(attack: impl Fn(Self)) {
+        let options = Options::new(PROTOCOL, 1 << 20);
+        for crowd_handshakes in [options.crowd_handshakes, 128] {
+            attack(Self::with(Options {
+                max_handshakes: MAX_HANDSHAKES,
+                crowd_handshakes,
+                ..options.clone()
+            }));
+        }
     }
 
     fn with(options: Options) -> Self {
@@ -115,39 +119,44 @@ impl Siege {
 /// The flood comes from the gateway's own address, as fast as the server can answer it.
 #[test]
 fn half_made_handshakes_keep_no_gateway_out() {
-    Siege::new().assert_gateway_gets_in(|siege| {
-        siege.begin_handshakes(Ipv4Addr::LOCALHOST, 8);
-        siege
-            .sockets
-            .drain(..siege.sockets.len().saturating_sub(3 * MAX_HANDSHAKES));
+    Siege::play(|siege| {
+        siege.assert_gateway_gets_in(|siege| {
+            siege.begin_handshakes(Ipv4Addr::LOCALHOST, 8);
+            siege
+                .sockets
+                .drain(..siege.sockets.len().saturating_sub(3 * MAX_HANDSHAKES));
+        });
     });
 }
 
 #[test]
 fn a_host_that_floods_and_trickles_handshakes_keeps_no_other_host_out() {
-    Siege::new().assert_gateway_gets_in(|siege| {
-        siege.begin_handshakes(Ipv4Addr::new(127, 0, 0, 2), 40);
-        siege
-            .sockets
-            .retain_mut(|socket| socket.write_all(&[0]).is_ok());
-        siege.sockets.truncate(10 * MAX_HANDSHAKES);
+    Siege::play(|siege| {
+        siege.assert_gateway_gets_in(|siege| {
+            siege.begin_handshakes(Ipv4Addr::new(127, 0, 0, 2), 40);
+            siege
+                .sockets
+                .retain_mut(|socket| socket.write_all(&[0]).is_ok());
+            siege.sockets.truncate(10 * MAX_HANDSHAKES);
+        });
     });
 }
 
-/// No address has enough handshakes to give way, and no peer is ever silent for long.
+/// No peer is ever silent for long, and at the larger size of a crowd no address gives way.
 #[test]
 fn many_hosts_that_trickle_a_few_handshakes_each_keep_no_gateway_out() {
-    let mut siege = Siege::new();
-    siege.hello = vec![22, 3, 3, 0x3f, 0];
-    let mut turn = 0;
-    siege.assert_gateway_gets_in(|siege| {
-        if turn < 40 {
-            siege.begin_handshakes(Ipv4Addr::new(127, 0, 1, turn as u8 + 1), 20);
-        }
-        for socket in siege.sockets.iter_mut().skip(turn % 4).step_by(4) {
-            _ = socket.write_all(&[0]);
-        }
-        turn += 1;
+    Siege::play(|mut siege| {
+        siege.hello = vec![22, 3, 3, 0x3f, 0];
+        let mut turn = 0;
+        siege.assert_gateway_gets_in(|siege| {
+            if turn < 40 {
+                siege.begin_handshakes(Ipv4Addr::new(127, 0, 1, turn as u8 + 1), 20);
+            }
+            for socket in siege.sockets.iter_mut().skip(turn % 4).step_by(4) {
+                _ = socket.write_all(&[0]);
+            }
+            turn += 1;
+        });
     });
 }
 
@@ -168,4 +177,23 @@ fn hosts_that_flood_from_32_addresses_keep_no_other_host_out() {
             .sockets
             .retain(|socket| matches!(socket.take_error(), Ok(None)));
     });
+}
+
+/// N872. The same flood, but no address has enough handshakes to give way.
+#[test]
+#[should_panic(expected = "the flood has filled the backlog")]
+fn hosts_that_flood_from_256_addresses_keep_no_other_host_out() {
+    let mut siege = Siege::with(Options {
+        max_handshakes: 4 * MAX_HANDSHAKES,
+        ..Options::new(PROTOCOL, 1 << 20)
+    });
+    let mut hosts = (0..=255).cycle();
+    for _ in 0..1000 {
+        for host in hosts.by_ref().take(56) {
+            siege.begin_handshakes(Ipv4Addr::new(127, 1, host, 1), 1);
+        }
+        siege.turn();
+        // A connection stays in the backlog when it is closed, and other tests need descriptors too.
+        siege.sockets.clear();
+    }
 }
