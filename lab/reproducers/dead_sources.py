@@ -15,13 +15,13 @@ BLOCK = b"x" * 4096
 
 
 def has_joined(c, index):
-    """Whether the server has shards in all groups, and is in sync in each."""
+    """Whether the server has shards in all groups, and lacks nothing in any. Beside s0 it stays unconfirmed."""
     groups = {it["name"]: it["groups"] for it in json.loads(c.sh("server", "list", "--json"))}["s0"]
     try:
         page = urllib.request.urlopen(f"http://127.0.0.1:{c.port + 30 + index}/metrics").read().decode()
     except OSError:
         return False
-    return re.search(rf'server_groups{{sync_state="in_sync"}} {groups}\b', page)
+    return re.search(rf'server_groups{{sync_state="unconfirmed"}} {groups}\b', page)
 
 
 with Cluster() as c:

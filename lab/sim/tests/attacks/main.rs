@@ -4,13 +4,13 @@
 //! documents state.
 
 mod beyond_the_bound;
-mod cleared_starts;
 mod colliding_sharers;
 mod commit_at_a_source;
 mod dead_write_among_moves;
 mod dropped_sources;
 mod endless_notices;
 mod escaped_close;
+mod false_first_start;
 mod fence_and_moves;
 mod filled_quota;
 mod hidden_piece;

@@ -25,7 +25,6 @@ fn invent_starts(request: &Request) -> Vec<(RequestId, ResponseBody)> {
         yours: notice,
         mine: None,
         is_confirmed: false,
-        is_cleared: false,
         starts: vec![start; 6],
         record: None,
     };
