@@ -7,13 +7,13 @@ Later writes get the numbers of the lost frames. A start then takes those writes
 
 **The cause.** A page said when it was saved only by the number of a frame, and a store that has lost frames uses their numbers again.
 
-**The fix.** A page also has a mark of the last durable frame: its boot XOR the checksum of its entries. It counts only if the replay finds that frame under that number. Nothing relies on the erasing any more.
+**The fix.** A page also has a mark of the last durable frame. It counts only if the replay finds that frame under that number. Nothing relies on the erasing any more.
 
 **Why it is safe.** If the replay finds that frame, the store has never gone back behind it, since a frame is only ever followed by higher numbers. So every record since the saving has a higher number, and the old rules see it.
-No page that is needed is refused: its job pins that frame or an earlier one, and the successor of a rotten frame repeats both parts of the mark. Another frame has the same mark only by a collision of 32 bits, or if it has the same entries and the
-same boot, which takes the loss of every frame of that boot.
+No page that is needed is refused: its job pins that frame or an earlier one, and the successor of a rotten frame repeats the mark. The mark was at first the frame's boot XOR the checksum of its entries, which
+[another frame could have too](0940-a-frame-came-again.md).
 
 **The tests.** `a_saved_page_that_a_start_could_not_erase_is_not_put_back_over_later_writes`, `nor_one_that_a_start_could_not_read` and `nor_one_that_comes_back_with_an_old_copy_of_its_file` each gave the old version without the fix.
 `no_fault_of_the_double_write_file_alone_loses_a_block` brings old, mixed, rotten and shifted copies of the file, and refuses its writes. It passed before the fix too.
 
-**The cost.** The format is `slots-7`, and older disks are refused untouched. If the last frame rots and a power cut garbles a page as well, that page is no longer mended, and its blocks are lost.
+**The cost.** The format became `slots-7`, and older disks are refused untouched. If the last frame rots and a power cut garbles a page as well, that page is no longer mended, and its blocks are lost.

@@ -18,8 +18,8 @@ use std::ops::Range;
 use smallvec::SmallVec;
 use stonework_protocol::Revealed;
 
-use crate::format::frame::Entry;
-use crate::format::saved_page::{FrameMark, SavedPage};
+use crate::format::frame::{Entry, FrameMark};
+use crate::format::saved_page::SavedPage;
 use crate::format::{
     Allocation, Cell, CellIdentity, CellKey, CellLocation, CellShape, Contents, FrameNumber,
     SecretHashes, Trim, set_bits,
@@ -105,7 +105,7 @@ impl CellJob {
             in_place,
             neighbours: written & !ready,
             frame: state.journal.durable_frames(),
-            follows: state.journal.mark(),
+            follows: state.journal.link().mark,
             outcome: None,
             failed_reads,
             fulfilled_pages: 0,

@@ -19,7 +19,8 @@ use std::sync::Arc;
 use foldhash::HashMap;
 
 use crate::capacity::Capacity;
-use crate::format::saved_page::{FrameMark, MAX_BATCH_PAGES, SavedPage, encode_batch, parse_batch};
+use crate::format::frame::FrameMark;
+use crate::format::saved_page::{MAX_BATCH_PAGES, SavedPage, encode_batch, parse_batch};
 use crate::format::{Allocation, CellKey, CellShape, FrameNumber, PieceKey, set_bits};
 use crate::io::{
     Buffer, Disk, Durability, File, Owner, PAGE_BYTES, Task, is_out_of_space, read_salvaging,
@@ -268,7 +269,7 @@ impl Place {
                 range.start.saturating_sub(self.start)..PAGE_BYTES.min(range.end - self.start);
             found[range.clone()] != saved[range]
         };
-        Ok(found.iter().any(|&byte| byte != 0) && set_bits(self.relied_on).any(differs))
+        Ok(set_bits(self.relied_on).any(differs) && !file.is_hole(self.offset())?)
     }
 }
 

@@ -26,8 +26,7 @@ use crate::capacity::BALLAST;
 use crate::catalog::{self, Catalog};
 use crate::double_write::{self, DoubleWrite, SavedPages};
 use crate::format::frame::{Entry, FrameLink, Header, Region, parse_entries};
-use crate::format::saved_page::FrameMark;
-use crate::format::{FrameNumber, PieceKey, checkpoint, checksum};
+use crate::format::{FrameNumber, PieceKey, checkpoint};
 use crate::io::{Buffer, Disk, Durability, File, PAGE_BYTES, is_out_of_space, read_salvaging};
 use crate::journal::{self, Journal, Replayed};
 use crate::memory::{Memory, Piece};
@@ -246,6 +245,7 @@ impl JournalScan {
             let link = FrameLink {
                 boot: next.previous_boot,
                 region: next.previous_region,
+                mark: next.previous_mark,
                 ..next.link
             };
             Some((
@@ -388,8 +388,7 @@ impl<'a> Replay<'a> {
                 _ => {}
             }
         }
-        let mark = FrameMark::new(frame.link.boot, checksum(frame.encoded_entries));
-        self.saved_pages.handle_frame(number, mark);
+        self.saved_pages.handle_frame(number, frame.link.mark);
         self.replayed.regions.push(frame.link.region);
         self.replayed.link = frame.link;
         self.replayed.entries.clear();

@@ -16,7 +16,7 @@ use super::frame::FrameLink;
 use super::keys::{ExtentKey, FrameNumber, PieceKey};
 use crate::io::{Buffer, PAGE_BYTES};
 
-pub(crate) const HEADER_BYTES: usize = 97;
+pub(crate) const HEADER_BYTES: usize = 101;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Header {

@@ -13,10 +13,10 @@ use stonework_protocol::{Secret, Version};
 use stonework_seal::SealDigest;
 
 use super::cell::{CellLocation, Spilled};
-use super::encoding::{Span, parse_all, read_header, write_header};
+use super::encoding::{Span, checksum, parse_all, read_header, write_header};
 use super::keys::{CellKey, ExtentKey, FrameNumber, PieceKey};
 
-pub(crate) const HEADER_BYTES: usize = 84;
+pub(crate) const HEADER_BYTES: usize = 92;
 
 /// Where a frame lies in the journal's file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -31,6 +31,19 @@ impl Region {
     }
 }
 
+/// A checksum of all the entries that the store has had up to the end of a frame. A store that has lost
+/// frames uses their numbers again, and perhaps their boots, so only this tells two histories apart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct FrameMark(u32);
+
+impl FrameMark {
+    /// The mark of the next frame, which has these entries.
+    pub fn then(self, entries: Span) -> Self {
+        let sums = [self.0, entries.checksum].map(u32::to_le_bytes);
+        Self(checksum(sums.as_flattened()))
+    }
+}
+
 /// What a frame needs to know of the one before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct FrameLink {
@@ -41,6 +54,7 @@ pub(crate) struct FrameLink {
     /// Where the ring goes on. The next frame lies here, or at the start of the file, or directly
     /// after a frame that is still needed.
     pub ring_head: u64,
+    pub mark: FrameMark,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -52,6 +66,7 @@ pub(crate) struct Header {
     pub entries: Span,
     pub previous_boot: u32,
     pub previous_region: Region,
+    pub previous_mark: FrameMark,
     /// The copy of the entries of the frame before. It is empty if no replay needs that frame.
     pub previous_entries: Span,
 }

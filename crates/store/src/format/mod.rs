@@ -13,7 +13,9 @@ mod shape;
 mod slot;
 
 pub(crate) use cell::{Allocation, Cell, CellLocation, Counters, Spilled, Trim};
-pub(crate) use encoding::{Span, append, checksum};
+#[cfg(test)]
+pub(crate) use encoding::checksum;
+pub(crate) use encoding::{Span, append};
 pub(crate) use keys::{
     CELL_BLOCKS, CELLS_IN_EXTENT, CellKey, ExtentKey, FrameNumber, PieceKey, bits_below, set_bits,
 };

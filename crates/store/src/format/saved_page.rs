@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::cell::CellLocation;
 use super::encoding::{Span, append, parse_all, read_header, write_header};
+use super::frame::FrameMark;
 use super::keys::{CellKey, FrameNumber};
 use crate::io::{Buffer, PAGE_BYTES};
 
@@ -38,17 +39,6 @@ pub(crate) struct SavedPage {
     pub frame: FrameNumber,
     /// The frame before that one.
     pub follows: FrameMark,
-}
-
-/// Tells a frame from the others that have had its number. A store that has lost frames uses their
-/// numbers again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct FrameMark(u32);
-
-impl FrameMark {
-    pub fn new(boot: u32, entries_checksum: u32) -> Self {
-        Self(boot ^ entries_checksum)
-    }
 }
 
 pub(crate) fn encode_batch(nonce: u64, pages: &[(SavedPage, &[u8])]) -> Buffer {

@@ -15,7 +15,7 @@ use crate::Options;
 use crate::allocator::FILE_PREFIX;
 use crate::format::checkpoint;
 use crate::format::frame::{self, FrameLink, Region};
-use crate::io::PAGE_BYTES;
+use crate::io::{Durability, Files, PAGE_BYTES};
 use crate::state::State;
 use crate::tests::model::{Change, Model, blocks};
 
@@ -535,6 +535,45 @@ fn nor_one_that_comes_back_with_an_old_copy_of_its_file() {
     });
 }
 
+/// N940: the journal loses every frame of a boot, so that its number is used again too. The frame
+/// that the page follows then comes again, under the same number, after other writes.
+#[test]
+fn nor_one_whose_frame_comes_again_in_another_history() {
+    let files = FakeFiles::new(0);
+    let open = || Rig::try_open(&files, &Options::default(), Tuning::USUAL, 0).unwrap();
+    let mut rig = open();
+    rig.write_all(0..32, &data(1));
+    rig.rest();
+    drop(rig);
+    let journal = files.state().file("journal").clone();
+
+    let notices = |rig: &mut Rig| {
+        for _ in 0..20 {
+            rig.store.set_metadata(b"notice", None);
+            rig.sync();
+        }
+    };
+    let mut rig = open();
+    notices(&mut rig);
+    write_back(&mut rig, 1..2, &data(2));
+    drop(rig);
+
+    *files.state().file("journal") = journal;
+    files.state().next_write = Some(("double-write", Err(ErrorKind::StorageFull)));
+    let mut rig = open();
+    (3..6).for_each(|timestamp| write_back(&mut rig, 0..32, &data(timestamp)));
+    notices(&mut rig);
+    rig.write_all([1], &data(5));
+    drop(rig);
+
+    let mut rig = open();
+    for number in 0..32 {
+        let found = rig.store.record(block(number));
+        let timestamp = found.map(|record| record.committed.version.rank.timestamp);
+        assert_eq!(timestamp, Ok(5), "block {number}");
+    }
+}
+
 /// N851: the start that meets the refusal may fail, but must not give the saved pages up.
 #[test]
 fn a_garbled_page_is_mended_though_a_start_finds_no_room_to_put_it_back() {
@@ -545,6 +584,39 @@ fn a_garbled_page_is_mended_though_a_start_finds_no_room_to_put_it_back() {
     };
     let lost = (0..20).map(|seed| cut_under_runs_and(seed, true, 64 << 10, refused_start));
     assert_eq!(lost.sum::<usize>(), 0);
+}
+
+#[test]
+fn so_is_one_that_is_garbled_to_zeros() {
+    let refused_start = |files: &FakeFiles| {
+        files.state().next_write = Some(("cells", Err(ErrorKind::StorageFull)));
+        drop(Rig::try_open(files, &Options::default(), TINY, 0));
+        files.state().next_write = None;
+        files.state().garbles_to_zeros = true;
+    };
+    let lost = (0..20).map(|seed| cut_under_runs_and(seed, true, 64 << 10, refused_start));
+    assert_eq!(lost.sum::<usize>(), 0);
+}
+
+/// A stuck store has punched a deleted volume's cells, and the power fails before that is in the
+/// journal. Only a store that starts can delete more.
+#[test]
+fn a_start_needs_no_room_to_put_a_page_back_into_a_hole() {
+    let files = FakeFiles::new(0);
+    let mut rig = Rig::try_open(&files, &Options::default(), Tuning::USUAL, 0).unwrap();
+    rig.write_all(0..32, &data(1));
+    rig.rest();
+    write_back(&mut rig, 1..2, &data(2));
+    drop(rig);
+
+    let names = files.state().names();
+    for name in names.iter().filter(|name| name.starts_with("cells")) {
+        let file = files.open(name, Durability::OnSync).unwrap();
+        file.punch(0, file.length().unwrap()).unwrap();
+    }
+    files.state().next_write = Some(("cells", Err(ErrorKind::StorageFull)));
+    Rig::try_open(&files, &Options::default(), Tuning::USUAL, 0).unwrap();
+    assert!(files.state().next_write.is_none());
 }
 
 #[test]
@@ -655,10 +727,12 @@ fn a_tenants_bytes_do_not_pass_for_a_frame_or_a_checkpoint() {
             boot: 99,
             region,
             ring_head: 0,
+            mark: last.link.mark,
         },
         entries: Default::default(),
         previous_boot: last.link.boot,
         previous_region: last.link.region,
+        previous_mark: last.link.mark,
         previous_entries: Default::default(),
     };
     journal.resize(region.end() as usize, 0);

@@ -6,8 +6,8 @@ use stonework_protocol::storage::Summary;
 use super::{block, data, piece, trim};
 use crate::directory::FORMAT;
 use crate::format::checkpoint::{self, Delta};
-use crate::format::frame::{self, Entry, FrameLink, Region};
-use crate::format::saved_page::{FrameMark, MAX_BATCH_PAGES, SavedPage, encode_batch, parse_batch};
+use crate::format::frame::{self, Entry, FrameLink, FrameMark, Region};
+use crate::format::saved_page::{MAX_BATCH_PAGES, SavedPage, encode_batch, parse_batch};
 use crate::format::{
     Allocation, Cell, CellIdentity, CellKey, CellLocation, CellShape, Contents, ExtentKey,
     PieceKey, SecretHashes, Span, Spilled, append, checksum,
@@ -64,6 +64,7 @@ fn the_bytes_belong_to_the_formats_version() {
             length: 8192,
         },
         ring_head: 12288,
+        mark: FrameMark::default().then(span),
     };
     let spilled = Spilled {
         allocation: Some(Allocation { pages: 2, index: 5 }),
@@ -79,6 +80,7 @@ fn the_bytes_belong_to_the_formats_version() {
         entries: span,
         previous_boot,
         previous_region,
+        previous_mark: link.mark.then(span),
         previous_entries: span,
     }
     .write(&mut frame);
@@ -150,7 +152,7 @@ fn the_bytes_belong_to_the_formats_version() {
         page: 1,
         neighbours: 48,
         frame: 3,
-        follows: FrameMark::new(2, 5),
+        follows: link.mark,
     };
     let pages = [(saved, &[7; 4096][..]); MAX_BATCH_PAGES];
     let batch = encode_batch(1, &pages);
@@ -161,8 +163,8 @@ fn the_bytes_belong_to_the_formats_version() {
     assert_eq!(
         (FORMAT, sums),
         (
-            "slots-7",
-            [147_218_446, 3_834_624_168, 2_926_884_711, 703_387_589]
+            "slots-8",
+            [147_218_446, 2_671_488_191, 3_003_931_330, 3_333_687_339]
         )
     );
 }

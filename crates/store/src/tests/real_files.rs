@@ -9,7 +9,7 @@ use stonework_protocol::Run;
 use stonework_protocol::storage::Storage;
 
 use super::model::{Model, extent, has_piece, piece, revealed};
-use crate::io::{Durability, Files, LocalFiles};
+use crate::io::{Buffer, Durability, Files, LocalFiles, PAGE_BYTES};
 use crate::{OpenError, Options, Store};
 
 fn keeps_the_contract(options: &Options) {
@@ -161,4 +161,16 @@ fn the_stores_in_one_directory_are_counted() {
     }
     std::fs::create_dir(directory.path().join("manager")).unwrap();
     assert_eq!(LocalFiles(directory.path().join("b")).count_stores(), 3);
+}
+
+#[test]
+fn a_page_of_zeros_is_no_hole() {
+    let directory = tempfile::tempdir().unwrap();
+    let files = LocalFiles(directory.path().into());
+    let file = files.open("cells", Durability::OnSync).unwrap();
+    file.write(&Buffer::zeroed(PAGE_BYTES), 0).unwrap();
+
+    // A file system that compresses may make a hole of the zeros once they are synced.
+    assert!(!file.is_hole(0).unwrap() || files.occupied_bytes() < PAGE_BYTES as u64);
+    assert!(file.is_hole(PAGE_BYTES as u64).unwrap());
 }
