@@ -15,26 +15,35 @@ const VOLUMES: u64 = 12;
 /// A member's disk, on which each volume overwrites its first MiB and commits nothing.
 struct Member {
     files: FakeFiles,
+    options: Options,
     rig: Rig,
     code: Code,
     generation: Generation,
     timestamp: u64,
+    /// Whether the writes are trims.
+    trims: bool,
 }
 
-fn open(files: &FakeFiles) -> Rig {
-    Rig::try_open(files, &Options::default(), Tuning::USUAL, 0).unwrap()
+fn open(files: &FakeFiles, options: &Options) -> Rig {
+    Rig::try_open(files, options, Tuning::USUAL, 0).unwrap()
 }
 
 impl Member {
     fn full(code: Code, capacity_bytes: u64) -> Self {
         let files = FakeFiles::new(0);
         files.state().capacity_bytes = capacity_bytes;
+        Self::fill(code, files, Options::default())
+    }
+
+    fn fill(code: Code, files: FakeFiles, options: Options) -> Self {
         let mut member = Self {
-            rig: open(&files),
+            rig: open(&files, &options),
             files,
+            options,
             code,
             generation: Generation(1),
             timestamp: 1,
+            trims: false,
         };
         let (rig, piece_bytes) = (&mut member.rig, code.piece_len(4096));
         let old = sized(1, piece_bytes);
@@ -58,7 +67,8 @@ impl Member {
 
     /// Whether the member takes a Prepare that shows so many tags: see `admit_prepare`.
     fn prepare(&mut self, volume: u64, tags: usize) -> bool {
-        let (store, piece_bytes) = (&mut self.rig.store, self.code.piece_len(4096));
+        let store = &mut self.rig.store;
+        let piece_bytes = usize::from(!self.trims) * self.code.piece_len(4096);
         let request = PendingRequest {
             volume: run_of(volume).extent().volume,
             generation: self.generation,
@@ -151,10 +161,78 @@ fn no_number_of_generations_and_restarts_lets_a_liar_borrow_more_than_the_disk_h
         member.assert_has_settled();
         if generation % 2 == 0 {
             drop(member.rig);
-            member.rig = open(&member.files);
+            member.rig = open(&member.files, &member.options);
         }
     }
     assert_eq!(member.crowd(99), 0);
+}
+
+/// A liar borrows for overwrites and trims in turn, through generations and restarts, beside a file
+/// system with much more room. Returns the most that the files can come to.
+fn peak_bytes_of_a_liar(capacity_bytes: u64, with_trims: bool) -> u64 {
+    let options = Options {
+        capacity_bytes: Some(capacity_bytes),
+        ..Options::default()
+    };
+    let mut member = Member::fill(Code::default(), FakeFiles::new(0), options);
+    for generation in 1..12 {
+        member.generation = Generation(generation);
+        member.trims = with_trims && generation % 3 != 1;
+        member.crowd(99);
+        if generation % 2 == 0 {
+            drop(member.rig);
+            member.rig = open(&member.files, &member.options);
+        }
+    }
+    let (files, store) = (member.files.state(), &member.rig.store);
+    files.used_bytes() - files.used_bytes_of("catalog")
+        + store.catalog.max_file_bytes(&store.state.table)
+}
+
+#[test]
+fn loans_lie_within_a_configured_capacity() {
+    for (mebibytes, with_trims) in [(32, false), (96, false), (384, true)] {
+        let peak_bytes = peak_bytes_of_a_liar(mebibytes << 20, with_trims);
+        assert!(peak_bytes <= mebibytes << 20, "{mebibytes}: {peak_bytes}");
+    }
+}
+
+/// N353: on a smaller disk the trims and the loans have the same room.
+#[test]
+fn with_loans_trims_pass_a_small_capacity_by_less_than_17_mib() {
+    for mebibytes in [32, 96, 360] {
+        let peak_bytes = peak_bytes_of_a_liar(mebibytes << 20, true);
+        assert!(
+            peak_bytes < (mebibytes + 17) << 20,
+            "{mebibytes}: {peak_bytes}"
+        );
+    }
+}
+
+/// Beside its own file system, the store must still be able to start and to delete.
+#[test]
+fn a_store_whose_loans_a_liar_has_taken_for_trims_too_deletes_its_volumes() {
+    for mebibytes in [32, 128] {
+        let mut member = Member::full(Code::default(), mebibytes << 20);
+        for generation in 1..9 {
+            member.generation = Generation(generation);
+            member.trims = generation % 3 != 1;
+            member.crowd(99);
+            member.assert_has_settled();
+            if generation % 2 == 1 {
+                drop(member.rig);
+                member.rig = open(&member.files, &member.options);
+            }
+        }
+
+        let store = &mut member.rig.store;
+        for piece in store.noncurrent_pieces() {
+            store.remove_piece(piece.block, &piece.version);
+        }
+        (1..=VOLUMES).for_each(|volume| store.remove_extent(run_of(volume).extent()));
+        member.assert_has_settled();
+        assert!(member.rig.store.has_room_for(run_of(1)));
+    }
 }
 
 #[test]
