@@ -35,12 +35,14 @@ pieces together go no further than the overdraft, one request and the room that 
 `full_disks_lend_nothing`, `new_attempts_show_no_old_tags` and `writes_borrow_in_an_outage`. The stories' disks only count versions, so `tests/loans.rs` has the steps on the real store, at every code, and
 `no_writers_stop_a_full_store_with_loans` has the search.
 
+The three mutants are caught. Each test of `tests/loans.rs` that came with the fix fails when its part is taken out: the lending, the steps, the end of a generation, the count after a restart, the cover, or the end of a loan.
+
 On a very busy machine `outage dies` passed 7 of 7 runs, three of them with the present sizes, and `outage lives` passed its one. `a51b7dc` failed 2 of 4 runs beside them.
 
 **What failed first.** With a 16th of every disk set aside, `overwriting_a_nearly_full_cluster_slows_the_writer_and_never_fails` could no longer fill 85% of its 64 MiB. So where trims may
 [lie beyond the capacity](0353-trims-beyond-the-capacity.md) anyway, the loans have their room.
 
-**Tests that changed.** The stories' disks now lend. Seven stories of `crowded_disks.rs` show what a client does when members refuse, and now say that theirs have nothing to lend, which is the disk that they had.
+**Tests that changed.** The stories' disks now lend. Seven stories of `crowded_disks.rs` show what a client does when members refuse, and now say that theirs have nothing to lend, which is the disk that they had. Each has a twin with loans.
 The store's tests with a tiny journal or no spare room have no room for loans either.
 
 **The cost.** A server holds up to 6 MiB less. No format changes.

@@ -13,8 +13,17 @@ fn without_loans(group: &mut Group) {
 
 #[test]
 fn a_write_that_crowded_members_refuse_leaves_the_room_of_the_others_to_the_write_that_they_hold() {
+    two_writes_across_an_outage(without_loans);
+}
+
+#[test]
+fn so_it_does_with_loans() {
+    two_writes_across_an_outage(|_| {});
+}
+
+fn two_writes_across_an_outage(set_up: fn(&mut Group)) {
     let mut group = Group::new("4+2");
-    without_loans(&mut group);
+    set_up(&mut group);
     let [first, second] = [Access::Shared; 2].map(|access| group.attach(access));
     group.write_as(first).unwrap();
     group.wait(10 * SECOND);
@@ -54,11 +63,38 @@ fn a_holder_asks_for_the_steward_only_if_its_own_write_is_in_the_way() {
     assert_eq!(group.count(Mark::Exhausted), 1);
 }
 
+/// With loans, a write that is in the way ends instead.
+#[test]
+fn with_loans_it_does_not_ask_at_all() {
+    let mut group = Group::new("4+2");
+    let holder = group.attach(Access::Exclusive);
+    group.write_as(holder).unwrap();
+    group.wait(10 * SECOND);
+
+    (0..6).for_each(|server| group.crowd(server, 0));
+    group.begin_write(holder);
+    group.wait(60 * SECOND);
+    assert!(group.is_waiting(holder));
+
+    (0..4).for_each(|server| group.crowd(server, 1));
+    group.wait(40 * SECOND);
+    assert!(!group.is_waiting(holder) && group.count(Mark::Exhausted) == 0);
+}
+
 /// N351: the write has waited for the two members, and not for room.
 #[test]
 fn an_outage_does_not_count_as_a_wait_for_room() {
+    outage_beside_crowded_members(without_loans);
+}
+
+#[test]
+fn nor_does_it_with_loans() {
+    outage_beside_crowded_members(|_| {});
+}
+
+fn outage_beside_crowded_members(set_up: fn(&mut Group)) {
     let mut group = Group::new("4+2");
-    without_loans(&mut group);
+    set_up(&mut group);
     let holder = group.attach(Access::Exclusive);
     group.write_as(holder).unwrap();
     group.wait(10 * SECOND);
@@ -194,8 +230,17 @@ fn holder_beside_full_disks(extents: u32) -> (Group, Host) {
 /// N522: each member gets room for one write at another time.
 #[test]
 fn one_holders_waiting_writes_do_not_split_the_room_that_comes_free() {
+    room_comes_free(without_loans);
+}
+
+#[test]
+fn nor_do_they_with_loans() {
+    room_comes_free(|_| {});
+}
+
+fn room_comes_free(set_up: fn(&mut Group)) {
     let (mut group, holder) = holder_beside_full_disks(8);
-    without_loans(&mut group);
+    set_up(&mut group);
     (0..6).for_each(|server| group.crowd(server, 0));
     (0..8).for_each(|extent| group.begin_write_in(holder, extent));
     group.wait(2 * SECOND);
@@ -212,8 +257,17 @@ fn one_holders_waiting_writes_do_not_split_the_room_that_comes_free() {
 /// N680: the older write has no room until the younger one has ended.
 #[test]
 fn a_write_that_lacks_one_tag_does_not_yield_to_an_older_one_that_waits_for_its_room() {
+    younger_write_holds_the_room(without_loans);
+}
+
+#[test]
+fn nor_does_it_yield_with_loans() {
+    younger_write_holds_the_room(|_| {});
+}
+
+fn younger_write_holds_the_room(set_up: fn(&mut Group)) {
     let (mut group, holder) = holder_beside_full_disks(2);
-    without_loans(&mut group);
+    set_up(&mut group);
     (0..6).for_each(|server| group.crowd(server, 0));
     group.begin_write_in(holder, 1);
     group.wait(2 * SECOND);
@@ -262,8 +316,17 @@ fn holder_of_long_writes() -> (Group, Host) {
 /// N683: each member has room for one of them, and the first is slow on its way to three members.
 #[test]
 fn two_long_writes_of_one_holder_do_not_split_the_room_of_full_members() {
+    two_long_writes(without_loans);
+}
+
+#[test]
+fn nor_do_two_long_writes_with_loans() {
+    two_long_writes(|_| {});
+}
+
+fn two_long_writes(set_up: fn(&mut Group)) {
     let (mut group, holder) = holder_of_long_writes();
-    without_loans(&mut group);
+    set_up(&mut group);
     (0..6).for_each(|server| group.crowd(server, 64));
     let is_early = std::rc::Rc::new(std::cell::Cell::new(true));
     let seen = is_early.clone();
