@@ -9,6 +9,7 @@ These runs are new. [AUDIT](../docs/AUDIT.md#the-runs-at-a51b7dc) has their resu
 | `overtaken_commands` | Its control must find each of four commands applied twice. It stops unless it has lost the response to each change itself. |
 | `liars_in_turn` | Only `control`, whose verdicts it shares. **It does not show N643:** none of the lab's lies finishes a dead write, as that bug's second liar or lying reader does. |
 | `replaced_witness` | Its verdicts are those of `unheard_deletion`. **It does not show N741** at a51b7dc: the manager had found the deletion before its first forced `resume`. |
+| `steward_fences` | Only `control`. It stops unless the steward has fenced a holder. |
 | `tail` | Nothing yet. On a busy machine it gives no verdict. |
 
 **`lost_commands` was weak** in two ways. It chose a message by its number, which often was not the change. And a second effect of its commands would have looked like the first.

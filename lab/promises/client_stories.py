@@ -11,6 +11,7 @@ from signal import SIGTERM
 
 import faults
 import record
+from cluster import Broken
 from guest import READ, WRITE, Guest, Link
 from rig import MIB, PATIENCE_SECONDS, gateway_of
 from stories import HEAVY, LIES, other_gateway
@@ -276,6 +277,32 @@ def standbys(c, are_commits_late=False):
 
 def standbys_with_late_commits(c):
     return standbys(c, are_commits_late=True)
+
+
+def steward_fences(c):
+    """A gateway is paused amid writes that have reached only some servers, until the steward has fenced it. It then goes on."""
+    c.set_up(c.n, gateways=1, store=lambda _: "[protocol]\nabandoned_after_seconds = 1\n")
+    with c.dead("manager"):
+        c.edit(c.config("manager"), "^", "holder_grace_seconds = 1\n")
+    c.heal()
+    shapes = [{"most": 4}, {"most": 4, "connections": 2}, {"most": 256, "connections": 2, "hangs_up": 5}]
+    for number in range(len(shapes)):
+        c.create(f"plain{number}")
+        c.create(f"sectors{number}", unit=1024, size=4 * MIB)
+    loads = [c.load(c.attached[2 * number : 2 * number + 2], depth=2, pause=0.002, **shape) for number, shape in enumerate(shapes)]
+
+    for _ in c.rounds(0.75):
+        time.sleep(1.5)
+        with c.paused(*random.sample(c.servers, 2 * c.f)):
+            time.sleep(random.choice([0, 0.003, 0.02]))
+            c.pause("g0")
+        time.sleep(10)
+        c.resume("g0")
+    if not (fences := (c.directory / "manager.log").read_text().count("the steward fences")):
+        raise Broken("the steward has fenced nobody")
+    c.verdict("P22", c.unload(*loads), f"after {fences} fences by the steward, the load's calls end")
+    c.must_end("P22", "and every block reads")
+    return "P45 P46 P47 P48"
 
 
 def detaches(c):

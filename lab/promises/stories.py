@@ -242,7 +242,7 @@ def liars_in_turn(c):
             # The disks that return without the writes are lost in turn, and the copies that are kept have the writes.
             for name in forgetful:
                 with c.dead(name):
-                    c.soon(lambda: c.status()["health"] != "ok")
+                    c.soon(lambda: not c.are_groups_ok())
                     for source, target in ("data", "new"), ("old", "data"), ("new", "old"):
                         (c.directory / name / source).rename(c.directory / name / target)
                 c.heal()
@@ -877,12 +877,15 @@ def full_restart(c):
     with c.dead(*c.servers[: 2 * c.f]):
         c.hung(overwrites, patience=60, at_stall=lambda: c.crash("g0"))
         c.start("g0")
-    before, claim = fences(), "on full disks, a gateway restarts with forty guests' overwrites unfinished"
+    began, claim = time.monotonic(), "on full disks, a gateway restarts with forty guests' overwrites unfinished"
+    load = c.load(mix="overwrites", depth=1, pause=1, share=0.5, most=1)
     c.must_end("P35", f"{claim}; a bystander", c.pieces([bystander]) + c.some_writes([bystander], share=0.5))
     if not c.must_end("P36", f"{claim}; they read", c.pieces(guests)):
         c.must_end("P35", f"{claim}; they send them again", overwrites)
         c.must_end("P36", f"{claim}; they read those", c.pieces(guests))
-    c.verdict("P35", fences() == before, f"{claim}; {fences() - before} correct holders are then fenced, and their guests hung up on")
+    c.verdict("P35", c.unload(load), f"{claim}; the load's calls end")
+    lost = {call.volume for call in judge.read(c.history)[0] if call.start > began and call.outcome == "lost"}
+    c.verdict("P35", not lost, f"{claim}; the steward fences {fences()} holders, and {len(lost)} guests lose a connection")
     return "P45"
 
 

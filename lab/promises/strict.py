@@ -60,6 +60,7 @@ PARTS = {
     "deletions": ["deletions-4+2", "unheard_deletion-4+2", "lost_deletions-4+2", "replaced_witness-4+2"],
     "messages": ["late_opens-4+2", "lost_opens-4+2", "late_commands-4+2", "lost_commands-4+2", "overtaken_commands-4+2", "late_reports-4+2"],
     "reconnects": ["reconnects-4+2", "reconnects_over_tcp-4+2", "reconnects_behind_proxy-4+2", "reconnects_behind_declared_proxy-4+2", "detaches-4+2"],
+    "fences": ["steward_fences-4+2"],
     "resends": ["resends-4+2", "resends_with_late_fin-4+2"],
     "standbys": ["standbys-4+2", "standbys_with_late_commits-4+2"],
     "hoarders": ["hoarders-4+2", "hoarders_on_full_disks-4+2"],
