@@ -12,10 +12,15 @@ These runs are new. [AUDIT](../docs/AUDIT.md#the-runs-at-a51b7dc) has their resu
 | `steward_fences` | Only `control`. It stops unless the steward has fenced a holder. |
 | `tail` | Nothing yet. On a busy machine it gives no verdict. |
 
+**N910** was a case of N742 that needed no liar. The deletion's one witness handed it to its peers, which withheld it and showed it to the manager. The manager counted them as having it, so it did not refute the deletion.
+Added log lines showed four such servers, where one had it. The story passes at 681a9d6, which has N742's fix.
+
 **`lost_commands` was weak** in two ways. It chose a message by its number, which often was not the change. And a second effect of its commands would have looked like the first.
 `overtaken_commands` cures both. `lost_commands` stays, and now also demands that a command which failed has had no effect.
 
 **The audit's `managers` had a race.** After it had restarted all managers, it gave a command at once, which failed if none had opened its port yet. No document promises that a command waits for that.
 It now waits until one manager listens. The command must still wait for etcd and for a leader by itself.
+
+**The audit's `abuse` judged speed.** It allowed 20 s for reading all that the full disks had taken, which is nearly 600 MiB. Each 32 MiB now has 20 s, as its write had. The same bytes are compared, and a stall of 20 s still fails.
 
 **P17 and P18 have no part.** P17 needs an optimised crash-only build, and a quiet machine that takes in 2 GB/s. P18 needs hundreds of machines.
