@@ -5,13 +5,30 @@ write is acknowledged. Server 2 lies next, and a reader that hears servers 2 to 
 
 **Cause.** A client leaves a response out if another names a later incarnation of its sender. A liar can name its own next one, or a far later one, which looks as if the others had missed a notice.
 
-**State: open.** `former_liars::also_one_that_was_dated_ahead` is expected to fail. The write must still be under way when the liar is in sync again. A new key for the former liar prevents it, since no response counts in the next epoch.
+**Fix.** A response names each member's nonce beside its incarnation. Two responses are also in dispute if one names another start of the other's sender than that sender does, unless f+1 other voters name just the sender's.
+As before, a client counts the largest set without a dispute, and asks both sides again. The one rule covers acknowledgements, reads, early reads, scans, and the tags on which a writer reveals its secret.
 
-By reading, a read that counts the liar's word for a version that is being committed has the same hole.
+**Why it is safe.** It only counts fewer responses. Say that at most f servers lie during the call, and that one of them votes, restarts and gets in sync. It could not name that restart's nonce. If it names a start that f+1 voters name too, a correct
+peer has had that on record. That peer has since confirmed the restart, which therefore has a higher incarnation, and the old rule applies. If it names any other start, every correct voter disputes it.
 
-**A cure, which has not been built.** Responses would name each member's nonce beside its incarnation, and a vote would not count if m − 3f + 1 other voters name another start than its own. The former liar has caught up from m peers that had recorded
-its restart. So m − 2f of the other voters have committed only afterwards, and at most f − 1 of those lie. A true start is known to all but 2f − 1 peers, so beside a liar and cut links a correct vote could be left out. Every response would grow, and every
-scripted liar would have to name its true start, or its story would no longer show anything.
+**Why calls end.** A correct member's start is on record at m of its n − 1 peers. So among m correct voters at least m − 2f ≥ f+1 name it, at both codes, whatever a liar adds. Voters that answered before the restart are asked again.
 
-**What no rule can cure.** Two servers that lie in turn during one call. A write is complete at servers 0 to 3, and a read hears 4 and 5, which have missed it. Server 2 reports the old value, and stops lying. Later server 3 does the same.
-The reader has then seen just what it would if nobody had written, and 0 and 1 were dead. There it must return the old value (P19). So the bound must count every server that lies at any time during a call. This story needs less than that.
+Two stalls had the same cause, and are mended with it. A writer now replaces a disputed tag even by one of a lower incarnation. A closer does the same with a list, if that answers a later request: it had ignored the former liar's true lists for ever.
+
+**Where the lie gains nothing.** A close never compares one server's incarnation with another's word, and allows for f false lists however they are dated. Nor do the answers to a member that rejoins or catches up bear a date that the liar could choose,
+except its signed notice, which its restart must outbid. That is by reading. [N893](0893-a-notice-that-comes-late.md) is about a notice that comes late.
+
+**Tests,** in `former_liars::`. `also_one_that_was_dated_ahead`, `a_read_counts_no_vote_that_was_dated_ahead` and `no_write_is_revealed_on_a_tag_that_was_dated_ahead` fail under the mutant `responses_may_be_dated_ahead`, which is the old rule.
+`a_close_ends_with_the_former_liars_true_lists` fails under `lists_dated_ahead_are_kept`. `all_must_know_a_start` shows that the exception for f+1 is needed.
+
+**Changed tests.** Liars used to give themselves the highest incarnation, so that their votes always counted. They would now be harmless. So the simulator fills in the start on record, for random and scripted liars alike (`claimed`), and their
+notices have nonces. The liars of `retired_key` and the lie `forget` name it themselves. In `nor_if_a_holder_was_rolled_back_before_the_others_had_the_write` the writer had to reveal its secret on a tag from before the liar's restart, which was this bug.
+There the writer may now ask the former liar again, and the story still catches both its mutants. No assertion has changed. N890's story now passes on the writer's rule alone, so `a_member_counts_no_tag_that_was_dated_ahead` shows the members'.
+
+**Cost.** The wire format changes, within `stonework-data/8`: a response with a vote or with tags grows by 52 bytes at 4+2, and by 100 at 8+4. A client compares all pairs of voters, also when all agree. A member that has restarted during a call
+may cost that call a retransmission. Nothing was timed.
+
+**Ideas that were not built.** Comparing incarnations alone fails, since a liar can foresee its next one. To count only starts that the client knew beforehand would cost each client's first call a second round. A connection does not
+bound a vote, since the client need not learn that it has ended. To demand that all voters name the very same start would stall a write beside one cut link and one silent server.
+
+More than f liars in turn during one call are [N892](0892-liars-in-turn-during-one-call.md).

@@ -162,7 +162,7 @@ impl EarlyRead {
 
     fn is_confirmed(&self, context: &CallContext) -> bool {
         let code = context.code();
-        let counted = Incarnations::believed(self.confirmed, |member| {
+        let counted = Incarnations::believed(code, self.confirmed, |member| {
             &self.incarnations[usize::from(member)]
         });
         let sources = self.sources;

@@ -79,6 +79,7 @@ pub(super) struct Vote {
 
 /// One response to a Read from each member that has given one.
 pub(super) struct Tally {
+    code: Code,
     responses: Vec<Option<Reports>>,
     responded: Positions,
     /// The last argument of `believed`, and its result. The blocks of a run mostly have the same
@@ -87,9 +88,10 @@ pub(super) struct Tally {
 }
 
 impl Tally {
-    pub fn new(width: usize) -> Self {
+    pub fn new(code: Code) -> Self {
         Self {
-            responses: (0..width).map(|_| None).collect(),
+            code,
+            responses: (0..code.width()).map(|_| None).collect(),
             responded: Positions::default(),
             memo: (Positions::default(), 0),
         }
@@ -115,7 +117,7 @@ impl Tally {
 
     /// The lowest version of the block that a read may return. A standby counts the pending versions
     /// from the generation `pending_from` on as if they were committed.
-    pub fn floor(&self, code: Code, offset: usize, pending_from: Option<Generation>) -> Version {
+    pub fn floor(&self, offset: usize, pending_from: Option<Generation>) -> Version {
         let highest = |(_, reports): (Position, &Reports)| {
             let BlockReport {
                 committed, pending, ..
@@ -128,7 +130,7 @@ impl Tally {
             let pending = pending.map_or(Version::UNWRITTEN, Version::placeholder);
             committed.version.max(pending)
         };
-        floor(code, self.iter().map(highest)).unwrap_or(Version::HIGHEST)
+        floor(self.code, self.iter().map(highest)).unwrap_or(Version::HIGHEST)
     }
 
     pub fn responded(&self) -> Positions {
@@ -179,7 +181,8 @@ impl Tally {
         if self.memo.0 != voters {
             self.memo = (
                 voters,
-                Incarnations::believed(voters, |member| &self.of(member).incarnations).len(),
+                Incarnations::believed(self.code, voters, |member| &self.of(member).incarnations)
+                    .len(),
             );
         }
         self.memo.1

@@ -21,7 +21,7 @@ fn story(is_liar_silent: bool) {
     let ResponseBody::Reports { incarnations, .. } = &mut lie else {
         panic!("the member answers");
     };
-    incarnations.0[1] += 1;
+    incarnations.numbers[1] += 1;
 
     group.play(0, move |request| match request.body {
         RequestBody::Read { .. } if !is_liar_silent => vec![(request.id, lie.clone())],

@@ -7,7 +7,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind, Node, Value};
+use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind, Node, Value, claimed};
 use stonework_map::{BlockId, ServerId};
 use stonework_protocol::member::Settings;
 use stonework_protocol::wire::{Found, RequestBody, ResponseBody};
@@ -129,7 +129,7 @@ fn change_after_losses_in(
 pub(crate) fn disputing_nobody(liar: usize) -> Incarnations {
     let mut incarnations = vec![0; 6];
     incarnations[liar] = Incarnations::UNKNOWN;
-    Incarnations(incarnations.into())
+    claimed(incarnations)
 }
 
 fn false_tags(incarnations: Incarnations) -> ResponseBody {
@@ -444,7 +444,7 @@ fn a_standby_reads_another_block_beside_three_heirs() {
 
 /// Member 0 gives its tag, is rolled back, and catches up before any peer has the Prepare. So it keeps
 /// no placeholder, and the writer must ask it again before it reveals the write (N401). Member 4 gives
-/// a tag and keeps nothing, and member 5 hears nothing.
+/// a tag and keeps nothing, which its restart withdraws too. Member 5 hears nothing.
 #[test]
 fn nor_if_a_holder_was_rolled_back_before_the_others_had_the_write() {
     let mut group = Group::new("4+2");
@@ -461,7 +461,8 @@ fn nor_if_a_holder_was_rolled_back_before_the_others_had_the_write() {
             return Vec::new();
         };
         seen.set(Some(version.clone()));
-        vec![(request.id, false_tags(disputing_nobody(4)))]
+        let true_ones = claimed([1, 1, 1, 1, Incarnations::UNKNOWN, 1]);
+        vec![(request.id, false_tags(true_ones))]
     });
     group.lose(move |it| it.requester.node == writer.node() && ![0, 4].contains(&it.server.0));
     group.begin_write(writer);
@@ -481,7 +482,7 @@ fn nor_if_a_holder_was_rolled_back_before_the_others_had_the_write() {
         let is_writers = it.requester.node == writer.node();
         let is_commit = is_writers && it.kind == Kind::Commit;
         seen.set(seen.get() || is_commit);
-        is_commit || is_writers && it.server.0 >= 4
+        is_commit || is_writers && it.server.0 == 5
     });
     let is_in_time = (0..100).any(|_| {
         group.wait(SECOND / 10);
@@ -578,7 +579,7 @@ fn a_liar_that_disputes_tags_does_not_stall_a_sharer() {
         let mut group = Group::new("4+2");
         let writer = group.attach(Access::Shared);
         let mut incarnations = disputing_nobody(5);
-        incarnations.0[..disputed].fill(Incarnations::UNKNOWN);
+        incarnations.numbers[..disputed].fill(Incarnations::UNKNOWN);
         group.play(5, move |request| {
             let is_prepare = matches!(request.body, RequestBody::Prepare { .. });
             Vec::from_iter(is_prepare.then(|| (request.id, false_tags(incarnations.clone()))))

@@ -1,9 +1,13 @@
 //! A server lies, restarts, and is in sync. The restart must also withdraw what it has said in the name
 //! of an incarnation that was still to come, or that would add to the next fault.
 
-use stonework_lab_sim::story::{Access, Group, Host, Kind, Node};
-use stonework_protocol::wire::{RequestBody, ResponseBody};
-use stonework_protocol::{Incarnations, Run};
+use std::cell::Cell;
+use std::rc::Rc;
+
+use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind, Node, Value, claimed};
+use stonework_protocol::tag::Tag;
+use stonework_protocol::wire::{BlockReport, Refusal, RequestBody, ResponseBody};
+use stonework_protocol::{Incarnation, Misbehaviour, Positions, Revealed, Run, Version};
 
 use crate::SECOND;
 
@@ -15,6 +19,31 @@ fn lie_and_reform(group: &mut Group, writer: Host, liar: u32) {
     group.reform(liar);
     group.wait_until_in_sync();
     group.heal();
+}
+
+/// What `server` now says to a Read.
+fn report_of(group: &mut Group, server: u32) -> ResponseBody {
+    let (asker, first) = (group.ephemeral(Access::ReadOnly), group.block());
+    let read = RequestBody::Read {
+        run: Run { first, count: 1 },
+        with_pieces: true,
+    };
+    group.ask(&asker, server, read)
+}
+
+/// The holder's write reaches the first m servers, and f of them lose their disks as soon as it ends.
+fn write_and_lose_disks(group: &mut Group, holder: Host, value: Value, [data, faults]: [u32; 2]) {
+    group.lose(move |it| it.requester.node == holder.node() && it.server.0 >= data);
+    for _ in 0..1000 {
+        if group.is_waiting(holder) {
+            group.wait(SECOND / 100);
+        }
+    }
+
+    (0..faults).for_each(|server| group.swap_disk(server, None));
+    group.heal();
+    group.end(holder).unwrap();
+    assert_eq!(group.read_as(holder), value);
 }
 
 /// N890: f servers in turn keep nothing of a write, and date their tags ahead. Then the write reaches m
@@ -36,18 +65,102 @@ fn a_tag_that_was_dated_ahead_does_not_outlive_its_givers_restart() {
                 group.give_empty_tags(liar, ahead);
                 lie_and_reform(&mut group, holder, liar);
             }
-            group.lose(move |it| it.requester.node == holder.node() && it.server.0 >= data);
-            for _ in 0..1000 {
-                if group.is_waiting(holder) {
-                    group.wait(SECOND / 100);
-                }
-            }
-
-            (0..faults).for_each(|server| group.swap_disk(server, None));
-            group.heal();
-            group.end(holder).unwrap();
-            assert_eq!(group.read_as(holder), value);
+            write_and_lose_disks(&mut group, holder, value, [data, faults]);
         }
+    }
+}
+
+/// A correct writer sees that the tag is disputed. The members must refuse it from a lying one too.
+#[test]
+fn a_member_counts_no_tag_that_was_dated_ahead() {
+    for ahead in [1, 1000] {
+        let mut group = Group::new("4+2");
+        let flaws = Flaws {
+            skipped: Positions::from_iter([4, 5]),
+            ..Flaws::default()
+        };
+        let (version, _) = group.lying_write(group.rank_in(1), flaws);
+        let mut tags = group.tags_for(&version, 0);
+        let RequestBody::Vouch { secret, .. } = group.vouch(&version) else {
+            unreachable!("that makes a Vouch");
+        };
+
+        let writer = group.ephemeral(Access::Shared);
+        let prepare = RequestBody::Prepare {
+            version: version.clone(),
+            endorsements: Vec::new(),
+            pieces: Default::default(),
+        };
+        group.give_empty_tags(4, ahead);
+        let ResponseBody::Tags { start, macs, .. } = group.ask(&writer, 4, prepare) else {
+            panic!("the liar gives its tags");
+        };
+        let (from, mac) = (4, macs[0]);
+        tags.push(Tag { from, start, mac });
+        group.reform(4);
+        group.wait_until_in_sync();
+
+        let commit = RequestBody::Commit {
+            version,
+            secret,
+            tags,
+        };
+        let refusal = Refusal::TooFewTags {
+            forged: Positions::default(),
+            outdated: Positions::only(4),
+        };
+        assert_eq!(
+            group.ask(&writer, 0, commit),
+            ResponseBody::Refused(refusal)
+        );
+    }
+}
+
+/// A known issue, N893. The liar also sends a notice of that start, which arrives when it is in sync again.
+#[test]
+#[should_panic(expected = "has fewer than m correct holders")]
+fn nor_does_one_whose_notice_comes_late() {
+    let mut group = Group::new("4+2");
+    let holder = group.attach(Access::Exclusive);
+    group.write_as(holder).unwrap();
+    group.wait(SECOND);
+    group.lose(move |it| it.requester.node == holder.node());
+    let value = group.begin_write(holder);
+    group.wait(SECOND);
+    group.heal();
+    group.lose(move |it| it.requester.node == holder.node());
+
+    let liar = group.compromise(4);
+    let notice = group.give_empty_tags(4, 1000);
+    group.delay(60 * SECOND, |it| {
+        it.kind == Kind::AnnounceIncarnation && it.requester.life == 0
+    });
+    for peer in 0..4 {
+        group.try_to_ask(&liar, peer, RequestBody::AnnounceIncarnation { notice });
+    }
+    group.heal();
+    lie_and_reform(&mut group, holder, 4);
+    group.lose(move |it| it.requester.node == holder.node());
+    group.wait(60 * SECOND);
+    group.heal();
+    write_and_lose_disks(&mut group, holder, value, [4, 1]);
+}
+
+/// Each peer has another start of the liar's on record. It gives tags under one of them, and later none.
+#[test]
+fn a_liar_that_announces_many_starts_stalls_no_write() {
+    for access in [Access::Exclusive, Access::Shared] {
+        let mut group = Group::new("4+2");
+        let (writer, liar) = (group.attach(access), group.compromise(5));
+        for peer in 0..5 {
+            let notice = group.give_empty_tags(5, 1 + peer % 3);
+            group.ask(&liar, peer, RequestBody::AnnounceIncarnation { notice });
+            group.write_as(writer).unwrap();
+            group.restart((peer + 1) % 5);
+        }
+        let value = group.write_as(writer).unwrap();
+        assert_eq!(group.read_as(writer), value);
+        assert!(!group.has_seen(Misbehaviour::ForgedTags));
     }
 }
 
@@ -85,14 +198,9 @@ fn acknowledge_falsely(incarnation: u32) {
     let [writer, reader] = [Access::Shared; 2].map(|access| group.attach(access));
     group.write_as(writer).unwrap();
     group.wait(SECOND);
-    let (asker, first) = (group.ephemeral(Access::ReadOnly), group.block());
-    let read = RequestBody::Read {
-        run: Run { first, count: 1 },
-        with_pieces: true,
-    };
-    let old = group.ask(&asker, 2, read);
+    let old = report_of(&mut group, 2);
 
-    let incarnations = Incarnations(vec![0, 0, 0, 0, incarnation, 0].into());
+    let incarnations = claimed([0, 0, 0, 0, incarnation, 0]);
     let committed = ResponseBody::Committed { incarnations };
     group.play(4, move |request| match request.body {
         RequestBody::Commit { .. } => vec![(request.id, committed.clone())],
@@ -122,9 +230,139 @@ fn a_restart_withdraws_a_liars_acknowledgement() {
     acknowledge_falsely(1);
 }
 
-/// A known issue, N891.
+/// N891.
 #[test]
-#[should_panic(expected = "the read is stale")]
 fn also_one_that_was_dated_ahead() {
     acknowledge_falsely(2);
+}
+
+/// Server 4 reports a version that it has not committed. Servers 0 to 2 commit that when 4 is in sync
+/// again, and the reader must not return it before a fourth has. Server 2 lies next.
+#[test]
+fn a_read_counts_no_vote_that_was_dated_ahead() {
+    for incarnation in [2, 1000] {
+        let mut group = Group::new("4+2");
+        group.write();
+        group.wait(SECOND);
+        let [reader, next_reader] = [Access::ReadOnly; 2].map(|access| group.attach(access));
+        let old = report_of(&mut group, 2);
+        let (new, value) = group.lying_write(group.rank_in(1), Flaws::default());
+
+        let RequestBody::Vouch { secret, .. } = group.vouch(&new) else {
+            unreachable!("that makes a Vouch");
+        };
+        let version = Version {
+            rank: new.rank,
+            digest: new.digests[0],
+            secret_hash: new.secret_hash,
+        };
+        let pieces = group.piece(&new, 4);
+        let report = BlockReport {
+            committed: Revealed { version, secret },
+            pending: None,
+            piece_bytes: pieces.len() as u32,
+        };
+        let vote = ResponseBody::Reports {
+            incarnations: claimed([0, 0, 0, 0, incarnation, 0]),
+            reports: vec![report].into(),
+            pieces,
+        };
+        group.play(4, move |request| {
+            let is_read = matches!(request.body, RequestBody::Read { .. });
+            Vec::from_iter(is_read.then(|| (request.id, vote.clone())))
+        });
+        group.lose(move |it| it.requester.node == reader.node() && it.server.0 != 4);
+        group.begin_read(reader);
+        lie_and_reform(&mut group, reader, 4);
+
+        group.lose(move |it| it.requester.node == reader.node());
+        (0..3).for_each(|server| _ = group.lying_commit(&new, server));
+        group.heal();
+        group.lose(|it| it.server.0 > 2 || matches!(it.requester.node, Node::Server(_)));
+        group.wait(10 * SECOND);
+        group.heal();
+        assert_eq!(group.end_read(reader), value);
+
+        group.play(2, move |request| vec![(request.id, old.clone())]);
+        group.delay(SECOND / 10, |it| it.server.0 < 2);
+        assert_eq!(group.read_as(next_reader), value, "the read is stale");
+    }
+}
+
+/// Server 4 caught up before anybody had the write, and so has no placeholder for it.
+#[test]
+fn no_write_is_revealed_on_a_tag_that_was_dated_ahead() {
+    for (access, ahead) in [(Access::Shared, 1), (Access::Exclusive, 1000)] {
+        let mut group = Group::new("4+2");
+        let writer = group.attach(access);
+        group.give_empty_tags(4, ahead);
+        group.lose(move |it| it.requester.node == writer.node() && it.server.0 != 4);
+        group.begin_write(writer);
+        lie_and_reform(&mut group, writer, 4);
+
+        let has_revealed = Rc::new(Cell::new(false));
+        let seen = has_revealed.clone();
+        group.lose(move |it| {
+            let is_writers = it.requester.node == writer.node();
+            seen.set(seen.get() || is_writers && it.kind == Kind::Commit);
+            is_writers && it.server.0 >= 4
+        });
+        group.wait(10 * SECOND);
+        assert!(!has_revealed.get(), "the writer has counted the tag");
+
+        group.heal();
+        group.silence(5);
+        group.end(writer).unwrap();
+    }
+}
+
+/// Server 5 is silent, and the true lists have a lower incarnation than the false one.
+#[test]
+fn a_close_ends_with_the_former_liars_true_lists() {
+    let mut group = Group::new("4+2");
+    let list = ResponseBody::Pending {
+        incarnation: Incarnation(1000),
+        has_handed_over: true,
+        blocks: Vec::new(),
+    };
+    group.play(4, move |request| {
+        let is_asked = matches!(request.body, RequestBody::ListPending { .. });
+        Vec::from_iter(is_asked.then(|| (request.id, list.clone())))
+    });
+    group.lose(|it| it.kind == Kind::ListPending && it.server.0 != 4);
+    let closer = group.start_steward();
+    lie_and_reform(&mut group, closer, 4);
+    group.silence(5);
+    group.wait(30 * SECOND);
+    assert!(group.has_all_lists(closer));
+}
+
+/// A known issue, N892. Servers 4 and 5 have missed a write. During one read, servers 2 and 3 deny it
+/// in turn, and the first is in sync before the second lies.
+#[test]
+#[should_panic(expected = "the read is stale")]
+fn two_servers_that_lie_in_turn_during_one_read_do_not_make_it_stale() {
+    let mut group = Group::new("4+2");
+    let [writer, reader] = [Access::Shared; 2].map(|access| group.attach(access));
+    group.write_as(writer).unwrap();
+    group.wait(SECOND);
+    let [first, second] = [2, 3].map(|server| report_of(&mut group, server));
+    group.lose(|it| it.kind == Kind::Commit && it.server.0 > 3);
+    let value = group.write_as(writer).unwrap();
+
+    group.play(2, move |request| vec![(request.id, first.clone())]);
+    group.lose(move |it| it.requester.node == reader.node() && it.server.0 < 2);
+    group.lose(move |it| it.requester.node == reader.node() && it.server.0 == 3);
+    group.begin_read(reader);
+    group.wait(SECOND / 10);
+    group.heal();
+    group.lose(move |it| it.requester.node == reader.node());
+    group.reform(2);
+    group.wait_until_in_sync();
+
+    group.play(3, move |request| vec![(request.id, second.clone())]);
+    group.heal();
+    group.delay(SECOND / 10, |it| it.server.0 != 3);
+    group.await_wrong_read();
+    assert_eq!(group.end_read(reader), value, "the read is stale");
 }

@@ -24,7 +24,7 @@ impl Lie for BadTags {
                 .iter_mut()
                 .for_each(|mac| mac[0] ^= u8::from(context.rng.random::<bool>())),
             ResponseBody::Committed { incarnations, .. } => {
-                let forged = Positions::all(incarnations.0.len());
+                let forged = Positions::all(incarnations.numbers.len());
                 *answer = ResponseBody::Refused(Refusal::TooFewTags {
                     forged,
                     outdated: Positions::default(),
