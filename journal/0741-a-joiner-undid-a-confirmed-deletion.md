@@ -18,4 +18,5 @@ The same schedule let a revoked admin force the manager on, or be served after a
 
 **Cost.** After `resume --force`, a volume whose group is in a move may wait until an absent member is back or is replaced. If that is so of most groups, an admin needs `--manager-key`. A move waits for one sync at its joiner.
 
-**Limit.** If all 2f+1 correct witnesses stay away through a forced `resume`, against its warning, and are then replaced, nobody is left to show the record. That is more than f servers gone for good.
+**The absent witnesses cannot be replaced.** If all 2f+1 correct ones stay away through a forced `resume`, no move begins: that takes m other members that have caught up, and a joiner catches up only from m peers, which include a witness.
+So the volume waits. The test is `the_absent_witnesses_of_a_deletion_are_not_replaced`.

@@ -9,7 +9,7 @@
 
 **Fix.** A deletion takes three records, and each is signed only once the one before it is [confirmed](0540-acknowledged-before-it-was-safe.md): an *announcement*, which is a live record with a mark; the deletion, which fences; and the one that discards.
 A recovery adopts the newest record, as it does for any volume, and signs the first two kinds anew. That withdraws an announcement. It also gives up the deletions that its own state has not got beyond announcing.
-The manager says "not in force" only when its live record is confirmed, and until then that the outcome is unknown.
+The manager says "not in force" only when a live record [of its term](0954-not-in-force-rested-on-promises.md) is confirmed, and until then that the outcome is unknown.
 
 This replaces the refutation of [N700](0700-a-lost-deletion-destroyed-later-writes.md), its witnesses, the doubt about a back-up, [N740](0740-a-restart-forgot-a-refuted-deletion.md)'s rule, and the volumes in doubt.
 
@@ -31,6 +31,7 @@ This replaces the refutation of [N700](0700-a-lost-deletion-destroyed-later-writ
 
 **What cannot be had.** If the announcement was confirmed and the command then ends with an unknown outcome, either outcome is possible, and the old holder's writes since then share it. A manager that is shown the deletion by f members
 while 2f are away sees the same in two runs. In one the f are the only ones that have it. In the other the absent members have confirmed it, and so have f liars that now deny it.
+That shows only that it cannot decide rightly *without waiting* for the absent members. It does not wait, and obeys even if all are there: the admin has asked for the deletion, and has never been told that it failed.
 
 **Tests.** `a_lost_deletion_does_not_take_a_volume_from_its_holder` and `a_volume_whose_deletion_is_refuted_can_be_attached_beside_a_liar` were expected to fail, and pass. `tests/deletions.rs` has the rest.
 `what_the_admin_is_told_of_a_lost_deletion_stays_true` plays every number of members that have the deletion at 4+2 and 8+4, with and without 2f absent ones, against the lost manager and three restores.

@@ -10,7 +10,13 @@
 //! does a later manager before it signs. A joiner does not count, since a client or a manager with
 //! an old record of the group would not ask it.
 //!
+//! They must have it *at one moment*, or servers that are faulty in turn would add up to more than f:
+//! one may say so, lose its disk, and catch up before any other has the change. So each must say it
+//! both before and after that moment, on one link. Whoever catches up later hears one of the 2f+1.
+//!
 //! These are pure functions of the registry and of the servers' reports.
+
+use std::time::Instant;
 
 use stonework_control::{Refusal, RefusalKind};
 use stonework_map::{GroupId, PublicKey, VolumeId};
@@ -19,17 +25,25 @@ use crate::liveness::{Liveness, ServerLiveness};
 use crate::registry::{Principal, Registry, members};
 use crate::staleness;
 
-/// Whether `has_change` is true of enough members of the group.
+/// Whether enough members of the group have had a change at one moment. `since` tells from when on a
+/// server has said that it has it.
 pub(crate) fn has_quorum(
     registry: &Registry,
     liveness: &Liveness,
     group: GroupId,
-    has_change: impl Fn(&ServerLiveness) -> bool,
+    since: impl Fn(&ServerLiveness) -> Option<Instant>,
 ) -> bool {
     let entry = &registry.groups[&group];
     let group = entry.record.claim();
     let settled = members(group).filter(|server| !entry.joiners.contains(server));
-    settled.filter(|&it| has_change(&liveness[it])).count() > 3 * group.code.faults()
+    let having: Vec<_> = settled
+        .filter_map(|it| Some((&liveness[it], since(&liveness[it])?)))
+        .collect();
+    having.iter().any(|&(_, moment)| {
+        let witnesses = (having.iter())
+            .filter(|(server, since)| *since <= moment && server.has_answered_call(moment));
+        witnesses.count() > 3 * group.code.faults()
+    })
 }
 
 /// The revision that a server must report for the manager to know that it has the volume's record.
@@ -44,11 +58,7 @@ pub(crate) fn awaited_revision(registry: &Registry, id: VolumeId) -> Option<u64>
 pub(crate) fn is_confirmed(registry: &Registry, liveness: &Liveness, id: VolumeId) -> bool {
     awaited_revision(registry, id).is_some_and(|revision| {
         let mut groups = registry.volume(id).groups.iter();
-        groups.all(|&group| {
-            has_quorum(registry, liveness, group, |it| {
-                it.durable_through >= revision
-            })
-        })
+        groups.all(|&group| has_quorum(registry, liveness, group, |it| it.durable_since(revision)))
     })
 }
 
@@ -81,8 +91,9 @@ pub(crate) fn check_deletion(
         return Err(unknown_outcome());
     };
     if !registry.is_deleted(id) {
-        // Until its live record is confirmed, a deletion that the state lacks may yet be obeyed.
-        if is_confirmed(registry, liveness, id)
+        // Until a live record of this term is confirmed, a deletion that the state lacks may yet be obeyed.
+        if registry.volume(id).revision >= registry.meta.term
+            && is_confirmed(registry, liveness, id)
             && staleness::check_volume(registry, liveness, id).is_ok()
         {
             return Err(lost("deletion"));
@@ -131,11 +142,12 @@ pub(crate) fn check_old_keys(
     let Some((&revision, _)) = revocations.rfind(|(_, it)| it.claim().name == name) else {
         return Ok(());
     };
-    let has_revocation = |server: &ServerLiveness| {
-        server.has_promised(registry.meta.term)
-            && server.revoked_through >= revision
-            && (liveness.relearned_at.max(server.paged_at))
-                .is_none_or(|moment| server.has_spoken_since(moment))
+    let since = |server: &ServerLiveness| {
+        server.revoked_since(revision).filter(|_| {
+            server.has_promised(registry.meta.term)
+                && (liveness.relearned_at.max(server.paged_at))
+                    .is_none_or(|moment| server.has_spoken_since(moment))
+        })
     };
     let is_confirmed = if registry.groups.is_empty() {
         // A cluster that is being set up has no quorum, and no grant to refuse. A server is stopped
@@ -143,11 +155,11 @@ pub(crate) fn check_old_keys(
         let others = (registry.servers.iter())
             .filter(|(_, entry)| entry.address.is_some() && entry.name != name);
         let (having, lacking): (Vec<_>, Vec<_>) =
-            others.partition(|&(&id, _)| has_revocation(&liveness[id]));
+            others.partition(|&(&id, _)| since(&liveness[id]).is_some());
         lacking.is_empty() || having.len() > lacking.len()
     } else {
         let mut groups = registry.groups.keys();
-        groups.all(|&group| has_quorum(registry, liveness, group, has_revocation))
+        groups.all(|&group| has_quorum(registry, liveness, group, since))
     };
     if is_confirmed {
         return Ok(());

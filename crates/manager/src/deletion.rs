@@ -40,6 +40,16 @@ pub(crate) fn advance(registry: &mut Registry, liveness: &Liveness) {
     }
 }
 
+/// Whether a volume whose deletion the manager has lost needs a record of this term, before the admin
+/// is told so. A server that loses its disk forgets the term, but relearns the record from its peers.
+pub(crate) fn awaits_withdrawal(registry: &Registry, liveness: &Liveness, id: VolumeId) -> bool {
+    registry.volumes.contains_key(&id)
+        && !registry.is_deleted(id)
+        && registry.volume(id).revision < registry.meta.term
+        && confirmation::awaited_revision(registry, id).is_some()
+        && staleness::check_volume(registry, liveness, id).is_ok()
+}
+
 /// Lets the servers discard each deleted volume that no later manager can take for a live one.
 pub(crate) fn discard_deleted(registry: &mut Registry, liveness: &Liveness) {
     let kept = registry.kept_volumes().iter().copied();
@@ -59,14 +69,15 @@ fn is_kept(registry: &Registry, liveness: &Liveness, id: VolumeId, needs_margin:
     let Some(revision) = confirmation::awaited_revision(registry, id) else {
         return false;
     };
-    let knows = |server: &ServerLiveness| server.keeps_deletion(registry.volume(id), revision);
+    let since =
+        |server: &ServerLiveness| server.keeps_deletion_since(registry.volume(id), revision);
     let is_not_awaited = |&server: &_| {
-        knows(&liveness[server]) || registry.servers[&server].intent == Intent::Abandon
+        since(&liveness[server]).is_some() || registry.servers[&server].intent == Intent::Abandon
     };
     registry.volume(id).groups.iter().all(|&id| {
         let group = registry.group(id);
         let has_margin =
             || members(group).filter(is_not_awaited).count() >= group.code.durability_quorum();
-        confirmation::has_quorum(registry, liveness, id, knows) && (!needs_margin || has_margin())
+        confirmation::has_quorum(registry, liveness, id, since) && (!needs_margin || has_margin())
     })
 }

@@ -49,6 +49,8 @@ struct Session {
     responded_at: Instant,
     /// When it last had news or gave some. More news is likeliest soon after.
     active_at: Instant,
+    /// When it was last sent, or has saved, a change that may have to be [confirmed](crate::confirmation).
+    changed_at: Option<Instant>,
 }
 
 impl Session {
@@ -60,6 +62,7 @@ impl Session {
             revoked_through: 0,
             responded_at: now,
             active_at: now,
+            changed_at: None,
         }
     }
 }
@@ -145,6 +148,9 @@ impl Heartbeats {
         if news.has_new_status {
             session.active_at = now;
         }
+        if news.has_saved_more {
+            session.changed_at = Some(now);
+        }
 
         let has_resumed = session
             .stream
@@ -182,8 +188,15 @@ impl Heartbeats {
         let busy_since = liveness[server]
             .syncing_since
             .max((!is_idle).then_some(session.active_at));
-        if let Some(since) = busy_since {
-            return now + (now.duration_since(since) / 4).clamp(MIN_INTERVAL, BUSY_INTERVAL);
+        let busy = busy_since
+            .map(|since| now + (now.duration_since(since) / 4).clamp(MIN_INTERVAL, BUSY_INTERVAL));
+        // It must then say so again, once its peers have the change too. Each pause doubles the last.
+        let confirming = (session.changed_at)
+            .map(|at| session.responded_at.saturating_duration_since(at))
+            .filter(|&age| age < IDLE_INTERVAL / 2)
+            .map(|age| session.responded_at + age.max(MIN_INTERVAL));
+        if let Some(due) = busy.into_iter().chain(confirming).min() {
+            return due;
         }
 
         let due = now + IDLE_INTERVAL + BURST_INTERVAL / 4;
@@ -242,6 +255,9 @@ impl Heartbeats {
 
         if session.has_new_commands || !commands.groups.is_empty() {
             session.active_at = now;
+        }
+        if !commands.volumes.is_empty() || !commands.revocations.is_empty() {
+            session.changed_at = Some(now);
         }
         if let Some(last) = commands.revocations.last() {
             session.revoked_through = last.claim().revision;

@@ -1,6 +1,7 @@
 //! Managers that are lost in the middle of a deletion.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use stonework_control::RefusalKind;
 use stonework_control::message::AdminRequest;
@@ -260,4 +261,94 @@ fn no_grant_brings_back_an_attachment_of_a_volume_that_is_being_deleted() {
     delete_by_force(&mut world);
     let refusal = prove_attachment(&mut world, "a", &opened).unwrap_err();
     assert_eq!(refusal.kind, RefusalKind::NotAttached);
+}
+
+/// N950: the manager is forced on without the servers, and so lists a volume that is deleted, or
+/// even discarded. The admin deletes it again before they are back.
+#[test]
+fn a_repeated_deletion_ends_when_the_first_turns_up() {
+    for heard in [4, 6] {
+        let (mut world, id) = with_holder("4+2", 6);
+        let copy = world.copy_rows();
+        sign_deletion_for(&mut world, 0..heard);
+        pause_servers(&mut world, true);
+        world.restart_manager_on(copy);
+        resume(&mut world, true).unwrap();
+        delete_by_force(&mut world);
+
+        pause_servers(&mut world, false);
+        world.run(5 * SECOND);
+        let settled = world.manager.registry().volume(id).clone();
+        world.run(SECOND);
+        let latest = world.manager.registry().volume(id);
+        assert_eq!(*latest, settled, "the manager signs without end");
+        assert_eq!(check(&mut world, id), Ok(()));
+        assert_eq!(count_discarding(&world, id), 6);
+    }
+}
+
+/// Only the second server has the deletion, and says so. It returns on an old disk, catches up from
+/// its peers, and is away for `absence`. Three others then confirm, of which the first lies.
+fn confirm_beside_a_witness_that_has_lost_its_disk(absence: Duration) {
+    let (mut world, id) = with_holder("4+2", 6);
+    let live = world.manager.registry().volumes[&id].record.clone();
+    let copy = world.copy_rows();
+    sign_deletion_for(&mut world, 1..2);
+    pause_servers(&mut world, true);
+    world.servers[1].take(live.clone());
+    world.run(absence);
+    for index in [0, 2, 3] {
+        world.kill(index);
+        world.start(index);
+    }
+    world.run(SECOND);
+    let was_confirmed = check(&mut world, id).is_ok();
+
+    world.servers[0].take(live);
+    pause_servers(&mut world, false);
+    (2..4).for_each(|index| world.servers[index].paused = true);
+    world.restart_manager_on(copy);
+    resume(&mut world, true).unwrap();
+    world.run(5 * SECOND);
+    let is_back = check(&mut world, id) == Err(RefusalKind::Overtaken);
+    assert!(!(was_confirmed && is_back), "a deleted volume is back");
+}
+
+/// N953.
+#[test]
+fn a_server_that_is_down_confirms_nothing() {
+    confirm_beside_a_witness_that_has_lost_its_disk(10 * SECOND);
+}
+
+#[test]
+fn nor_does_one_that_has_lost_its_disk_before_it_is_missed() {
+    confirm_beside_a_witness_that_has_lost_its_disk(Duration::ZERO);
+}
+
+/// N954: two servers have never heard of the manager that says "not in force". Two more lose their
+/// promises with their disks, in turn, and catch up from their peers. The lost database then returns.
+#[test]
+fn a_deletion_stays_out_of_force_though_servers_lose_their_promises_in_turn() {
+    let (mut world, id) = with_holder("4+2", 6);
+    let copy = world.copy_rows();
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    delete_by_force(&mut world);
+    let lost = world.copy_rows();
+    world.restart_manager_on(copy);
+    pause_all_but(&mut world, 2..6);
+    world.run(5 * SECOND);
+    assert_eq!(check(&mut world, id), Err(RefusalKind::Overtaken));
+
+    let relayed = world.manager.registry().volumes[&id].record.clone();
+    for index in 2..4 {
+        world.kill(index);
+        world.start(index);
+        world.servers[index].take(relayed.clone());
+    }
+    pause_all_but(&mut world, 0..4);
+    world.restart_manager_on(lost);
+    world.run(10 * SECOND);
+    let volume = world.manager.registry().volume(id);
+    assert!(!volume.deleted, "the holder has lost its volume");
 }

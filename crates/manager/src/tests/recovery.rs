@@ -1444,7 +1444,8 @@ fn a_restart_does_not_forget_who_holds_a_refuted_deletion() {
     let current = world.swap_manager(Some(replaced));
     pause_all_but(&mut world, 4..6);
     world.run(5 * SECOND);
-    assert_eq!(count_discarding(&world, id), 2);
+    // The first three have not spoken to it since these two have had the deletion.
+    assert_eq!(count_discarding(&world, id), 0);
 
     world.swap_manager(Some(current));
     (4..6).for_each(|index| world.servers[index].withholds_promise = false);
@@ -1456,7 +1457,7 @@ fn a_restart_does_not_forget_who_holds_a_refuted_deletion() {
 
 /// The fourth server confirms a deletion, and is replaced by one that has yet to hear of it. A
 /// manager on an old copy is then forced on without the three correct servers that have it.
-fn replace_a_witness_of_a_deletion() -> (World, VolumeId) {
+fn force_on_beside_a_joiner() -> (World, VolumeId) {
     let mut world = World::with_volume(6);
     world.create("w", "4+2", GIB).unwrap();
     world.run(5 * SECOND);
@@ -1479,6 +1480,11 @@ fn replace_a_witness_of_a_deletion() -> (World, VolumeId) {
     world.restart_manager_on(copy);
     resume(&mut world, true).unwrap();
     world.run(5 * SECOND);
+    (world, id)
+}
+
+fn replace_a_witness_of_a_deletion() -> (World, VolumeId) {
+    let (mut world, id) = force_on_beside_a_joiner();
 
     // It catches up from members that are cut off only from the manager.
     world.servers[6].stuck = false;
@@ -1502,6 +1508,23 @@ fn a_joiner_whose_source_stays_away_does_not_help_to_undo_a_confirmed_deletion()
     resume(&mut world, true).unwrap();
     let volume = world.manager.registry().volume(id);
     assert!(volume.deleted, "a deleted volume is back");
+}
+
+/// The joiner cannot catch up without them, and a move needs m members that have.
+#[test]
+fn the_absent_witnesses_of_a_deletion_are_not_replaced() {
+    let (mut world, id) = force_on_beside_a_joiner();
+    for index in 1..4 {
+        world.add_server(&format!("rack-{index}"));
+        world.remove(index, true).unwrap();
+    }
+    world.run(10 * GRACE);
+    let attached = world.attach("a", Access::Exclusive, false);
+    assert!(attached.is_err(), "a deleted volume is back");
+
+    pause_servers(&mut world, false);
+    world.run(10 * SECOND);
+    assert!(world.manager.registry().volume(id).deleted);
 }
 
 /// N742. The admin is told that the outcome is unknown, and the holder goes on
