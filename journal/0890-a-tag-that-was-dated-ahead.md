@@ -10,7 +10,7 @@ The other Prepares reach servers 0 to 3, which commit on their own tags and that
 A member may have missed a notice, and be unable to reach its sender. So a later start also counts if f+1 peers pass on just that one. They pass on only the nonces of notices that they have had from the giver itself. A member that refuses a Commit
 with a later start asks its peers again. And a writer replaces a tag that some member has refused even by one of a lower incarnation, or it would keep the false one for ever.
 
-**Why it is safe.** The rule counts fewer tags than before, and no others. A member that has recorded a server's restart has a start that nobody knew before it. Any later one that it counts is on record at a correct peer, and so was taken after that restart.
+**Why it is safe.** The rule counts fewer tags than before, and no others. A member that has recorded a server's restart has a start that nobody knew before it. Any later one that it counts is on record at a correct peer, and so was taken after that restart, unless its notice came late ([N893](0893-a-notice-that-comes-late.md)).
 
 **Tests.** `former_liars::a_tag_that_was_dated_ahead_does_not_outlive_its_givers_restart` failed before the fix. It plays both codes. The mutants are `tags_may_be_dated_ahead`, `tags_dated_ahead_are_kept` and `missed_starts_are_not_asked_about`.
 

@@ -5,8 +5,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind, Node, Value, claimed};
+use stonework_map::ServerId;
 use stonework_protocol::tag::Tag;
-use stonework_protocol::wire::{BlockReport, Refusal, RequestBody, ResponseBody};
+use stonework_protocol::wire::{BlockReport, Refusal, RequestBody, RequestId, ResponseBody};
 use stonework_protocol::{Incarnation, Misbehaviour, Positions, Revealed, Run, Version};
 
 use crate::SECOND;
@@ -116,9 +117,8 @@ fn a_member_counts_no_tag_that_was_dated_ahead() {
     }
 }
 
-/// A known issue, N893. The liar also sends a notice of that start, which arrives when it is in sync again.
+/// N893: the liar also sends a notice of that start, which arrives when it is in sync again.
 #[test]
-#[should_panic(expected = "has fewer than m correct holders")]
 fn nor_does_one_whose_notice_comes_late() {
     let mut group = Group::new("4+2");
     let holder = group.attach(Access::Exclusive);
@@ -133,7 +133,7 @@ fn nor_does_one_whose_notice_comes_late() {
     let liar = group.compromise(4);
     let notice = group.give_empty_tags(4, 1000);
     group.delay(60 * SECOND, |it| {
-        it.kind == Kind::AnnounceIncarnation && it.requester.life == 0
+        it.requester.node == Node::Server(ServerId(4)) && it.requester.life == 0
     });
     for peer in 0..4 {
         group.try_to_ask(&liar, peer, RequestBody::AnnounceIncarnation { notice });
@@ -141,6 +141,54 @@ fn nor_does_one_whose_notice_comes_late() {
     group.heal();
     lie_and_reform(&mut group, holder, 4);
     group.lose(move |it| it.requester.node == holder.node());
+    group.wait(60 * SECOND);
+    group.heal();
+    write_and_lose_disks(&mut group, holder, value, [4, 1]);
+}
+
+/// The notice comes in the liar's responses, which are just as late. It guesses what it will be asked.
+#[test]
+fn nor_if_that_notice_comes_in_a_response() {
+    let mut group = Group::new("4+2");
+    let holder = group.attach(Access::Exclusive);
+    group.write_as(holder).unwrap();
+    group.wait(SECOND);
+    group.lose(move |it| it.requester.node == holder.node());
+    let value = group.begin_write(holder);
+    group.wait(SECOND);
+    group.heal();
+    let notice = group.give_empty_tags(4, 1000);
+    group.lose(move |it| it.requester.node == holder.node() && it.server.0 != 4);
+    group.wait(5 * SECOND);
+    group.lose(move |it| it.requester.node == holder.node());
+
+    let response = ResponseBody::IncarnationRecorded {
+        yours: Default::default(),
+        mine: Some(notice),
+        is_confirmed: false,
+        starts: Vec::new(),
+        record: None,
+    };
+    group.play(4, move |request| {
+        let is_asked = matches!(request.body, RequestBody::AnnounceIncarnation { .. });
+        let nonce = notice.nonce as u32;
+        let guesses = [request.id.step, nonce, request.id.step.wrapping_add(nonce)];
+        let guess = |step| {
+            let (task, step) = (request.id.task, step & (u32::MAX >> 1));
+            (RequestId { task, step }, response.clone())
+        };
+        Vec::from_iter(guesses.map(guess).into_iter().filter(|_| is_asked))
+    });
+    let is_lying = Rc::new(Cell::new(true));
+    let is_late = is_lying.clone();
+    group.delay(60 * SECOND, move |it| {
+        is_late.get() && it.server.0 == 4 && !it.is_request
+    });
+    group.order_sync_check();
+    group.wait(SECOND);
+    is_lying.set(false);
+    group.reform(4);
+    group.wait_until_in_sync();
     group.wait(60 * SECOND);
     group.heal();
     write_and_lose_disks(&mut group, holder, value, [4, 1]);
