@@ -3,8 +3,8 @@
 //! **The problem.** A source lists only its pending versions, so a close does not hear of one that
 //! only sources have committed. It counts on that version's other holders to list it, and a server
 //! that has restarted may have been one of those. Its peers' `confirmation` covers only what members
-//! have committed. Beside more than f sources they give none. But where m is 4f, even f sources
-//! are one too many, together with f members that go unheard, f liars and f later faults.
+//! have committed. Beside more than f sources they give none. But where m is 4f, even one source
+//! is too many, together with f members that go unheard, f liars and f later faults.
 //!
 //! **The rule.** In such a group, a member whose peers have confirmed its restart goes through the
 //! extents of each source that is not dormant. It is in sync only when it has itself committed each
@@ -24,9 +24,12 @@ use crate::IncarnationNotice;
 use crate::storage::Storage;
 use crate::wire::ResponseBody;
 
-/// The sources whose lone commits a close could miss.
+/// The sources whose lone commits a close could miss. Beside this server's own fault, f − 1 peers may
+/// hide such a commit as they confirm its start, and be sources by the time of the close.
 fn doubtful_sources(group: &Group) -> impl Iterator<Item = ServerId> {
-    let unheard = group.code.faults() + group.active_sources();
+    let hiders = group.code.faults() - 1;
+    mutant!(liars_become_no_sources => let hiders = 0);
+    let unheard = group.code.faults() + group.active_sources() + hiders;
     let is_doubtful = !group.code.rules_out_write(unheard) && !mutant!(restarts_ignore_sources);
     let sources = group.sources.iter().map(|shard| shard.endpoint.server);
     sources.filter(move |source| is_doubtful && !group.dormant_sources.contains(source))

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use stonework_lab_sim::story::{Access, Ephemeral, Flaws, Group, Host, Kind, Node, Value};
+use stonework_protocol::member::SyncState;
 use stonework_protocol::wire::{DigestKey, RequestBody, ResponseBody};
 use stonework_protocol::{IncarnationNotice, Positions, RunVersion};
 
@@ -232,9 +233,14 @@ fn imitate(group: &mut Group, liar: u32, model: u32) {
             _ => return Vec::new(),
         };
         if let RequestBody::AnnounceIncarnation { notice } = request.body
-            && let ResponseBody::IncarnationRecorded { yours, mine, .. } = &mut answer
+            && let ResponseBody::IncarnationRecorded {
+                yours,
+                mine,
+                is_confirmed,
+                ..
+            } = &mut answer
         {
-            (*yours, *mine) = (notice, Some(own));
+            (*yours, *mine, *is_confirmed) = (notice, Some(own), true);
         }
         vec![(request.id, answer)]
     });
@@ -326,4 +332,127 @@ fn a_former_liar_that_restarts_finds_the_write_that_three_have_committed() {
 #[should_panic(expected = "the block has changed")]
 fn so_does_one_that_stops_lying_without_a_restart() {
     read_after_a_half_committed_write(false);
+}
+
+/// N970, at 8+4. Servers 0 to 9 hold the write, and the first `committers` have committed it. Server 0 is
+/// replaced, servers 6 to 9 lose the write in turn, and then server 1 is replaced too. Until then the `liar`
+/// hides its commit. The close does not hear the `unheard` servers, and 4 and 5 hide the write from it.
+fn commit_at_two_sources(committers: u32, liar: Option<u32>, unheard: &'static [u32]) {
+    let mut group = Group::new("8+4");
+    group.await_wrong_read();
+    let old = group.write();
+    group.wait(SECOND);
+    let copies = [6, 7, 8, 9].map(|server| (server, group.snapshot(server)));
+    let flaws = Flaws {
+        skipped: Positions::from_iter([10, 11]),
+        ..Flaws::default()
+    };
+    let (version, _) = group.lying_write(group.rank_in(1), flaws);
+    (0..committers).for_each(|server| _ = group.lying_commit(&version, server));
+    group.silence(0);
+    if liar == Some(1) {
+        imitate(&mut group, 1, 11);
+    }
+    group.shard(0, 12);
+    if liar == Some(0) {
+        group.heal();
+        imitate(&mut group, 0, 11);
+    }
+
+    for (server, copy) in copies {
+        group.swap_disk(server, Some(copy));
+        group.wait(5 * SECOND);
+        if !group.is_in_sync(server) {
+            group.make_sources_dormant();
+            group.wait(SECOND);
+        }
+        assert!(group.is_in_sync(server));
+    }
+    group.shard(1, 13);
+    liar.into_iter().for_each(|server| group.reform(server));
+
+    hide_at(&mut group, &[4, 5], &version);
+    group.heal();
+    cut_hosts_off(&mut group, unheard);
+    let holder = group.attach(Access::Exclusive);
+    assert_eq!(read_or_heal(&mut group, holder), old);
+
+    surface(&mut group, &[4, 5], &[6, 7], &version);
+    must_still_read(&mut group, holder, old);
+}
+
+#[test]
+fn a_close_at_8_4_allows_for_a_source_that_it_hears_and_that_has_committed_the_write() {
+    commit_at_two_sources(1, None, &[1, 2, 3]);
+}
+
+#[test]
+fn also_if_that_source_has_hidden_its_commit_from_those_who_restarted() {
+    commit_at_two_sources(1, Some(0), &[1, 2, 3]);
+}
+
+#[test]
+fn a_restart_at_8_4_waits_for_one_source_since_a_liar_may_become_the_second() {
+    commit_at_two_sources(2, Some(1), &[2, 3]);
+}
+
+/// A known issue, N971. Server 0 hides that it has committed the write, while two of its holders are
+/// replaced and dropped. Correct again, it cannot finish the write, and does not list it.
+#[test]
+#[should_panic(expected = "the block has changed")]
+fn a_commit_that_a_former_liar_has_hidden_brings_no_dead_write_back() {
+    let (mut group, old, version) = plant("4+2", 0..5);
+    group.lying_commit(&version, 0);
+    imitate(&mut group, 0, 5);
+    for (position, joiner) in [(1, 6), (2, 7)] {
+        group.shard(position, joiner);
+        group.drop_sources_untold();
+    }
+    group.allow_stranded_commit();
+    group.reform(0);
+    group.wait(10 * SECOND);
+    assert!(group.sync_state(0) > Some(SyncState::CatchingUp));
+
+    hide(&mut group, 4, &version);
+    group.lose(|it| it.kind == Kind::ListPending && it.server.0 == 3);
+    let holder = group.attach(Access::Exclusive);
+    assert_eq!(group.read_as(holder), old);
+
+    surface(&mut group, &[4], &[5], &version);
+    must_still_read(&mut group, holder, old);
+}
+
+/// Nobody lies, and no disk loses anything. Server 1 commits the write and is down for a while, in
+/// which server 0 is drained. Server 4 then dies, and server 2 restarts, just as the volume is taken over.
+fn read_beside_a_drained_source(is_dormant: bool) {
+    let (mut group, _, version) = plant("4+2", 0..5);
+    group.lying_commit(&version, 1);
+    group.silence(1);
+    group.begin_move(0, 6);
+    group.wait(5 * SECOND);
+    if is_dormant {
+        group.make_sources_dormant();
+    }
+
+    group.silence(4);
+    group.restart(2);
+    let holder = group.attach(Access::Exclusive);
+    group.wait(SECOND);
+    group.heal();
+    group.silence(4);
+    group.begin_read(holder);
+    group.wait(600 * SECOND);
+    assert!(!group.is_waiting(holder), "the read has waited ten minutes");
+}
+
+#[test]
+fn a_lone_commit_is_finished_beside_a_dead_member_and_a_drained_source() {
+    read_beside_a_drained_source(false);
+}
+
+/// A known issue, N972.
+#[test]
+#[should_panic(expected = "the read has waited ten minutes")]
+fn also_if_that_source_has_become_dormant() {
+    read_beside_a_drained_source(true);
 }
