@@ -349,15 +349,13 @@ fn commit_at_two_sources(committers: u32, liar: Option<u32>, unheard: &'static [
     };
     let (version, _) = group.lying_write(group.rank_in(1), flaws);
     (0..committers).for_each(|server| _ = group.lying_commit(&version, server));
-    group.silence(0);
-    if liar == Some(1) {
-        imitate(&mut group, 1, 11);
+    if liar != Some(0) {
+        group.silence(0);
+    }
+    if let Some(liar) = liar {
+        imitate(&mut group, liar, 11);
     }
     group.shard(0, 12);
-    if liar == Some(0) {
-        group.heal();
-        imitate(&mut group, 0, 11);
-    }
 
     for (server, copy) in copies {
         group.swap_disk(server, Some(copy));
@@ -401,7 +399,30 @@ fn a_restart_at_8_4_waits_for_one_source_since_a_liar_may_become_the_second() {
 #[test]
 #[should_panic(expected = "the block has changed")]
 fn a_commit_that_a_former_liar_has_hidden_brings_no_dead_write_back() {
-    let (mut group, old, version) = plant("4+2", 0..5);
+    let (group, old, version) = plant("4+2", 0..5);
+    hide_a_commit(group, old, version);
+}
+
+/// The same where the old value has the dead write's rank, so that no member keeps a placeholder.
+#[test]
+#[should_panic(expected = "the block has changed")]
+fn nor_such_a_commit_of_the_old_values_rank() {
+    let mut group = Group::with_spares("4+2", 3);
+    group.await_wrong_read();
+    let rank = group.rank_in(1);
+    let flaws = || Flaws {
+        skipped: Positions::only(5),
+        ..Flaws::default()
+    };
+    let mut twins = [(); 2].map(|()| group.lying_write(rank, flaws()));
+    twins.sort_by_key(|(version, _)| version.versions().next());
+    let [(lower, old), (version, _)] = twins;
+    (0..6).for_each(|server| _ = group.lying_commit(&lower, server));
+    group.wait_until_in_sync();
+    hide_a_commit(group, old, version);
+}
+
+fn hide_a_commit(mut group: Group, old: Value, version: RunVersion) {
     group.lying_commit(&version, 0);
     imitate(&mut group, 0, 5);
     for (position, joiner) in [(1, 6), (2, 7)] {
