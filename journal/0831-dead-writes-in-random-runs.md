@@ -9,4 +9,8 @@
 
 The blocks of a volume that a lying client has falsely closed are left out, since that client could have written them.
 
-**What it has found.** Nothing so far, and it has yet to be seen to fail. The mutant `standby_ignores_pending` survived 14,000 runs with standbys, so chance may seldom play L26. The stories remain what keeps both bugs out.
+**What it has found.** Nothing so far, and no random run has made it fail. The mutant `standby_ignores_pending` survived 14,000 runs with standbys, and `spared_grants_read_freely` and `readers_not_fenced` 3,000 runs each. So chance
+seldom plays these bugs, if ever, and the stories remain what keeps them out.
+
+**It does fire.** It now judges every story too. Under `standby_ignores_pending`, it is what fails `a_dead_holders_write_does_not_appear_over_what_the_standby_has_read`. Under the other two mutants, it failed both
+stories of `detach_at_four` when we took their own assertion out. It gives no end to a lying writer's writes.
