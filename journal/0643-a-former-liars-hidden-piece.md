@@ -52,6 +52,21 @@ At 8+4, rules 1 and 3 fell one server short, which was [N970](0970-two-sources-a
 
 The first two need two servers that do not answer. Nothing was timed.
 
+### Why an early read cannot do with m members
+
+Not even if none of them reports anything pending. Take three runs at 4+2, and double every server for 8+4. In all, server 0 has missed the old value A.
+
+1. Servers 0 and 5 are dead, and there is no dead write. P19 demands that the holder returns A, which servers 1 to 4 report with nothing pending.
+2. Servers 0 and 5 are cut off. They and server 3 hold a dead write B, which server 3 hides. The holder sees the same, so it returns A. Server 3 is then correct again. Server 4 lies: it has a piece from the writer, and says that it has committed B.
+   Server 1 is slow. A reader asks server 2 to vouch for B.
+3. Server 1 is the only liar. It has given an empty tag for B, and is now silent for good. Servers 0, 3, 4 and 5 hold B, and server 4 has committed it. A lying holder has sent server 2 all that the holder of run 2 did.
+
+In run 3, A has three pieces left, so server 2 must vouch for B, or the block is lost to one liar. In run 2 it must not, or B appears over A. But servers 0, 2, 3 and 5 and the reader see the same in both. So one of the three runs goes wrong.
+
+This holds as long as server 2 cannot check what the holder has heard, nor that server 4 has had m+f tags. It is no proof against another protocol. The holder could show each member the MACs of the m that have confirmed its read, and
+the members could store a promise never to rebuild a higher version of an older generation in that block. By counting, B would then get at most 4f tags. That takes a durable write and room for each early read, and the promise would have to outlast
+lost disks and moves. Signed tags, with which a member proves its commit, might do as well. Neither was tried.
+
 ## Changed tests
 
 | test | change, and why |

@@ -1,8 +1,13 @@
-# 0835. A run at 16+4 that has too many messages
+# 0835. N835: at 16+4, an invented version costs a storm of Fetches
 
 **How it showed.** Seed 3001188049 at 16+4 passed the simulator's limit of 3 million events within its first second.
 
 **Cause.** It is no stall: with a limit of 60 million the run ends, and passes every check. Nearly all of its last messages were Fetches between members. Its liars list invented versions. By reading, each member then asks all members
 to vouch for each of them, and each of those fetches from all the others. So the messages grow with the cube of the group's width.
+
+The seed's trace bears that out: it has about 52,000 Vouches for only 52 versions, and over a million Fetches. In a story, one invented version cost 55,233 Fetches at 16+4, and 5,874 at 8+4.
+The storm ends when the repairs time out. A member begins them only for a block that is unsettled anyway, as after a half-committed write, and at most 32 at a time for each liar.
+
+**State: open.** `an_invented_version_costs_no_storm_at_16_4` is expected to fail. A member could let all Vouches for one version share a reconstruction, and rest after one has failed. That was not tried.
 
 **Nothing was changed,** neither the product nor the limit. We did not measure what such liars cost a real cluster at 16+4.

@@ -27,8 +27,8 @@ fn interrupt_write(group: &mut Group, sharer: Host, spared: &[Host]) -> Value {
     value
 }
 
-fn read_while_the_close_is_stuck(codes: [(&str, std::ops::Range<u32>); 2]) {
-    for (code, silent) in codes {
+fn read_while_the_close_is_stuck(codes: &[(&str, std::ops::Range<u32>)]) {
+    for (code, silent) in codes.iter().cloned() {
         let mut group = Group::new(code);
         let value = group.write();
         let reader = group.attach(Access::ReadOnly);
@@ -45,14 +45,14 @@ fn read_while_the_close_is_stuck(codes: [(&str, std::ops::Range<u32>); 2]) {
 
 #[test]
 fn m_members_serve_a_spared_reader_while_the_close_is_stuck() {
-    read_while_the_close_is_stuck([("8+2", 8..10), ("16+4", 16..20)]);
+    read_while_the_close_is_stuck(&[("8+2", 8..10), ("16+4", 16..20), ("8+4", 9..12)]);
 }
 
 /// The price of N643: where m is 4f, an early read takes m+1 members.
 #[test]
 #[should_panic(expected = "the read waits for the close")]
 fn m_members_serve_a_spared_reader_where_m_is_4f() {
-    read_while_the_close_is_stuck([("4+2", 4..6), ("8+4", 8..12)]);
+    read_while_the_close_is_stuck(&[("4+2", 4..6), ("8+4", 8..12)]);
 }
 
 #[test]
