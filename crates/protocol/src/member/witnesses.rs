@@ -17,6 +17,10 @@
 //! lack all that is older. So it is a witness only together with the source before it, and so on
 //! back to one that had joined. Such a *line* of sources counts as one witness.
 //!
+//! **Old answers.** A member may wait long for its last witness, and servers that lied at different
+//! times must not add up meanwhile. So a peer's notice withdraws its page and its listings. A source
+//! sends no notice, so it stands in only while no peer has said anything new since it answered.
+//!
 //! **The invariant.** With at most f+1 liars and old disks, of which at most f lie, one of the
 //! witnesses has each complete version or a higher one, and lists it as committed or pending.
 

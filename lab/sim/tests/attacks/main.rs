@@ -18,6 +18,7 @@ mod kept_out_of_sync;
 mod losses_after_recovery;
 mod missed_notice;
 mod move_beside_an_old_disk;
+mod old_answers;
 mod old_disk_returns;
 mod over_quota_at_one_server;
 mod overfilled_members;

@@ -1,0 +1,22 @@
+# 0931. N931: a joining member added a former liar's answer to the next liar's
+
+**How it showed.** In stories at 4+2. Servers 0 to 3 have acknowledged a block's first write. Server 0 is replaced, and its successor hears only servers 4 and 5, which have missed the write, and one liar. That liar is the source or a member.
+It restarts and is correct again. Then server 3 lies. The successor still had the first answer, and caught up on "unwritten". A read then returned zeros. No two servers lie at the same time, though the group is never in sync in between.
+
+In the same way, the source's old answer and the next liar's made the successor adopt a version that only one correct server had committed ([H13](0153-a-move-that-stopped-a-group.md)'s rule for a missed Commit).
+
+**Cause.** A round of anti-entropy keeps its pages for as long as it lacks witnesses, and a resync keeps its listings for up to 12 s.
+
+**Fix** (`member/witnesses.rs`). A peer's notice withdraws its page and its listings. A source sends no notice, so it stands in only while no peer has said anything new since it answered. Each is asked again.
+
+**Why that is safe.** It only counts fewer answers. A liar that keeps sending notices or news loses its own vote, and the source's as a stand-in, which is needed only while two peers do not help. The source remains a witness.
+
+**Tests.** `old_answers::`. The mutants are `pages_outlive_restarts`, `listings_outlive_restarts`, `old_pages_stand_in` and `old_listings_stand_in`.
+
+**Cost.** A member that needs such an answer again asks for it at its next retransmission, within 0.4 s. No format changes. Nothing was timed.
+
+**What is left.** The member may not hear of the restart, the liar may not restart, or its answer may arrive late. `nor_if_the_joiner_does_not_hear_of_that_restart` is expected to fail.
+
+**No rule can cure that wholly,** if a fault ends the moment that a server stops lying. Let servers 2 and 3 take turns, so that each lies just while it answers, however often and in whatever order it is asked. Let server 1 and the source be slow.
+The joining member then sees what it sees if the write was never acknowledged, and those two are dead. There it must catch up, or no dead server could be replaced beside one silent member. To ask everybody twice would help against
+liars that each lie only once, at twice the cost of every catch-up. That was not built. Once the first liar is in sync again, every peer has heard its notice and has compared everything anew.
