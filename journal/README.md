@@ -280,7 +280,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [0640](0640-a-record-that-went-with-the-disk.md) | N640: an early read counted a member that had lost its record with its disk |
 | [0641](0641-retries-stopped-the-routine-cycles.md) | N641: one piece that could not be rebuilt stopped a member's routine cycles |
 | [0642](0642-a-discarded-piece-must-stay-away.md) | A discarded piece must stay away |
-| [0643](0643-a-former-liars-hidden-piece.md) | N643: a piece that a former liar has hidden can bring a dead write back |
+| [0643](0643-a-former-liars-hidden-piece.md) | N643: a piece that a former liar has hidden brought a dead write back |
 | [0660](0660-parts-that-outgrew-their-room.md) | N660: one NBD client stopped all of a gateway's volumes, with parts that outgrew their room |
 | [0661](0661-replies-that-needed-no-room.md) | N661: replies that needed no room used up a gateway's reserve |
 | [0662](0662-sixteen-volumes-took-every-connection.md) | N662: sixteen volumes took every connection of a small gateway |
@@ -300,10 +300,50 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [0732](0732-a-dead-host-kept-its-volumes-room.md) | N732: a dead host's half-sent write kept its successor out |
 | [0740](0740-a-restart-forgot-a-refuted-deletion.md) | N740: a restart forgot who held a refuted deletion, and a discarded volume came back |
 | [0741](0741-a-joiner-undid-a-confirmed-deletion.md) | N741: a joiner helped to undo a confirmed deletion |
-| [0742](0742-an-unrefuted-deletion.md) | N742: a lost deletion that is not refuted destroys later writes |
+| [0742](0742-an-unrefuted-deletion.md) | N742: a lost deletion took a volume from its holder |
 | [0743](0743-confirmed-before-its-page.md) | N743: a relearned revocation was confirmed before its page was sent |
 | [0750](0750-a-removal-in-two-requests.md) | N750: `node remove` could leave the key good |
 | [0760](0760-a-sources-old-lie-made-good-disks-stale.md) | N760: a source's old lie helped the next liar to have good disks set aside |
 | [0761](0761-a-replaced-joiner-hid-its-source.md) | N761 and N762: a replaced joiner hid the source before it |
 | [0763](0763-a-holder-cut-the-steward-short.md) | N763: each holder cut short the steward that was to make room for it |
 | [0799](0799-what-the-fixes-cost.md) | What the fixes cost in speed |
+| [0800](0800-two-members-with-a-write-that-nobody-can-finish.md) | N800: two members have committed a write that nobody can finish |
+| [0801](0801-a-former-liar-that-does-not-restart.md) | N801: a former liar that does not restart helps a read to miss a half-committed write |
+| [0810](0810-an-outranked-deletion-fenced-hosts.md) | N810: a deletion that was outranked fenced every later host |
+| [0811](0811-a-recovering-manager-hid-a-term.md) | N811: a recovering manager hid another manager's term |
+| [0812](0812-a-restore-passed-a-gateways-limit.md) | N812: a restore took a gateway past its limit of volumes |
+| [0813](0813-a-proof-during-a-deletion.md) | N813: a host could bring back its attachment of a volume that was being deleted |
+| [0814](0814-a-repeated-deletion-named-an-older-volume.md) | N814: a repeated deletion could be confirmed by that of an older volume |
+| [0815](0815-what-the-hostile-schedules-see.md) | What the manager's hostile schedules see |
+| [0830](0830-moves-beyond-the-bound.md) | W6: the simulator makes moves beyond the bound |
+| [0831](0831-dead-writes-in-random-runs.md) | Random runs check when a dead write may take effect |
+| [0832](0832-a-quarantined-piece-that-came-back.md) | The check of a closed block counted quarantined pieces |
+| [0833](0833-a-sources-garbage-used-up-a-budget.md) | N833: a source's garbage used up its volume's budget in another group |
+| [0834](0834-six-stalls-that-were-never-explained.md) | Six stalls that were never explained |
+| [0835](0835-invented-versions-at-the-widest-code.md) | N835: at 16+4, an invented version costs a storm of Fetches |
+| [0850](0850-a-saved-page-outlived-its-frames.md) | N850: a saved page outlived its frames, and an old version came back |
+| [0851](0851-no-room-to-put-a-page-back.md) | N851: a start without room gave up the only good copy of a page |
+| [0870](0870-a-takeover-by-a-full-gateway.md) | N870: a takeover by a gateway at its limit left the volume with nobody |
+| [0871](0871-a-dead-host-still-kept-its-successor-out.md) | N871: a dead host could still keep its successor out |
+| [0872](0872-a-flood-from-32-addresses.md) | N872: under a flood of handshakes from 32 addresses, new links got in only by chance |
+| [0873](0873-a-flood-of-nbd-connections.md) | N873: a flood of connections pushed out every guest that was negotiating |
+| [0890](0890-a-tag-that-was-dated-ahead.md) | N890: a liar's tag outlived its restart, and an acknowledged write was lost |
+| [0891](0891-an-acknowledgement-that-was-dated-ahead.md) | N891: a liar's acknowledgement outlives its restart |
+| [0892](0892-liars-in-turn-during-one-call.md) | N892: servers that lie in turn during one call |
+| [0893](0893-a-notice-that-comes-late.md) | N893: a liar's notice comes after its restart, and its false tag counts again |
+| [0910](0910-a-withheld-deletion-counted-as-held.md) | N910: a deletion that servers had only withheld counted as held |
+| [0919](0919-the-check-plays-newer-faults.md) | The check of the promises plays the faults behind N643, N684, N741 and N742 |
+| [0920](0920-merged-writes-were-kept-twice.md) | N920: merged writes were kept twice, and took a gateway past `memory_bytes` |
+| [0921](0921-a-reopening-that-got-another-attachment.md) | N921: behind a proxy, a late open wrote after a fence and a new attachment |
+| [0930](0930-a-false-first-start.md) | N930: a former liar's false first start lost an acknowledged write |
+| [0931](0931-old-answers-in-a-long-catch-up.md) | N931: a joining member added a former liar's answer to the next liar's |
+| [0940](0940-a-frame-came-again.md) | N940: a lost frame came again, and a saved page brought an old version back |
+| [0941](0941-loans-beyond-the-capacity.md) | N941: loans took a store past its configured capacity |
+| [0950](0950-a-repeated-deletion-was-announced-without-end.md) | N950: a repeated deletion was announced without end |
+| [0951](0951-a-stuck-server-forgot-an-announcement.md) | N951: a stuck server forgot an announcement that it had confirmed |
+| [0952](0952-a-restore-took-a-volume-from-a-closing-holder.md) | N952: a restore took a volume from a holder whose close was unfinished |
+| [0953](0953-confirmations-from-different-times.md) | N953: confirmations from different times were added up |
+| [0954](0954-not-in-force-rested-on-promises.md) | N954: "not in force" rested on promises that a disk could lose |
+| [0970](0970-two-sources-at-8-4.md) | N970: at 8+4, a dead write escaped a close beside two sources |
+| [0971](0971-a-commit-that-a-former-liar-has-hidden.md) | N971: a commit that a former liar has hidden brings a dead write back |
+| [0972](0972-a-dormant-source-that-is-up.md) | N972: a dormant source that is up withholds the piece that a block needs |
