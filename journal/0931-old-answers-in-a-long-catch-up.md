@@ -7,9 +7,9 @@ In the same way, the source's old answer and the next liar's made the successor 
 
 **Cause.** A round of anti-entropy keeps its pages for as long as it lacks witnesses, and a resync keeps its listings for up to 12 s.
 
-**Fix** (`member/witnesses.rs`). A peer's notice withdraws its page and its listings. A source sends no notice, so it stands in only while no peer has said anything new since it answered. Each is asked again.
+**Fix** (`member/witnesses.rs`). A peer's notice withdraws its page and its listings. A source sends no notice, so it stands in only beside peers that have said nothing new since it answered. Each is asked again.
 
-**Why that is safe.** It only counts fewer answers. A liar that keeps sending notices or news loses its own vote, and the source's as a stand-in, which is needed only while two peers do not help. The source remains a witness.
+**Why that is safe.** It only counts fewer answers. A liar that keeps sending notices or news loses only its own vote. At first it also voided the source's, which was [N1020](1020-a-liars-news-shut-a-source-out.md).
 
 **Tests.** `old_answers::`. The mutants are `pages_outlive_restarts`, `listings_outlive_restarts`, `old_pages_stand_in` and `old_listings_stand_in`.
 

@@ -19,7 +19,8 @@
 //!
 //! **Old answers.** A member may wait long for its last witness, and servers that lied at different
 //! times must not add up meanwhile. So a peer's notice withdraws its page and its listings. A source
-//! sends no notice, so it stands in only while no peer has said anything new since it answered.
+//! sends no notice, so it stands in only beside peers that have said nothing new since it answered.
+//! A liar's news thus costs only its own part in that quorum.
 //!
 //! **The invariant.** With at most f+1 liars and old disks, of which at most f lie, one of the
 //! witnesses has each complete version or a higher one, and lists it as committed or pending.
@@ -44,6 +45,8 @@ pub(super) struct Witnesses {
     /// The only source of the position, which may stand in for a peer. It does so also in the
     /// resyncs that are left when the member has finished joining.
     predecessor: Option<ServerId>,
+    /// The peers that have said something new since that source last answered.
+    pub after_source: Positions,
 }
 
 impl Witnesses {
@@ -59,6 +62,7 @@ impl Witnesses {
                 && 3 * code.faults() + 1 >= quorum
                 && !mutant!(joiner_believes_old_disks),
             predecessor: membership.predecessor(),
+            after_source: Positions::default(),
         }
     }
 
@@ -71,10 +75,9 @@ impl Witnesses {
     /// and that some are `quiet`.
     pub fn are_enough(&self, servers: Positions, caught_up: Positions, quiet: Positions) -> bool {
         let source = Positions::only(self.position);
-        let mut caught_up = servers & caught_up;
-        if self.predecessor.is_none() {
-            caught_up = caught_up - source;
-        }
+        let caught_up = servers & caught_up;
+        let are_caught_up = (caught_up - source).len() >= self.quorum
+            || self.predecessor.is_some() && (caught_up - self.after_source).len() >= self.quorum;
         let are_quiet =
             ((servers & quiet) - source).len() >= self.quorum && !mutant!(quiet_peers_are_too_few);
         let are_many = if self.is_exposed {
@@ -82,7 +85,7 @@ impl Witnesses {
         } else {
             (servers - source).len() >= self.quorum
         };
-        are_many || are_quiet || caught_up.len() >= self.quorum
+        are_many || are_quiet || are_caught_up
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use stonework_lab_sim::story::{Access, Envelope, Ephemeral, Flaws, Group, Kind, Node};
 use stonework_map::ServerId;
 use stonework_protocol::wire::{DigestKey, Request, RequestBody, RequestId, ResponseBody};
-use stonework_protocol::{IncarnationNotice, Run};
+use stonework_protocol::{BlockSet, IncarnationNotice, Run};
 
 const SECOND: Duration = Duration::from_secs(1);
 const JOINER: Node = Node::Server(ServerId(6));
@@ -144,4 +144,59 @@ fn a_sources_old_answer_does_not_make_its_successor_adopt_a_version() {
     group.play(4, script);
     group.wait(5 * SECOND);
     assert_ne!(group.committed(6), group.committed(1));
+}
+
+/// Server 4 is dead, so the joiner needs its source. Server 5 has news for it just after each of the
+/// source's answers, and never helps.
+fn read_beside_endless_news(place: In) {
+    let mut group = Group::new("4+2");
+    let value = group.write();
+    group.wait(SECOND);
+    let liar = group.compromise(5);
+    let imitate = imitation(&mut group, &liar, 3);
+    let mut notices = Vec::from_iter((2..200).rev().map(|start| group.notice(5, start)));
+    let (mut announcement, mut listed) = (None, 0);
+
+    group.play(5, move |request| {
+        let mut answers = imitate(request);
+        match (&request.body, answers.first_mut()) {
+            (RequestBody::AnnounceIncarnation { .. }, _) => announcement = Some(request.id),
+            (_, Some((_, ResponseBody::Digests { .. }))) if place == In::Pages => {
+                let notice = ResponseBody::IncarnationRecorded {
+                    yours: IncarnationNotice::default(),
+                    mine: notices.pop(),
+                    is_confirmed: false,
+                    starts: Vec::new(),
+                    record: None,
+                };
+                answers.extend(announcement.map(|id| (id, notice)));
+            }
+            (_, Some((_, ResponseBody::Versions(listing)))) if place == In::Listings => {
+                listed += 1;
+                (listing.lost, listing.behind) = (BlockSet::ALL, BlockSet::from_iter([listed]));
+            }
+            _ => answers.clear(),
+        }
+        answers
+    });
+    group.silence(4);
+    group.lose(|it| it.server.0 == 5 && it.requester.node != JOINER);
+    group.delay(Duration::from_micros(1), |it| it.server.0 == 5);
+    group.put_under_load(6);
+
+    group.begin_move(0, 6);
+    group.wait(10 * SECOND);
+    assert!(group.lacks_nothing(6), "the liar has shut the source out");
+    assert_eq!(group.read(), value);
+}
+
+/// N1020.
+#[test]
+fn a_liars_notices_do_not_keep_a_source_from_standing_in() {
+    read_beside_endless_news(In::Pages);
+}
+
+#[test]
+fn nor_do_its_listings() {
+    read_beside_endless_news(In::Listings);
 }
