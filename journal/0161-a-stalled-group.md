@@ -14,7 +14,7 @@ waits longer, so that it depends neither on speed nor on the placement.
 **A volume's other connections.** Once stalled writes held a volume's share of the gateway's memory, none of its connections was read. Now one that holds nothing may still take a block, and a larger request [in parts](0135-a-gateways-memory.md), as long as the shared budget has
 room (`crates/gateway/src/budget.rs`). `stalled_group.py beside` fails without that and passes with it. A volume can hold 1 MiB more than before, and such a connection makes one request at a time. If it stalls too, it is read no further.
 
-**Still open.** A connection whose own stalled requests reach 1,024, or 64 MiB, or its volume's share, is not read any further. `stalled_group.py deep` shows it, and is expected to fail.
+**Still open.** A connection whose own stalled requests reach 1,024, or 64 MiB, or its volume's share, is not read any further. Nor is one with a stalled write, if its volume has [4,096](0980-a-flood-of-small-writes.md). `stalled_group.py deep` shows it, and is expected to fail.
 
 *No cure exists.* Let a client send k writes of fresh random data to the stalled group, and then a read of a healthy one. NBD is one stream, so the gateway reaches the read only by taking all k writes. It may not fail them, since servers that are away give no guest an error (P22), and to
 hang up is an error for a client that does not reconnect, while one that does sends the same again. So it must keep their data until the group is back, and the servers that are up keep only a bounded amount of unfinished writes for it. Whatever the gateway's bound is (P61), some k passes it. A higher limit

@@ -17,7 +17,7 @@
 //! together, and about a block for each worker.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use stonework_client::disk::Request;
 use stonework_nbd::MAX_PAYLOAD_BYTES;
@@ -29,6 +29,10 @@ const SET_ASIDE_BYTES: u64 = (64 << 10) + REQUEST_OVERHEAD_BYTES;
 
 /// What a request counts for beyond its data.
 const REQUEST_OVERHEAD_BYTES: u64 = 1 << 10;
+
+/// A volume with this many writes in hand takes no more from a connection that has any. Each new write
+/// is [compared](crate::disconnects) with all of them, by a thread that serves other volumes too.
+pub(crate) const MAX_WRITES: usize = 4096;
 
 /// A trim or a status has no data, but keeps its queued steps, its findings and its reply. Those
 /// grow with its length, by less than 32 bytes for each block, up to a limit.
@@ -103,6 +107,8 @@ pub(crate) struct Account {
     held_bytes: AtomicU64,
     /// How often a connection that holds nothing has had input, and no room for it.
     shortages: AtomicU64,
+    /// The writes and trims that have been read, and have not ended.
+    writes: AtomicUsize,
 }
 
 impl Account {
@@ -111,6 +117,19 @@ impl Account {
             budget,
             held_bytes: AtomicU64::new(0),
             shortages: AtomicU64::new(0),
+            writes: AtomicUsize::new(0),
+        }
+    }
+
+    pub fn has_too_many_writes(&self) -> bool {
+        self.writes.load(Ordering::Relaxed) >= MAX_WRITES
+    }
+
+    /// A connection that had `before` writes in hand now has `after`.
+    pub fn adjust_writes(&self, before: usize, after: usize) {
+        if before != after {
+            self.writes
+                .fetch_add(after.wrapping_sub(before), Ordering::Relaxed);
         }
     }
 

@@ -9,9 +9,9 @@ use stonework_client::disk::{Attachment, Error, Reply, Request};
 use stonework_control::{AttachmentId, Capability, OpenAttachment};
 use stonework_map::*;
 use stonework_nbd::TlsPolicy;
-use stonework_nbd::wire::{CMD_TRIM, CMD_WRITE, REQUEST_MAGIC};
+use stonework_nbd::wire::{CMD_READ, CMD_TRIM, CMD_WRITE, REQUEST_MAGIC};
 
-use crate::budget::{Account, Budget};
+use crate::budget::{Account, Budget, MAX_WRITES};
 use crate::connections::{Connections, Source};
 use crate::disconnects::Path;
 use crate::exports::{Export, Exports};
@@ -272,6 +272,21 @@ fn a_departed_clients_write_is_not_repeated_and_gives_its_room_back() {
     assert!(gateway.reopen(FIRST + 2));
     guest.assert_hung_up_on();
     assert_eq!(gateway.export.account.room_bytes(), room_bytes);
+}
+
+/// N980.
+#[test]
+fn a_volume_that_is_full_of_writes_takes_more_only_from_a_connection_that_has_none() {
+    let gateway = Gateway::new(Access::Exclusive);
+    let (mut guest, mut idle) = (gateway.connect(), gateway.connect());
+    assert!(idle.request(CMD_READ, 0, 512, &[]).len() == 1);
+    gateway.export.account.adjust_writes(0, MAX_WRITES - 1);
+    let first = guest.write(0);
+    assert!(first.len() == 1 && guest.write(512).is_empty());
+
+    let own = idle.write(1024);
+    assert!(own.len() == 1 && guest.turn().is_empty());
+    assert_eq!(guest.finish(first, Ok(Reply::Done)).len(), 1);
 }
 
 #[test]
