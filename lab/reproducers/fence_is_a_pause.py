@@ -59,6 +59,7 @@ with Cluster(gateways=2, tcp=True) as c:
         replies = None
     if mode == "pause":
         is_served = replies == [(0, 0), (0, 1)] and idle.read(0, 8192) == b"A" * 8192 and guest.write(0, b"B") == 0
+        assert not is_served or " is closed" not in c.log("g0"), "N981: the log calls a volume closed that is served"
         verdict(not is_served, "the guest has lost its disk, though its attachment never ended")
     if mode != "overlap":
         c.wait(lambda: mode != "twin" or openings(c, "g0") == 3)

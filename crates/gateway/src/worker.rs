@@ -333,7 +333,13 @@ impl Worker {
                 }
                 Event::Closed(volume, reason) => {
                     // The first worker has every volume open, so it alone logs this.
-                    if self.index == 0 && reason != Error::Closed {
+                    if self.index == 0 && reason == Error::Fenced {
+                        tracing::warn!(
+                            volume_id = volume.0,
+                            "volume {volume} was fenced; the gateway opens it again if that was \
+                             the steward's doing"
+                        );
+                    } else if self.index == 0 && reason != Error::Closed {
                         tracing::warn!(
                             volume_id = volume.0,
                             error = %reason,
