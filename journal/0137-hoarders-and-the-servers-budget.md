@@ -47,6 +47,9 @@ The tests are `two_writes_that_arrive_in_different_orders_end_beside_churning_ho
   `two_hundred_small_hoards_do_not_make_their_victim_a_hoarder` shows that, and is expected to fail. No rule that looks at a member's pending versions can cure this. Let a hoarder send exactly the Prepares that
   the victim sends, with the same tags, and simply never commit. The member holds the same of both, and must name either both or neither. If it never names one of that size, two hundred hosts hold its budget for good. Only
   ending the victim's writes sooner helps, as the overdraft does. It has not been played against that many hosts.
+- *Renewals were built, and not kept.* A write that was refused with `ServerOverBudget` repeated its Prepare every 4 s at the members that held it, and a version that had been repeated within 15 s was no part of a hoard. That cured
+  `small_hoards_do_not_make_their_victim_a_hoarder`, which plays the victim on real members, and is expected to fail. But hoarders that repeated their Prepares too were then never named, and a host whose guarantee was taken by
+  [its own dead write](0982-dead-writes-hold-a-guarantee.md) stayed out. `hoarders_that_repeat_their_prepares_are_named` fails with renewals, and passes without. To name renewed versions last would only spare the victim of hoarders that do not renew.
 - A server that restarts forgets which keys hoarded. It can still have their volumes fenced, but cannot name the hosts for what they left before.
 
 ## The cost
