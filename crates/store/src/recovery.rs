@@ -12,6 +12,9 @@
 //!   and their counters show that.
 //! - After the head, the store goes back to the moment before the gap.
 //!
+//! Frames that were lost can come back after others have taken their numbers, as with an old copy of
+//! the file. Their marks give them away, and they count as a gap.
+//!
 //! **Invariant.** A read error is never taken for a gap, and the store does not open instead. New
 //! frames would otherwise overwrite acknowledged ones that the disk may be able to read later.
 
@@ -26,7 +29,7 @@ use crate::capacity::BALLAST;
 use crate::catalog::{self, Catalog};
 use crate::double_write::{self, DoubleWrite, SavedPages};
 use crate::format::frame::{Entry, FrameLink, Header, Region, parse_entries};
-use crate::format::{FrameNumber, PieceKey, checkpoint};
+use crate::format::{FrameNumber, PieceKey, Span, checkpoint};
 use crate::io::{Buffer, Disk, Durability, File, PAGE_BYTES, is_out_of_space, read_salvaging};
 use crate::journal::{self, Journal, Replayed};
 use crate::memory::{Memory, Piece};
@@ -169,6 +172,13 @@ struct Frame<'a> {
     bytes: &'a [u8],
     encoded_entries: &'a [u8],
     entries: Vec<Entry>,
+}
+
+impl Frame<'_> {
+    /// Whether this frame was written after the one with that link, and not in another history.
+    fn follows(&self, previous: FrameLink) -> bool {
+        self.link.mark == previous.mark.then(Span::of(self.encoded_entries, 0))
+    }
 }
 
 impl JournalScan {
@@ -315,20 +325,29 @@ impl<'a> Replay<'a> {
         } = self.checkpoint;
         for number in tail..head {
             match scan.frame(number, self.replayed.link.boot, true) {
-                Some(frame) => self.replay(number, frame, None),
+                Some(frame) => {
+                    if number > tail && !frame.follows(self.replayed.link) {
+                        self.handle_gap_before_head();
+                    }
+                    self.replay(number, frame, None);
+                }
                 None => {
-                    // Any record so far may have been replaced in the gap, so none can be trusted.
-                    self.memory = Memory::default();
-                    self.has_gap = true;
+                    self.handle_gap_before_head();
                     self.replayed.regions.push(Region::default());
-                    self.replayed.entries.clear();
                 }
             }
+        }
+        if tail < head && self.replayed.link.mark != link.mark {
+            self.handle_gap_before_head();
         }
 
         self.replayed.link = link;
         let mut number = head;
         while let Some(frame) = scan.frame(number, self.replayed.link.boot, false) {
+            if !frame.follows(self.replayed.link) {
+                self.has_gap = true;
+                break;
+            }
             self.replay(number, frame, Some(table));
             number += 1;
         }
@@ -357,6 +376,13 @@ impl<'a> Replay<'a> {
             ));
         }
         Ok(())
+    }
+
+    /// Any record so far may have been replaced in the gap, so none can be trusted.
+    fn handle_gap_before_head(&mut self) {
+        self.memory = Memory::default();
+        self.has_gap = true;
+        self.replayed.entries.clear();
     }
 
     fn replay(&mut self, number: FrameNumber, frame: Frame, mut table: Option<&mut Table>) {

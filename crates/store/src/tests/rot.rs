@@ -511,6 +511,130 @@ fn a_wide_gap_in_the_tail_goes_back_to_a_prefix_for_good() {
     assert!(held[0] && !held[89] && held.is_sorted_by(|earlier, later| earlier >= later));
 }
 
+const SUMMARY: Summary = Summary {
+    digest: [7; 32],
+    has_holes: None,
+};
+
+fn open_usual(files: &FakeFiles) -> Rig {
+    Rig::try_open(files, &Options::default(), Tuning::USUAL, 0).unwrap()
+}
+
+/// Returns a store that has lost all frames of its last boot, and the journal that had them. They
+/// hold version 2 of block 1, after `notices` frames, and are followed by as many.
+fn after_lost_frames(notices: usize) -> (FakeFiles, Vec<u8>) {
+    let files = FakeFiles::new(0);
+    let mut rig = open_usual(&files);
+    rig.write_all(0..32, &data(1));
+    rig.rest();
+    drop(rig);
+    let before = files.state().file("journal").clone();
+
+    let mut rig = open_usual(&files);
+    add_frames(&mut rig, notices);
+    rig.write_all([1], &data(2));
+    add_frames(&mut rig, notices);
+    drop(rig);
+    let lost = std::mem::replace(files.state().file("journal"), before);
+    (files, lost)
+}
+
+fn add_frames(rig: &mut Rig, count: usize) {
+    for _ in 0..count {
+        rig.store.set_metadata(b"notice", None);
+        rig.sync();
+    }
+}
+
+/// Writes version 3 of block 1, and has a checkpoint taken while only the journal holds it.
+fn checkpoint_a_dirty_block(files: &FakeFiles) -> Range<u64> {
+    let mut rig = open_usual(files);
+    rig.write_all([1], &data(3));
+    rig.store.set_summary(block(1).extent, Some(SUMMARY));
+    add_frames(&mut rig, 3);
+    rig.store.catalog.renew();
+    rig.run_until(0, |store| !store.catalog.is_renewing());
+    rig.store.catalog.last().tail..rig.store.catalog.last().head
+}
+
+/// The member would find its summary equal to its peers', and never catch up on the block.
+fn assert_no_old_version_under_the_summary(files: &FakeFiles) {
+    let mut rig = open_usual(files);
+    assert_eq!(rig.store.summary(block(1).extent), Some(SUMMARY));
+    let found = rig.store.record(block(1));
+    let timestamp = found.map(|record| record.committed.version.rank.timestamp);
+    assert!(
+        matches!(timestamp, Ok(3..) | Err(Lost)),
+        "the store gives an old version: {timestamp:?}"
+    );
+}
+
+/// N1060: the lost frames come back after others have taken their numbers.
+#[test]
+fn frames_of_another_history_are_not_replayed_under_a_checkpoint() {
+    let (files, lost) = after_lost_frames(2);
+    checkpoint_a_dirty_block(&files);
+    *files.state().file("journal") = lost;
+    assert_no_old_version_under_the_summary(&files);
+    assert!(open_usual(&files).store.suspects_damage());
+}
+
+#[test]
+fn nor_if_the_last_of_its_frames_are_its_own() {
+    let (files, lost) = after_lost_frames(1);
+    let numbers = checkpoint_a_dirty_block(&files);
+    let bytes = frames(&files, numbers.start..numbers.start + 2);
+    files.state().file("journal")[bytes.clone()].copy_from_slice(&lost[bytes]);
+    assert_no_old_version_under_the_summary(&files);
+}
+
+#[test]
+fn nor_after_a_checkpoint() {
+    let (files, lost) = after_lost_frames(10);
+    let mut rig = open_usual(&files);
+    rig.write_all([1], &data(3));
+    rig.close();
+    *files.state().file("journal") = lost;
+
+    let mut rig = open_usual(&files);
+    assert!(rig.holds(1, &data(3)) && rig.store.suspects_damage());
+
+    // What the store takes from here on is not lost to those frames.
+    rig.write_all([2], &data(4));
+    drop(rig);
+    let mut rig = open_usual(&files);
+    assert!(rig.holds(1, &data(3)) && rig.holds(2, &data(4)));
+}
+
+/// Block 1 is written back `writes` times, and then an old copy of its file comes back.
+fn meets_an_old_file_of_cells(writes: u64) {
+    let files = FakeFiles::new(0);
+    let mut rig = open_usual(&files);
+    rig.write_all(0..32, &data(1));
+    rig.rest();
+    let old = files.state().file(CELLS).clone();
+    for timestamp in 3..3 + writes {
+        rig.write_all([1], &data(timestamp));
+        rig.rest();
+    }
+    rig.store.set_summary(block(1).extent, Some(SUMMARY));
+    rig.close();
+    *files.state().file(CELLS) = old;
+    assert_no_old_version_under_the_summary(&files);
+}
+
+#[test]
+fn an_old_file_of_cells_gives_no_version_that_is_one_or_two_writes_old() {
+    (1..3).for_each(meets_an_old_file_of_cells);
+}
+
+/// N1061: the slot's counter has come round.
+#[test]
+#[should_panic(expected = "the store gives an old version: Ok(1)")]
+fn nor_one_that_is_three_writes_old() {
+    meets_an_old_file_of_cells(3);
+}
+
 #[test]
 fn a_journal_that_is_gone_leaves_a_prefix_and_blocks_that_are_plainly_lost() {
     let mut lost = 0;

@@ -1,0 +1,15 @@
+# 1060. N1060: lost frames came back, and were replayed into another history
+
+**How it showed.** By reading [N940's fix](0940-a-frame-came-again.md), and then on the fake disk. The journal loses its last frames, and the next start gives their numbers to other writes. After a checkpoint, an old copy of
+the file brings the lost frames back. The replay took them for the checkpoint's own. The store then gave version 2 of a block whose version 3 was durable, and suspected no damage. It also kept the extent's summary,
+so its member would have found itself equal to its peers, and would not have caught up on the block.
+
+**The cause.** Only saved pages were checked against the frames' marks. The replay went by numbers and boots, and both are used again.
+
+**The fix.** The replay checks that each frame's mark follows from its predecessor's, and that the frame before the head has the checkpoint's mark. A frame that fails is a gap, which the store already survives.
+
+**Why it is safe.** A frame is always written with the mark that follows from the last durable one, or from the checkpoint's. So no crash and no refused write breaks the chain, and `harsh.rs` asserts that they leave no suspicion of damage.
+
+**The tests.** `frames_of_another_history_are_not_replayed_under_a_checkpoint`, `nor_if_the_last_of_its_frames_are_its_own` and `nor_after_a_checkpoint` each fail without the fix.
+
+**The cost.** A start computes the checksum of each frame's entries once more. No format changes.
