@@ -39,7 +39,7 @@ the servers that keep it stay at most the unheard ones and f, however many fault
 
 The simulator's random runs have a new scripted attack, `hide_and_reform`. In 2,000 seeds it caught `few_sources_go_unheard` three times and `early_read_allows_for_one_liar` twice, and never `restarts_ignore_sources`.
 
-**What is left** is [N801](0801-a-former-liar-that-does-not-restart.md): a half-committed write, and a liar that stops without a restart. And [N971](0971-a-commit-that-a-former-liar-has-hidden.md): a liar that has hidden a commit.
+**What was left** is [N801](0801-a-former-liar-that-does-not-restart.md): a half-committed write, and a liar that stops without a restart. And [N971](0971-a-commit-that-a-former-liar-has-hidden.md): a liar that has hidden a commit.
 At 8+4, rules 1 and 3 fell one server short, which was [N970](0970-two-sources-at-8-4.md).
 
 ## What it costs

@@ -51,6 +51,15 @@ impl GrantedRead {
         }
     }
 
+    /// The same, of blocks that a close has listed.
+    pub fn of_listed(context: &CallContext, run: Run) -> Self {
+        Self {
+            run,
+            read: Read::of_listed(context, run),
+            early_read: None,
+        }
+    }
+
     pub fn take_versions(&mut self) -> Vec<Revealed> {
         match &mut self.early_read {
             Some(early_read) => early_read.take_versions(),

@@ -10,6 +10,7 @@ use stonework_map::{Code, Generation, Position};
 use stonework_mutant::mutant;
 use stonework_seal::Offer;
 
+use super::context::CallContext;
 use crate::commit_phase::floor;
 use crate::wire::BlockReport;
 use crate::{Incarnations, Positions, Revealed, SmallList, Version};
@@ -65,6 +66,74 @@ impl Reports {
     /// The same piece, in a form that can outlive this response without a copy.
     pub fn shared_piece(&self, offset: usize) -> Bytes {
         self.pieces.slice_ref(self.piece(offset))
+    }
+}
+
+/// Which unfinished writes must not appear over what a read returns.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Excluded {
+    /// None, since the caller rules them out itself, by a rewrite or a check.
+    Nothing,
+    OlderGenerations,
+    /// For a standby: also those of the present generation that are pending when the read begins.
+    AllPending,
+}
+
+impl Excluded {
+    /// The oldest generation whose pending versions count in the read's floor, if any.
+    pub fn pending_from(self, context: &CallContext) -> Option<Generation> {
+        (self == Self::AllPending).then_some(context.volume.generation)
+    }
+
+    /// Whether the read may return `version`, given what the members have said of the ones above it.
+    pub fn allows(
+        self,
+        context: &CallContext,
+        version: &Version,
+        denials: impl FnOnce() -> Denials,
+    ) -> bool {
+        self == Self::Nothing
+            || version.rank.generation >= context.volume.generation
+            || denials().rule_out_half_committed_write(context)
+    }
+}
+
+/// The members that deny a write above one version of a block.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Denials {
+    /// Those that have committed nothing higher.
+    of_commit: Positions,
+    /// Those of them that have no pending version of an older generation either.
+    of_write: Positions,
+}
+
+impl Denials {
+    pub fn note(&mut self, member: Position, report: &BlockReport, version: &Version) {
+        if report.committed.version <= *version {
+            self.of_commit.insert(member);
+            if !report.has_older_pending {
+                self.of_write.insert(member);
+            }
+        }
+    }
+
+    /// Whether no write lies above the version that a close has left to the reads.
+    ///
+    /// Only f members lack such a write, only 3f have not committed it, and f more can lie. A successor
+    /// shows nothing about the commit, which its source may have made. The second count keeps a holder
+    /// that has lied about its close from stopping reads with writes that nobody can finish.
+    fn rule_out_half_committed_write(self, context: &CallContext) -> bool {
+        mutant!(reads_pass_over_older_writes => return true);
+        let faults = context.code().faults();
+        let (may_deny_write, may_deny_commit) = (2 * faults, 4 * faults);
+        mutant!(one_liar_shows_an_older_write => let may_deny_write = context.code().data() - 1);
+        mutant!(older_pending_writes_stop_reads => let may_deny_commit = usize::MAX);
+        mutant!(too_few_deny_a_commit => let may_deny_commit = may_deny_commit - 1);
+
+        let successors: Positions = context.group.sources.iter().map(|it| it.position).collect();
+        mutant!(successors_deny_a_commit => let successors = Positions::default());
+        self.of_write.len() > may_deny_write
+            || (self.of_commit - successors).len() > may_deny_commit
     }
 }
 
@@ -131,6 +200,14 @@ impl Tally {
             committed.version.max(pending)
         };
         floor(self.code, self.iter().map(highest)).unwrap_or(Version::HIGHEST)
+    }
+
+    pub fn denials_above(&self, offset: usize, version: &Version) -> Denials {
+        let mut denials = Denials::default();
+        for (member, reports) in self.iter() {
+            denials.note(member, reports.report(offset), version);
+        }
+        denials
     }
 
     pub fn responded(&self) -> Positions {

@@ -34,10 +34,7 @@ pub(super) struct Settle {
 
 impl Settle {
     pub fn new(context: &CallContext, run: Run) -> Self {
-        Self::at(
-            Stage::Read(Box::new(Read::with_versions(context, run))),
-            run,
-        )
+        Self::at(Stage::Read(Box::new(Read::of_listed(context, run))), run)
     }
 
     fn at(stage: Stage, run: Run) -> Self {
@@ -103,14 +100,14 @@ impl Operation for Settle {
                     let part = self.run.part(offsets);
                     self.successors.push(match is_doubtful {
                         true => Box::new(Self::at(Stage::Check(None), part)),
-                        false => rewrite(context, part),
+                        false => rewrite(context, part, true),
                     });
                 }
             }
             Stage::Check(_)
                 if matches!(result, Ok(Outcome::Read { .. }))
                     || mutant!(doubtful_blocks_are_dropped) => {}
-            Stage::Check(_) => self.successors.push(rewrite(context, self.run)),
+            Stage::Check(_) => self.successors.push(rewrite(context, self.run, true)),
         }
         Some(Ok(Outcome::Done))
     }

@@ -327,12 +327,13 @@ impl<S: Storage> MemberContext<S> {
     /// Inherits a rank that f+1 servers have inherited, unless its generation has ended.
     ///
     /// A rank of a later generation may have taken the place of one that is still needed here. It
-    /// counts as the highest of the known generation, whose writers will soon be fenced.
-    pub fn inherit(&mut self, volume: VolumeId, rank: Rank) {
+    /// counts as the highest of the known generation, whose writers will soon be fenced. One of an
+    /// older generation is kept only by a [successor](super::membership::Membership::is_successor).
+    pub fn inherit(&mut self, volume: VolumeId, rank: Rank, is_successor: bool) {
         let Some(generation) = self.volumes.get(&volume).map(|known| known.generation) else {
             return;
         };
-        if rank.generation >= generation {
+        if rank.generation >= generation || is_successor {
             let highest = Rank {
                 generation,
                 timestamp: u64::MAX,

@@ -9,7 +9,8 @@
 //! there is always room. This *inherited rank* counts as a placeholder in every block of the volume,
 //! for every client but the holder, and for peers that catch up.
 //! Those in turn inherit the highest rank that
-//! f+1 servers have inherited. It means nothing in a later generation, since a close comes first.
+//! f+1 servers have inherited. In a later generation a close has come first, and the rank counts only
+//! while the member's position has a source, as a sign of an older write that may be half committed.
 //!
 //! **The invariant.** A correct member's inherited rank never falls, and a correct member has had a
 //! version of at least that rank.

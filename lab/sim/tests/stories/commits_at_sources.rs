@@ -5,7 +5,7 @@ use stonework_lab_sim::story::{Access, Flaws, Group, Kind};
 use stonework_protocol::{Positions, RunVersion};
 
 use crate::SECOND;
-use crate::takeover::{hide, try_to_surface};
+use crate::takeover::{end_the_move, hide, try_to_surface};
 
 /// Servers 0 to 4 hold a dead write, which 0 and 1 commit before they are cut off. `prelude` has
 /// them replaced by 6 and 7, and takes the write from server 2. Only then does server 4 lie.
@@ -25,9 +25,16 @@ fn play(prelude: impl Fn(&mut Group, &dyn Fn(&mut Group))) {
     group.heal();
     group.lose(|it| it.kind == Kind::ListPending && it.server.0 == 3);
     let holder = group.attach(Access::Exclusive);
-    assert_eq!(group.read_as(holder), old);
+    // Beside three successors with placeholders, a read waits until the move has ended.
+    let waits = group.record().sources.len() > 2;
+    if !waits {
+        assert_eq!(group.read_as(holder), old);
+    }
 
     try_to_surface(&mut group, &liar, &version, &[2, 3, 5, 6, 7]);
+    if waits {
+        end_the_move(&mut group, 4);
+    }
     assert_eq!(group.read_as(holder), old, "the block has changed");
 }
 

@@ -155,6 +155,7 @@ fn change_beside_a_liar(
     let mut report = group.ask(&reader, 4, read);
     if let ResponseBody::Reports { reports, .. } = &mut report {
         reports[0].pending = None;
+        reports[0].has_older_pending = false;
     }
     let pieces = group.piece(dead, 4);
     let fetched = ResponseBody::Fetched {

@@ -11,7 +11,7 @@ use stonework_protocol::Positions;
 use stonework_protocol::wire::{Refusal, ResponseBody};
 
 use crate::SECOND;
-use crate::takeover::{hide, hide_next, try_to_surface};
+use crate::takeover::{end_the_move, hide, hide_next, try_to_surface};
 
 /// Servers 0, 1, 2 and 5 hold a dead write. The faults come in turn: the old disks of servers 3 and
 /// 6, and then the lies of server 4. A server that `has_promised` takes no record from a peer.
@@ -35,7 +35,10 @@ fn play(are_dropped: bool, has_promised: bool) {
 
     group.lose(|it| it.kind == Kind::ListPending && [0, 1, 2, 5].contains(&it.server.0));
     let holder = group.attach(Access::Exclusive);
-    assert_eq!(group.read_as(holder), old);
+    // Beside three successors with placeholders, a read waits until the move has ended.
+    if are_dropped {
+        assert_eq!(group.read_as(holder), old);
+    }
 
     let client = group.ephemeral(Access::Exclusive);
     for (server, disk) in old_disks {
@@ -62,6 +65,9 @@ fn play(are_dropped: bool, has_promised: bool) {
 
     let liar = hide(&mut group, 4, &version);
     try_to_surface(&mut group, &liar, &version, &[3, 5, 6, 7, 8]);
+    if !are_dropped {
+        end_the_move(&mut group, 4);
+    }
     assert_eq!(group.read_as(holder), old);
 }
 

@@ -308,6 +308,7 @@ fn a_read_counts_no_vote_that_was_dated_ahead() {
         let report = BlockReport {
             committed: Revealed { version, secret },
             pending: None,
+            has_older_pending: false,
             piece_bytes: pieces.len() as u32,
         };
         let vote = ResponseBody::Reports {

@@ -12,7 +12,10 @@ use crate::SECOND;
 use crate::takeover::{hide, hiding, read_or_heal, try_to_surface};
 
 /// A group with an old value, and a dead write that only the `holders` have been sent.
-fn plant(code: &str, holders: impl IntoIterator<Item = u8>) -> (Group, Value, RunVersion) {
+pub(crate) fn plant(
+    code: &str,
+    holders: impl IntoIterator<Item = u8>,
+) -> (Group, Value, RunVersion) {
     let mut group = Group::with_spares(code, 3);
     let old = group.write();
     group.wait(SECOND);
@@ -202,7 +205,7 @@ fn write_to_all_but_5(group: &mut Group) -> RunVersion {
 }
 
 /// The liar tells its peers and a closer what the `model` would.
-fn imitate(group: &mut Group, liar: u32, model: u32) {
+pub(crate) fn imitate(group: &mut Group, liar: u32, model: u32) {
     let own = group.notice(liar, 1);
     let (asker, notice) = (group.compromise(liar), IncarnationNotice::default());
     let (extent, volume) = (group.block().extent, group.block().extent.volume);
@@ -265,7 +268,8 @@ fn claim_beside_dormant_sources() -> (Group, Value, Host) {
     group.make_sources_dormant();
     cut_hosts_off(&mut group, &[2, 3, 4]);
     let holder = group.attach(Access::Exclusive);
-    assert_eq!(group.read_as(holder), old);
+    group.wait(SECOND);
+    assert!(group.has_closed_generation(holder));
 
     group.reform(1);
     group.heal();
@@ -327,9 +331,7 @@ fn a_former_liar_that_restarts_finds_the_write_that_three_have_committed() {
     read_after_a_half_committed_write(true);
 }
 
-/// A known issue, N801.
 #[test]
-#[should_panic(expected = "the block has changed")]
 fn so_does_one_that_stops_lying_without_a_restart() {
     read_after_a_half_committed_write(false);
 }

@@ -1,0 +1,271 @@
+//! A close leaves a dead write alone if the members that it hears have all committed it. A read must
+//! then find it, even if one server has lied to the close and another lies now (N801). The first story
+//! of that bug is in `hidden_writes`.
+
+use std::ops::Range;
+
+use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind, Node, Value};
+use stonework_map::Generation;
+use stonework_protocol::wire::{RequestBody, ResponseBody};
+use stonework_protocol::{Positions, Rank, RunVersion, Secret, Version};
+
+use crate::SECOND;
+use crate::hidden_writes::{imitate, plant};
+use crate::takeover::{hiding, read_or_heal};
+
+fn cut_hosts_off(group: &mut Group, servers: Range<u32>) {
+    group.lose(move |it| {
+        matches!(it.requester.node, Node::Host(_)) && servers.contains(&it.server.0)
+    });
+}
+
+fn take_over(group: &mut Group) -> Host {
+    let holder = group.attach(Access::Exclusive);
+    group.wait(SECOND / 10);
+    assert!(group.has_closed_generation(holder));
+    holder
+}
+
+/// The `liars` hide the write while `close` runs, and then go on without a restart.
+fn hide_briefly(
+    group: &mut Group,
+    mut liars: Range<u32>,
+    version: &RunVersion,
+    close: fn(&mut Group) -> Host,
+) -> Host {
+    let Some(liar) = liars.next() else {
+        return close(group);
+    };
+    let script = hiding(group, liar, version);
+    group.play_briefly(liar, script, |group| {
+        hide_briefly(group, liars, version, close)
+    })
+}
+
+/// The first 5f servers hold the write, and cannot compare. Of those, 3f commit it, f hide it from
+/// the close, and f are not heard. Then the last f that have committed it report the old value.
+fn escape(group: &mut Group, version: &RunVersion, close: fn(&mut Group) -> Host) -> Host {
+    let f = group.record().code.faults() as u32;
+    let script = |liar| (liar, hiding(group, liar, version));
+    let mut scripts = Vec::from_iter((2 * f..3 * f).map(script));
+    group.lose(move |it| {
+        let is_member = matches!(it.requester.node, Node::Server(server) if server.0 < 6 * f);
+        is_member && matches!(it.kind, Kind::ListDigests | Kind::ListVersions)
+    });
+    (0..3 * f).for_each(|server| _ = group.lying_commit(version, server));
+    group.lose(move |it| {
+        matches!(it.kind, Kind::ListPending | Kind::ListAbandoned)
+            && (4 * f..5 * f).contains(&it.server.0)
+    });
+    let host = hide_briefly(group, 3 * f..4 * f, version, close);
+
+    group.play_each(&Vec::from_iter(2 * f..3 * f), move |liar, request| {
+        scripts[(liar - 2 * f) as usize].1(request)
+    });
+    cut_hosts_off(group, 0..2 * f);
+    host
+}
+
+fn reform_all(group: &mut Group) {
+    let f = group.record().code.faults() as u32;
+    group.heal();
+    (2 * f..3 * f).for_each(|liar| group.reform(liar));
+    group.wait_until_in_sync();
+}
+
+fn must_read_the_write(group: &mut Group, host: Host, old: Value) {
+    let first = read_or_heal(group, host);
+    reform_all(group);
+    assert_eq!(group.read_as(host), first, "the block has changed");
+    assert_ne!(first, old);
+}
+
+fn read_after(code: &str, holders: Range<u8>, close: fn(&mut Group) -> Host) {
+    let (mut group, old, version) = plant(code, holders);
+    let host = escape(&mut group, &version, close);
+    must_read_the_write(&mut group, host, old);
+}
+
+#[test]
+fn a_holder_finds_a_half_committed_write_at_8_4() {
+    read_after("8+4", 0..10, take_over);
+}
+
+#[test]
+fn so_does_a_sharer_after_the_stewards_close() {
+    read_after("4+2", 0..5, |group| {
+        group.close_by_steward();
+        group.attach(Access::Shared)
+    });
+}
+
+#[test]
+fn so_does_a_client_that_may_only_read() {
+    read_after("4+2", 0..5, |group| {
+        group.close_by_steward();
+        group.attach(Access::ReadOnly)
+    });
+}
+
+#[test]
+fn so_does_a_standby() {
+    read_after("4+2", 0..5, |group| {
+        take_over(group);
+        group.attach_standby()
+    });
+}
+
+/// Servers 3 to 5 get an unfinished trim of the new generation.
+fn leave_a_newer_write(group: &mut Group) {
+    let sharer = group.ephemeral(Access::Shared);
+    let rank = Rank {
+        generation: Generation(2),
+        ..group.rank_in(2)
+    };
+    let version = RunVersion {
+        first: group.block(),
+        rank,
+        secret_hash: Secret([1; 16]).hash(),
+        digests: vec![Version::UNWRITTEN.digest],
+    };
+    for server in 3..6 {
+        let prepare = RequestBody::Prepare {
+            version: version.clone(),
+            endorsements: Vec::new(),
+            pieces: Default::default(),
+        };
+        let answer = group.ask(&sharer, server, prepare);
+        assert!(matches!(answer, ResponseBody::Tags { .. }), "{answer:?}");
+    }
+}
+
+#[test]
+fn a_newer_unfinished_write_does_not_hide_it() {
+    let (mut group, old, version) = plant("4+2", 0..5);
+    let holder = escape(&mut group, &version, take_over);
+    leave_a_newer_write(&mut group);
+    must_read_the_write(&mut group, holder, old);
+}
+
+/// A dead write at servers 0 to 4, in a block that was unwritten.
+fn plant_in_a_hole() -> (Group, Value, RunVersion) {
+    let mut group = Group::with_spares("4+2", 1);
+    group.await_wrong_read();
+    let old = group.read();
+    let flaws = Flaws {
+        skipped: Positions::only(5),
+        ..Flaws::default()
+    };
+    let (version, _) = group.lying_write(group.rank_in(1), flaws);
+    (group, old, version)
+}
+
+/// Server 1 is replaced after the close. Its successor hears no server that admits to the commit.
+fn read_after_a_move(has_room: bool, before: fn(&mut Group)) {
+    // A placeholder needs new room only in a block without a record.
+    let (mut group, old, version) = match has_room {
+        true => plant("4+2", 0..5),
+        false => plant_in_a_hole(),
+    };
+    let script = hiding(&mut group, 2, &version);
+    let holder = escape(&mut group, &version, take_over);
+
+    group.heal();
+    (0..2).for_each(|server| group.silence(server));
+    imitate(&mut group, 2, 5);
+    before(&mut group);
+    if !has_room {
+        group.overfill(6);
+    }
+    group.begin_move(1, 6);
+    group.wait(3 * SECOND);
+    assert!(group.committed(6) == group.committed(5));
+    assert!(has_room || group.placeholders(6) == 0);
+    group.set_full(6, false);
+
+    group.play(2, script);
+    must_read_the_write(&mut group, holder, old);
+}
+
+#[test]
+fn nor_does_a_move() {
+    read_after_a_move(true, |_| {});
+    read_after_a_move(true, leave_a_newer_write);
+}
+
+#[test]
+fn nor_does_a_successor_without_room() {
+    read_after_a_move(false, |_| {});
+}
+
+#[test]
+fn its_block_is_no_hole_if_it_was_unwritten() {
+    let (mut group, _, version) = plant_in_a_hole();
+    let holder = escape(&mut group, &version, take_over);
+    assert!(!group.is_hole_for(holder));
+}
+
+/// The `holders` keep a dead write that too few have, since the close does not hear them.
+fn leave_over(code: &str, holders: Range<u8>) -> (Group, Value, RunVersion, Host) {
+    let (mut group, old, version) = plant(code, holders.clone());
+    group.lose(move |it| it.kind == Kind::ListPending && holders.contains(&(it.server.0 as u8)));
+    let holder = take_over(&mut group);
+    (group, old, version, holder)
+}
+
+#[test]
+fn a_liar_and_a_leftover_hold_up_no_read() {
+    let (mut group, old, version, holder) = leave_over("4+2", 0..1);
+    let mut script = hiding(&mut group, 1, &version);
+    group.play(1, move |request| {
+        let mut answers = script(request);
+        if let [(_, ResponseBody::Reports { reports, .. })] = &mut answers[..] {
+            reports[0].has_older_pending = true;
+        }
+        answers
+    });
+    group.silence(5);
+    assert_eq!(group.read_as(holder), old);
+}
+
+#[test]
+fn nor_do_leftovers_beside_2f_dead_members() {
+    for (code, f) in [("4+2", 1), ("8+4", 2)] {
+        let (mut group, old, _, holder) = leave_over(code, 0..f as u8);
+        (4 * f..6 * f).for_each(|server| group.silence(server));
+        assert_eq!(group.read_as(holder), old);
+    }
+}
+
+/// The holder hears no list, and the reader is let in as if that holder had reported its close.
+#[test]
+fn nor_does_a_holder_that_skips_its_rewrites() {
+    for (code, width, silent) in [
+        ("4+2", 6, 1),
+        ("8+4", 12, 3),
+        ("8+2", 10, 2),
+        ("16+4", 20, 4),
+    ] {
+        let (mut group, old, _) = plant(code, 0..width);
+        group.lose(|it| it.kind == Kind::ListPending);
+        group.attach(Access::Exclusive);
+        let reader = group.attach(Access::ReadOnly);
+        (0..silent).for_each(|server| group.silence(server));
+        assert_eq!(group.read_as(reader), old);
+    }
+}
+
+/// A known issue, N802. Servers 0 to 2 and 5 hold a dead write, and the first three become dormant sources.
+#[test]
+#[should_panic(expected = "the read waits until the move has ended")]
+fn a_block_is_read_beside_three_successors_with_placeholders() {
+    let (mut group, _, _) = plant("4+2", [0, 1, 2, 5]);
+    (0..3).for_each(|position| group.shard(position, 6 + u32::from(position)));
+    group.make_sources_dormant();
+    group.lose(|it| it.kind == Kind::ListPending && it.server.0 == 5);
+    let holder = take_over(&mut group);
+    group.begin_read(holder);
+    group.wait(60 * SECOND);
+    let has_ended = !group.is_waiting(holder);
+    assert!(has_ended, "the read waits until the move has ended");
+}
