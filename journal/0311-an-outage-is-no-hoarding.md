@@ -10,8 +10,8 @@ While more than f servers of a group are away, every write stalls at the others,
 **The tests.** Both stories of `budget_in_an_outage::` fail without the fixes. The second has the mutant `outages_count_as_starving`.
 
 **Tests that changed.** `a_dozen_hoarding_hosts_do_not_stop_another_hosts_writes` looks for `crowding` as well as `over_quota`, and still demands that a hoarder is named and the
-victim is not. The tests of `pending_budget::` gave the guest's write 60 s, so that a stall which only a fence ends would fail. That was an assertion on speed. They now
-stop the manager for that write, so such a stall lasts until the connection's timeout, and demand that the volume keeps its generation. A second write is made when the manager is back.
+victim is not. The tests of `pending_budget::` gave the guest's write 60 s, so that a stall which only a fence ends would fail. They now also
+stop the manager for that write, so that no fence can end such a stall, and demand that the volume keeps its generation. A second write is made when the manager is back. Each has the 60 s.
 
 **The cost.** Hosts that hoard together are listed for ten minutes and not for a day, and raise no `StoneworkSuspect`. They are fenced as before. Correct hosts that were named in an outage
 are still held to half of the budget for an hour. The control protocol has one more kind of misbehaviour.

@@ -15,7 +15,7 @@
   in the line, or came before the source that had joined. In each case one of those has the version.
 - A source can leave the middle of a line in two ways. A thirteenth can push it out, so under a full record a line is only one source long. Or it takes a position again, which follows a sync check of all members that stay.
 
-**Tests.** `a_replaced_joiner_does_not_keep_its_successor_from_catching_up` fails without the fix (mutant `no_line_of_sources`), and both seeds pass with it. It replaces the two tests that replayed those seeds.
+**Tests.** `a_replaced_joiner_does_not_keep_its_successor_from_catching_up` fails without the fix (mutant `no_line_of_sources`), and both seeds pass with it. `no_seed_that_has_stalled_stalls_again` still replays them, though their schedules have changed since.
 `an_earlier_source_is_no_witness_to_what_a_replaced_joiner_has_acknowledged` fails if the older source counts by itself (`line_omits_joiners`).
 
 **Cost.** `Digests` has `has_joined`, and the wire's version is 8. If a source of the line is silent, L20's wait remains.

@@ -9,6 +9,6 @@ A holder asks after 30 s, which with the default `holder_grace_seconds` comes fi
 
 **Fix** (`manager/src/closing/mod.rs`). An opening also waits for a steward that has fenced a holder while garbage near the cap was confirmed. It only puts an opening off, so no answer can change.
 
-**Tests.** `a_holder_that_was_fenced_near_the_cap_waits_for_the_steward_but_not_for_ever` fails without the fix, and the seed passes with it. That test replaces the one that replayed the seed.
+**Tests.** `a_holder_that_was_fenced_near_the_cap_waits_for_the_steward_but_not_for_ever` fails without the fix, and the seed passes with it. `no_seed_that_has_stalled_stalls_again` still replays it, though its schedule has changed since.
 
 **Cost.** Such an opening waits for the steward's close, for 30 s at most.

@@ -21,6 +21,6 @@ Added log lines showed four such servers, where one had it. The story passes at 
 **The audit's `managers` had a race.** After it had restarted all managers, it gave a command at once, which failed if none had opened its port yet. No document promises that a command waits for that.
 It now waits until one manager listens. The command must still wait for etcd and for a leader by itself.
 
-**The audit's `abuse` judged speed.** It allowed 20 s for reading all that the full disks had taken, which is nearly 600 MiB. Each 32 MiB now has 20 s, as its write had. The same bytes are compared, and a stall of 20 s still fails.
+**The audit's `abuse`** allows 20 s for reading all that the full disks have taken, which is nearly 600 MiB. After one failure each 32 MiB was given 20 s. That was looser, and [the old limit is back](1100-changed-tests-and-their-second-reader.md).
 
 **P17 and P18 have no part.** P17 needs an optimised crash-only build, and a quiet machine that takes in 2 GB/s. P18 needs hundreds of machines.

@@ -146,9 +146,9 @@ def full_disks(c):
         c.attach("hog", "g1")
         taken = next(i for i in range(64) if not c.qemu_io("g1", "hog", f"write -P {i + 1} {32 * i}M 32M"))
         c.expect_soon(lambda: c.health() != "ok", f"health is not ok with full disks, after {32 * taken} MiB")
-        # Each read has the time that its write had. One limit for all would judge the machine's speed.
-        unread = [i for i in range(taken) if not c.qemu_io("g1", "hog", f"read -P {i + 1} {32 * i}M 32M")]
-        c.expect(not unread, f"full disks lose nothing {unread}")
+        c.expect(
+            c.qemu_io("g1", "hog", *(f"read -P {i + 1} {32 * i}M 32M" for i in range(taken))), "full disks lose nothing"
+        )
         c.record("read-all")
         c.do("volume", "delete", "hog", "--force")
         c.settle()

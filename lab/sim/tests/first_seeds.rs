@@ -11,3 +11,15 @@ fn none_of_the_first_thousand_seeds_breaks_a_promise() {
         panic!("{violation}\nhint: replay it with `stonework-lab sim --seed {seed}`");
     }
 }
+
+/// These seeds showed N761, N762 and N763. Their schedules change with the protocol, so each of those
+/// bugs has a story or a test of the manager too.
+#[test]
+fn no_seed_that_has_stalled_stalls_again() {
+    for seed in [1_000_112_392, 2_000_111_274, 3_000_112_513] {
+        let outcome = stonework_lab_sim::simulate("4+2".parse().unwrap(), seed, false);
+        if let Some(violation) = outcome.violation {
+            panic!("seed {seed}: {violation}");
+        }
+    }
+}

@@ -21,33 +21,41 @@ fn lose_two_members(group: &mut Group) {
     group.silence(1);
 }
 
-fn read_as_a_new_holder(codes: &[(&str, u32)]) {
-    for &(code, dead) in codes {
-        let mut group = Group::new(code);
-        let value = group.write();
-        (0..dead).for_each(|server| group.silence(server));
+fn read_as_a_new_holder(code: &str, dead: u32) {
+    let mut group = Group::new(code);
+    let value = group.write();
+    (0..dead).for_each(|server| group.silence(server));
 
-        let holder = group.attach(Access::Exclusive);
-        must_read(&mut group, holder);
-        assert_eq!(group.read_as(holder), value);
-        assert!(!group.has_closed_generation(holder));
+    let holder = group.attach(Access::Exclusive);
+    group.begin_read(holder);
+    group.wait(30 * SECOND);
+    assert!(!group.is_waiting(holder), "the read waits for the close");
+    assert_eq!(group.end_read(holder), value);
+    assert!(!group.has_closed_generation(holder));
 
-        group.heal();
-        let new = group.write_as(holder).unwrap();
-        assert_eq!(group.read_as(holder), new);
-    }
+    group.heal();
+    let new = group.write_as(holder).unwrap();
+    assert_eq!(group.read_as(holder), new);
 }
 
 #[test]
 fn a_new_holder_reads_beside_2f_dead_members() {
-    read_as_a_new_holder(&[("8+2", 2), ("16+4", 4), ("8+4", 3)]);
+    for (code, dead) in [("8+2", 2), ("16+4", 4), ("8+4", 3)] {
+        read_as_a_new_holder(code, dead);
+    }
 }
 
 /// The price of N643: where m is 4f, an early read takes m+1 members.
 #[test]
-#[should_panic(expected = "the read has waited ten minutes")]
+#[should_panic(expected = "the read waits for the close")]
 fn a_new_holder_reads_beside_2f_dead_members_where_m_is_4f() {
-    read_as_a_new_holder(&[("4+2", 2), ("8+4", 4)]);
+    read_as_a_new_holder("4+2", 2);
+}
+
+#[test]
+#[should_panic(expected = "the read waits for the close")]
+fn a_new_holder_reads_beside_2f_dead_members_at_8_4() {
+    read_as_a_new_holder("8+4", 4);
 }
 
 #[test]

@@ -36,7 +36,7 @@ fn read_while_the_close_is_stuck(codes: &[(&str, std::ops::Range<u32>)]) {
         group.fence_sparing(&[reader]);
         let steward = group.start_steward();
         group.begin_read(reader);
-        group.wait(60 * SECOND);
+        group.wait(30 * SECOND);
         assert!(!group.is_waiting(reader), "the read waits for the close");
         assert_eq!(group.end_read(reader), value);
         assert!(!group.has_closed_generation(steward));
@@ -52,7 +52,13 @@ fn m_members_serve_a_spared_reader_while_the_close_is_stuck() {
 #[test]
 #[should_panic(expected = "the read waits for the close")]
 fn m_members_serve_a_spared_reader_where_m_is_4f() {
-    read_while_the_close_is_stuck(&[("4+2", 4..6), ("8+4", 8..12)]);
+    read_while_the_close_is_stuck(&[("4+2", 4..6)]);
+}
+
+#[test]
+#[should_panic(expected = "the read waits for the close")]
+fn m_members_serve_a_spared_reader_at_8_4() {
+    read_while_the_close_is_stuck(&[("8+4", 8..12)]);
 }
 
 #[test]

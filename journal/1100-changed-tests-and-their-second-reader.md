@@ -1,0 +1,1 @@
+# 1100. Changed tests, and their second reader
