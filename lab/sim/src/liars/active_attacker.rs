@@ -6,7 +6,7 @@
 use stonework_map::{BlockId, Group, ServerId, Verified, VolumeId};
 use stonework_protocol::tag::{Subject, Tag};
 use stonework_protocol::wire::{AuthRecords, DigestKey, Request, RequestBody, RequestId};
-use stonework_protocol::{Incarnation, IncarnationNotice, Rank, Run, RunVersion, Secret, Start};
+use stonework_protocol::{Incarnation, IncarnationNotice, Rank, Run, RunVersion, Secret};
 
 use super::LAST_INCARNATION;
 use super::peers::forged_volume;
@@ -183,19 +183,20 @@ impl World {
             }
         }
         if !is_picky {
-            let forged = |from| Tag {
+            // A forgery names the start on record, so that only its MAC gives it away.
+            let mut forged = |from| Tag {
                 from,
-                start: Start {
-                    incarnation: LAST_INCARNATION,
-                    ..Start::default()
-                },
+                start: self
+                    .start_on_record(member, group, from)
+                    .unwrap_or_default(),
                 mac: [7; 16],
             };
-            let filler = self.liars.rng.pick(&[
+            let fillers = [
                 forged(0),
                 forged(200),
                 tags.last().copied().unwrap_or(forged(1)),
-            ]);
+            ];
+            let filler = self.liars.rng.pick(&fillers);
             tags.resize(group.members.len(), filler);
         }
         RequestBody::Commit {

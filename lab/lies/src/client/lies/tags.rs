@@ -7,8 +7,8 @@
 use anyhow::Result;
 use rand::Rng;
 use stonework_map::Position;
+use stonework_protocol::RunVersion;
 use stonework_protocol::tag::Tag;
-use stonework_protocol::{Incarnation, RunVersion, Start};
 
 use super::LyingClient;
 use crate::client::lying_client::{Draft, tags_for};
@@ -26,22 +26,22 @@ pub(super) fn forge(client: &mut LyingClient) -> Result<()> {
         .filter(|at| !tags.contains_key(at))
         .collect();
     let mac = client.rng.random();
+    // A forgery names its giver's true start, so that only its MAC gives it away.
+    let starts = Vec::from_iter(everyone.iter().map(|&at| client.start_of(at)));
+    let in_the_name_of = |from: Position, mac| Tag {
+        from,
+        start: starts[usize::from(from)],
+        mac,
+    };
     let forgeries: [&dyn Fn(Tag, Position) -> Tag; 5] = [
-        &|good, from| Tag { from, mac, ..good },
-        &|good, from| Tag { from, ..good },
+        &|_, from| in_the_name_of(from, mac),
+        &|good, from| in_the_name_of(from, good.mac),
         &|good, _| good,
         &|good, from| Tag {
             from: Position::MAX - from,
             ..good
         },
-        &|_, from| Tag {
-            from,
-            start: Start {
-                incarnation: Incarnation(u32::MAX),
-                ..Start::default()
-            },
-            mac: [0; 16],
-        },
+        &|_, from| in_the_name_of(from, [0; 16]),
     ];
     for forgery in forgeries {
         client.commit_with(&draft, &everyone, |to| {
