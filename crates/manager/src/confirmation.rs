@@ -18,11 +18,11 @@
 
 use std::time::Instant;
 
-use stonework_control::{Refusal, RefusalKind};
+use stonework_control::{Refusal, RefusalKind, Revocation};
 use stonework_map::{GroupId, PublicKey, VolumeId};
 
 use crate::liveness::{Liveness, ServerLiveness};
-use crate::registry::{Principal, Registry, members};
+use crate::registry::{Principal, Registry, members, unusable_key};
 use crate::staleness;
 
 /// Whether enough members of the group have had a change at one moment. `since` tells from when on a
@@ -122,24 +122,48 @@ pub(crate) fn check_revocation(
     liveness: &Liveness,
     key: &PublicKey,
 ) -> Result<(), Refusal> {
-    let name = match (registry.retired_keys.get(key), registry.principal(key)) {
-        (Some(retired), _) => &retired.name,
+    let (name, server) = match (registry.retired_keys.get(key), registry.principal(key)) {
+        (Some(retired), _) => (&retired.name, retired.server),
         // A server that was revoked before is listed under a key that nobody has.
-        (_, Some(&Principal::Server(id))) if registry.is_revoked(id) => &registry.servers[&id].name,
+        (_, Some(&Principal::Server(id))) if registry.is_revoked(id) => {
+            (&registry.servers[&id].name, Some(id))
+        }
         _ => return Err(lost("revocation")),
     };
-    check_old_keys(registry, liveness, name)
+    // A recovery retires a server's old key on the word of a group's record, under the name in its state.
+    let is_signed = (registry.revocations.values()).any(|it| it.claim().key == *key);
+    if !is_signed && server.map(unusable_key) != Some(*key) {
+        return Err(match registry.may_sign() {
+            true => lost("revocation"),
+            false => {
+                unconfirmed("the manager is recovering, and has yet to relearn the revocation")
+            }
+        });
+    }
+    check_revocations(registry, liveness, name, |it| {
+        it.key == *key || it.name == *name || (server.is_some() && it.server == server)
+    })
 }
 
-/// Refuses unless the revocations of the name's keys are confirmed in every group. A restore may have
-/// forgotten some of their grants, so the manager cannot tell which groups matter.
+/// Refuses unless the revocations of the name's keys are confirmed.
 pub(crate) fn check_old_keys(
     registry: &Registry,
     liveness: &Liveness,
     name: &str,
 ) -> Result<(), Refusal> {
+    check_revocations(registry, liveness, name, |it| it.name == name)
+}
+
+/// Refuses unless these revocations are confirmed in every group. A restore may have forgotten some
+/// of their keys' grants, so the manager cannot tell which groups matter.
+fn check_revocations(
+    registry: &Registry,
+    liveness: &Liveness,
+    name: &str,
+    is_meant: impl Fn(&Revocation) -> bool,
+) -> Result<(), Refusal> {
     let mut revocations = registry.revocations.iter();
-    let Some((&revision, _)) = revocations.rfind(|(_, it)| it.claim().name == name) else {
+    let Some((&revision, _)) = revocations.rfind(|(_, it)| is_meant(it.claim())) else {
         return Ok(());
     };
     let since = |server: &ServerLiveness| {

@@ -11,6 +11,9 @@
 //! 3. Once m members of a group have promised, and the state has all their records, it has every
 //!    record of that group that has taken effect or ever will. The group is *up to date*.
 //!
+//! The m must have promised *at one moment*, as for a [confirmation](crate::confirmation). Otherwise
+//! servers that are faulty in turn could each hide the same record.
+//!
 //! If a record has a revision that the state has not reached, or has leapt over, a
 //! [recovery](crate::recovery) begins.
 //!
@@ -45,7 +48,25 @@ pub(crate) fn awaits_promises(registry: &Registry, liveness: &Liveness) -> bool 
 }
 
 fn has_quorum_in(registry: &Registry, liveness: &Liveness, group: &Group, term: u64) -> bool {
-    promisers(registry, liveness, group, term).count() >= group.code.decision_quorum()
+    let promisers = promisers(registry, liveness, group, term);
+    count_at_one_moment(liveness, promisers, term) >= group.code.decision_quorum()
+}
+
+/// The most of these promisers that have reported both before and after one moment. It never falls
+/// while the term lasts. A cluster's first term, which is 0, has no past for anyone to hide.
+fn count_at_one_moment(
+    liveness: &Liveness,
+    promisers: impl Iterator<Item = ServerId>,
+    term: u64,
+) -> usize {
+    if term == 0 {
+        return promisers.count();
+    }
+    let spans: Vec<_> = promisers
+        .filter_map(|it| liveness[it].promise_span())
+        .collect();
+    let count_at = |moment| spans.iter().filter(|it| it.contains(moment)).count();
+    (spans.iter().map(|it| count_at(it.start())).max()).unwrap_or(0)
 }
 
 /// Whether the state has each change that the group has [confirmed](crate::confirmation), by the
@@ -66,7 +87,7 @@ pub(crate) fn knows_confirmed(
     };
     let counted =
         promisers(registry, liveness, group, term).filter(|&it| !(is_any_unheard && is_new(it)));
-    counted.count() >= group.code.decision_quorum()
+    count_at_one_moment(liveness, counted, term) >= group.code.decision_quorum()
 }
 
 fn promisers(

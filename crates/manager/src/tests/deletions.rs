@@ -352,3 +352,136 @@ fn a_deletion_stays_out_of_force_though_servers_lose_their_promises_in_turn() {
     let volume = world.manager.registry().volume(id);
     assert!(!volume.deleted, "the holder has lost its volume");
 }
+
+/// N1043: four servers confirm a deletion, and the manager starts on an old copy. Two of them are
+/// without their disks, in turn, as they promise its term. The first catches up out of its hearing.
+#[test]
+fn promises_from_different_times_do_not_undo_a_confirmed_deletion() {
+    let (mut world, id) = with_holder("4+2", 6);
+    pause_all_but(&mut world, 0..4);
+    world.run(2 * SECOND);
+    let copy = world.copy_rows();
+    let deletion = sign_deletion_for(&mut world, 0..4);
+    assert_eq!(check(&mut world, id), Ok(()));
+
+    pause_servers(&mut world, true);
+    world.restart_manager_on(copy);
+    (4..6).for_each(|index| world.servers[index].paused = false);
+    for index in 0..2 {
+        world.kill(index);
+        world.start(index);
+        world.run(SECOND);
+        world.servers[index].paused = true;
+        world.run(SECOND);
+        world.servers[index].take(deletion.clone());
+    }
+    let _ = world.attach("b", Access::Exclusive, true);
+
+    pause_servers(&mut world, false);
+    resume(&mut world, false).unwrap();
+    world.run(5 * SECOND);
+    assert_eq!(check(&mut world, id), Ok(()), "a deleted volume is back");
+}
+
+/// The servers have promised at one moment, which no later restart or absence undoes.
+#[test]
+fn a_group_stays_up_to_date_when_its_members_leave() {
+    let mut world = World::with_volume(6);
+    world.restart_manager(SECOND);
+    world.run(SECOND);
+    (0..6).for_each(|index| world.kill(index));
+    world.run(10 * SECOND);
+    world.start(0);
+    world.run(SECOND);
+    world.attach("a", Access::Exclusive, false).unwrap();
+}
+
+/// N1040: the admin has deleted `v`, and has made another, which `a` holds. The first one's deletion
+/// is unconfirmed, or the host's proof comes before the servers' records.
+#[test]
+fn a_restore_gives_a_name_to_the_last_volume_that_had_it() {
+    for is_confirmed in [false, true] {
+        let mut world = World::with_volume(6);
+        let (old, copy) = (world.volume().id, world.copy_rows());
+        let syncs_only_through = (!is_confirmed).then_some(0);
+        (world.servers.iter_mut()).for_each(|it| it.syncs_only_through = syncs_only_through);
+        delete_by_force(&mut world);
+        world.create("v", "4+2", 4 * GIB).unwrap();
+        let opened = world.attach_and_open("a", Access::Exclusive);
+        world.run(3 * SECOND);
+
+        (world.servers.iter_mut()).for_each(|it| it.syncs_only_through = None);
+        world.restart_manager_on(copy);
+        if !is_confirmed {
+            world.run(3 * SECOND);
+        }
+        let groups = world.servers[0].signed_groups();
+        world.manager.learn_from_records(&groups);
+        prove_attachment(&mut world, "a", &opened).unwrap();
+        resume(&mut world, false).unwrap();
+
+        let registry = world.manager.registry();
+        let owner = registry.volume_names().get("v");
+        assert_eq!(owner, Some(&opened.volume.claim().id));
+        assert_eq!(registry.is_deleted(old), is_confirmed);
+        assert_eq!(registry.volume_names().len(), 2 - usize::from(is_confirmed));
+    }
+}
+
+/// The admin deletes a new `v`, and gives its name to an older volume. A recovery gives the deletion up.
+#[test]
+fn an_old_grant_takes_no_name_that_the_admin_has_given_since() {
+    let mut world = World::new(6);
+    let older = forget(&mut world, |world| {
+        world.create("v", "4+2", GIB).unwrap();
+        world.volume().id
+    });
+    world.run(5 * SECOND);
+    world.create("v", "4+2", GIB).unwrap();
+    let opened = world.attach_and_open("a", Access::Exclusive);
+    world.run(3 * SECOND);
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    delete_by_force(&mut world);
+    rename_to_v(&mut world, older);
+
+    let copy = world.copy_rows();
+    world.create("w", "4+2", GIB).unwrap();
+    pause_servers(&mut world, false);
+    (world.servers.iter_mut()).for_each(|it| it.syncs_only_through = Some(0));
+    world.run(3 * SECOND);
+    world.restart_manager_on(copy);
+    world.run(3 * SECOND);
+    prove_attachment(&mut world, "a", &opened).unwrap();
+    assert_eq!(world.volume().id, older);
+}
+
+fn rename_to_v(world: &mut World, id: VolumeId) {
+    let rename = AdminRequest::Rename {
+        old: format!("recovered-volume-{id}"),
+        new: "v".into(),
+        domain: None,
+    };
+    world.admin(rename).unwrap();
+}
+
+/// N1042: a gateway opens its volumes by the names in its list, which it reads only if the digest is new.
+#[test]
+fn a_gateway_hears_that_a_volume_is_renamed() {
+    let mut world = World::new(6);
+    let id = forget(&mut world, |world| {
+        world.create("v", "4+2", GIB).unwrap();
+        world.volume().id
+    });
+    let attach = AdminRequest::Attach {
+        volume: format!("recovered-volume-{id}"),
+        node: "a".into(),
+        access: Access::Exclusive,
+        force: false,
+    };
+    world.admin(attach).unwrap();
+    world.run(5 * SECOND);
+    let seen = world.attachments("a", Vec::new()).digest;
+    rename_to_v(&mut world, id);
+    assert_ne!(world.attachments("a", Vec::new()).digest, seen);
+}

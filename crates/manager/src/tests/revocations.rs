@@ -517,3 +517,28 @@ fn a_revoked_admin_gains_nothing_by_showing_a_group_to_a_back_up_without_any() {
     let _ = world.call("thief", resume);
     world.call("thief", add_a_server()).unwrap_err();
 }
+
+/// N1044: no server has heard of a change of key, but for a liar. That shows a manager on an old copy
+/// the group with the new key, and perhaps the revocation, in which the server has a later name.
+#[test]
+fn a_key_that_a_recovery_has_retired_is_not_confirmed_by_that() {
+    for shows_revocation in [false, true] {
+        let mut world = World::with_volume(6);
+        let copy = world.copy_rows();
+        pause_servers(&mut world, true);
+        (world.manager.change_key("s5", key("new"), world.now)).unwrap();
+        let registry = world.manager.registry();
+        let revocation = Revocation {
+            name: "recovered-server-6".into(),
+            ..registry.revocations_after(0)[0].claim().clone()
+        };
+        let revocation = SignedRecord::Revocation(Signed::new(revocation, &manager_key()));
+        let group = SignedRecord::Group(registry.groups.values().next().unwrap().record.clone());
+
+        world.restart_manager_on(copy);
+        let shown = [revocation, group];
+        (world.manager).learn_from_records(&shown[usize::from(!shows_revocation)..]);
+        let check = world.admin(AdminRequest::CheckRevocation(key("s5")));
+        assert_eq!(check.unwrap_err().kind, RefusalKind::Unconfirmed);
+    }
+}

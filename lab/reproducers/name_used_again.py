@@ -1,0 +1,65 @@
+#!/usr/bin/env python3
+"""After a back-up the admin deletes `v` and makes another, on which a guest runs. The manager is then restored.
+
+N1040: the gateway calls before the servers have shown the deletion. The new volume must get its name back.
+
+N1041, with `late`: the old volume's servers were away, so its deletion is lost, and the gateway first calls after `resume`. It must serve both volumes.
+"""
+
+from rig import *
+
+SERVERS = [f"s{index}" for index in range(6)]
+IS_LATE = sys.argv[1:] == ["late"]
+
+
+def read(uri):
+    try:
+        return Nbd(uri).read(0, 4)
+    except OSError as error:
+        return error
+
+
+def count_up():
+    return sum(it["up"] for it in json.loads(c.sh("server", "list", "--json")))
+
+
+with Cluster() as c:
+    # The back-up then has every group that a small volume on these servers may get.
+    c.sh("volume", "create", "wide", "--size", "64G")
+    c.volume("v", "16M")
+    if IS_LATE:
+        for server in SERVERS:
+            c.kill(server)
+        c.wait(lambda: count_up() == 0)
+        for index in range(6, 12):
+            c._add_server(index, None)
+        c.wait(lambda: count_up() == 6)
+    c.sh("manager", "backup", f"{c.d}/backup", "--config", c.config("manager"))
+    c.sh("volume", "delete", "v", "--force", "--wait", 0 if IS_LATE else 60)
+    c.sh("volume", "create", "v", "--size", "16M")
+    uri = c.attach("v", 0, "--wait", 60)
+    Nbd(uri).write(0, b"A" * 4096)
+    new = json.loads(c.sh("volume", "show", "v", "--json"))["id"]
+
+    def show_new():
+        return [it for it in json.loads(c.sh("volume", "list", "--json")) if it["id"] == new and it["attachments"]]
+
+    slow = ["g0"] if IS_LATE else SERVERS
+    c.pause(*slow)
+    c.kill("manager")
+    shutil.rmtree(f"{c.d}/mgr")
+    c.sh("manager", "restore", f"{c.d}/backup", "--config", c.config("manager"))
+    for name in ["manager", *SERVERS * IS_LATE]:
+        c.start(name)
+    c.wait(lambda: c.sh("volume", "list", "--json", check=False).startswith("["))
+    if not IS_LATE:
+        c.wait(show_new)
+        c.resume(*slow)
+    c.wait(lambda: "makes changes again" in c.sh("manager", "resume", check=False))
+
+    if IS_LATE:
+        c.resume(*slow)
+        assert read(c.attach("v", 0, "--wait", 60)) == bytes(4), "the deletion was meant to be lost"
+        verdict(read(uri) != b"AAAA", "an older volume of the same name has taken the disk of a running guest")
+    else:
+        verdict(show_new()[0]["name"] != "v", "the volume that a gateway holds has lost its name")
