@@ -56,7 +56,8 @@ pub struct VolumeView {
     /// The generation of its writers.
     pub generation: Generation,
     /// Enough servers have said that they hold the volume's newest record, so that no writer of an
-    /// earlier generation can finish a write.
+    /// earlier generation can finish a write. Of several openings in a row, only the first one's
+    /// record counts, so the holder's own earlier processes may not be fenced yet.
     pub fence_holds: bool,
     /// The volume's rate limits.
     pub limits: Limits,

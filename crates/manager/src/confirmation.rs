@@ -56,10 +56,24 @@ pub(crate) fn awaited_revision(registry: &Registry, id: VolumeId) -> Option<u64>
 
 /// Whether the volume's newest record is confirmed in all its groups.
 pub(crate) fn is_confirmed(registry: &Registry, liveness: &Liveness, id: VolumeId) -> bool {
-    awaited_revision(registry, id).is_some_and(|revision| {
-        let mut groups = registry.volume(id).groups.iter();
-        groups.all(|&group| has_quorum(registry, liveness, group, |it| it.durable_since(revision)))
-    })
+    awaited_revision(registry, id).is_some_and(|it| is_durable_through(registry, liveness, id, it))
+}
+
+/// The same, but for the records of repeated openings. A host can have those signed faster than the
+/// servers confirm them, and must not thereby hold up a command against another host.
+pub(crate) fn fence_holds(registry: &Registry, liveness: &Liveness, id: VolumeId) -> bool {
+    let revision = registry.fence_revision(id).max(registry.meta.term);
+    awaited_revision(registry, id).is_some() && is_durable_through(registry, liveness, id, revision)
+}
+
+fn is_durable_through(
+    registry: &Registry,
+    liveness: &Liveness,
+    id: VolumeId,
+    revision: u64,
+) -> bool {
+    let mut groups = registry.volume(id).groups.iter();
+    groups.all(|&group| has_quorum(registry, liveness, group, |it| it.durable_since(revision)))
 }
 
 /// Refuses if the state is from before the change with this idempotency key. Such a state would

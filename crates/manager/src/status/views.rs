@@ -49,7 +49,7 @@ impl Views<'_> {
             block_bytes: volume.block_bytes,
             code: volume.code,
             generation: volume.generation,
-            fence_holds: confirmation::is_confirmed(self.registry, self.liveness, id),
+            fence_holds: confirmation::fence_holds(self.registry, self.liveness, id),
             limits: volume.limits,
             groups: volume.groups.clone(),
             attachments: self

@@ -5,7 +5,7 @@ use stonework_control::{
     Attachments, Cursor, HeartbeatReport, RefusalKind, Role, Serving, SignedOpenAttachment,
 };
 use stonework_map::Access::{Exclusive, ReadOnly, Shared};
-use stonework_map::VolumeId;
+use stonework_map::{Volume, VolumeId};
 
 use super::world::{GIB, SECOND, World, key};
 
@@ -500,4 +500,52 @@ fn a_fence_holds_only_when_it_is_durable() {
     assert!(!holds_after(&mut world, 20 * SECOND));
     world.servers[0].syncs_only_through = None;
     assert!(holds_after(&mut world, SECOND / 2));
+}
+
+/// N1045: the holder or its standby opens the volume again and again, while a reader is detached.
+#[test]
+fn a_host_that_keeps_opening_does_not_hold_up_the_fence_against_another() {
+    for liar in ["a", "b"] {
+        let mut world = World::with_volume(6);
+        world.hold_and_close("a");
+        world.stand_by("b");
+        world.attach_and_open("c", ReadOnly);
+        world.run(SECOND);
+        let Volume { id, revision, .. } = *world.volume();
+        for server in &mut world.servers[..3] {
+            server.syncs_only_through = Some(revision);
+        }
+        let (volume, node) = ("v".into(), Some("c".into()));
+        world.admin(AdminRequest::Detach { volume, node }).unwrap();
+
+        let ever_holds = |world: &mut World| {
+            (0..30).any(|_| {
+                world.open(liar).unwrap();
+                world.run(SECOND / 10);
+                world.manager.views().volume(id).fence_holds
+            })
+        };
+        assert!(!ever_holds(&mut world));
+        world.servers[0].syncs_only_through = None;
+        assert!(ever_holds(&mut world));
+    }
+}
+
+/// The holder's opening moves the fence for the first time in the term, so a `detach` that is meant
+/// for a grant which the state lacks signs nothing more.
+#[test]
+fn a_fence_does_not_hold_before_the_opening_that_has_made_it_leap() {
+    let mut world = World::with_volume(6);
+    world.hold_and_close("a");
+    world.stand_by("b");
+    world.restart_manager(SECOND);
+    world.open("b").unwrap();
+    world.run(2 * SECOND);
+    let Volume { id, revision, .. } = *world.volume();
+    for server in &mut world.servers[..3] {
+        server.syncs_only_through = Some(revision);
+    }
+    world.open("a").unwrap();
+    world.run(2 * SECOND);
+    assert!(!world.manager.views().volume(id).fence_holds);
 }

@@ -10,6 +10,7 @@ use super::recovery::{
     change_key, forget, is_fenced, is_recovering, open, pause_all_but, pause_servers, resume,
 };
 use super::world::{GIB, GRACE, SECOND, World, key, manager_key, new_rows};
+use crate::confirmation::check_revocation;
 use crate::registry::State;
 
 const SECRET: TokenSecret = TokenSecret([1; 16]);
@@ -538,7 +539,8 @@ fn a_key_that_a_recovery_has_retired_is_not_confirmed_by_that() {
         world.restart_manager_on(copy);
         let shown = [revocation, group];
         (world.manager).learn_from_records(&shown[usize::from(!shows_revocation)..]);
-        let check = world.admin(AdminRequest::CheckRevocation(key("s5")));
+        let views = world.manager.views();
+        let check = check_revocation(views.registry, views.liveness, &key("s5"));
         assert_eq!(check.unwrap_err().kind, RefusalKind::Unconfirmed);
     }
 }
