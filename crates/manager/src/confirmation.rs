@@ -199,7 +199,8 @@ fn check_revocations(
         let mut groups = registry.groups.keys();
         groups.all(|&group| has_quorum(registry, liveness, group, since))
     };
-    if is_confirmed {
+    // A recovery leaves no trace on the servers, by which a copy would notice that it lacks what was relearned.
+    if is_confirmed && registry.may_sign() {
         return Ok(());
     }
     Err(unconfirmed(&format!(

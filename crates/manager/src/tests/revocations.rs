@@ -544,3 +544,28 @@ fn a_key_that_a_recovery_has_retired_is_not_confirmed_by_that() {
         assert_eq!(check.unwrap_err().kind, RefusalKind::Unconfirmed);
     }
 }
+
+/// N1046: the servers have a lost revocation beneath a later one, and show it only in a recovery. That
+/// leaves no trace on them, and the manager then starts on a copy from just before it.
+#[test]
+fn a_recovering_manager_confirms_no_revocation() {
+    let mut world = World::with_volume(6);
+    let copy = world.copy_rows();
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    revoke(&mut world, "a");
+    let lost = world.manager.registry().revocations_after(0).remove(0);
+    world.restart_manager_on(copy);
+    pause_servers(&mut world, false);
+    revoke(&mut world, "b");
+    world.run(3 * SECOND);
+
+    let copy = world.copy_rows();
+    (world.manager).learn_from_records([&SignedRecord::Revocation(lost)]);
+    world.run(3 * SECOND);
+    let check = world.admin(AdminRequest::CheckRevocation(key("a")));
+    world.restart_manager_on(copy);
+    world.run(5 * SECOND);
+    let is_undone = check.is_ok() && !is_refused(&world, "a");
+    assert!(!is_undone, "a confirmed revocation is undone");
+}
