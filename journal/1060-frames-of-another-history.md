@@ -12,4 +12,6 @@ so its member would have found itself equal to its peers, and would not have cau
 
 **The tests.** `frames_of_another_history_are_not_replayed_under_a_checkpoint`, `nor_if_the_last_of_its_frames_are_its_own` and `nor_after_a_checkpoint` each fail without the fix.
 
+With the fix, 150 other seeds of each search in `harsh.rs` passed. So did 67 power cuts of real processes with `cuts.py`: 20 plain ones, and 47 with `--garble`, of which 12 came after errors and 10 were at 8+4.
+
 **The cost.** A start computes the checksum of each frame's entries once more. No format changes.

@@ -598,6 +598,21 @@ fn so_is_one_that_is_garbled_to_zeros() {
     assert_eq!(lost.sum::<usize>(), 0);
 }
 
+/// The price of N851's fix.
+#[test]
+#[should_panic(expected = "the store does not start")]
+fn a_store_with_a_garbled_page_starts_without_room_to_mend_it() {
+    let refused_start = |files: &FakeFiles| {
+        files.state().next_write = Some(("cells", Err(ErrorKind::StorageFull)));
+        if let Err(error) = Rig::try_open(files, &Options::default(), TINY, 0) {
+            assert_eq!(error.kind(), ErrorKind::StorageFull);
+            panic!("the store does not start");
+        }
+        files.state().next_write = None;
+    };
+    (0..20).for_each(|seed| _ = cut_under_runs_and(seed, true, 64 << 10, refused_start));
+}
+
 /// A stuck store has punched a deleted volume's cells, and the power fails before that is in the
 /// journal. Only a store that starts can delete more.
 #[test]
