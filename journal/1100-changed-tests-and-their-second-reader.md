@@ -1,1 +1,73 @@
 # 1100. Changed tests, and their second reader
+
+A test may be replaced only by one as strict, and somebody else must check that. A second reader, who had written none of them, went through every change to an existing test, check, liar, mutant or script since `a51b7dc`.
+Changes that only follow a new field or name are left out, and so are the pinned bytes of formats whose version has risen. So are expected failures that now pass unchanged.
+
+## Looser without need, and put back
+
+All of these pass in their strict form, so none had hidden a bug.
+
+| test | what had changed | now |
+|---|---|---|
+| the audit's `abuse` | After a failure, 20 s for all reads of the full disks became 20 s for each 32 MiB. | 20 s for all. It passed its one run, with the seed that had failed. That failure stays unexplained. |
+| `pending_budget::`, two tests | The victim's write had 60 s, and then the connection's 180 s. | Both writes have 60 s. The new demands stay: no manager, and no new generation. |
+| `a_new_holder_reads_beside_2f_dead_members` | The read had 30 s, and then ten minutes. | 30 s |
+| `m_members_serve_a_spared_reader_while_the_close_is_stuck` | The read had 30 s, and then 60. | 30 s |
+| their cases at 8+4 | They came after those at 4+2 in one expected failure, and so were never played. | Each is an expected failure of its own. |
+| the seeds of N761, N762 and N763 | Their tests were deleted when the bugs were fixed. | They are replayed, and must pass. Their schedules have changed, so the aimed tests are what keeps those bugs out. |
+| the two expected failures of writes that wait for each other (H5) | They pass on disks that lend. Nothing played them on the disks that they had had. | Each has a twin without loans, which is expected to fail. |
+| forged tags, of the simulator and of the lie `forged-tags` | They named a false start, and since N890 were refused for that even if no MAC was checked. | They name the true start: see below. |
+| `a_version_is_adopted_only_if_2f_plus_1_peers_have_committed_it` | It named the quorum itself. | It takes that from the code again. |
+
+**The forged tags.** With the check of MACs taken out of the product, no story failed, and none of 3,000 seeds. Now 5 of those seeds do, and so does the new `a_member_counts_no_tag_with_a_false_mac`. The lie `forged-tags` was not tried in that way.
+
+## Looser, as a recorded cost
+
+| test | change | what still asserts the old promise |
+|---|---|---|
+| the two stories of early reads above, `restart_beside_2f_dead.py`, `close_beside_2f_dead.py` | They pass only where m is above 4f. | Themselves, as expected failures ([N643](0643-a-former-liars-hidden-piece.md)). |
+| `a_new_holder_answers_nothing_until_the_old_one_is_fenced` | It is played at 8+2. | `a_new_holder_reads_from_m_members_at_4_plus_2`, which asserts all the rest too, and waits 30 s for that read |
+| `nor_does_it_appear_over_an_early_read`, `a_piece_that_its_sender_has_lost_brings_no_dead_write_back` | The first read may wait until the network heals. Both reads are judged as before, and the second story asserts more. | Those of N643. |
+| `a_volume_is_opened_while_the_second_of_two_dead_servers_is_being_rebuilt`, `a_superseded_source_takes_the_place_of_a_dead_member_and_writes_go_on` | The story makes the sources dormant. It asserts the manager's condition for that, and `dead_sources.py` is unchanged. | `a_volume_is_opened_beside_a_dead_member_while_a_dead_server_is_being_replaced` |
+| `nor_one_that_the_successor_gets_after_the_close` | It waits for the lists, and not for the close, since the source now lists the block. That was only its set-up. | Nothing needs to. |
+| `commits_at_sources::`, `forgotten_record::` and `claim_beside_dormant_sources`, beside three sources | The first read is left out. The last must still return the old value. | `a_block_is_read_beside_three_successors_with_placeholders` ([N802](0801-a-former-liar-that-does-not-restart.md)) |
+| `a_token_lets_one_key_in_for_a_while_and_no_other`, `a_revoked_admin_loses_its_open_connection_and_its_tokens` | The manager's key vouches for the admin after a restart without servers. | Nothing can, since [S2's test](0132-a-manager-without-its-database.md) demands the opposite in the same state. INSTALL names the step. |
+
+## Looser, since the test was wrong
+
+| test | why it was wrong |
+|---|---|
+| `check_closed_block` ([0832](0832-a-quarantined-piece-that-came-back.md)) | It counted quarantined pieces, which no member serves until it has committed their version or stored it anew. The failing seed was not kept, and 10,000 seeds pass with the old form too, so this rests on reading. |
+| the audit's `managers` | It gave a command before any manager had a port. MANAGER promises a wait only while some manager answers. |
+| `a_lost_deletion_that_too_few_members_lack_destroys_nothing` | It demanded "not in force" of a manager that had heard no server. It now demands that later, and that the holder opens the volume. |
+| `nor_if_a_holder_was_rolled_back_before_the_others_had_the_write` | Its set-up needed the writer to count a tag from before a restart, which was N891. Its assertions are the same. |
+| `successive_losses.py`, and the check's `turns` and `turns_staged` | They waited for `ok` beside a dead gateway, which was T2. They wait for the groups instead, which is no later. |
+| two tests of the manager's `closing::` and `status::` | Their gateway never watched, and they demanded `ok`, which was T2. |
+| `limit_after_a_restore.py`, `fence_is_a_pause.py`, the check's `full_restart` | These are new, and were corrected soon after. The first waited for a close without servers, and the second slept where it now waits. The third demanded no fence, and now demands that no guest notices one, under a load besides. |
+
+## As strict, or stricter
+
+| test | verdict |
+|---|---|
+| the excuse for stranded groups ([0830](0830-moves-beyond-the-bound.md)) | As strict. It needs a move beyond the bound, and more than f faults at the stall itself. 5 of 2,000 runs used it. Those with a move within the bound fell from about 735 to 684. |
+| the liars' tags, votes and notices in the simulator, `hostile.rs`, `retired_key` and the lie `forget` | As strict: they name the start that counts. |
+| the measurement of intake | As strict. It asserts nothing. |
+| the mutants `small_floor`, `no_catch_up` and `catches_up_from_too_few` | As strict. A story catches each. None of 3,000 seeds does, and none did at `a51b7dc`. |
+| the mutants `m_lists`, `lists_need_no_handover`, `spared_reads_ignore_later_fences` and `spared_reads_need_no_fence` | As strict. New stories catch them, and the old stories stay. |
+| `stale_sources::`, `forgotten_record::`, `only_m_members::`, `unlisted_commit::` | Stricter. The old schedules stay, and are played with a former liar too. |
+| `late_adoption::`, `close_beside_a_stand_in::` | Stricter, by one assertion each. |
+| the stories `without_loans`, and the store's `TINY` and `TIGHT` | As strict. They have the disks that they had, and twins have loans. |
+| `cleared_starts::` and its three mutants | They came and went with their rule ([N930](0930-a-false-first-start.md)). |
+| the check of dead writes, and `hide_and_reform` | Stricter: both are new. |
+| `hostile_schedules` | Stricter. It has more checks and no excuse for N700. Only its new mode counts a volume as in use later. |
+| `the_data_of_a_deletion_in_doubt_is_kept_until_the_admin_deletes_it_again` | Stricter: the holder must open the volume. |
+| `a_restart_does_not_forget_who_holds_a_refuted_deletion` | Stricter: no server may discard. |
+| `a_volume_whose_deletion_is_undone_has_all_its_data` | As strict. Only its set-up names the announcement, and `deletions::` undoes signed deletions. |
+| `half_handshakes::` | Stricter. The old size of a crowd is still played, beside the new one. |
+| the unit tests of `incarnation` and `rejoin` | As strict, with nonces. |
+| `the_129th_reader_is_spared` | Stricter now. Its expected failure had also matched 11 or 21 waiting readers. |
+| `a_directory_that_becomes_a_link_leads_no_walk_out_of_its_tree` | Stricter: it has a link from the start. |
+| the check's `lost_commands` | Stricter: a command that failed must have had no effect. |
+| `FaultyPath`, `cuts.py`, `rig.py`, the store's fake disk, and the scripts with new variants | As strict. What is new is off unless it is asked for. |
+| `a_key_that_a_recovery_has_retired_is_not_confirmed_by_that` | Stricter. It asks the rule itself, which N1046's refusal would otherwise hide. |
+| the closer of `hostile.rs` | As strict. It makes the call that the product's closer makes. |

@@ -191,7 +191,19 @@ fn a_write_borrows_nothing_in_an_outage() {
 /// H5: each write has taken the last room of three members.
 #[test]
 fn two_writes_that_each_reach_half_of_the_crowded_members_first_both_succeed() {
+    two_writes_split_the_room(|_| {});
+}
+
+/// What is left of H5.
+#[test]
+#[should_panic(expected = "the writes wait for each other")]
+fn two_writes_that_split_the_room_succeed_without_loans() {
+    two_writes_split_the_room(without_loans);
+}
+
+fn two_writes_split_the_room(set_up: fn(&mut Group)) {
     let mut group = Group::new("4+2");
+    set_up(&mut group);
     let [first, second] = [Access::Shared; 2].map(|access| group.attach(access));
     group.write_as(first).unwrap();
     group.wait(10 * SECOND);
@@ -285,7 +297,19 @@ fn younger_write_holds_the_room(set_up: fn(&mut Group)) {
 /// N522: the new write begins just as the three members for which the older one waits have room.
 #[test]
 fn a_new_write_leaves_the_room_to_an_older_one_that_holds_some() {
+    new_write_meets_an_older_one(|_| {});
+}
+
+/// What is left of H5.
+#[test]
+#[should_panic(expected = "the writes wait for each other")]
+fn a_new_write_leaves_the_room_to_an_older_one_without_loans() {
+    new_write_meets_an_older_one(without_loans);
+}
+
+fn new_write_meets_an_older_one(set_up: fn(&mut Group)) {
     let (mut group, holder) = holder_beside_full_disks(2);
+    set_up(&mut group);
     (0..6).for_each(|server| group.crowd(server, usize::from(server < 3)));
     let before = group.committed(0);
     group.begin_write_in(holder, 0);
