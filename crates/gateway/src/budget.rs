@@ -30,6 +30,10 @@ const SET_ASIDE_BYTES: u64 = (64 << 10) + REQUEST_OVERHEAD_BYTES;
 /// What a request counts for beyond its data.
 const REQUEST_OVERHEAD_BYTES: u64 = 1 << 10;
 
+/// A tiny request counts as much as one of the smallest block. It has no buffer whose allowance could
+/// cover its bookkeeping, which takes several KiB if the request crosses the end of an extent.
+const MIN_WEIGHT_BYTES: u64 = (4 << 10) + REQUEST_OVERHEAD_BYTES;
+
 /// A volume with this many writes in hand takes no more from a connection that has any. Each new write
 /// is [compared](crate::disconnects) with all of them, by a thread that serves other volumes too.
 pub(crate) const MAX_WRITES: usize = 4096;
@@ -59,13 +63,11 @@ impl Kind {
 
     /// What a request of this length is charged.
     pub fn weight_of(self, length: u64) -> u64 {
-        REQUEST_OVERHEAD_BYTES
-            + match self {
-                Self::Read | Self::Write => length,
-                Self::Trim | Self::Status => {
-                    (length / LENGTH_PER_SEARCH_BYTE).min(MAX_SEARCH_BYTES)
-                }
-            }
+        let bytes = match self {
+            Self::Read | Self::Write => length,
+            Self::Trim | Self::Status => (length / LENGTH_PER_SEARCH_BYTE).min(MAX_SEARCH_BYTES),
+        };
+        (REQUEST_OVERHEAD_BYTES + bytes).max(MIN_WEIGHT_BYTES)
     }
 
     /// The longest request that fits into this room, or into that of one block.

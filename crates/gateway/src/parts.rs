@@ -67,7 +67,7 @@ impl Parts {
 
     /// What the request is charged, beside its part in hand and its unsent reply.
     pub fn held_bytes(&self, nbd: &Connection) -> u64 {
-        let least_bytes = self.kind.weight_of(0) + self.block_bytes;
+        let least_bytes = Kind::Write.weight_of(self.block_bytes);
         match self.part_weight_bytes {
             Some(weight_bytes) => least_bytes.saturating_sub(weight_bytes),
             None if self.kind == Kind::Read => {
