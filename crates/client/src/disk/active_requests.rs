@@ -206,7 +206,14 @@ impl ActiveRequests {
                     rounds: slowest,
                 },
             ) => {
-                parts.0[part] = data;
+                // A slice keeps its whole blocks in memory, and the other parts may wait for long.
+                let is_short =
+                    data.len() < 2 * volume.block_len() && data.len() != volume.block_len();
+                parts.0[part] = if is_short && request.subrequests > 0 {
+                    Bytes::copy_from_slice(&data)
+                } else {
+                    data
+                };
                 *slowest = rounds.max(*slowest);
             }
             (
