@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stonework_map::{BlockId, ExtentId, Group, GroupId, Signed, Volume, VolumeId};
+use stonework_map::{BlockId, Epoch, ExtentId, Group, GroupId, Signed, Volume, VolumeId};
 
 use crate::storage::Storage;
 use crate::{IncarnationNotice, Rank, Start, Version};
@@ -26,6 +26,8 @@ pub(super) struct GroupMetadata {
     /// The disk was stale, so what it holds is not believed until it has been compared with the
     /// peers. A source makes no such comparison, and stays stale.
     pub is_stale: bool,
+    /// The epoch of the server's last handover, or a later one in which it was known to owe none.
+    pub handed_over_in: Epoch,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -95,7 +97,7 @@ impl Metadata {
 
 #[cfg(test)]
 mod tests {
-    use stonework_map::{Epoch, ExtentId, NodeKey};
+    use stonework_map::NodeKey;
 
     use super::*;
 
@@ -129,9 +131,10 @@ mod tests {
             starts: vec![Start::default()],
             is_joining: true,
             is_stale: false,
+            handed_over_in: Epoch(2),
         };
 
         let hash = blake3::hash(&bytes(&(keys, group_metadata)));
-        assert_eq!(&hash.to_hex()[..16], "aff4a03d2355f067");
+        assert_eq!(&hash.to_hex()[..16], "76f54f9ca413d37c");
     }
 }

@@ -4,8 +4,9 @@
 use std::collections::BTreeMap;
 
 use stonework_lab_sim::story::{Access, Ephemeral, Flaws, Group, Host, Kind, Node, Value};
+use stonework_map::ServerId;
 use stonework_protocol::member::SyncState;
-use stonework_protocol::wire::{DigestKey, RequestBody, ResponseBody};
+use stonework_protocol::wire::{AuthRecords, DigestKey, RequestBody, ResponseBody};
 use stonework_protocol::{IncarnationNotice, Positions, RunVersion};
 
 use crate::SECOND;
@@ -396,10 +397,9 @@ fn a_restart_at_8_4_waits_for_one_source_since_a_liar_may_become_the_second() {
     commit_at_two_sources(2, Some(1), &[2, 3]);
 }
 
-/// A known issue, N971. Server 0 hides that it has committed the write, while two of its holders are
-/// replaced and dropped. Correct again, it cannot finish the write, and does not list it.
+/// N971. Server 0 hides that it has committed the write, while two of its holders are replaced and dropped.
+/// Correct again, it cannot finish the write.
 #[test]
-#[should_panic(expected = "the block has changed")]
 fn a_commit_that_a_former_liar_has_hidden_brings_no_dead_write_back() {
     let (group, old, version) = plant("4+2", 0..5);
     hide_a_commit(group, old, version);
@@ -407,7 +407,6 @@ fn a_commit_that_a_former_liar_has_hidden_brings_no_dead_write_back() {
 
 /// The same where the old value has the dead write's rank, so that no member keeps a placeholder.
 #[test]
-#[should_panic(expected = "the block has changed")]
 fn nor_such_a_commit_of_the_old_values_rank() {
     let mut group = Group::with_spares("4+2", 3);
     group.await_wrong_read();
@@ -424,24 +423,160 @@ fn nor_such_a_commit_of_the_old_values_rank() {
     hide_a_commit(group, old, version);
 }
 
-fn hide_a_commit(mut group: Group, old: Value, version: RunVersion) {
-    group.lying_commit(&version, 0);
-    imitate(&mut group, 0, 5);
+fn strand_a_commit(group: &mut Group, version: &RunVersion) {
+    group.lying_commit(version, 0);
+    imitate(group, 0, 5);
     for (position, joiner) in [(1, 6), (2, 7)] {
         group.shard(position, joiner);
         group.drop_sources_untold();
     }
     group.allow_stranded_commit();
-    group.reform(0);
-    group.wait(10 * SECOND);
-    assert!(group.sync_state(0) > Some(SyncState::CatchingUp));
+}
 
+/// Server 4 hides the write from a close that does not hear server 3, and server 5 lies next.
+fn close_over_a_stranded_commit(mut group: Group, old: Value, version: RunVersion) {
     hide(&mut group, 4, &version);
     group.lose(|it| it.kind == Kind::ListPending && it.server.0 == 3);
     let holder = group.attach(Access::Exclusive);
-    assert_eq!(group.read_as(holder), old);
+    assert_eq!(read_or_heal(&mut group, holder), old);
 
     surface(&mut group, &[4], &[5], &version);
+    must_still_read(&mut group, holder, old);
+}
+
+fn hide_a_commit(mut group: Group, old: Value, version: RunVersion) {
+    strand_a_commit(&mut group, &version);
+    group.reform(0);
+    group.wait(10 * SECOND);
+    assert!(group.sync_state(0) > Some(SyncState::CatchingUp));
+    close_over_a_stranded_commit(group, old, version);
+}
+
+#[test]
+fn nor_if_that_liar_is_a_source_by_the_time_of_the_close() {
+    for restarts in 1..3 {
+        let (mut group, old, version) = plant("4+2", 0..5);
+        strand_a_commit(&mut group, &version);
+        group.shard(0, 8);
+        for _ in 0..restarts {
+            group.reform(0);
+            group.resend_group(0);
+            group.wait(SECOND);
+        }
+        close_over_a_stranded_commit(group, old, version);
+    }
+}
+
+fn tell_of_the_moves_end(group: &mut Group, server: u32) {
+    let records = AuthRecords {
+        group: group.record_without_sources(),
+        volume: None,
+        grant: None,
+    };
+    let news = RequestBody::Authorize(Box::new(records));
+    group.ask(&group.ephemeral(Access::ReadOnly), server, news);
+    group.wait(SECOND);
+}
+
+/// The liar stops just as both moves end. Only the sources hear that they are dropped.
+#[test]
+fn nor_if_the_closer_has_not_heard_that_the_other_holders_were_dropped() {
+    let (mut group, old, version) = plant("4+2", 0..5);
+    group.lying_commit(&version, 0);
+    imitate(&mut group, 0, 5);
+    group.shard(1, 6);
+    group.shard(2, 7);
+    group.lose(|it| it.kind == Kind::Vouch);
+    group.reform(0);
+    group.wait(SECOND);
+
+    group.play_briefly(
+        0,
+        |_| Vec::new(),
+        |group| [1, 2].map(|source| tell_of_the_moves_end(group, source)),
+    );
+    assert_eq!(group.pieces(1) + group.pieces(2), 0);
+    group.allow_stranded_commit();
+    group.heal();
+    close_over_a_stranded_commit(group, old, version);
+}
+
+#[test]
+fn a_former_liar_that_has_made_up_for_its_handover_counts_in_a_close() {
+    let mut group = Group::with_spares("4+2", 3);
+    let old = group.write();
+    group.wait(SECOND);
+    imitate(&mut group, 0, 5);
+    group.replace(1, 6);
+
+    group.silence(3);
+    group.reform(0);
+    let holder = group.attach(Access::Exclusive);
+    group.wait(5 * SECOND);
+    assert!(group.has_closed_generation(holder));
+    assert_eq!(group.read_as(holder), old);
+}
+
+#[test]
+fn a_member_that_restarts_after_a_move_lists_before_it_has_compared_everything() {
+    let mut group = Group::new("4+2");
+    group.write();
+    // The handover comes last, so that the member has no other reason to save anything.
+    group.lose(|it| it.kind == Kind::ListDigests && it.requester.node == Node::Server(ServerId(0)));
+    group.begin_move(1, 6);
+    group.wait(5 * SECOND);
+    group.heal();
+    group.wait(SECOND);
+    assert!(group.lacks_nothing(0));
+    group.lose(|it| it.kind == Kind::ListDigests);
+    group.restart(0);
+    tell_of_the_moves_end(&mut group, 0);
+
+    group.silence(3);
+    let holder = group.attach(Access::Exclusive);
+    group.wait(5 * SECOND);
+    assert!(group.has_all_lists(holder));
+}
+
+/// N1010, at 8+4. Servers 0 and 1 have committed the write. They take turns at lying and at being cut off, and
+/// so confirm the restarts of servers 6 to 9, which lose the write one after another.
+#[test]
+#[should_panic(expected = "the block has changed")]
+fn nor_do_two_commits_that_were_hidden_in_turn_from_those_who_restarted() {
+    let mut group = Group::new("8+4");
+    group.await_wrong_read();
+    let old = group.write();
+    group.wait(SECOND);
+    let copies = [6, 7, 8, 9].map(|server| (server, group.snapshot(server)));
+    let flaws = Flaws {
+        skipped: Positions::from_iter([10, 11]),
+        ..Flaws::default()
+    };
+    let (version, _) = group.lying_write(group.rank_in(1), flaws);
+    (0..2).for_each(|server| _ = group.lying_commit(&version, server));
+    group.allow_stranded_commit();
+
+    for (server, copy) in copies {
+        group.swap_disk(server, Some(copy));
+        for (liar, other) in [(0, 1), (1, 0)] {
+            group.heal();
+            group.silence(other);
+            imitate(&mut group, liar, 11);
+            group.wait(5 * SECOND);
+            group.silence(liar);
+            group.reform(liar);
+        }
+        assert!(group.is_in_sync(server));
+    }
+    group.heal();
+    group.wait(10 * SECOND);
+
+    hide_at(&mut group, &[4, 5], &version);
+    group.lose(|it| it.kind == Kind::ListPending && [2, 3].contains(&it.server.0));
+    let holder = group.attach(Access::Exclusive);
+    assert_eq!(read_or_heal(&mut group, holder), old);
+
+    surface(&mut group, &[4, 5], &[6, 7], &version);
     must_still_read(&mut group, holder, old);
 }
 
