@@ -6,15 +6,16 @@
 use std::time::Duration;
 
 use stonework_lab_sim::Mark;
-use stonework_lab_sim::story::{Access, Group, Node};
+use stonework_lab_sim::story::{Access, Group, Node, claimed};
 use stonework_map::Generation;
 use stonework_protocol::member::Settings;
-use stonework_protocol::wire::RequestBody;
+use stonework_protocol::wire::{RequestBody, ResponseBody};
+use stonework_protocol::{Incarnations, Rank, Start};
 
 const SECOND: Duration = Duration::from_secs(1);
 
-#[test]
-fn a_successor_without_room_at_one_server_asks_for_the_steward_if_another_is_silent() {
+/// Server 0 has no budget left, and server 5 begins to `lie`.
+fn must_ask_for_the_steward(lie: fn(&mut Group)) {
     let mut group = Group::with_settings(
         "4+2",
         Settings {
@@ -49,7 +50,7 @@ fn a_successor_without_room_at_one_server_asks_for_the_steward_if_another_is_sil
         }
     }
     group.heal();
-    group.compromise(5);
+    lie(&mut group);
 
     let successor = group.attach(Access::Exclusive);
     group.begin_read(successor);
@@ -61,4 +62,32 @@ fn a_successor_without_room_at_one_server_asks_for_the_steward_if_another_is_sil
     let successor = group.attach(Access::Exclusive);
     assert_eq!(group.read_as(successor), old);
     group.write_as(successor).unwrap();
+}
+
+#[test]
+fn a_successor_without_room_at_one_server_asks_for_the_steward_if_another_is_silent() {
+    must_ask_for_the_steward(|group| _ = group.compromise(5));
+}
+
+/// N1021. The writer has m+f tags, but does not reveal its secret on them.
+#[test]
+fn also_if_the_other_gives_disputed_tags() {
+    must_ask_for_the_steward(|group| _ = group.give_empty_tags(5, 1));
+}
+
+/// It reveals its secret, and the members refuse the Commit.
+#[test]
+fn also_if_the_other_gives_forged_tags() {
+    must_ask_for_the_steward(|group| {
+        let tags = ResponseBody::Tags {
+            start: Start::default(),
+            macs: vec![Default::default(); 6].into(),
+            highest: Some(Rank::default()),
+            incarnations: claimed([0, 0, 0, 0, 0, Incarnations::UNKNOWN]),
+        };
+        group.play(5, move |request| {
+            let is_prepare = matches!(request.body, RequestBody::Prepare { .. });
+            Vec::from_iter(is_prepare.then(|| (request.id, tags.clone())))
+        });
+    });
 }
