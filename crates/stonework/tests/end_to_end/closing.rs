@@ -37,6 +37,15 @@ pub fn pending_versions(cluster: &TestCluster) -> u64 {
         .sum()
 }
 
+/// A report that was made during a finished write would count towards the next one. `wait_ok` has
+/// every server report anew.
+fn await_reports_of_nothing_pending(cluster: &TestCluster) {
+    cluster.wait_ok();
+    eventually("the first write is committed everywhere", || {
+        pending_versions(cluster) == 0
+    });
+}
+
 /// Has a new client write twos over the first MiB at four servers, which is one too few to commit
 /// them, and die.
 fn die_while_writing(cluster: &TestCluster, name: &str, access: Access) {
@@ -140,6 +149,7 @@ fn the_leftovers_of_a_killed_gateway_are_collected_and_it_gets_its_volume_back()
     attach_exclusively(&cluster);
     let mut disk = cluster.disk();
     let mut region = Region::filled(&mut disk, 0..MIB);
+    await_reports_of_nothing_pending(&cluster);
 
     // With two servers away, the write can only be prepared.
     ["server-0", "server-1"]
@@ -222,6 +232,7 @@ fn a_gateway_that_was_taken_for_dead_opens_its_volume_again() {
     attach_exclusively(&cluster);
     let mut disk = cluster.disk();
     let mut region = Region::filled(&mut disk, 0..MIB);
+    await_reports_of_nothing_pending(&cluster);
 
     ["server-0", "server-1"]
         .iter()
