@@ -24,3 +24,5 @@ The liar `imitate` of that module now also confirms its peers' starts.
 
 **Cost,** at 8+4 only. Beside two active sources, a close waits while two members and one of those sources are silent. A server that restarts beside one active source is unconfirmed until it has
 gone through that source's extents. If the source is dead, that lasts until the move ends or the source is dormant. No format changes.
+
+**A second reading** broke rule 2: the f − 1 holds at each moment, but two liars can take turns. That was [N1010](1010-two-liars-that-confirm-in-turn.md).

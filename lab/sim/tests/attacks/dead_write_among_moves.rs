@@ -172,6 +172,7 @@ impl Story {
                     incarnation: Incarnation(1),
                     blocks: Vec::new(),
                     has_handed_over: true,
+                    compared_starts: Vec::new(),
                 };
                 let is_asked = matches!(request.body, RequestBody::ListPending { .. });
                 Vec::from_iter(is_asked.then_some((request.id, nothing)))

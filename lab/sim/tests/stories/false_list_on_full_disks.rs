@@ -26,6 +26,7 @@ fn story_in(mut group: Group, is_listed: bool, full: std::ops::Range<u32>) {
             incarnation: Incarnation(1),
             blocks: Vec::from_iter(is_listed.then_some(block)),
             has_handed_over: true,
+            compared_starts: Vec::new(),
         };
         let is_asked = matches!(request.body, RequestBody::ListPending { .. });
         Vec::from_iter(is_asked.then_some((request.id, answer)))

@@ -372,6 +372,7 @@ fn a_close_ends_with_the_former_liars_true_lists() {
     let list = ResponseBody::Pending {
         incarnation: Incarnation(1000),
         has_handed_over: true,
+        compared_starts: Vec::new(),
         blocks: Vec::new(),
     };
     group.play(4, move |request| {

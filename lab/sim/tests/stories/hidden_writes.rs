@@ -397,6 +397,22 @@ fn a_restart_at_8_4_waits_for_one_source_since_a_liar_may_become_the_second() {
     commit_at_two_sources(2, Some(1), &[2, 3]);
 }
 
+/// A close allows for two hidden commits, and that of a correct source would be a third.
+#[test]
+fn a_restart_at_8_4_is_unconfirmed_beside_one_silent_source() {
+    let mut group = Group::new("8+4");
+    group.write();
+    group.shard(0, 12);
+    group.silence(0);
+    group.restart(6);
+    group.wait(5 * SECOND);
+    assert_eq!(group.sync_state(6), Some(SyncState::Unconfirmed));
+
+    group.heal();
+    group.wait(5 * SECOND);
+    assert!(group.is_in_sync(6));
+}
+
 /// N971. Server 0 hides that it has committed the write, while two of its holders are replaced and dropped.
 /// Correct again, it cannot finish the write.
 #[test]
@@ -540,9 +556,7 @@ fn a_member_that_restarts_after_a_move_lists_before_it_has_compared_everything()
 
 /// N1010, at 8+4. Servers 0 and 1 have committed the write. They take turns at lying and at being cut off, and
 /// so confirm the restarts of servers 6 to 9, which lose the write one after another.
-#[test]
-#[should_panic(expected = "the block has changed")]
-fn nor_do_two_commits_that_were_hidden_in_turn_from_those_who_restarted() {
+fn hide_two_commits_in_turn(are_replaced: bool) {
     let mut group = Group::new("8+4");
     group.await_wrong_read();
     let old = group.write();
@@ -568,6 +582,15 @@ fn nor_do_two_commits_that_were_hidden_in_turn_from_those_who_restarted() {
         }
         assert!(group.is_in_sync(server));
     }
+    if are_replaced {
+        group.heal();
+        (0..2).for_each(|server| group.silence(server));
+        group.begin_move(0, 12);
+        group.wait(5 * SECOND);
+        group.begin_further_move(1, 13);
+        group.wait(5 * SECOND);
+        group.allow_stranded_commit();
+    }
     group.heal();
     group.wait(10 * SECOND);
 
@@ -578,6 +601,30 @@ fn nor_do_two_commits_that_were_hidden_in_turn_from_those_who_restarted() {
 
     surface(&mut group, &[4, 5], &[6, 7], &version);
     must_still_read(&mut group, holder, old);
+}
+
+#[test]
+fn nor_do_two_commits_that_were_hidden_in_turn_from_those_who_restarted() {
+    hide_two_commits_in_turn(false);
+}
+
+#[test]
+fn nor_if_those_two_liars_have_become_sources() {
+    hide_two_commits_in_turn(true);
+}
+
+/// Two members are silent throughout, and all others restart.
+#[test]
+fn a_close_at_8_4_beside_f_silent_members_ends_once_the_others_have_compared() {
+    let mut group = Group::new("8+4");
+    let old = group.write();
+    group.wait(SECOND);
+    (0..2).for_each(|server| group.silence(server));
+    (2..12).for_each(|server| group.restart(server));
+    let holder = group.attach(Access::Exclusive);
+    group.wait(10 * SECOND);
+    assert!(group.has_closed_generation(holder));
+    assert_eq!(group.read_as(holder), old);
 }
 
 /// Nobody lies, and no disk loses anything. Server 1 commits the write and is down for a while, in
