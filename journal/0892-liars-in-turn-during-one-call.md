@@ -12,3 +12,12 @@ So no number of rounds and no size of quorum helps, and the bound must count eve
 ([N891](0891-an-acknowledgement-that-was-dated-ahead.md)).
 
 A second round could expose the story's first liar by its restart. It would double every read, and the liar need only leave the restart out.
+
+**A second reading** found that the proof holds, with three premises that it does not name.
+
+- The reader learns of the write only from the servers. A protocol that asked a trusted party at every read and write would escape, so "any protocol" means any that serves without the manager. Fresh proofs that servers fetch from each other do not help, since each
+  peer can lie in its turn too.
+- The read uses no time. If liars needed a known time to take turns, a read could refuse answers that lie further apart. The bound gives no such time.
+- The liars still have A's pieces, which the servers dropped while they were correct. They can have them from a lying client, and need none if the block was unwritten.
+
+The proof may need every server to lie in its turn. It does not show that a protocol must fail with just two such liars, as this one does at 4+2. A larger quorum would raise that number, at the price of reads beside dead servers.

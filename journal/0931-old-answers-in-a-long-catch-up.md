@@ -20,3 +20,12 @@ In the same way, the source's old answer and the next liar's made the successor 
 **No rule can cure that wholly,** if a fault ends the moment that a server stops lying. Let servers 2 and 3 take turns, so that each lies just while it answers, however often and in whatever order it is asked. Let server 1 and the source be slow.
 The joining member then sees what it sees if the write was never acknowledged, and those two are dead. There it must catch up, or no dead server could be replaced beside one silent member. To ask everybody twice would help against
 liars that each lie only once, at twice the cost of every catch-up. That was not built. Once the first liar is in sync again, every peer has heard its notice and has compared everything anew.
+
+**A second reading** found the conclusion right, and a gap in the argument. An acknowledged write has had five tags, so server 4 or 5 has it pending, and the joining member sees that. It could wait in just such blocks, and still catch up on all others. So two liars
+are not enough for the proof. With three they are: the server that has the write pending hides it in its turn, and the member then sees a block that nobody has written. Nor does it help to hear every peer, since each can lie in its turn, as in
+[N892](0892-liars-in-turn-during-one-call.md).
+
+So the story with two liars has two partial cures, both by reading. Neither was built.
+
+- To wait in such a block for m+1 witnesses. Beside a dead source, one silent liar and any unfinished write would then keep the member from catching up, which is within the bound.
+- To ask again whenever only m have answered. That changes how every round and every resync ends beside one silent server, and the last change there let a liar stall a move. A liar that lies twice gets round it.
