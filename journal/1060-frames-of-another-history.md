@@ -15,3 +15,6 @@ so its member would have found itself equal to its peers, and would not have cau
 With the fix, 150 other seeds of each search in `harsh.rs` passed. So did 67 power cuts of real processes with `cuts.py`: 20 plain ones, and 47 with `--garble`, of which 12 came after errors and 10 were at 8+4.
 
 **The cost.** A start computes the checksum of each frame's entries once more. No format changes.
+
+**An attempt to break it.** After each of the 375 crashes of 15 garbling seeds of `harsh.rs`, one frame's header was zeroed too: at the tail, on either side of the head, at the last frame but one, or at random. In 1,352 of 1,364 cases
+the replay reached the same end and suspected nothing. The other 12 were all at the last frame but one, and came out the same without the fix. Their cause was not traced; a last frame that is torn only in its copy of the entries would explain them.

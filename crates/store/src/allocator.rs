@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 
+use crate::format::stamp::STAMPS_BYTES;
 use crate::format::{Allocation, FrameNumber};
 use crate::io::{Disk, Durability, File, Owner, Task};
 
@@ -93,11 +94,7 @@ fn file_name(pages: u16) -> String {
 }
 
 fn bytes_of(pages: u16, range: &Range<u32>) -> u64 {
-    Allocation {
-        pages,
-        index: range.end - range.start,
-    }
-    .offset()
+    range.len() as u64 * Allocation { pages, index: 0 }.bytes() as u64
 }
 
 impl Allocator {
@@ -133,7 +130,8 @@ impl Allocator {
             let file = disk.files.open(&file_name(pages), Durability::OnSync)?;
             let in_file = file
                 .length()?
-                .div_ceil(Allocation { pages, index: 1 }.offset()) as u32;
+                .saturating_sub(STAMPS_BYTES as u64)
+                .div_ceil(bytes_of(pages, &(0..1))) as u32;
             let in_use = bitmap
                 .last()
                 .map_or(0, |last| bitmap.len() as u32 * 64 - last.leading_zeros());
@@ -180,6 +178,16 @@ impl Allocator {
 
     pub fn file(&self, allocation: Allocation) -> Arc<dyn File> {
         self.classes[&allocation.pages].file.clone()
+    }
+
+    /// Each file, with the pages of its allocations.
+    pub fn files(&self) -> impl Iterator<Item = (u16, &Arc<dyn File>)> {
+        (self.classes.iter()).map(|(&pages, class)| (pages, &class.file))
+    }
+
+    /// The space that the files' [stamps](crate::stamps) take.
+    pub fn stamps_bytes(&self) -> u64 {
+        (self.classes.len() * STAMPS_BYTES) as u64
     }
 
     /// Returns whether the directory must be synced before anything in the files counts as durable.

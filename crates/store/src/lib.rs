@@ -32,6 +32,7 @@ mod reader;
 mod recovery;
 mod scrub;
 mod space;
+mod stamps;
 mod state;
 mod store;
 mod table;

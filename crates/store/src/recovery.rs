@@ -35,6 +35,7 @@ use crate::journal::{self, Journal, Replayed};
 use crate::memory::{Memory, Piece};
 use crate::options::Tuning;
 use crate::scrub;
+use crate::stamps::Stamps;
 use crate::state::{State, apply};
 use crate::table::Table;
 
@@ -48,7 +49,7 @@ pub(crate) struct Recovered {
 }
 
 pub(crate) fn recover(mut disk: Disk, tuning: &Tuning) -> io::Result<Recovered> {
-    let (catalog, mut table) = match Catalog::load(&mut disk, tuning.catalog_slice_bytes)? {
+    let (mut catalog, mut table) = match Catalog::load(&mut disk, tuning.catalog_slice_bytes)? {
         Some(loaded) => loaded,
         None => (create(&disk, tuning)?, Table::default()),
     };
@@ -82,7 +83,12 @@ pub(crate) fn recover(mut disk: Disk, tuning: &Tuning) -> io::Result<Recovered> 
     table.released.clear();
 
     let (allocator, is_cut_short) = Allocator::open(&disk, table.allocations())?;
-    if has_gap || is_cut_short {
+    let stamps = Stamps::open(catalog.last().nonce, &allocator, &mut table)?;
+    if stamps.has_old_files() {
+        catalog.renew();
+    }
+    let has_lost_slots = has_gap || is_cut_short || stamps.has_old_files();
+    if has_lost_slots {
         scrub::mark_damaged(&*disk.files)?;
     }
     let mut state = State::new(
@@ -91,6 +97,7 @@ pub(crate) fn recover(mut disk: Disk, tuning: &Tuning) -> io::Result<Recovered> 
         table,
         memory,
         allocator,
+        stamps,
         double_write,
     );
     if has_gap {
@@ -109,7 +116,7 @@ pub(crate) fn recover(mut disk: Disk, tuning: &Tuning) -> io::Result<Recovered> 
         }
     }
 
-    let needs_scrub = has_gap || is_cut_short || !has_journal || has_file(scrub::DAMAGED);
+    let needs_scrub = has_lost_slots || !has_journal || has_file(scrub::DAMAGED);
     if needs_scrub || !state.damage.is_empty() {
         tracing::warn!(
             "the store's files are damaged; what they have lost will be rebuilt from other servers"

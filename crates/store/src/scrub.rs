@@ -164,6 +164,7 @@ impl Scrubber {
                     let reopened = state
                         .allocator
                         .reopen(&state.disk)
+                        .and_then(|()| state.stamps.scrub(&state.allocator))
                         .and_then(|()| state.journal.reopen(&state.disk))
                         .and_then(|()| state.double_write.reopen(&state.disk));
                     reopened.unwrap_or_else(|error| state.disk.fail(&error));

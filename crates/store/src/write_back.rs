@@ -12,18 +12,21 @@
 //!
 //! **Invariant.** The journal is told of a write only after that write has been synced.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
+use std::sync::Arc;
 
 use slab::Slab;
 
 use crate::cell_job::{CellJob, CellWrite, MAX_FAILED_READS};
 use crate::format::frame::Entry;
 use crate::format::saved_page::{MAX_BATCH_PAGES, SavedPage};
+use crate::format::stamp::Stamp;
 use crate::format::{
     Allocation, CellKey, Contents, FrameNumber, PieceKey, SecretHashes, Span, Spilled,
 };
 use crate::io::{Buffer, Done, MAX_BLOCKING_WRITES, Owner, PAGE_BYTES, Task};
+use crate::stamps::Stamping;
 use crate::state::State;
 
 /// The most jobs at a time, including those that only wait for a sync.
@@ -115,6 +118,15 @@ impl Job {
             Self::Spill(job) => Some(job.allocation),
         }
     }
+
+    /// The file to which the job has written a cell. A spilled piece needs no stamp, since the table
+    /// has its checksum.
+    fn file_with_cell(&self) -> Option<u16> {
+        match self {
+            Self::Cell(job) => Some(job.target()?.pages),
+            Self::Spill(_) => None,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -143,6 +155,8 @@ pub(crate) struct WriteBack {
     written_bytes: usize,
     /// The jobs whose sync is in flight.
     syncing: Vec<usize>,
+    /// The stamps that go with that sync.
+    stamping: Vec<Arc<Stamping>>,
     /// The cells that met a read error or a lack of space, each with its number of failed reads.
     /// They stay busy until [`WriteBack::retry`].
     postponed: Vec<(CellKey, u8)>,
@@ -155,7 +169,7 @@ pub(crate) struct WriteBack {
 impl WriteBack {
     /// Whether no job is under way.
     pub fn is_idle(&self) -> bool {
-        self.jobs.is_empty()
+        self.jobs.is_empty() && self.stamping.is_empty()
     }
 
     /// Whether a read or a write is in flight, whose end may not wake the loop, or waits for a round.
@@ -490,23 +504,28 @@ impl WriteBack {
     pub fn start_sync(&mut self, state: &mut State) {
         // A few held writes must not wait for ever behind a stream of other jobs.
         self.start_batch(state);
-        if !self.syncing.is_empty() || self.written.is_empty() {
+        if !self.syncing.is_empty() || !self.stamping.is_empty() {
             return;
         }
         self.syncing = std::mem::take(&mut self.written);
         self.written_bytes = 0;
 
+        let jobs = self.syncing.iter().map(|&number| &self.jobs[number]);
+        let with_cells = jobs.clone().filter_map(Job::file_with_cell);
+        self.stamping = (state.stamps).take_next(with_cells, &state.allocator, &state.table);
+        if self.syncing.is_empty() && self.stamping.is_empty() {
+            return;
+        }
+        let stamping = self.stamping.clone();
+        state.disk.traffic.written_bytes += (stamping.len() * PAGE_BYTES) as u64;
+
         // Allocations of one size share a file, which needs only one sync.
-        let allocations = self
-            .syncing
-            .iter()
-            .filter_map(|&number| self.jobs[number].target());
-        let by_file: BTreeMap<_, _> = allocations
-            .map(|allocation| (allocation.pages, allocation))
-            .collect();
-        let files: Vec<_> = by_file
-            .into_values()
-            .map(|allocation| state.allocator.file(allocation))
+        let written = jobs.filter_map(|job| Some(job.target()?.pages));
+        let stamped = stamping.iter().map(|one| one.stamp.pages);
+        let changed: BTreeSet<_> = written.chain(stamped).collect();
+        let files: Vec<_> = (state.allocator.files())
+            .filter(|(pages, _)| changed.contains(pages))
+            .map(|(_, file)| file.clone())
             .collect();
         let directory = state
             .allocator
@@ -514,6 +533,7 @@ impl WriteBack {
             .then(|| state.disk.files.clone());
 
         state.disk.submit(Task::blocking(Owner::Sync, move || {
+            stamping.iter().try_for_each(|one| one.write())?;
             files.iter().try_for_each(|file| file.sync())?;
             directory.map_or(Ok(()), |directory| directory.sync())
         }));
@@ -525,8 +545,22 @@ impl WriteBack {
         if let Err(error) = result {
             return state.disk.fail(&error);
         }
+
+        // A cell counts as written only with its file's stamp.
+        let mut unstamped = BTreeSet::new();
+        for stamping in std::mem::take(&mut self.stamping) {
+            let Stamp { pages, number, .. } = stamping.stamp;
+            if stamping.is_refused() {
+                state.disk.was_refused = true;
+                unstamped.insert(pages);
+            } else {
+                state.stamps.handle_synced(stamping.stamp);
+                state.log(&Entry::Stamp { pages, number }, None);
+            }
+        }
         for number in std::mem::take(&mut self.syncing) {
-            if self.refused.remove(&number) {
+            let file = self.jobs[number].file_with_cell();
+            if self.refused.remove(&number) || file.is_some_and(|it| unstamped.contains(&it)) {
                 self.postpone(state, number, 0);
             } else {
                 self.finish(state, number, true);

@@ -6,6 +6,7 @@ use stonework_seal::SealDigest;
 
 use super::encoding::Span;
 use super::shape::{CellShape, SecretHashes};
+use super::stamp::STAMPS_BYTES;
 use crate::io::PAGE_BYTES;
 
 /// An allocation. Those of one size share a file, so none ever has to be moved to make room for
@@ -26,7 +27,7 @@ impl Allocation {
     }
 
     pub fn offset(self) -> u64 {
-        u64::from(self.index) * self.bytes() as u64
+        STAMPS_BYTES as u64 + u64::from(self.index) * self.bytes() as u64
     }
 }
 

@@ -73,6 +73,10 @@ pub(crate) enum Delta {
     RemoveExtent(ExtentKey),
     Metadata(Vec<u8>, Option<Vec<u8>>),
     Spilled(PieceKey, Option<Spilled>),
+    Stamp {
+        pages: u16,
+        number: u64,
+    },
 }
 
 pub(crate) fn parse_deltas(bytes: &[u8]) -> Option<Vec<Delta>> {

@@ -119,6 +119,11 @@ pub(crate) enum Entry {
     },
     /// An extent's summary, which holds until the next record in that extent.
     Summary(ExtentKey, Option<Summary>),
+    /// The file `cells-PAGES` durably has this stamp.
+    Stamp {
+        pages: u16,
+        number: u64,
+    },
 }
 
 impl Entry {

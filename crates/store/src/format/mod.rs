@@ -11,6 +11,7 @@ mod keys;
 pub(crate) mod saved_page;
 mod shape;
 mod slot;
+pub(crate) mod stamp;
 
 pub(crate) use cell::{Allocation, Cell, CellLocation, Counters, Spilled, Trim};
 #[cfg(test)]
@@ -32,6 +33,7 @@ pub fn parse_disk_records(bytes: &[u8]) -> usize {
         checkpoint::parse_deltas(bytes).is_some(),
         saved_page::parse_batch(0, bytes).is_some(),
         slot::parse_general(bytes).is_some(),
+        stamp::Stamp::parse(bytes).is_some(),
     ];
     accepted
         .into_iter()

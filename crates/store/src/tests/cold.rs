@@ -9,6 +9,7 @@ use stonework_protocol::{Run, Version};
 use super::fake::FakeFiles;
 use super::{Rig, SLOT_BYTES, block, data, sized, trim};
 use crate::Options;
+use crate::format::stamp::STAMPS_BYTES;
 use crate::options::Tuning;
 use crate::tests::model::extent;
 
@@ -233,12 +234,12 @@ fn a_write_back_reads_nothing_if_the_neighbours_are_cached_and_leaves_their_byte
     rig.write_all(0..32, &data(1));
     rig.write_all([9, 12], &sized(2, 100));
     rig.rest();
-    let before = files.state().file("cells-9").clone();
+    let before = files.state().file("cells-9")[STAMPS_BYTES..].to_vec();
     let reads = rig.store.usage().reads;
 
     rig.write_all([10], &data(3));
     rig.rest();
-    let after = files.state().file("cells-9").clone();
+    let after = files.state().file("cells-9")[STAMPS_BYTES..].to_vec();
     let changed: Vec<_> = (0..before.len())
         .filter(|&at| before[at] != after[at])
         .collect();

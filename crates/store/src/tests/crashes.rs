@@ -12,7 +12,6 @@ use stonework_protocol::{Revealed, Run};
 use super::fake::FakeFiles;
 use super::{Rig, TINY, Tuning, block, data, piece, sized, trim};
 use crate::Options;
-use crate::allocator::FILE_PREFIX;
 use crate::format::checkpoint;
 use crate::format::frame::{self, FrameLink, Region};
 use crate::io::{Durability, Files, PAGE_BYTES};
@@ -150,7 +149,7 @@ fn after_power_cuts_the_store_counts_the_space_that_its_files_take_and_can_free_
                     "seed {seed}, cut {cut}"
                 );
                 assert_eq!(
-                    files.state().used_bytes_of(FILE_PREFIX),
+                    files.state().allocated_bytes(),
                     listed_bytes,
                     "seed {seed}, cut {cut}"
                 );
@@ -175,7 +174,7 @@ fn after_power_cuts_the_store_counts_the_space_that_its_files_take_and_can_free_
             .table
             .spilled_bytes(block(0).extent.volume)
             .count();
-        let on_disk = files.state().used_bytes_of(FILE_PREFIX);
+        let on_disk = files.state().allocated_bytes();
         assert_eq!(
             (rig.store.usage().data_bytes, spilled, on_disk),
             (0, 0, 0),

@@ -8,6 +8,7 @@ use crate::directory::FORMAT;
 use crate::format::checkpoint::{self, Delta};
 use crate::format::frame::{self, Entry, FrameLink, FrameMark, Region};
 use crate::format::saved_page::{MAX_BATCH_PAGES, SavedPage, encode_batch, parse_batch};
+use crate::format::stamp::Stamp;
 use crate::format::{
     Allocation, Cell, CellIdentity, CellKey, CellLocation, CellShape, Contents, ExtentKey,
     PieceKey, SecretHashes, Span, Spilled, append, checksum,
@@ -107,6 +108,10 @@ fn the_bytes_belong_to_the_formats_version() {
             blocks: 64,
         },
         Entry::Spilled(key, spilled),
+        Entry::Stamp {
+            pages: 9,
+            number: 3,
+        },
     ];
     entries.iter().for_each(|entry| append(entry, &mut frame));
     assert_eq!(
@@ -126,6 +131,10 @@ fn the_bytes_belong_to_the_formats_version() {
         Delta::RemoveExtent(extent),
         Delta::Metadata(vec![1], None),
         Delta::Spilled(key, Some(spilled)),
+        Delta::Stamp {
+            pages: 9,
+            number: 3,
+        },
     ];
     let mut encoded = Vec::new();
     deltas.iter().for_each(|delta| append(delta, &mut encoded));
@@ -159,12 +168,35 @@ fn the_bytes_belong_to_the_formats_version() {
     assert_eq!(parse_batch(1, &batch).unwrap(), pages);
     assert_eq!(parse_batch(2, &batch), None);
 
-    let sums = [&slots[..], &frame, &header.encode(&encoded), &batch].map(checksum);
+    let stamp = Stamp {
+        nonce: 1,
+        pages: 9,
+        number: 3,
+    };
+    assert_eq!(
+        (stamp.offset(), spilled.allocation.unwrap().offset()),
+        (4096, 12 * 4096)
+    );
+
+    let sums = [
+        &slots[..],
+        &frame,
+        &header.encode(&encoded),
+        &batch,
+        &stamp.encode(),
+    ]
+    .map(checksum);
     assert_eq!(
         (FORMAT, sums),
         (
             "slots-8",
-            [147_218_446, 2_671_488_191, 3_003_931_330, 3_333_687_339]
+            [
+                147_218_446,
+                190_930_617,
+                4_129_771_342,
+                3_333_687_339,
+                45_732_458
+            ]
         )
     );
 }

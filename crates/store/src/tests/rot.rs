@@ -13,6 +13,7 @@ use super::fake::FakeFiles;
 use super::{Rig, SLOT_BYTES, TINY, Tuning, block, data, trim};
 use crate::Options;
 use crate::format::frame::Header;
+use crate::format::stamp::STAMPS_BYTES;
 use crate::io::{Files, PAGE_BYTES};
 use crate::parse_disk_records;
 use crate::tests::model::extent;
@@ -169,7 +170,10 @@ fn a_store_whose_file_is_cut_short_suspects_damage_until_it_has_reported_every_l
     assert!(!rig.store.suspects_damage());
     rig.store.set_summary(extent(0), summary);
     rig.close();
-    files.state().file(CELLS).truncate(CELL_BYTES);
+    files
+        .state()
+        .file(CELLS)
+        .truncate(STAMPS_BYTES + CELL_BYTES);
 
     // Nothing else tells the member that the extent is not as it was.
     let mut rig = Rig::open(&files);
@@ -188,7 +192,10 @@ fn a_store_whose_file_is_cut_short_suspects_damage_until_it_has_reported_every_l
 fn a_store_that_restarts_during_its_scrub_still_suspects_damage() {
     let files = filled();
     let length = files.state().file(CELLS).len();
-    files.state().file(CELLS).truncate(CELL_BYTES);
+    files
+        .state()
+        .file(CELLS)
+        .truncate(STAMPS_BYTES + CELL_BYTES);
     let rig = Rig::open(&files);
     assert!(rig.store.suspects_damage());
     drop(rig);
@@ -418,7 +425,7 @@ fn a_read_error_that_passes_costs_a_write_back_nothing_and_one_that_stays_costs_
         // A write-back reads only if the neighbours are not cached.
         let mut rig = Rig::with_cache(&files, 0);
         rig.write(1, &latest(1));
-        files.state().unreadable = Some((CELLS.into(), 0));
+        files.state().unreadable = Some((CELLS.into(), STAMPS_BYTES / PAGE_BYTES));
         rig.run_until(10, |store| store.usage().read_errors > 0);
         (0..turns).for_each(|_| rig.turn(10).unwrap());
         files.state().unreadable = None;
@@ -438,7 +445,7 @@ fn an_unreadable_page_costs_a_write_back_nothing_if_its_slots_are_cached() {
     let files = filled();
     let mut rig = Rig::open(&files);
     rig.write(1, &latest(1));
-    files.state().unreadable = Some((CELLS.into(), 0));
+    files.state().unreadable = Some((CELLS.into(), STAMPS_BYTES / PAGE_BYTES));
     rig.rest();
     files.state().unreadable = None;
 
@@ -606,35 +613,6 @@ fn nor_after_a_checkpoint() {
     assert!(rig.holds(1, &data(3)) && rig.holds(2, &data(4)));
 }
 
-/// Block 1 is written back `writes` times, and then an old copy of its file comes back.
-fn meets_an_old_file_of_cells(writes: u64) {
-    let files = FakeFiles::new(0);
-    let mut rig = open_usual(&files);
-    rig.write_all(0..32, &data(1));
-    rig.rest();
-    let old = files.state().file(CELLS).clone();
-    for timestamp in 3..3 + writes {
-        rig.write_all([1], &data(timestamp));
-        rig.rest();
-    }
-    rig.store.set_summary(block(1).extent, Some(SUMMARY));
-    rig.close();
-    *files.state().file(CELLS) = old;
-    assert_no_old_version_under_the_summary(&files);
-}
-
-#[test]
-fn an_old_file_of_cells_gives_no_version_that_is_one_or_two_writes_old() {
-    (1..3).for_each(meets_an_old_file_of_cells);
-}
-
-/// N1061: the slot's counter has come round.
-#[test]
-#[should_panic(expected = "the store gives an old version: Ok(1)")]
-fn nor_one_that_is_three_writes_old() {
-    meets_an_old_file_of_cells(3);
-}
-
 #[test]
 fn a_journal_that_is_gone_leaves_a_prefix_and_blocks_that_are_plainly_lost() {
     let mut lost = 0;
@@ -703,13 +681,8 @@ fn a_lost_write_of_a_slot_shows_neither_the_older_version_nor_an_unwritten_block
 #[test]
 fn a_misdirected_write_shows_no_other_blocks_slot() {
     let files = filled();
-    files
-        .state()
-        .file(CELLS)
-        .copy_within(..CELL_BYTES, CELL_BYTES);
-    files
-        .state()
-        .file(CELLS)
+    files.state().file(CELLS)[STAMPS_BYTES..].copy_within(..CELL_BYTES, CELL_BYTES);
+    files.state().file(CELLS)[STAMPS_BYTES..]
         .copy_within(SLOT_BYTES..2 * SLOT_BYTES, 2 * SLOT_BYTES);
     assert_eq!(
         missing_blocks(&mut Rig::open(&files)),
@@ -774,7 +747,7 @@ fn rot_in_a_spilled_piece_is_found_by_a_scrub_or_a_read() {
         let mut rig = Rig::open(&files);
         (0..3).for_each(|number| rig.prepare(number, &data(1)));
         rig.rest();
-        files.state().file("cells-1")[1500] ^= 1;
+        files.state().file("cells-1")[STAMPS_BYTES + 1500] ^= 1;
 
         if scrubbing {
             rig.scrub();
@@ -795,7 +768,7 @@ fn the_background_scrub_gets_round_in_its_period_though_the_store_restarts() {
     let mut rig = Rig::open(&files);
     rig.write_all((0..20).map(|index| index * 1024), &data(1));
     rig.close();
-    files.state().file("cells-1")[19 * PAGE_BYTES] ^= 1;
+    files.state().file("cells-1")[STAMPS_BYTES + 19 * PAGE_BYTES] ^= 1;
 
     let options = Options {
         scrub_interval: Duration::from_secs(100),

@@ -1,0 +1,206 @@
+//! N1061: an old copy of a file of cells comes back, while the journal and the catalog stay.
+
+use std::io::ErrorKind;
+use std::ops::Range;
+
+use stonework_protocol::storage::{Lost, Storage, Summary};
+
+use super::fake::FakeFiles;
+use super::{Rig, block, data};
+use crate::format::stamp::STAMPS_BYTES;
+use crate::io::PAGE_BYTES;
+
+const CELLS: &str = "cells-9";
+/// A block of another extent, whose cell lies in another file.
+const ELSEWHERE: usize = 1024;
+const SUMMARY: Option<Summary> = Some(Summary {
+    digest: [7; 32],
+    has_holes: None,
+});
+
+/// Returns a store that has written block 1 back `writes` times, and its file from before that.
+fn after(writes: u64, seed: u64) -> (FakeFiles, Rig, Vec<u8>) {
+    let files = FakeFiles::new(seed);
+    let mut rig = Rig::open(&files);
+    rig.write_all((0..32).chain([ELSEWHERE]), &data(1));
+    settle(&mut rig);
+    let old = files.state().file(CELLS).clone();
+    for timestamp in 3..3 + writes {
+        rig.write_all([1], &data(timestamp));
+        settle(&mut rig);
+    }
+    set_summaries(&mut rig);
+    (files, rig, old)
+}
+
+fn settle(rig: &mut Rig) {
+    rig.run_until(50, |store| store.is_asleep() && !store.suspects_damage());
+}
+
+fn set_summaries(rig: &mut Rig) {
+    for number in [1, ELSEWHERE] {
+        rig.store.set_summary(block(number).extent, SUMMARY);
+    }
+    rig.sync();
+}
+
+fn has_summary(rig: &Rig, number: usize) -> bool {
+    rig.store.summary(block(number).extent) == SUMMARY
+}
+
+/// The member would find its summary equal to its peers', and never catch up on the block.
+fn assert_no_old_version_under_the_summary(rig: &mut Rig) {
+    let found = rig.store.record(block(1));
+    let timestamp = found.map(|record| record.committed.version.rank.timestamp);
+    assert!(
+        !has_summary(rig, 1) || matches!(timestamp, Ok(3..) | Err(Lost)),
+        "the store gives an old version: {timestamp:?}"
+    );
+}
+
+fn meets_old_bytes(writes: u64, range: fn(usize) -> Range<usize>) -> Rig {
+    let (files, rig, old) = after(writes, 0);
+    rig.close();
+    let range = range(old.len());
+    files.state().file(CELLS)[range.clone()].copy_from_slice(&old[range]);
+    let mut rig = Rig::open(&files);
+    assert_no_old_version_under_the_summary(&mut rig);
+    rig
+}
+
+#[test]
+fn an_old_file_of_cells_costs_the_summaries_of_its_extents_and_nothing_else() {
+    for writes in [3, 1, 2, 6] {
+        let mut rig = meets_old_bytes(writes, |length| 0..length);
+        assert!(rig.store.suspects_damage() && has_summary(&rig, ELSEWHERE));
+        assert!(!has_summary(&rig, 1) && rig.holds(2, &data(1)));
+    }
+}
+
+#[test]
+fn an_old_range_of_a_file_gives_no_version_that_is_one_or_two_writes_old() {
+    (1..3).for_each(|writes| _ = meets_old_bytes(writes, |length| STAMPS_BYTES..length));
+}
+
+/// What is left of N1061: the stamps are current, and the slot's counter has come round.
+#[test]
+#[should_panic(expected = "the store gives an old version: Ok(1)")]
+fn nor_one_that_is_three_writes_old() {
+    meets_old_bytes(3, |length| STAMPS_BYTES..length);
+}
+
+/// The start has a cell of that file to write back, and the catalog may have no room at first.
+#[test]
+fn no_crash_after_the_start_makes_an_old_file_look_current() {
+    for changes in 0..120 {
+        let (files, mut rig, old) = after(3, changes);
+        rig.write_all([9], &data(9));
+        set_summaries(&mut rig);
+        drop(rig);
+        *files.state().file(CELLS) = old;
+        files.state().garbles = true;
+
+        let mut rig = Rig::open(&files);
+        files.state().changes_left = changes / 2;
+        _ = (0..400).try_for_each(|turn| {
+            let is_refused = changes % 2 == 1 && turn < 200;
+            files.state().next_write =
+                is_refused.then_some(("catalog", Err(ErrorKind::StorageFull)));
+            rig.turn(50)
+        });
+        drop(rig);
+        files.state().next_write = None;
+        files.state().restore_power();
+        assert_no_old_version_under_the_summary(&mut Rig::open(&files));
+    }
+}
+
+#[test]
+fn an_old_file_is_stamped_afresh_and_no_other_old_copy_passes_for_it() {
+    let (files, mut rig, oldest) = after(3, 0);
+    let newer = files.state().file(CELLS).clone();
+    rig.write_all([2], &data(9));
+    rig.close();
+    *files.state().file(CELLS) = oldest;
+
+    let mut rig = Rig::open(&files);
+    settle(&mut rig);
+    set_summaries(&mut rig);
+    rig.close();
+    let rig = Rig::open(&files);
+    assert!(has_summary(&rig, 1) && !rig.store.suspects_damage());
+
+    drop(rig);
+    *files.state().file(CELLS) = newer;
+    assert!(!has_summary(&Rig::open(&files), 1));
+}
+
+#[test]
+fn an_old_file_that_comes_while_the_store_runs_stops_it_at_the_next_sync_or_scrub() {
+    for scrubbing in [true, false] {
+        let (files, mut rig, old) = after(3, 0);
+        *files.state().file(CELLS) = old;
+        if scrubbing {
+            rig.store.scrub_now();
+        } else {
+            rig.write_all([9], &data(9));
+            set_summaries(&mut rig);
+        }
+        assert!((0..400).any(|_| rig.turn(50).is_err()));
+        drop(rig);
+        assert_no_old_version_under_the_summary(&mut Rig::open(&files));
+    }
+}
+
+#[test]
+fn rot_in_a_stamp_costs_no_block_and_a_scrub_repairs_it() {
+    for (rotten, scrubbing) in [0..1, 1..2, 0..2]
+        .into_iter()
+        .flat_map(|pages| [(pages.clone(), true), (pages, false)])
+    {
+        let (files, mut rig, _) = after(3, 0);
+        files.state().file(CELLS)[rotten.start * PAGE_BYTES..rotten.end * PAGE_BYTES].fill(0xee);
+        if scrubbing {
+            rig.scrub();
+            settle(&mut rig);
+        }
+        rig.close();
+        let mut rig = Rig::open(&files);
+        assert!(rig.holds(1, &data(5)) && (2..32).all(|number| rig.holds(number, &data(1))));
+        assert!(!scrubbing || has_summary(&rig, 1) && !rig.store.suspects_damage());
+    }
+}
+
+#[test]
+fn a_cell_waits_in_the_journal_while_there_is_no_room_for_its_files_stamp() {
+    let files = FakeFiles::new(0);
+    let mut rig = Rig::open(&files);
+    settle(&mut rig);
+    rig.write_all(0..32, &data(1));
+    let used_bytes = files.state().used_bytes();
+    files.state().capacity_bytes = used_bytes + 9 * PAGE_BYTES as u64;
+    rig.run_until(50, |store| store.state.memory.oldest_pin().is_none());
+    assert_ne!(rig.store.state.table.stamp(9), 0);
+    assert!((0..32).all(|number| rig.holds(number, &data(1))));
+}
+
+/// The kill leaves one stamp unsynced, and the power cut garbles all that is.
+#[test]
+fn a_kill_and_then_a_power_cut_make_no_file_look_old() {
+    for (first, second) in (0..8).flat_map(|first| (0..16).map(move |second| (first, second))) {
+        let (files, mut rig, _) = after(1, 0);
+        files.state().garbles = true;
+        files.state().garbles_to_zeros = true;
+        rig.write_all(0..32, &data(9));
+        for changes in [first, second] {
+            files.state().changes_left = changes;
+            _ = (0..100).try_for_each(|_| rig.turn(50));
+            drop(rig);
+            files.state().changes_left = u64::MAX;
+            let copy = FakeFiles::with(files.state().clone());
+            copy.state().restore_power();
+            assert!(!Rig::open(&copy).store.suspects_damage());
+            rig = Rig::open(&files);
+        }
+    }
+}
