@@ -21,8 +21,9 @@ The rules only take lists away, so they cannot make a close miss anything. They 
 **Tests,** in `hidden_writes::`. `a_commit_that_a_former_liar_has_hidden_brings_no_dead_write_back` and `nor_such_a_commit_of_the_old_values_rank` were expected to fail, and pass. Their first read now waits, so they heal the network for it, and both
 reads must still return the old value. Two more stories play the source and the old record, and two show that nobody else waits. The mutants are `handovers_end_with_the_move`, `overdue_sources_list`, `dropped_sources_list` and `handovers_are_forgotten`.
 
-**Cost.** A group's metadata has one more epoch (`slots-7`), which is written once for each handover. A close waits while an overdue server and f others are silent, which a liar could always bring about. If the overdue member has a commit that nobody can finish,
-it stays overdue until that block is written or it is replaced. Two kinds of server are overdue without having lied, until their handover ends: one on a copy of its disk from before a move and after its last start, and the members that stay when a
+**Cost.** A group's metadata has one more epoch (`slots-8`), which is written once for each handover. A close waits while an overdue server and f others are silent, which a liar could always bring about. If the overdue member has a commit that nobody can finish,
+it stays overdue until that block is written or it is replaced, and `a_volume_is_opened_beside_a_dead_member_and_an_overdue_one` is expected to fail.
+Two kinds of server are overdue without having lied, until their handover ends: one on a copy of its disk from before a move and after its last start, and the members that stay when a
 superseded source is dropped. A close under an old record no longer counts the dropped sources, and starts again under the new one. Nothing was timed.
 
 **What it rests on.** The liar's disk must not claim a handover that it has not made. That is the assumption of [SAFETY.md](../docs/SAFETY.md#assumptions), that the disk holds nothing which a correct server would have refused to store. An empty disk

@@ -31,6 +31,7 @@ All of these pass in their strict form, so none had hidden a bug.
 | `a_volume_is_opened_while_the_second_of_two_dead_servers_is_being_rebuilt`, `a_superseded_source_takes_the_place_of_a_dead_member_and_writes_go_on` | The story makes the sources dormant. It asserts the manager's condition for that, and `dead_sources.py` is unchanged. | `a_volume_is_opened_beside_a_dead_member_while_a_dead_server_is_being_replaced` |
 | `nor_one_that_the_successor_gets_after_the_close` | It waits for the lists, and not for the close, since the source now lists the block. That was only its set-up. | Nothing needs to. |
 | `commits_at_sources::`, `forgotten_record::` and `claim_beside_dormant_sources`, beside three sources | The first read is left out. The last must still return the old value. | `a_block_is_read_beside_three_successors_with_placeholders` ([N802](0801-a-former-liar-that-does-not-restart.md)) |
+| the two stories of [N971](0971-a-commit-that-a-former-liar-has-hidden.md), which now pass | The first read may wait until the network heals. Both reads are judged as before. | `a_volume_is_opened_beside_a_dead_member_and_an_overdue_one`, which the second reader has added |
 | `a_token_lets_one_key_in_for_a_while_and_no_other`, `a_revoked_admin_loses_its_open_connection_and_its_tokens` | The manager's key vouches for the admin after a restart without servers. | Nothing can, since [S2's test](0132-a-manager-without-its-database.md) demands the opposite in the same state. INSTALL names the step. |
 
 ## Looser, since the test was wrong
@@ -38,6 +39,7 @@ All of these pass in their strict form, so none had hidden a bug.
 | test | why it was wrong |
 |---|---|
 | `check_closed_block` ([0832](0832-a-quarantined-piece-that-came-back.md)) | It counted quarantined pieces, which no member serves until it has committed their version or stored it anew. The failing seed was not kept, and 10,000 seeds pass with the old form too, so this rests on reading. |
+| the simulator's check of holders ([N1022](1022-a-loss-that-was-judged-within-the-bound.md)) | It took an unconfirmed server for correct, which SAFETY's bound does not. It now excuses a loss only beside f other faults, in a run that has chosen that, and for a version that this server has lost its tag for. |
 | the audit's `managers` | It gave a command before any manager had a port. MANAGER promises a wait only while some manager answers. |
 | `a_lost_deletion_that_too_few_members_lack_destroys_nothing` | It demanded "not in force" of a manager that had heard no server. It now demands that later, and that the holder opens the volume. |
 | `nor_if_a_holder_was_rolled_back_before_the_others_had_the_write` | Its set-up needed the writer to count a tag from before a restart, which was N891. Its assertions are the same. |
@@ -50,9 +52,10 @@ All of these pass in their strict form, so none had hidden a bug.
 | test | verdict |
 |---|---|
 | the excuse for stranded groups ([0830](0830-moves-beyond-the-bound.md)) | As strict. It needs a move beyond the bound, and more than f faults at the stall itself. 5 of 2,000 runs used it. Those with a move within the bound fell from about 735 to 684. |
-| the liars' tags, votes and notices in the simulator, `hostile.rs`, `retired_key` and the lie `forget` | As strict: they name the start that counts. |
+| the liars' tags, votes and notices in the simulator, `hostile.rs`, `retired_key` and the lie `forget` | As strict: they name the start that counts. Under the 24 mutants that seeds had to catch, the first 600 seeds failed 1,006 times at `a51b7dc`, and 988 times after those changes. |
 | the measurement of intake | As strict. It asserts nothing. |
 | the mutants `small_floor`, `no_catch_up` and `catches_up_from_too_few` | As strict. A story catches each. None of 3,000 seeds does, and none did at `a51b7dc`. |
+| the mutants `no_read_repair`, `no_reconstruction`, `answers_outlive_disks` and `lost_means_unwritten` | As strict. A story is named for each. At most 1 of 600 seeds caught any of them, at `a51b7dc` too. |
 | the mutants `m_lists`, `lists_need_no_handover`, `spared_reads_ignore_later_fences` and `spared_reads_need_no_fence` | As strict. New stories catch them, and the old stories stay. |
 | `stale_sources::`, `forgotten_record::`, `only_m_members::`, `unlisted_commit::` | Stricter. The old schedules stay, and are played with a former liar too. |
 | `late_adoption::`, `close_beside_a_stand_in::` | Stricter, by one assertion each. |
@@ -69,5 +72,7 @@ All of these pass in their strict form, so none had hidden a bug.
 | `a_directory_that_becomes_a_link_leads_no_walk_out_of_its_tree` | Stricter: it has a link from the start. |
 | the check's `lost_commands` | Stricter: a command that failed must have had no effect. |
 | `FaultyPath`, `cuts.py`, `rig.py`, the store's fake disk, and the scripts with new variants | As strict. What is new is off unless it is asked for. |
-| `a_key_that_a_recovery_has_retired_is_not_confirmed_by_that` | Stricter. It asks the rule itself, which N1046's refusal would otherwise hide. |
+| `a_key_that_a_recovery_has_retired_is_not_confirmed_by_that` | As strict. It calls the check that the request would. |
+| two tests of garbage in `closing::` ([N1047](1047-a-test-counted-old-reports.md)) | Stricter. They only make sure that their fault happens. |
+| `over_quota_at_one_server::` | Stricter. The old liar stays, beside a new one. |
 | the closer of `hostile.rs` | As strict. It makes the call that the product's closer makes. |

@@ -468,6 +468,24 @@ fn hide_a_commit(mut group: Group, old: Value, version: RunVersion) {
     close_over_a_stranded_commit(group, old, version);
 }
 
+/// The price of N971: the former liar cannot make its handover, and so sends no list.
+#[test]
+#[should_panic(expected = "the close has waited ten minutes")]
+fn a_volume_is_opened_beside_a_dead_member_and_an_overdue_one() {
+    let (mut group, _, version) = plant("4+2", 0..5);
+    strand_a_commit(&mut group, &version);
+    group.reform(0);
+    group.wait(10 * SECOND);
+
+    group.silence(3);
+    let holder = group.attach(Access::Exclusive);
+    group.wait(600 * SECOND);
+    assert!(
+        group.has_closed_generation(holder),
+        "the close has waited ten minutes"
+    );
+}
+
 #[test]
 fn nor_if_that_liar_is_a_source_by_the_time_of_the_close() {
     for restarts in 1..3 {
