@@ -32,6 +32,7 @@ All of these pass in their strict form, so none had hidden a bug.
 | `nor_one_that_the_successor_gets_after_the_close` | It waits for the lists, and not for the close, since the source now lists the block. That was only its set-up. | Nothing needs to. |
 | `commits_at_sources::`, `forgotten_record::` and `claim_beside_dormant_sources`, beside three sources | The first read is left out. The last must still return the old value. | `a_block_is_read_beside_three_successors_with_placeholders` ([N802](0801-a-former-liar-that-does-not-restart.md)) |
 | the two stories of [N971](0971-a-commit-that-a-former-liar-has-hidden.md), which now pass | The first read may wait until the network heals. Both reads are judged as before. | `a_volume_is_opened_beside_a_dead_member_and_an_overdue_one`, which the second reader has added |
+| the store's counts of space in `crashes::` and `harsh::` | They leave out each file's two pages of stamps ([N1061](1061-an-old-file-of-cells.md)), and are exact for the rest. | Nothing. Those 8 KiB are never freed. |
 | `a_token_lets_one_key_in_for_a_while_and_no_other`, `a_revoked_admin_loses_its_open_connection_and_its_tokens` | The manager's key vouches for the admin after a restart without servers. | Nothing can, since [S2's test](0132-a-manager-without-its-database.md) demands the opposite in the same state. INSTALL names the step. |
 
 ## Looser, since the test was wrong
@@ -75,4 +76,7 @@ All of these pass in their strict form, so none had hidden a bug.
 | `a_key_that_a_recovery_has_retired_is_not_confirmed_by_that` | As strict. It calls the check that the request would. |
 | two tests of garbage in `closing::` ([N1047](1047-a-test-counted-old-reports.md)) | Stricter. They only make sure that their fault happens. |
 | `over_quota_at_one_server::` | Stricter. The old liar stays, beside a new one. |
+| the liars' lists, and the mutant `liars_become_no_sources` ([N1010](1010-two-liars-that-confirm-in-turn.md)) | As strict. A list that names no start is never doubtful, which is the best lie. The mutant's old story stays. |
+| the store's `rot::` and `cold::` | As strict. They hit the same cells, which now lie behind the stamps. |
+| the tests of an old file of cells | Stricter. The old cases are played on the whole file, and on all of it but the stamps. |
 | the closer of `hostile.rs` | As strict. It makes the call that the product's closer makes. |
