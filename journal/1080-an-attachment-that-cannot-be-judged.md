@@ -1,0 +1,17 @@
+# 1080. N1080: one attachment that a restored manager could not judge stopped its gateway from following the others
+
+**How it showed.** On real processes. A gateway holds a volume whose servers have all joined since the back-up. They die, and the manager is restored and resumes. The gateway then served no new attachment, and followed no change
+of its others, until one of those servers was back. No data was lost.
+
+**Cause.** A manager that has not heard of a volume's groups answers the proof of its attachment with `Unavailable`. If the attachment was ready, every watch named it, and so was refused. If it was not,
+[N952](0952-a-restore-took-a-volume-from-a-closing-holder.md)'s proof failed each time before the gateway took the new list.
+
+**Fix.** The gateway watches once more without such an attachment, keeps it beside those that the manager lists, and proves it again after each watch (`crates/gateway/src/watcher.rs`). Each round still begins with a watch that names
+all that are ready, so a manager that is recovering gets the same proofs as before.
+
+**Tests.** `lab/reproducers/restore_without_a_volumes_servers.py`, also with `unready`, fails without the fix and passes with it.
+
+**Cost.** Two more requests in each round, for as long as an attachment cannot be judged.
+
+**Still open.** If the manager lists another volume of the same name for that gateway, the gateway waits as before. It finds its exports by name, so opening the one would end the other, whose guest may be running. The wait ends when
+one of the lost servers is back, or the other volume is detached. Test: the same script, with `namesake`.
