@@ -22,7 +22,7 @@ has, so a restored manager spares nobody to whom it would not give a new grant.
 
 **Rejected.** To demand that all n members answer the roll call would put collection off beside one dead server, which the simulator rightly forbids. If the steward tried the servers first, a liar would fall silent afterwards.
 
-**Tests.** `stuck_collection.py` and `close_beside_2f_dead.py` were expected to fail, and now pass. The stories are in `spared_grants::`, and the mutants are `steward_claims_nothing` and `spared_grants_read_freely`. For the manager:
+**Tests.** `stuck_collection.py` and `close_beside_2f_dead.py` were expected to fail, and now pass at 8+2. At 4+2 they fail again, as [the price of N643](0643-a-former-liars-hidden-piece.md#what-it-costs). The stories are in `spared_grants::`, and the mutants are `steward_claims_nothing` and `spared_grants_read_freely`. For the manager:
 `a_fence_spares_only_those_who_stay_and_nobody_once_there_has_been_a_holder`.
 
 **Changed tests.** `the_steward_fences_no_sharer_for_a_collection_that_f_liars_could_hold_up` demanded that the sharer's grant stay at the fence. It now also accepts a spared grant, and `stuck_collection.py` shows that reads go on with that.

@@ -72,7 +72,7 @@ lost disks and moves. Signed tags, with which a member proves its commit, might 
 | test | change, and why |
 |---|---|
 | `nor_does_it_appear_over_an_early_read`, `a_piece_that_its_sender_has_lost_brings_no_dead_write_back` | The first read now waits, so the story then heals the network. Both reads must still return the old value. The second story also asserts that the lost piece was not used. |
-| `a_new_holder_reads_beside_2f_dead_members`, `m_members_serve_a_spared_reader_while_the_close_is_stuck`, `restart_beside_2f_dead.py`, `close_beside_2f_dead.py` | Their cases at 4+2 and 8+4 are expected to fail, as the price. They pass at the other codes. |
+| `a_new_holder_reads_beside_2f_dead_members`, `m_members_serve_a_spared_reader_while_the_close_is_stuck`, `restart_beside_2f_dead.py`, `close_beside_2f_dead.py`, `stuck_collection.py` | Their cases at 4+2 and 8+4 are expected to fail, as the price. They pass at the other codes. |
 | `a_volume_is_opened_while_the_second_of_two_dead_servers_is_being_rebuilt`, `a_superseded_source_takes_the_place_of_a_dead_member_and_writes_go_on` | They play the manager by hand, and now make the sources dormant, as it would. That is looser: before, these closes needed no such step. |
 | `a_new_holder_answers_nothing_until_the_old_one_is_fenced` | It ran at 4+2, where its read now waits without end. It runs at 8+2, and its twin at 4+2 makes the same assertions and is expected to fail in that wait alone. |
 | `nor_one_that_the_successor_gets_after_the_close` | The source now lists the block, so the story waits for the lists and not for the end of the close. All three of its module also assert that the successor has not caught up. |

@@ -10,6 +10,8 @@ two reports, unless it is faulty in both and correct in between. Once a group ha
 
 **Tests.** `promises_from_different_times_do_not_undo_a_confirmed_deletion` fails without the fix and passes with it. `a_group_stays_up_to_date_when_its_members_leave` has the last sentence.
 
+The scripted servers of `generations_rise_across_a_restart` showed their promise only once. They now report again, as real ones do, and its assertions are the same.
+
 **Cost.** One more round of reports after each start and each `resume`, which the manager asks for at once. A group whose members have never been in touch with the manager m at a time waits for that. The effect on a large fleet was not measured.
 
 **Not covered.** A server that lies in both reports counts as a liar in between, as it does during a call ([N892](0892-liars-in-turn-during-one-call.md)). The pages that servers show in a recovery, and the check of

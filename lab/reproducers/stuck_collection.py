@@ -1,9 +1,10 @@
 """H17: a collection of garbage must not stop the reads of a shared volume.
 
-One server is dead. Another of the same group lies: it answers the manager, and no client. Four correct members serve the reads.
+One server is dead. Another of the same group lies: it answers the manager, and no client. The m correct members serve the reads.
 Then the manager has a dead sharer's write collected. It fences every reader and sharer, and the close cannot end.
 
 With the argument `control`, the liar is dead as well, and so answers no roll call.
+Another argument is the code. At 4+2, which is the default, the read waits: that is the price of N643.
 """
 
 import json
@@ -16,6 +17,8 @@ import time
 from rig import Cluster, Nbd, say, verdict
 
 DEFECT = "a read of a block with m correct members has waited 30 s"
+CODE = next((it for it in sys.argv[1:] if "+" in it), "4+2")
+SERVERS = sum(map(int, CODE.split("+")))
 
 
 def ends(uri, seconds, act):
@@ -34,11 +37,11 @@ def put_proxy_before_s0(cluster):
     """Returns the words of a command that sets the proxy's lie."""
     front, back = (f"127.0.0.1:{cluster.port + offset}" for offset in (10, 50))
     cluster.kill("s0")
-    cluster.wait(lambda: count_up(cluster) == 5)
+    cluster.wait(lambda: count_up(cluster) == SERVERS - 1)
     addresses = f'listen = "{back}"\nadvertise = "{front}"\n'
     cluster.edit("s0", lambda text: addresses + re.sub(r"(?m)^(listen|advertise) .*", "", text))
     cluster.start("s0")
-    cluster.wait(lambda: count_up(cluster) == 6)
+    cluster.wait(lambda: count_up(cluster) == SERVERS)
 
     config = cluster.config("s0")
     key = os.path.join(os.path.dirname(config), re.search(r'key_file = "(.*?)"', open(config).read())[1])
@@ -47,9 +50,9 @@ def put_proxy_before_s0(cluster):
     return lie
 
 
-with Cluster(gateways=2) as cluster:
+with Cluster(gateways=2, servers=SERVERS) as cluster:
     lie = put_proxy_before_s0(cluster)
-    cluster.sh("volume", "create", "shared", "--size", "16M")
+    cluster.sh("volume", "create", "shared", "--size", "16M", "--code", CODE)
     uri, doomed = [cluster.attach("shared", gateway, "--mode", "shared") for gateway in (0, 1)]
     assert Nbd(uri).write(0, b"A" * 4096) == 0
     cluster.sh("status", "--wait-ok", "120")

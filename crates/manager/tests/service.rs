@@ -133,7 +133,7 @@ fn generations_rise_across_a_restart() {
         manager.client(GATEWAY).open("v").unwrap_err().refusal(),
         Some(RefusalKind::Unavailable)
     );
-    for number in 0..6 {
+    let promise = |number| {
         let mut server = manager.client(number);
         let mut report = HeartbeatReport {
             address: "host:1".into(),
@@ -143,7 +143,15 @@ fn generations_rise_across_a_restart() {
         report
             .newest
             .extend(proof.map(stonework_control::SignedRecord::RevisionProof));
-        server.heartbeat(report).unwrap();
+        server.heartbeat(report.clone()).unwrap();
+        (server, report)
+    };
+    // Promises count only if they hold at one moment, so each server must show its own again.
+    let mut servers: Vec<_> = (0..6).map(promise).collect();
+    for _ in 0..2 {
+        for (server, report) in &mut servers {
+            server.heartbeat(report.clone()).unwrap();
+        }
     }
     let second = manager.client(GATEWAY).open("v").unwrap();
     assert!(second.credentials.grant.generation > first.credentials.grant.generation);
