@@ -110,7 +110,8 @@ pub(crate) fn check_deletion(
             && is_confirmed(registry, liveness, id)
             && staleness::check_volume(registry, liveness, id).is_ok()
         {
-            return Err(lost("deletion"));
+            let message = "the deletion is not in force: the manager has lost it";
+            return Err(Refusal::new(RefusalKind::Overtaken, message).hint("run the command again"));
         }
         return Err(unconfirmed(&format!(
             "the manager has lost track of the deletion of {}, and its outcome is unknown until it \
@@ -145,8 +146,11 @@ pub(crate) fn check_revocation(
         _ => return Err(lost("revocation")),
     };
     // A recovery retires a server's old key on the word of a group's record, under the name in its state.
-    let is_signed = (registry.revocations.values()).any(|it| it.claim().key == *key);
-    if !is_signed && server.map(unusable_key) != Some(*key) {
+    let is_signed = match server.filter(|&id| unusable_key(id) == *key) {
+        Some(id) => registry.unsigned_old_keys(id).is_empty(),
+        None => (registry.revocations.values()).any(|it| it.claim().key == *key),
+    };
+    if !is_signed {
         return Err(match registry.may_sign() {
             true => lost("revocation"),
             false => {
@@ -220,8 +224,11 @@ fn unconfirmed(message: &str) -> Refusal {
         .hint("see `stonework status`; each server confirms it as soon as it is back")
 }
 
+/// A server that is away may have the change, and nothing is signed that would refute it.
 fn lost(change: &str) -> Refusal {
-    let message = format!("the {change} is not in force: the manager has lost it");
+    let message = format!(
+        "the manager has lost the {change}, so its outcome is unknown: it takes effect if a server has it"
+    );
     Refusal::new(RefusalKind::Overtaken, message).hint("run the command again")
 }
 

@@ -232,7 +232,7 @@ fn await_fence(
         }
         ensure!(
             !volume.attachments.iter().any(|it| is_detached(&it.node)),
-            "the change to {0} is not in force: the manager has put it off or lost it, or another command has undone it\n\
+            "the outcome of the change to {0} is unknown: the manager has put it off or lost it, or another command has undone it\n\
              hint: see `stonework volume show {0}`, and run the command again",
             volume.name
         );

@@ -137,8 +137,13 @@ pub(crate) fn check_not_overtaken(
         return Ok(());
     }
 
-    let message =
-        "another command has changed the same thing since this one began, so it did nothing";
+    // A manager that has been lost since may have applied an earlier copy of the request.
+    let message = if is_logged && stamp.seen_changes >= registry.meta.term {
+        "another command has changed the same thing since this one began, so it did nothing"
+    } else {
+        "things have changed since this command began, so the manager refuses it now; whether an \
+         earlier attempt took effect is unknown"
+    };
     Err(Refusal::new(RefusalKind::Overtaken, message)
         .hint("look at how things are now, and run it again if you still mean it"))
 }

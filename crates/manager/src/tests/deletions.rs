@@ -485,3 +485,81 @@ fn a_gateway_hears_that_a_volume_is_renamed() {
     rename_to_v(&mut world, id);
     assert_ne!(world.attachments("a", Vec::new()).digest, seen);
 }
+
+/// N1048: two members are replaced at once, and neither successor catches up. The fourth of those that
+/// stay syncs nothing. With the two sources and a liar, it makes m that lack the deletion.
+#[test]
+fn neither_of_two_joiners_confirms_a_deletion_after_a_recovery() {
+    let mut world = World::new(6);
+    world.manager.settings_mut().shards_per_server = 1;
+    world.create("v", "4+2", GIB).unwrap();
+    world.run(5 * SECOND);
+    let (id, copy) = (world.volume().id, world.copy_rows());
+    for leaver in [4, 5] {
+        world.kill(leaver);
+        world.add_server(&format!("rack-{leaver}"));
+        world.servers[leaver + 2].stuck = true;
+        world.remove(leaver, true).unwrap();
+        world.run(5 * SECOND);
+    }
+    assert!((world.manager.registry().all_groups()).all(|it| it.sources.len() == 2));
+    world.restart_manager_on(copy);
+    resume(&mut world, true).unwrap();
+    world.run(5 * SECOND);
+
+    world.servers[3].syncs_only_through = Some(0);
+    delete_by_force(&mut world);
+    world.run(5 * SECOND);
+    assert_eq!(check(&mut world, id), Err(RefusalKind::Unconfirmed));
+
+    world.servers[6].stuck = false;
+    world.run(5 * SECOND);
+    assert_eq!(check(&mut world, id), Ok(()));
+}
+
+/// N1051: as in N1040, but the host of the new `v` calls only after `resume`.
+#[test]
+#[should_panic(expected = "the name means the volume that the admin had deleted")]
+fn a_restore_gives_a_name_to_its_last_volume_though_the_host_calls_late() {
+    let mut world = World::with_volume(6);
+    let (old, copy) = (world.volume().id, world.copy_rows());
+    (world.servers.iter_mut()).for_each(|it| it.syncs_only_through = Some(0));
+    delete_by_force(&mut world);
+    world.create("v", "4+2", 4 * GIB).unwrap();
+    let opened = world.attach_and_open("a", Access::Exclusive);
+    world.run(3 * SECOND);
+
+    (world.servers.iter_mut()).for_each(|it| it.syncs_only_through = None);
+    world.restart_manager_on(copy);
+    resume(&mut world, false).unwrap();
+    world.run(5 * SECOND);
+    prove_attachment(&mut world, "a", &opened).unwrap();
+    assert!(
+        world.manager.registry().volume_names().get("v") != Some(&old),
+        "the name means the volume that the admin had deleted"
+    );
+}
+
+/// Two members stay away or promise nothing, while another starts anew again and again, and the last
+/// three take turns at being slow.
+#[test]
+fn promises_of_one_moment_come_about_beside_liars_restarts_and_slow_reports() {
+    for (is_dead, period) in [false, true].into_iter().flat_map(|it| [(it, 3), (it, 30)]) {
+        let mut world = World::with_volume(6);
+        world.servers[0].withholds_promise = true;
+        world.servers[0].paused = is_dead;
+        world.kill(1);
+        world.restart_manager(SECOND);
+        for step in 0..150 {
+            for index in 3..6 {
+                world.servers[index].paused = step % period != index % 3 * period / 3;
+            }
+            if step % 5 == 0 {
+                world.kill(2);
+                world.start(2);
+            }
+            world.run(SECOND / 10);
+        }
+        assert!(world.manager.registry().may_sign());
+    }
+}

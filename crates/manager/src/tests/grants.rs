@@ -549,3 +549,42 @@ fn a_fence_does_not_hold_before_the_opening_that_has_made_it_leap() {
     world.run(2 * SECOND);
     assert!(!world.manager.views().volume(id).fence_holds);
 }
+
+/// A reader is detached while each server takes `sync_steps` tenths of a second to sync a record. The
+/// holder keeps opening the volume, and saying that it has run out of quota.
+fn detach_beside_a_holder_that_calls_the_steward(sync_steps: usize) {
+    let mut world = World::with_volume(6);
+    world.hold_and_close("a");
+    world.attach_and_open("c", ReadOnly);
+    world.run(SECOND);
+    let id = world.volume().id;
+    let mut revisions = vec![world.volume().revision; sync_steps];
+    let (volume, node) = ("v".into(), Some("c".into()));
+    world.admin(AdminRequest::Detach { volume, node }).unwrap();
+
+    let ever_holds = (0..600).any(|step| {
+        if let Ok(held) = world.open("a") {
+            let (attachment, grant) = (held.attachment.id, held.grant.claim().id);
+            let _ = world.node("a", NodeRequest::ReportExhaustion { attachment, grant });
+        }
+        for server in &mut world.servers {
+            server.syncs_only_through = Some(revisions[step]);
+        }
+        world.run(SECOND / 10);
+        revisions.push(world.servers[0].commands.cursor.received_through);
+        world.manager.views().volume(id).fence_holds
+    });
+    assert!(ever_holds, "the command has waited for a minute");
+}
+
+#[test]
+fn a_holder_that_keeps_calling_the_steward_does_not_hold_up_a_detach() {
+    detach_beside_a_holder_that_calls_the_steward(1);
+}
+
+/// N1053.
+#[test]
+#[should_panic(expected = "the command has waited for a minute")]
+fn nor_does_it_hold_up_a_detach_beside_slow_disks() {
+    detach_beside_a_holder_that_calls_the_steward(15);
+}

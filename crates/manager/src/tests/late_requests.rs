@@ -4,8 +4,8 @@ use stonework_control::RefusalKind;
 use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request, Stamp};
 use stonework_map::Access::{Exclusive, ReadOnly};
 
-use super::recovery::{is_recovering, pause_servers, resume};
-use super::world::{GIB, SECOND, World};
+use super::recovery::{is_fenced, is_recovering, pause_all_but, pause_servers, resume};
+use super::world::{GIB, SECOND, World, key};
 
 impl World {
     /// The request as a command would make it now.
@@ -236,4 +236,68 @@ fn a_repeated_deletion_is_not_confirmed_by_that_of_an_older_volume() {
     world.run(5 * SECOND);
     assert!(!world.volume().deleted);
     assert_eq!(world.deliver("admin", request), Err(RefusalKind::Overtaken));
+}
+
+/// N1049: the response is lost with the manager, and a recovery finds the deletion before the request
+/// is repeated. The copy is from just before the request, or is older.
+#[test]
+fn a_repeated_deletion_that_took_effect_is_not_said_to_have_done_nothing() {
+    for earlier_changes in [0, 3] {
+        let mut world = World::with_volume(6);
+        let (id, copy) = (world.volume().id, world.copy_rows());
+        (0..earlier_changes).for_each(|_| world.command(attach("a", ReadOnly, false)));
+        let request = world.stamp(delete());
+        world.deliver("admin", request.clone()).unwrap();
+        world.run(3 * SECOND);
+        world.restart_manager_on(copy);
+        world.run(5 * SECOND);
+        world.command(AdminRequest::Resume { force: false });
+
+        assert!(world.manager.registry().is_deleted(id));
+        let message = world.call("admin", request).unwrap_err().message;
+        assert!(message.contains("unknown"), "{message}");
+    }
+}
+
+#[test]
+fn a_request_that_is_overtaken_within_a_term_is_said_to_have_done_nothing() {
+    let mut world = World::with_volume(6);
+    world.restart_manager(SECOND);
+    let late = world.stamp(delete());
+    world.command(attach("a", ReadOnly, false));
+    let message = world.call("admin", late).unwrap_err().message;
+    assert!(message.contains("did nothing"), "{message}");
+}
+
+/// N1049: one server has a change, and is away when the next manager is asked about it.
+#[test]
+fn a_change_that_may_turn_up_is_not_called_out_of_force() {
+    let (who, force) = ("a".into(), false);
+    for request in [detach(None), AdminRequest::Revoke { who, force }] {
+        let mut world = World::with_volume(6);
+        let opened = world.attach_and_open("a", Exclusive);
+        world.run(SECOND);
+        pause_all_but(&mut world, 0..1);
+        world.run(2 * SECOND);
+        let copy = world.copy_rows();
+        let stamped = world.stamp(request.clone());
+        let question = match (&request, &stamped) {
+            (AdminRequest::Detach { .. }, Request::Once(stamp, _)) => {
+                AdminRequest::CheckChange(stamp.key)
+            }
+            _ => AdminRequest::CheckRevocation(key("a")),
+        };
+        world.deliver("admin", stamped).unwrap();
+        world.run(SECOND);
+
+        pause_all_but(&mut world, 1..6);
+        world.restart_manager_on(copy);
+        world.run(5 * SECOND);
+        let message = world.admin(question).unwrap_err().message;
+
+        pause_servers(&mut world, false);
+        resume(&mut world, false).unwrap();
+        assert!(is_fenced(&world, &opened));
+        assert!(message.contains("unknown"), "{message}");
+    }
 }

@@ -569,3 +569,37 @@ fn a_recovering_manager_confirms_no_revocation() {
     let is_undone = check.is_ok() && !is_refused(&world, "a");
     assert!(!is_undone, "a confirmed revocation is undone");
 }
+
+/// N1050: only a liar has heard that a server is revoked. It shows a manager on an old copy the group's
+/// record, and not the revocation. The admin runs the command again, as he is told to.
+#[test]
+fn a_server_that_a_recovery_has_found_revoked_is_not_confirmed_by_that() {
+    let mut world = World::with_volume(6);
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    let copy = world.copy_rows();
+    revoke(&mut world, "s5");
+    let groups = world.manager.registry().groups.values();
+    let groups: Vec<_> = (groups.map(|it| SignedRecord::Group(it.record.clone()))).collect();
+
+    world.restart_manager_on(copy);
+    world.manager.learn_from_records(&groups);
+    pause_all_but(&mut world, 0..5);
+    world.run(5 * SECOND);
+    world.vouch_for("admin");
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    world.admin(AdminRequest::Resume { force: true }).unwrap();
+
+    let listed = world.views()[5].key;
+    let check = |world: &mut World| world.admin(AdminRequest::CheckRevocation(listed));
+    assert!(check(&mut world).is_err(), "no server has confirmed it");
+    revoke(&mut world, "s5");
+    assert!(check(&mut world).is_err(), "no server has confirmed it");
+
+    pause_all_but(&mut world, 0..5);
+    world.run(5 * SECOND);
+    check(&mut world).unwrap();
+    let old = AdminRequest::CheckRevocation(key("s5"));
+    world.admin(old).unwrap();
+}
