@@ -25,7 +25,7 @@ All of these pass in their strict form, so none had hidden a bug.
 
 | test | change | what still asserts the old promise |
 |---|---|---|
-| the two stories of early reads above, `restart_beside_2f_dead.py`, `close_beside_2f_dead.py` | They pass only where m is above 4f. | Themselves, as expected failures ([N643](0643-a-former-liars-hidden-piece.md)). |
+| the two stories of early reads above, `restart_beside_2f_dead.py`, `close_beside_2f_dead.py`, `stuck_collection.py` | They pass only where m is above 4f. | Themselves, as expected failures ([N643](0643-a-former-liars-hidden-piece.md)). |
 | `a_new_holder_answers_nothing_until_the_old_one_is_fenced` | It is played at 8+2. | `a_new_holder_reads_from_m_members_at_4_plus_2`, which asserts all the rest too, and waits 30 s for that read |
 | `nor_does_it_appear_over_an_early_read`, `a_piece_that_its_sender_has_lost_brings_no_dead_write_back` | The first read may wait until the network heals. Both reads are judged as before, and the second story asserts more. | Those of N643. |
 | `a_volume_is_opened_while_the_second_of_two_dead_servers_is_being_rebuilt`, `a_superseded_source_takes_the_place_of_a_dead_member_and_writes_go_on` | The story makes the sources dormant. It asserts the manager's condition for that, and `dead_sources.py` is unchanged. | `a_volume_is_opened_beside_a_dead_member_while_a_dead_server_is_being_replaced` |
@@ -33,6 +33,7 @@ All of these pass in their strict form, so none had hidden a bug.
 | `commits_at_sources::`, `forgotten_record::` and `claim_beside_dormant_sources`, beside three sources | The first read is left out. The last must still return the old value. | `a_block_is_read_beside_three_successors_with_placeholders` ([N802](0801-a-former-liar-that-does-not-restart.md)) |
 | the two stories of [N971](0971-a-commit-that-a-former-liar-has-hidden.md), which now pass | The first read may wait until the network heals. Both reads are judged as before. | `a_volume_is_opened_beside_a_dead_member_and_an_overdue_one`, which the second reader has added |
 | the store's counts of space in `crashes::` and `harsh::` | They leave out each file's two pages of stamps ([N1061](1061-an-old-file-of-cells.md)), and are exact for the rest. | Nothing. Those 8 KiB are never freed. |
+| `generations_rise_across_a_restart` | Its scripted servers show their promises three times, as N1043's rule needs. Its assertions are the same. | Nothing needs to: real servers repeat their reports. |
 | `a_token_lets_one_key_in_for_a_while_and_no_other`, `a_revoked_admin_loses_its_open_connection_and_its_tokens` | The manager's key vouches for the admin after a restart without servers. | Nothing can, since [S2's test](0132-a-manager-without-its-database.md) demands the opposite in the same state. INSTALL names the step. |
 
 ## Looser, since the test was wrong
