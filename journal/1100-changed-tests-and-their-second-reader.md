@@ -81,3 +81,4 @@ All of these pass in their strict form, so none had hidden a bug.
 | the store's `rot::` and `cold::` | As strict. They hit the same cells, which now lie behind the stamps. |
 | the tests of an old file of cells | Stricter. The old cases are played on the whole file, and on all of it but the stamps. |
 | the closer of `hostile.rs` | As strict. It makes the call that the product's closer makes. |
+| the check of epochs in the manager's `world.rs` | As strict. It counts a change of key as a step too, and is still exact. |
