@@ -17,4 +17,8 @@ With the fix, 150 other seeds of each search in `harsh.rs` passed. So did 67 pow
 **The cost.** A start computes the checksum of each frame's entries once more. No format changes.
 
 **An attempt to break it.** After each of the 375 crashes of 15 garbling seeds of `harsh.rs`, one frame's header was zeroed too: at the tail, on either side of the head, at the last frame but one, or at random. In 1,352 of 1,364 cases
-the replay reached the same end and suspected nothing. The other 12 were all at the last frame but one, and came out the same without the fix. Their cause was not traced; a last frame that is torn only in its copy of the entries would explain them.
+the replay reached the same end and suspected nothing. The other 12 were all at the last frame but one, and came out the same without the fix.
+
+**Those 12 are no bug.** The probe was made again at the last frame but one, with 40 garbling seeds and 917 crashes. The replay stopped short 19 times. Each time the power cut had torn the last frame's copy of its predecessor's entries,
+so both copies were gone, and each time the store reported a gap. In 6 more cases that copy was torn too, and the store reported damage though the replay reached the same end. The other 892 had a good copy, and lost and suspected nothing.
+`rot_in_a_header_whose_successor_is_torn_is_reported_as_a_gap` plays the case.

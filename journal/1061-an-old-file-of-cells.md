@@ -1,6 +1,6 @@
 # 1061. N1061: an old copy of one file of cells gives old versions
 
-**This is fixed for a whole file, and open for a part of one.**
+**This is fixed for a whole file that a start finds, and open otherwise.** The fix had two bugs of its own, [N1070 and N1071](1070-two-bugs-of-the-stamps.md).
 
 **How it showed.** On the fake disk. A file `cells-PAGES` is replaced by an older copy, while the catalog and the journal stay. A slot that is one or two write-backs behind fails its check, and its block is lost, as it should be.
 One that is three behind, or any multiple of three, passes. The catalog still has the extent's summary, so the member finds itself equal to its peers, says that it is in sync, and answers with the old version.
@@ -19,6 +19,9 @@ A start syncs each such file. After an old file, or rot in its newest stamp, the
 
 **What is left.** An old range of a file whose stamps are current, which is the same as a disk that drops a multiple of three writes of a slot. The next write of the block ends that. So does a resync of its extent, which begins
 when a read or the scrub finds one of the extent's other blocks lost. So it takes a range in which every changed slot of some extent is a multiple of three steps behind.
+
+A whole file that goes back while the store runs is noticed only at its next sync, the next scrub or the next start, since a read does not look at the stamps. A cell that moves to another file meanwhile is never suspected.
+`nor_a_whole_file_that_goes_back_under_a_running_store` is expected to fail.
 
 | option | why not |
 |---|---|

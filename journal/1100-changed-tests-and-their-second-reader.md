@@ -18,6 +18,7 @@ All of these pass in their strict form, so none had hidden a bug.
 | the two expected failures of writes that wait for each other (H5) | They pass on disks that lend. Nothing played them on the disks that they had had. | Each has a twin without loans, which is expected to fail. |
 | forged tags, of the simulator and of the lie `forged-tags` | They named a false start, and since N890 were refused for that even if no MAC was checked. | They name the true start: see below. |
 | `a_version_is_adopted_only_if_2f_plus_1_peers_have_committed_it` | It named the quorum itself. | It takes that from the code again. |
+| the tests of an old file of cells, at one or two writes | They had demanded that the block is lost. In `old_cells::` a dropped summary was enough. | The block must be lost, in a whole file and in a range. A range must also keep its summary. |
 
 **The forged tags.** With the check of MACs taken out of the product, no story failed, and none of 3,000 seeds. Now 5 of those seeds do, and so does the new `a_member_counts_no_tag_with_a_false_mac`. The lie `forged-tags` was not tried in that way.
 
@@ -78,7 +79,8 @@ All of these pass in their strict form, so none had hidden a bug.
 | two tests of garbage in `closing::` ([N1047](1047-a-test-counted-old-reports.md)) | Stricter. They only make sure that their fault happens. |
 | `over_quota_at_one_server::` | Stricter. The old liar stays, beside a new one. |
 | the liars' lists, and the mutant `liars_become_no_sources` ([N1010](1010-two-liars-that-confirm-in-turn.md)) | As strict. A list that names no start is never doubtful, which is the best lie. The mutant's old story stays. |
-| the store's `rot::` and `cold::` | As strict. They hit the same cells, which now lie behind the stamps. |
-| the tests of an old file of cells | Stricter. The old cases are played on the whole file, and on all of it but the stamps. |
+| the store's `rot::` and `cold::` | As strict. They hit the same cells, which now lie behind the stamps. A file that is cut short keeps its stamps, so its length alone must give it away. |
+| the tests of an old file of cells | Stricter. The old cases are played on the whole file, and on all of it but the stamps. One check was put back: see above. |
+| the store's pinned bytes, at `slots-8` | Stricter, by the stamp and an allocation's offset. The sums of a frame and a checkpoint changed, since each has one more entry. Those of slots and batches did not. |
 | the closer of `hostile.rs` | As strict. It makes the call that the product's closer makes. |
 | the check of epochs in the manager's `world.rs` | As strict. It counts a change of key as a step too, and is still exact. |

@@ -70,6 +70,8 @@ struct SizeClass {
     holes: Ranges,
     /// All allocations from this index on are free.
     end: u32,
+    /// Whether the file system has been seen to give the [stamps](crate::stamps) their pages.
+    has_room_for_stamps: bool,
 }
 
 #[derive(Default)]
@@ -144,6 +146,7 @@ impl Allocator {
                 spare: Ranges::default(),
                 holes: Ranges::default(),
                 end: in_file.max(in_use),
+                has_room_for_stamps: false,
             };
             let is_used = |index: u32| {
                 bitmap
@@ -220,6 +223,7 @@ impl Allocator {
                 spare: Ranges::default(),
                 holes: Ranges::default(),
                 end: 0,
+                has_room_for_stamps: false,
             });
             self.has_new_file = true;
         }
@@ -227,6 +231,12 @@ impl Allocator {
             .classes
             .get_mut(&pages)
             .expect("the class has just been made");
+
+        // Cells count only with a stamp, so they must not take the last room before it does. If the
+        // room is refused, so is the stamp, and the cells are tried again.
+        if !class.has_room_for_stamps {
+            class.has_room_for_stamps = class.file.allocate(0, STAMPS_BYTES as u64).is_ok();
+        }
 
         let spare = class
             .spare

@@ -21,8 +21,8 @@ use stonework_protocol::Revealed;
 use crate::format::frame::{Entry, FrameMark};
 use crate::format::saved_page::SavedPage;
 use crate::format::{
-    Allocation, Cell, CellIdentity, CellKey, CellLocation, CellShape, Contents, FrameNumber,
-    SecretHashes, Trim, set_bits,
+    Allocation, Cell, CellIdentity, CellKey, CellLocation, CellShape, Contents, ExtentKey,
+    FrameNumber, SecretHashes, Trim, set_bits,
 };
 use crate::io::{Buffer, PAGE_BYTES};
 use crate::memory::ResidentCell;
@@ -341,6 +341,13 @@ impl CellJob {
             moves, location, ..
         }) = outcome
         {
+            // Old slots move with their cell, where no start would suspect them.
+            let source = self.identity.cell.location.allocation();
+            if source.is_some_and(|source| state.stamps.is_old(source.pages)) {
+                let summary = state.table.summary(key.extent);
+                state.log(&Entry::Summary(ExtentKey(key.extent), summary), None);
+            }
+
             let blocks = state.memory.cell_mut(key).writing;
             let entry = Entry::WrittenBack {
                 key,

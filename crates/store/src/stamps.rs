@@ -10,7 +10,8 @@
 //!
 //! **Invariants.** The table names only a stamp that has been synced, and the next one goes to the
 //! other page, so no power cut makes a file look old. An old file gets no new stamp until a
-//! checkpoint has saved the loss of the summaries, so no crash makes it look current.
+//! checkpoint has saved the loss of the summaries, so no crash makes it look current. A cell that
+//! leaves it before that tells the journal of the loss.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -56,6 +57,11 @@ impl Stamps {
 
     pub fn has_old_files(&self) -> bool {
         !self.old.is_empty()
+    }
+
+    /// Whether the file is old, and only its stamps would tell that to the next start.
+    pub fn is_old(&self, pages: u16) -> bool {
+        self.old.contains(&pages)
     }
 
     /// Notes that a checkpoint is durable, and with it all that the start has changed in the table.

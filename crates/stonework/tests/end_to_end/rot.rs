@@ -174,3 +174,36 @@ fn writes_that_a_disk_acknowledged_and_dropped_are_repaired() {
     cluster.command("scrub").succeeds();
     check_that_every_server_is_whole(&cluster, &mut [region]);
 }
+
+/// N1061. Every slot of the old file passes its check, since each is three write-backs behind.
+#[test]
+fn a_server_with_an_old_file_of_cells_catches_up_before_it_is_in_sync() {
+    let cluster = TestCluster::up("--servers 6 --size 64M");
+    let (cells, earlier) = (
+        cluster.data_dir("server-0").join("cells-9"),
+        cluster.path("earlier"),
+    );
+    let mut disk = cluster.disk();
+    let mut region = Region::filled(&mut disk, 0..MIB);
+    let restart = |meanwhile: &dyn Fn()| {
+        cluster.wait_ok();
+        cluster.stop("server-0").unwrap();
+        meanwhile();
+        cluster.start(&[]).unwrap();
+        cluster.wait_ok();
+    };
+
+    // Each stop is a write-back. The start after the last one saves the extent's summary.
+    restart(&|| _ = fs::copy(&cells, &earlier).unwrap());
+    for _ in 0..3 {
+        region.fill(&mut disk);
+        restart(&|| {});
+    }
+    restart(&|| _ = fs::copy(&earlier, &cells).unwrap());
+
+    // A read now needs its fragments, and too few servers are left to rebuild them.
+    for name in ["server-4", "server-5"] {
+        cluster.kill(name).unwrap();
+    }
+    region.check(&mut disk);
+}

@@ -6,9 +6,11 @@ use std::ops::Range;
 use stonework_protocol::storage::{Lost, Storage, Summary};
 
 use super::fake::FakeFiles;
-use super::{Rig, block, data};
+use super::{Rig, block, data, sized, trim};
+use crate::capacity::BALLAST;
 use crate::format::stamp::STAMPS_BYTES;
-use crate::io::PAGE_BYTES;
+use crate::io::{Files, PAGE_BYTES};
+use crate::options::{Options, Tuning};
 
 const CELLS: &str = "cells-9";
 /// A block of another extent, whose cell lies in another file.
@@ -74,12 +76,16 @@ fn an_old_file_of_cells_costs_the_summaries_of_its_extents_and_nothing_else() {
         let mut rig = meets_old_bytes(writes, |length| 0..length);
         assert!(rig.store.suspects_damage() && has_summary(&rig, ELSEWHERE));
         assert!(!has_summary(&rig, 1) && rig.holds(2, &data(1)));
+        assert!(writes % 3 == 0 || rig.store.record(block(1)) == Err(Lost));
     }
 }
 
 #[test]
 fn an_old_range_of_a_file_gives_no_version_that_is_one_or_two_writes_old() {
-    (1..3).for_each(|writes| _ = meets_old_bytes(writes, |length| STAMPS_BYTES..length));
+    for writes in 1..3 {
+        let mut rig = meets_old_bytes(writes, |length| STAMPS_BYTES..length);
+        assert!(has_summary(&rig, 1) && rig.store.record(block(1)) == Err(Lost));
+    }
 }
 
 /// What is left of N1061: the stamps are current, and the slot's counter has come round.
@@ -87,6 +93,17 @@ fn an_old_range_of_a_file_gives_no_version_that_is_one_or_two_writes_old() {
 #[should_panic(expected = "the store gives an old version: Ok(1)")]
 fn nor_one_that_is_three_writes_old() {
     meets_old_bytes(3, |length| STAMPS_BYTES..length);
+}
+
+/// What is left of N1061, too: a read does not look at the stamps.
+#[test]
+#[should_panic(expected = "the store gives an old version: Ok(1)")]
+fn nor_a_whole_file_that_goes_back_under_a_running_store() {
+    let (files, rig, old) = after(3, 0);
+    rig.close();
+    let mut rig = Rig::open(&files);
+    *files.state().file(CELLS) = old;
+    assert_no_old_version_under_the_summary(&mut rig);
 }
 
 /// The start has a cell of that file to write back, and the catalog may have no room at first.
@@ -201,6 +218,88 @@ fn a_kill_and_then_a_power_cut_make_no_file_look_old() {
             copy.state().restore_power();
             assert!(!Rig::open(&copy).store.suspects_damage());
             rig = Rig::open(&files);
+        }
+    }
+}
+
+/// N1070. Trimmed cells move to a new file, and take all the room that is left.
+#[test]
+fn trims_free_space_on_a_full_file_system_though_their_file_has_no_stamp_yet() {
+    let is_stuck = |&spare_pages: &usize| {
+        let files = FakeFiles::new(0);
+        files.state().capacity_bytes = 32 << 20;
+        let mut rig = Rig::try_open(&files, &Options::default(), Tuning::USUAL, 0).unwrap();
+        rig.write_all(0..1024, &data(1));
+        rig.rest();
+        let before = files.state().allocated_bytes();
+        (32..1024).for_each(|number| rig.write(number, &trim(2 + number as u64 / 16)));
+        rig.sync();
+
+        files.remove(BALLAST).unwrap();
+        let used_bytes = files.state().used_bytes();
+        files.state().capacity_bytes = used_bytes + (spare_pages * PAGE_BYTES) as u64;
+        rig.rest();
+        assert!(rig.holds(7, &data(1)));
+        files.state().allocated_bytes() > before / 2
+    };
+    let stuck: Vec<_> = (3..16).filter(is_stuck).collect();
+    assert!(stuck.is_empty(), "stuck with {stuck:?} pages to spare");
+}
+
+/// N1071. The cell takes its old slots along, and the next start finds no cell in the old file.
+#[test]
+fn a_cell_that_leaves_an_old_file_before_a_checkpoint_gets_no_summary_back() {
+    let (files, mut rig, old) = after(3, 0);
+    rig.write_all([9], &sized(9, 2000));
+    set_summaries(&mut rig);
+    drop(rig);
+    *files.state().file(CELLS) = old;
+
+    let mut rig = Rig::open(&files);
+    for _ in 0..200 {
+        files.state().next_write = Some(("catalog", Err(ErrorKind::StorageFull)));
+        rig.turn(50).unwrap();
+    }
+    assert!(rig.store.state.table.allocations().all(|it| it.pages != 9));
+    files.state().changes_left = 0;
+    drop(rig);
+    files.state().next_write = None;
+    files.state().restore_power();
+    assert_no_old_version_under_the_summary(&mut Rig::open(&files));
+}
+
+#[test]
+fn a_store_with_an_old_file_starts_reads_and_deletes_on_a_full_file_system() {
+    let (files, rig, old) = after(3, 0);
+    rig.close();
+    *files.state().file(CELLS) = old;
+    files.remove(BALLAST).unwrap();
+    let used_bytes = files.state().used_bytes();
+    files.state().capacity_bytes = used_bytes;
+
+    let mut rig = Rig::open(&files);
+    rig.rest();
+    assert_no_old_version_under_the_summary(&mut rig);
+    assert!(rig.holds(2, &data(1)));
+    rig.store.remove_extent(block(1).extent);
+    settle(&mut rig);
+    assert_eq!(files.state().allocated_bytes(), PAGE_BYTES as u64);
+}
+
+#[test]
+fn a_stamp_that_can_never_be_read_stops_nothing_and_costs_no_block() {
+    for (page, reads_short) in [(0, false), (1, false), (1, true)] {
+        let (files, mut rig, _) = after(1, 0);
+        files.state().unreadable = Some((CELLS.into(), page));
+        files.state().reads_short = reads_short;
+        for timestamp in 4..13 {
+            rig.write_all([1], &data(timestamp));
+            settle(&mut rig);
+            if timestamp % 3 == 0 {
+                rig.close();
+                rig = Rig::open(&files);
+            }
+            assert!(rig.holds(1, &data(timestamp)) && rig.holds(2, &data(1)));
         }
     }
 }

@@ -804,3 +804,23 @@ fn no_bytes_upset_the_parsers() {
         }
     }
 }
+
+/// The last frame is whole but for its copy of the entries, as a power cut can leave it.
+#[test]
+fn rot_in_a_header_whose_successor_is_torn_is_reported_as_a_gap() {
+    let files = FakeFiles::new(0);
+    let mut rig = Rig::open(&files);
+    (1..4).for_each(|timestamp| rig.write_all([1], &data(timestamp)));
+    drop(rig);
+
+    let mut state = files.state();
+    let journal = state.file("journal");
+    let headers = journal.chunks(PAGE_BYTES).filter_map(Header::parse);
+    let last = headers.max_by_key(|header| header.number).unwrap();
+    journal[last.link.region.offset as usize + last.previous_entries.offset as usize] ^= 1;
+    journal[last.previous_region.offset as usize] ^= 1;
+    drop(state);
+
+    let mut rig = Rig::open(&files);
+    assert!(rig.store.suspects_damage() && rig.holds(1, &data(1)));
+}
