@@ -28,6 +28,8 @@ The mutants are `reads_pass_over_older_writes`, which is the old rule, `one_liar
 **A first version had only the count of 2f+1.** Seed 0 of the hostile search then stalled. A lying holder could leave a write pending everywhere, open the volume again, and report its close without the rewrite. Readers of that block would have
 waited until it was detached. The count of 4f+1 cures that (`nor_does_a_holder_that_skips_its_rewrites`).
 
+**What is left** is [N1110](1110-a-half-committed-write-outlasts-two-moves.md), after the sources are dropped.
+
 ## What it costs
 
 - A report grows by one byte for each block, within `stonework-data/8`. A read of a block that the present generation has written is as before. Nothing was timed.
@@ -36,6 +38,7 @@ waited until it was detached. The count of 4f+1 cures that (`nor_does_a_holder_t
   (`nor_do_leftovers_beside_2f_dead_members`). At 4+2, two members with leftovers beside two dead ones make the read wait.
 - **N802.** Successors count towards those m. If three holders of a dead write are replaced at once at 4+2, and a close passes over the fourth, the block cannot be read until the move ends or the block is written.
   `a_block_is_read_beside_three_successors_with_placeholders` is expected to fail. The reader cannot tell this from a run in which the three sources have committed B.
+- Any pending version counts at a successor, also one of the present generation ([N1111](1111-an-unfinished-write-beside-successors.md)).
 - By reading, a successor with an inherited rank counts in every lower block of that volume, and its scans leave out no extent. That lasts until its source is dropped.
 - By counting, if a lying holder reports a close without its rewrites, readers of those blocks need those 4f+1. At 4+2 they wait while two members are silent, lie or are successors.
 

@@ -18,10 +18,10 @@ N970's `liars_become_no_sources` then survived its story, which is kept. A new t
 **Cost.** A list has 8 more bytes for each member (`stonework-data/8`). At 8+4, a close that misses two servers now waits while two others are doubtful, or one if it also counts an active source as unheard.
 
 - After two restarts, that lasts until the members' next cycle of anti-entropy has ended, and beside two sources until their handovers. Two members that each hold a commit which nobody can finish make it last until one of the silent servers answers.
-- Beside two active sources and two silent members, it lasts until the sources are dormant or dropped. Two liars that are silent only to closers can make that last until they are replaced.
+- Beside two active sources and two silent members, it lasts until the sources are dormant or dropped. Two liars that are silent only to closers can make that last until they are replaced ([N1113](1113-two-sources-and-two-liars-stop-a-close.md)).
 
 With at most one server unheard nothing changes, unless the record is full. Nor does anything at 4+2 and 8+2, and at 16+4 only beside eight or more active sources. Nothing was timed.
 
-**What is left,** by counting. Three liars that take turns during the same recoveries could hide three commits. That is more than f liars during one catching up, against which no rule helps ([N931](0931-old-answers-in-a-long-catch-up.md)).
+**What is left.** Three liars that take turns during the same recoveries can hide three commits ([N1112](1112-three-liars-that-confirm-in-turn.md)). That is more than f liars during one catching up, against which no rule helps ([N931](0931-old-answers-in-a-long-catch-up.md)).
 
 **Considered, and not built.** A restarted member could list its placeholder, or stay unconfirmed while it has one. But a lying writer can send B to the other holders only after each recovery, and the two liars then commit it on the withdrawn tags. The member never hears of B.

@@ -11,7 +11,7 @@ use stonework_protocol::{Positions, Rank, RunVersion, Secret, Version};
 
 use crate::SECOND;
 use crate::hidden_writes::{imitate, plant};
-use crate::takeover::{hiding, read_or_heal};
+use crate::takeover::{hiding, read_or_heal, try_to_surface};
 
 fn cut_hosts_off(group: &mut Group, servers: Range<u32>) {
     group.lose(move |it| {
@@ -149,7 +149,7 @@ fn a_newer_unfinished_write_does_not_hide_it() {
 
 /// A dead write at servers 0 to 4, in a block that was unwritten.
 fn plant_in_a_hole() -> (Group, Value, RunVersion) {
-    let mut group = Group::with_spares("4+2", 1);
+    let mut group = Group::with_spares("4+2", 2);
     group.await_wrong_read();
     let old = group.read();
     let flaws = Flaws {
@@ -268,4 +268,70 @@ fn a_block_is_read_beside_three_successors_with_placeholders() {
     group.wait(60 * SECOND);
     let has_ended = !group.is_waiting(holder);
     assert!(has_ended, "the read waits until the move has ended");
+}
+
+/// Nobody lies. The block is of an older generation, and a sharer dies amid a write of the present one.
+fn read_beside_successors(successors: u8, dead: Range<u32>) {
+    let mut group = Group::with_spares("4+2", 4);
+    let old = group.write();
+    group.close_by_steward();
+    (0..successors).for_each(|position| group.shard(position, 6 + u32::from(position)));
+    let sharer = group.attach(Access::Shared);
+    assert_eq!(group.read_as(sharer), old);
+
+    dead.for_each(|server| group.silence(server));
+    group.start_write().commit_only_at([]).crash();
+    group.begin_read(sharer);
+    group.wait(60 * SECOND);
+    assert!(!group.is_waiting(sharer), "the read has waited a minute");
+}
+
+#[test]
+fn an_unfinished_write_stops_no_read_beside_three_members_that_are_successors_or_dead() {
+    read_beside_successors(1, 4..6);
+    read_beside_successors(2, 5..6);
+}
+
+/// A known issue, N1111.
+#[test]
+#[should_panic(expected = "the read has waited a minute")]
+fn nor_beside_two_successors_and_two_dead_members() {
+    read_beside_successors(2, 4..6);
+}
+
+/// A known issue, N1111.
+#[test]
+#[should_panic(expected = "the read has waited a minute")]
+fn nor_beside_three_successors_and_a_dead_member() {
+    read_beside_successors(3, 5..6);
+}
+
+/// A known issue, N1110. After the close, servers 0 and 1 die, and both their moves end while server 2 hides
+/// its commit. That liar has had server 5 rebuild the write, which so keeps four pieces.
+#[test]
+#[should_panic(expected = "the block has changed")]
+fn a_half_committed_write_does_not_come_back_after_two_moves_have_ended() {
+    let (mut group, old, version) = plant_in_a_hole();
+    let script = hiding(&mut group, 2, &version);
+    let holder = escape(&mut group, &version, take_over);
+    let liar = group.compromise(2);
+    group.try_to_ask(&liar, 5, group.vouch(&version));
+    group.wait(SECOND / 2);
+
+    group.heal();
+    (0..2).for_each(|server| group.silence(server));
+    imitate(&mut group, 2, 5);
+    for (position, joiner) in [(0, 6), (1, 7)] {
+        group.begin_further_move(position, joiner);
+        group.wait(3 * SECOND);
+        assert!(group.lacks_nothing(joiner));
+    }
+    group.drop_sources();
+    group.wait(SECOND);
+    assert!(group.record().sources.is_empty());
+
+    group.play(2, script);
+    assert_eq!(group.read_as(holder), old);
+    try_to_surface(&mut group, &liar, &version, &[3, 4, 5, 6, 7]);
+    assert_eq!(group.read_as(holder), old, "the block has changed");
 }

@@ -552,6 +552,23 @@ fn a_former_liar_that_has_made_up_for_its_handover_counts_in_a_close() {
 }
 
 #[test]
+fn so_does_a_member_on_a_copy_from_before_two_moves_beside_a_dead_one() {
+    let mut group = Group::with_spares("4+2", 2);
+    group.write();
+    let new = group.start_write().commit_only_at([0]).crash();
+    let copy = group.snapshot(0);
+    group.replace(1, 6);
+    group.replace(2, 7);
+    group.wait(SECOND);
+
+    group.silence(3);
+    group.swap_disk(0, Some(copy));
+    let holder = group.attach(Access::Exclusive);
+    assert_eq!(group.read_as(holder), new);
+    assert!(group.has_closed_generation(holder));
+}
+
+#[test]
 fn a_member_that_restarts_after_a_move_lists_before_it_has_compared_everything() {
     let mut group = Group::new("4+2");
     group.write();
@@ -572,9 +589,9 @@ fn a_member_that_restarts_after_a_move_lists_before_it_has_compared_everything()
     assert!(group.has_all_lists(holder));
 }
 
-/// N1010, at 8+4. Servers 0 and 1 have committed the write. They take turns at lying and at being cut off, and
+/// At 8+4, the first `liars` servers have committed the write. They take turns at lying and at being cut off, and
 /// so confirm the restarts of servers 6 to 9, which lose the write one after another.
-fn hide_two_commits_in_turn(are_replaced: bool) {
+fn confirm_restarts_in_turn(liars: u32) -> (Group, Value, RunVersion) {
     let mut group = Group::new("8+4");
     group.await_wrong_read();
     let old = group.write();
@@ -585,14 +602,15 @@ fn hide_two_commits_in_turn(are_replaced: bool) {
         ..Flaws::default()
     };
     let (version, _) = group.lying_write(group.rank_in(1), flaws);
-    (0..2).for_each(|server| _ = group.lying_commit(&version, server));
+    (0..liars).for_each(|server| _ = group.lying_commit(&version, server));
     group.allow_stranded_commit();
 
     for (server, copy) in copies {
         group.swap_disk(server, Some(copy));
-        for (liar, other) in [(0, 1), (1, 0)] {
+        for liar in 0..liars {
             group.heal();
-            group.silence(other);
+            let others = (0..liars).filter(|&server| server != liar);
+            others.for_each(|server| group.silence(server));
             imitate(&mut group, liar, 11);
             group.wait(5 * SECOND);
             group.silence(liar);
@@ -600,6 +618,12 @@ fn hide_two_commits_in_turn(are_replaced: bool) {
         }
         assert!(group.is_in_sync(server));
     }
+    (group, old, version)
+}
+
+/// N1010.
+fn hide_two_commits_in_turn(are_replaced: bool) {
+    let (mut group, old, version) = confirm_restarts_in_turn(2);
     if are_replaced {
         group.heal();
         (0..2).for_each(|server| group.silence(server));
@@ -629,6 +653,38 @@ fn nor_do_two_commits_that_were_hidden_in_turn_from_those_who_restarted() {
 #[test]
 fn nor_if_those_two_liars_have_become_sources() {
     hide_two_commits_in_turn(true);
+}
+
+/// A known issue, N1112. The same with three such servers, and a close that does not hear server 3.
+#[test]
+#[should_panic(expected = "the block has changed")]
+fn nor_do_three_commits_that_were_hidden_in_turn() {
+    let (mut group, old, version) = confirm_restarts_in_turn(3);
+    group.heal();
+    group.wait(10 * SECOND);
+
+    hide_at(&mut group, &[4, 5], &version);
+    group.lose(|it| it.kind == Kind::ListPending && it.server.0 == 3);
+    let holder = group.attach(Access::Exclusive);
+    assert_eq!(read_or_heal(&mut group, holder), old);
+
+    surface(&mut group, &[4, 5], &[6, 7], &version);
+    must_still_read(&mut group, holder, old);
+}
+
+/// The price of N1010, N1113. No server is down, so the sources do not become dormant.
+#[test]
+#[should_panic(expected = "the close has waited a minute")]
+fn a_volume_is_opened_at_8_4_beside_two_sources_and_two_members_that_send_no_lists() {
+    let mut group = Group::new("8+4");
+    group.write();
+    group.shard(0, 12);
+    group.shard(1, 13);
+    group.lose(|it| it.kind == Kind::ListPending && [2, 3].contains(&it.server.0));
+    let holder = group.attach(Access::Exclusive);
+    group.wait(60 * SECOND);
+    let has_closed = group.has_closed_generation(holder);
+    assert!(has_closed, "the close has waited a minute");
 }
 
 /// Two members are silent throughout, and all others restart.
