@@ -11,4 +11,4 @@ After `resume` the admin runs `revoke` again, as he is told to. That succeeded w
 
 **Cost.** None.
 
-**Not covered.** If the copy is from before the server joined, and no record with its old key is shown first, the manager does not know that key. Give `revoke` the key itself. That was seen by reading alone.
+**Not covered.** If the copy is from before the server joined, and no record with its old key is shown first, the manager does not know that key. That was [N1055](1055-a-revoked-key-that-was-never-known.md).

@@ -10,6 +10,6 @@ That sequel was not played.
 
 **Fix.** Those reports leave the count to the plan, which they ask for anyway, as repeated promises did already. The same run then took 0.3 s.
 
-**Tests.** None fails without the fix, since no test asserts a speed. `promises_of_one_moment_come_about_beside_liars_restarts_and_slow_reports` has the other attacks on N1043, which it withstood.
+**Tests.** `a_start_costs_no_review_of_all_groups_for_each_server` counts the reviews. It fails without the fix and passes with it. `promises_of_one_moment_come_about_beside_liars_restarts_and_slow_reports` has the other attacks on N1043, which it withstood.
 
 **Cost.** The check can end 20 ms later.

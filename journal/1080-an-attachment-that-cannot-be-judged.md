@@ -11,7 +11,7 @@ all that are ready, so a manager that is recovering gets the same proofs as befo
 
 **Tests.** `lab/reproducers/restore_without_a_volumes_servers.py`, also with `unready`, fails without the fix and passes with it.
 
-**Cost.** Two more requests in each round, for as long as an attachment cannot be judged.
+**Cost.** Up to three more requests and two new connections in each round, for as long as an attachment cannot be judged.
 
 **Still open.** If the manager lists another volume of the same name for that gateway, the gateway waits as before. It finds its exports by name, so opening the one would end the other, whose guest may be running. The wait ends when
 one of the lost servers is back, or the other volume is detached. Test: the same script, with `namesake`.

@@ -19,7 +19,7 @@
 use std::time::Instant;
 
 use stonework_control::{Refusal, RefusalKind, Revocation};
-use stonework_map::{GroupId, PublicKey, VolumeId};
+use stonework_map::{Group, GroupId, PublicKey, VolumeId};
 
 use crate::liveness::{Liveness, ServerLiveness};
 use crate::registry::{Principal, Registry, members, unusable_key};
@@ -158,6 +158,21 @@ pub(crate) fn check_revocation(
             }
         });
     }
+    // The manager may never have known the revoked key. Only the groups' records then shut it out.
+    let is_shut_out = |group: &Group| {
+        let revision = group.revision.max(registry.meta.term);
+        registry.may_sign()
+            && !registry.awaits_renewal(group)
+            && has_quorum(registry, liveness, group.id, |it| {
+                it.durable_since(revision)
+            })
+    };
+    if let Some(id) = server.filter(|&id| unusable_key(id) == *key)
+        && registry.servers.contains_key(&id)
+        && !registry.groups_of(id).all(is_shut_out)
+    {
+        return Err(unconfirmed_revocation(name));
+    }
     check_revocations(registry, liveness, name, |it| {
         it.key == *key || it.name == *name || (server.is_some() && it.server == server)
     })
@@ -207,11 +222,15 @@ fn check_revocations(
     if is_confirmed && registry.may_sign() {
         return Ok(());
     }
-    Err(unconfirmed(&format!(
+    Err(unconfirmed_revocation(name))
+}
+
+fn unconfirmed_revocation(name: &str) -> Refusal {
+    unconfirmed(&format!(
         "the manager refuses the old key of {name}, but that is not safe yet: too few servers have \
          confirmed it, so the key may still work there, and would be good again if the manager's \
          database were lost now"
-    )))
+    ))
 }
 
 pub(crate) fn unknown_outcome() -> Refusal {

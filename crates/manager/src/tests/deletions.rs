@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use stonework_control::RefusalKind;
 use stonework_control::message::AdminRequest;
-use stonework_map::{Access, Signed, Volume, VolumeId};
+use stonework_map::{Access, Group, Signed, Volume, VolumeId};
 
 use super::recovery::{
     count_discarding, delete_by_force, forget, pause_all_but, pause_servers, prove_attachment,
@@ -562,4 +562,50 @@ fn promises_of_one_moment_come_about_beside_liars_restarts_and_slow_reports() {
         }
         assert!(world.manager.registry().may_sign());
     }
+}
+
+/// N1054: as in N1048, but one position is replaced so often that the record has no room for the
+/// source of the other.
+#[test]
+#[should_panic(expected = "a joiner has confirmed the deletion")]
+fn nor_does_a_joiner_whose_source_the_record_has_dropped() {
+    let mut world = World::new(6);
+    world.manager.settings_mut().shards_per_server = 1;
+    world.create("v", "4+2", GIB).unwrap();
+    world.run(5 * SECOND);
+    let (id, copy) = (world.volume().id, world.copy_rows());
+    let last = 4 + Group::MAX_SOURCES;
+    for leaver in (5..last).chain([4, last]) {
+        world.kill(leaver);
+        world.add_server(&format!("rack-{}", leaver.min(5)));
+        world.servers.last_mut().unwrap().stuck = true;
+        world.remove(leaver, true).unwrap();
+        world.run(5 * SECOND);
+    }
+    let sources = &world
+        .manager
+        .registry()
+        .group(world.volume().groups[0])
+        .sources;
+    assert!(sources.iter().all(|it| it.position == sources[0].position));
+    world.restart_manager_on(copy);
+    resume(&mut world, true).unwrap();
+    world.run(5 * SECOND);
+
+    world.servers[3].syncs_only_through = Some(0);
+    delete_by_force(&mut world);
+    world.run(5 * SECOND);
+    let is_confirmed = check(&mut world, id).is_ok();
+    assert!(!is_confirmed, "a joiner has confirmed the deletion");
+}
+
+/// N1052: a review counts every group, so a round of reports shares one.
+#[test]
+fn a_start_costs_no_review_of_all_groups_for_each_server() {
+    let mut world = World::with_volume(100);
+    world.restart_manager(SECOND);
+    world.run(2 * SECOND);
+    assert!(world.manager.registry().may_sign());
+    let reviews = world.manager.staleness_reviews;
+    assert!(reviews <= 20, "{reviews} reviews in 20 rounds");
 }

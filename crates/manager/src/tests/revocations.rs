@@ -603,3 +603,43 @@ fn a_server_that_a_recovery_has_found_revoked_is_not_confirmed_by_that() {
     let old = AdminRequest::CheckRevocation(key("s5"));
     world.admin(old).unwrap();
 }
+
+/// N1055: as in N1050, but the copy is from before the server joined, so the manager never learns
+/// which key was revoked.
+#[test]
+fn nor_if_the_manager_has_never_known_the_revoked_key() {
+    let mut world = World::with_volume(6);
+    let copy = world.copy_rows();
+    world.add_server("rack-5");
+    world.drain(5).unwrap();
+    world.run(20 * SECOND);
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    revoke(&mut world, "s6");
+    let groups = world.manager.registry().groups.values();
+    let groups: Vec<_> = (groups.map(|it| SignedRecord::Group(it.record.clone()))).collect();
+
+    world.restart_manager_on(copy);
+    world.manager.learn_from_records(&groups);
+    pause_all_but(&mut world, 0..5);
+    world.run(5 * SECOND);
+    world.vouch_for("admin");
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    world.admin(AdminRequest::Resume { force: true }).unwrap();
+
+    let listed = world.views().pop().unwrap();
+    revoke(&mut world, &listed.name);
+    let check = |world: &mut World| world.admin(AdminRequest::CheckRevocation(listed.key));
+    let has_old_key = |world: &World| {
+        let mut shards = (world.servers[0].groups.values()).flat_map(|(it, _)| it.shards());
+        shards.any(|it| it.endpoint.key == key("s6"))
+    };
+    assert!(has_old_key(&world));
+    assert!(check(&mut world).is_err(), "no server has confirmed it");
+
+    pause_all_but(&mut world, 0..5);
+    world.run(5 * SECOND);
+    check(&mut world).unwrap();
+    assert!(!has_old_key(&world));
+}
