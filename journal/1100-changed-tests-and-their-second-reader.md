@@ -83,4 +83,4 @@ All of these pass in their strict form, so none had hidden a bug.
 | the tests of an old file of cells | Stricter. The old cases are played on the whole file, and on all of it but the stamps. One check was put back: see above. |
 | the store's pinned bytes, at `slots-8` | Stricter, by the stamp and an allocation's offset. The sums of a frame and a checkpoint changed, since each has one more entry. Those of slots and batches did not. |
 | the closer of `hostile.rs` | As strict. It makes the call that the product's closer makes. |
-| the check of epochs in the manager's `world.rs` | As strict. It counts a change of key as a step too, and is still exact. |
+| the check of epochs in the manager's `world.rs` | As strict. It counts a change of key as a step too, and is still exact. A third reader saw it catch a new key without a new epoch, which the old form let pass. But it let a new key skip its term's leap, and no test of the manager noticed. It now demands that leap, as does the new `the_first_change_of_a_members_key_in_a_term_makes_the_epoch_leap`. |

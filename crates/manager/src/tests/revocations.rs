@@ -643,3 +643,12 @@ fn nor_if_the_manager_has_never_known_the_revoked_key() {
     check(&mut world).unwrap();
     assert!(!has_old_key(&world));
 }
+
+#[test]
+fn the_first_change_of_a_members_key_in_a_term_makes_the_epoch_leap() {
+    let mut world = World::with_volume(6);
+    world.restart_manager(SECOND);
+    revoke(&mut world, "s5");
+    let mut groups = world.manager.registry().all_groups();
+    assert!(groups.all(|it| it.epoch.0 > 1000));
+}
