@@ -33,4 +33,21 @@ The rows marked *full* are from `stonework-lab bench --data 2G --duration 10 --m
 | full: 64 KiB writes, MB/s | 293 (245 to 304) | 237 (228 to 279) |
 | full: 1 MiB writes, MB/s | 532 (464 to 544) | 475 (433 to 528) |
 
+**The last fixes,** from `a51b7dc` to `e007cca`. On full disks, scattered writes lose about another tenth. The likely cause is [the stamps](1061-an-old-file-of-cells.md), which were not timed by themselves. In the cached rows the
+ranges overlap.
+
+| | `a51b7dc` | `e007cca` |
+|---|--:|--:|
+| a lone 4 KiB write, median, ms | 1.15 (1.07 to 1.18) | 1.13 (1.08 to 1.14) |
+| the main load: write median, ms | 2.55 (2.36 to 2.57) | 2.52 (2.49 to 2.56) |
+| the main load: write p99.9, ms | 11.3 (9.5 to 11.7) | 10.2 (9.4 to 10.8) |
+| the main load: I/Os per CPU-second | 1,633 (1,592 to 1,735) | 1,633 (1,625 to 1,651) |
+| 4 KiB writes a second | 30,700 (29,600 to 30,800) | 29,600 (27,300 to 30,000) |
+| their p99, ms | 9.9 (9.1 to 10.2) | 9.9 (9.5 to 10.4) |
+| 4 KiB reads a second | 191,000 (183,000 to 200,000) | 177,000 (175,000 to 196,000) |
+| 1 MiB writes, MB/s | 610 (593 to 658) | 591 (549 to 623) |
+| full: 4 KiB writes a second | 10,020 (9,760 to 10,060) | 8,990 (8,600 to 9,810) |
+| full: 64 KiB writes, MB/s | 305 (297 to 315) | 279 (260 to 300) |
+| full: 1 MiB writes, MB/s | 578 (550 to 600) | 546 (537 to 582) |
+
 Nothing was timed under faults, and neither were the manager's commits or the admin's commands.

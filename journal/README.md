@@ -332,6 +332,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [0892](0892-liars-in-turn-during-one-call.md) | N892: servers that lie in turn during one call |
 | [0893](0893-a-notice-that-comes-late.md) | N893: a liar's notice comes after its restart, and its false tag counts again |
 | [0910](0910-a-withheld-deletion-counted-as-held.md) | N910: a deletion that servers had only withheld counted as held |
+| [0911](0911-a-server-that-is-slower-than-the-load.md) | N911: a server that is slower than the load does not get in sync |
 | [0919](0919-the-check-plays-newer-faults.md) | The check of the promises plays the faults behind N643, N684, N741 and N742 |
 | [0920](0920-merged-writes-were-kept-twice.md) | N920: merged writes were kept twice, and took a gateway past `memory_bytes` |
 | [0921](0921-a-reopening-that-got-another-attachment.md) | N921: behind a proxy, a late open wrote after a fence and a new attachment |
@@ -347,3 +348,38 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [0970](0970-two-sources-at-8-4.md) | N970: at 8+4, a dead write escaped a close beside two sources |
 | [0971](0971-a-commit-that-a-former-liar-has-hidden.md) | N971: a commit that a former liar has hidden brings a dead write back |
 | [0972](0972-a-dormant-source-that-is-up.md) | N972: a dormant source that is up withholds the piece that a block needs |
+| [0980](0980-a-flood-of-small-writes.md) | N980: one guest's flood of small writes stopped the other volumes of its worker |
+| [0981](0981-a-false-line-in-the-log.md) | N981: a gateway's log called a volume closed that it went on serving |
+| [0982](0982-dead-writes-hold-a-guarantee.md) | N982: beside churning hoarders, a host's dead writes hold its guarantee (open) |
+| [0983](0983-tiny-requests.md) | N983: tiny requests took a gateway past `memory_bytes` |
+| [0984](0984-waiting-requests-kept-whole-blocks.md) | N984: waiting requests for a byte or two kept whole blocks, and took a gateway past `memory_bytes` |
+| [0985](0985-waiting-reads-searched-every-write.md) | N985: a guest's waiting reads made each turn of its worker take seconds |
+| [1010](1010-two-liars-that-confirm-in-turn.md) | N1010: at 8+4, two liars that confirm restarts in turn hide two commits |
+| [1020](1020-a-liars-news-shut-a-source-out.md) | N1020: a liar's news kept a source from standing in |
+| [1021](1021-bad-tags-kept-a-holder-from-the-steward.md) | N1021: a liar's bad tags kept a starved holder from asking for the steward |
+| [1022](1022-a-loss-that-was-judged-within-the-bound.md) | N1022: the simulator judged two faults as one |
+| [1040](1040-a-restore-gave-a-name-to-the-older-volume.md) | N1040: a restore left a name with the older of two volumes |
+| [1041](1041-an-older-volume-took-a-guests-disk.md) | N1041: an older volume of the same name took a running guest's disk |
+| [1042](1042-a-gateway-missed-a-new-name.md) | N1042: a gateway did not hear of `manager rename` |
+| [1043](1043-promises-from-different-times.md) | N1043: promises from different times were added up |
+| [1044](1044-a-revocation-was-confirmed-by-nobody.md) | N1044: a revocation was confirmed by no server |
+| [1045](1045-openings-held-up-a-fence.md) | N1045: a host that kept opening a volume held up every command against its other hosts |
+| [1046](1046-a-revocation-confirmed-in-a-recovery.md) | N1046: an old copy undid a revocation that was confirmed during a recovery |
+| [1047](1047-a-test-counted-old-reports.md) | N1047: two tests took old reports for a new write |
+| [1048](1048-a-recovery-knew-only-one-joiner.md) | N1048: a recovery took the first of two joiners for a member that had joined |
+| [1049](1049-a-lost-change-was-called-void.md) | N1049: a command was called void, though it had taken effect or later did |
+| [1050](1050-a-second-revoke-confirmed-nothing.md) | N1050: a second `revoke` of a server succeeded at once, and signed nothing |
+| [1051](1051-a-name-stays-with-the-older-volume.md) | N1051: after a restore, a name can stay with a volume that the admin had deleted |
+| [1052](1052-each-report-reviewed-every-group.md) | N1052: after a start, each server's report had every group reviewed |
+| [1053](1053-a-holder-that-keeps-calling-the-steward.md) | N1053: beside slow disks, a lying holder can hold up a command against another host |
+| [1054](1054-a-joiner-whose-source-was-dropped.md) | N1054: a recovery takes a joiner whose source was dropped for a member that has joined |
+| [1055](1055-a-revoked-key-that-was-never-known.md) | N1055: a second `revoke` succeeded at once if the manager had never known the key |
+| [1060](1060-frames-of-another-history.md) | N1060: lost frames came back, and were replayed into another history |
+| [1061](1061-an-old-file-of-cells.md) | N1061: an old copy of one file of cells gives old versions |
+| [1070](1070-two-bugs-of-the-stamps.md) | N1070 and N1071: two bugs of the stamps |
+| [1080](1080-an-attachment-that-cannot-be-judged.md) | N1080: one attachment that a restored manager could not judge stopped its gateway from following the others |
+| [1100](1100-changed-tests-and-their-second-reader.md) | Changed tests, and their second reader |
+| [1110](1110-a-half-committed-write-outlasts-two-moves.md) | N1110: a half-committed write outlasts two moves, and appears after a close |
+| [1111](1111-an-unfinished-write-beside-successors.md) | N1111: beside successors, any unfinished write can stop the reads of an older block |
+| [1112](1112-three-liars-that-confirm-in-turn.md) | N1112: at 8+4, three liars that confirm restarts in turn hide three commits |
+| [1113](1113-two-sources-and-two-liars-stop-a-close.md) | N1113: at 8+4, two liars beside two sources keep a volume from being opened |
