@@ -17,9 +17,26 @@ fn none_of_the_first_thousand_seeds_breaks_a_promise() {
 #[test]
 fn no_seed_that_has_stalled_stalls_again() {
     for seed in [1_000_112_392, 2_000_111_274, 3_000_112_513] {
-        let outcome = stonework_lab_sim::simulate("4+2".parse().unwrap(), seed, false);
-        if let Some(violation) = outcome.violation {
-            panic!("seed {seed}: {violation}");
-        }
+        replay(seed);
     }
+}
+
+fn replay(seed: u64) {
+    let outcome = stonework_lab_sim::simulate("4+2".parse().unwrap(), seed, false);
+    if let Some(violation) = outcome.violation {
+        panic!("seed {seed}: {violation}");
+    }
+}
+
+/// This seed and the next show N1120, whose story is in `beyond_the_bound.rs`.
+#[test]
+#[should_panic(expected = "seed 600007151: a call of host 7 never ended")]
+fn a_lost_block_is_overwritten_in_seed_600007151() {
+    replay(600_007_151);
+}
+
+#[test]
+#[should_panic(expected = "seed 600009246: a call of host 25 never ended")]
+fn a_lost_block_is_overwritten_in_seed_600009246() {
+    replay(600_009_246);
 }
