@@ -383,3 +383,4 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1111](1111-an-unfinished-write-beside-successors.md) | N1111: beside successors, any unfinished write can stop the reads of an older block |
 | [1112](1112-three-liars-that-confirm-in-turn.md) | N1112: at 8+4, three liars that confirm restarts in turn hide three commits |
 | [1113](1113-two-sources-and-two-liars-stop-a-close.md) | N1113: at 8+4, two liars beside two sources keep a volume from being opened |
+| [1120](1120-an-old-disk-from-before-a-move-stops-a-close.md) | N1120: an old disk from before a move keeps a lost block from being overwritten |
