@@ -84,3 +84,18 @@ All of these pass in their strict form, so none had hidden a bug.
 | the store's pinned bytes, at `slots-8` | Stricter, by the stamp and an allocation's offset. The sums of a frame and a checkpoint changed, since each has one more entry. Those of slots and batches did not. |
 | the closer of `hostile.rs` | As strict. It makes the call that the product's closer makes. |
 | the check of epochs in the manager's `world.rs` | As strict. It counts a change of key as a step too, and is still exact. A third reader saw it catch a new key without a new epoch, which the old form let pass. But it let a new key skip its term's leap, and no test of the manager noticed. It now demands that leap, as does the new `the_first_change_of_a_members_key_in_a_term_makes_the_epoch_leap`. |
+
+## The last changes
+
+Another reader, who had written none of them either, read the changes after `51d51bf`.
+
+| test | verdict |
+|---|---|
+| `old_cells::`, at one or two writes | Stricter. Both tests gained an assertion, and lost none. |
+| `confirm_restarts_in_turn` | As strict. With two liars it plays the old schedule, step for step. `lists_need_no_comparison` and `heard_sources_hide_no_commit` are still caught. |
+| `plant_in_a_hole` | As strict. It has a second spare, which the old stories give no shard. `older_inherited_ranks_are_not_reported` is still caught. |
+| `check_group`, in the manager's `world.rs` | Stricter: a new key must leap too. It would raise a false alarm if one position got a new key and a new member in the same turn, which no test plays. |
+| `no_seed_that_has_stalled_stalls_again` | As strict. Its body has moved into `replay`. |
+
+That reader also agrees with the verdicts above on N1022's check of holders, `a_new_holder_answers_nothing_until_the_old_one_is_fenced` (`take_over_from_m_members`), `stuck_collection.py` and `generations_rise_across_a_restart`.
+N1022's excuse goes by the tag's position, so a predecessor's tag counts too. It still takes more than f faults at once.
