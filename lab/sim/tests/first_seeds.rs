@@ -17,12 +17,12 @@ fn none_of_the_first_thousand_seeds_breaks_a_promise() {
 #[test]
 fn no_seed_that_has_stalled_stalls_again() {
     for seed in [1_000_112_392, 2_000_111_274, 3_000_112_513] {
-        replay(seed);
+        replay("4+2", seed);
     }
 }
 
-fn replay(seed: u64) {
-    let outcome = stonework_lab_sim::simulate("4+2".parse().unwrap(), seed, false);
+fn replay(code: &str, seed: u64) {
+    let outcome = stonework_lab_sim::simulate(code.parse().unwrap(), seed, false);
     if let Some(violation) = outcome.violation {
         panic!("seed {seed}: {violation}");
     }
@@ -32,11 +32,18 @@ fn replay(seed: u64) {
 #[test]
 #[should_panic(expected = "seed 600007151: a call of host 7 never ended")]
 fn a_lost_block_is_overwritten_in_seed_600007151() {
-    replay(600_007_151);
+    replay("4+2", 600_007_151);
 }
 
 #[test]
 #[should_panic(expected = "seed 600009246: a call of host 25 never ended")]
 fn a_lost_block_is_overwritten_in_seed_600009246() {
-    replay(600_009_246);
+    replay("4+2", 600_009_246);
+}
+
+/// N1130: the lost block keeps members doubtful, so the close waits for two silent liars.
+#[test]
+#[should_panic(expected = "seed 3600200049: a call of host 11 never ended")]
+fn a_lost_block_is_overwritten_at_8_4_in_seed_3600200049() {
+    replay("8+4", 3_600_200_049);
 }

@@ -1,0 +1,16 @@
+# 1130. N1130: at 8+4, a lost block keeps members doubtful, and so cannot be overwritten
+
+**Open.** It is a further price of [N1010](1010-two-liars-that-confirm-in-turn.md), and a stall. No answer was wrong.
+
+**How it showed.** Seed 3600200049 failed at 8+4: a call never ended. Two members lie, and in the end fall silent. During a move, a third member's disk rots, and that member takes a new incarnation.
+That is beyond the bound, and a half-committed write is left with seven pieces. The simulator excuses such a block only until a new holder overwrites it, and that holder never got its lists.
+
+**Cause.** All ten correct members and the source answer the closer. With two members unheard, it can allow for one doubtful server, and the active source is that one. The resyncs of the lost block never end. So the members that wait for them
+neither make their handovers nor finish comparing since the new incarnation, and are doubtful too. The overwrite would end those resyncs, but waits for the close. With the count of doubtful servers taken out, the seed passes.
+
+**How long it lasts,** by reading. Until one of the two silent members answers.
+
+**Test.** `a_lost_block_is_overwritten_at_8_4_in_seed_3600200049`, in `first_seeds.rs`, is expected to fail. The seed's schedule may change with the protocol. The simulator excuses nothing new.
+
+**Considered, and not built.** A member could list the blocks whose resyncs have not ended, and count as having compared all the rest. The closer would then rewrite those blocks. But that changes what a comparison and a handover
+promise to a close, and a mistake there brings a dead write back. To list lone commits and change nothing else does not help this seed ([N1112](1112-three-liars-that-confirm-in-turn.md#three-cures-that-were-built)).
