@@ -19,13 +19,31 @@ In the same way, the source's old answer and the next liar's made the successor 
 
 **No rule can cure that wholly,** if a fault ends the moment that a server stops lying. Let servers 2 and 3 take turns, so that each lies just while it answers, however often and in whatever order it is asked. Let server 1 and the source be slow.
 The joining member then sees what it sees if the write was never acknowledged, and those two are dead. There it must catch up, or no dead server could be replaced beside one silent member. To ask everybody twice would help against
-liars that each lie only once, at twice the cost of every catch-up. That was not built. Once the first liar is in sync again, every peer has heard its notice and has compared everything anew.
+liars that each lie only once, at twice the cost of every catch-up. See [below](#two-partial-cures-that-were-built). Once the first liar is in sync again, every peer has heard its notice and has compared everything anew.
 
 **A second reading** found the conclusion right, and a gap in the argument. An acknowledged write has had five tags, so server 4 or 5 has it pending, and the joining member sees that. It could wait in just such blocks, and still catch up on all others. So two liars
 are not enough for the proof. With three they are: the server that has the write pending hides it in its turn, and the member then sees a block that nobody has written. Nor does it help to hear every peer, since each can lie in its turn, as in
 [N892](0892-liars-in-turn-during-one-call.md).
 
-So the story with two liars has two partial cures, both by reading. Neither was built.
+## Two partial cures that were built
 
-- To wait in such a block for m+1 witnesses. Beside a dead source, one silent liar and any unfinished write would then keep the member from catching up, which is within the bound.
-- To ask again whenever only m have answered. That changes how every round and every resync ends beside one silent server, and the last change there let a liar stall a move. A liar that lies twice gets round it.
+Neither was kept. Each ran against all of the simulator's stories and attacks, and against seeds 0 to 2,999 at 4+2 and 0 to 199 at 8+4, of which none failed. Each also ran against two more forms of the story. In one, servers 2 and 3
+each lie twice, in turn. In the other, server 4 is a third liar and hides its pending version, and the joining member must not catch up without the write. Without a cure, both fail.
+
+| cure | the story | two liars, twice each | three liars, once each | other stories that it broke |
+|---|---|---|---|---|
+| 1. Wait for m+1 witnesses beside a pending version | cured | cured | not cured | nine |
+| 2. Ask again if only m have answered | cured | not cured | cured | one |
+
+**1.** At 4+2, a joining member no longer took m witnesses that have caught up for enough, unless they were quiet too (`are_enough` in `member/witnesses.rs`). Beside one silent member and any unfinished write, a dead server's successor then never
+caught up: `a_dead_server_is_replaced_beside_a_silent_member_and_an_unfinished_write`. These stories broke too:
+
+- A joining member did not catch up in `a_write_that_only_two_sources_have_committed_does_not_escape_a_close` and three of its variants, in `a_half_committed_write_does_not_escape_a_close_after_two_moves` and `control_with_one_source`,
+  and in `a_half_committed_write_does_not_come_back_after_two_moves_have_ended`, which so failed in another way than it is expected to.
+- The source was never superseded in `a_write_that_was_stalled_before_the_move_does_not_keep_the_source_from_being_superseded`.
+- The last read of `nor_at_joining_members_that_have_yet_to_learn_the_fence` never ended.
+
+**2.** If a joining member had only m pages or listings, it kept them, and asked everybody again at the next tick, under a new task. A server then counted only if both of its answers did. That costs a tick and a second answer in every round and resync
+beside a silent server. Two liars that each lie twice still made the read miss the write. And the last read of `nor_at_joining_members_that_have_yet_to_learn_the_fence` never ended, for a reason that was not found.
+
+The two were not run together. By the argument above, three liars that each lie twice would get round both.

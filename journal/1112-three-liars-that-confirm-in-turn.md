@@ -7,4 +7,25 @@ A close does not hear server 3, and 4 and 5 hide B. The holder reads the old val
 
 **Cause.** The closer allows for at most f doubtful servers. So B has eight pieces: three at members that have committed it and do not list it, one unheard, two hidden and two at later liars.
 
-**Considered, and not built.** The closer could count every doubtful server. But after a power cut all members are doubtful, so no volume could be opened until they had compared their disks. And a few commits that nobody can finish would stop closes for good.
+## Three cures that were built
+
+None was kept. Each ran against all of the simulator's stories and attacks, and against 1,550 seeds: 0 to 999 and 3600200000 to 3600200499 at 8+4, and 0 to 49 at 16+4. Under each, the only seed that failed was that of
+[N1130](1130-a-lost-block-keeps-members-doubtful.md), which fails without them too. Each also ran against a *slow* form of the story, in which the three former liars get no listings from their peers until the holder has read.
+
+| cure | the story | its slow form | a close after a power cut | other stories that it broke |
+|---|---|---|---|---|
+| 1. Count every doubtful server | cured | cured | waits | two |
+| 2. The same, and doubt after a single restart | cured | cured | waits | the same two |
+| 3. List lone commits | cured | the block changes | does not wait | none |
+
+**1.** `doubtful` in `client/list.rs` lost its cap of f. After a power cut all members are doubtful, so no volume was opened until they had compared their disks, though no server was faulty.
+`a_close_at_8_4_after_a_power_cut_waits_for_no_comparison` shows that, with a comparison that is held up. The two stories are `a_version_that_is_adopted_after_two_moves_does_not_escape_a_close` and
+`control_without_the_lie`, in `late_adoption::`. In each a call never ended. By reading, two liars that invent starts of their own would also make everybody doubtful.
+
+**2.** By reading, more hidden commits need fewer than f restarts, so the first cure is not whole. Here a member was doubtful if it had missed a single start. Against invented starts, the closer could treat any members as unheard, up to f in all.
+It stalled in the same three stories.
+
+**3.** Where f is 2, a member remembered each block in which a resync had found its commit to be lone, and added those blocks to its list. The closer then rewrote them. That changes no format, and makes no list wait. But a former liar
+lists as soon as it knows the volume's fence, which may be before that resync. So the cure only shortens the time in which a close can miss B, and whoever can delay messages gets round it. It is the one to start from, if that is thought worth a rule.
+
+**Why a whole cure of this kind must wait.** A member that has just started cannot tell from its disk whether it has hidden a commit, since a liar may have written that disk. Only a comparison tells it. After a power cut that is true of every member.

@@ -5,7 +5,7 @@
 **How it showed.** Seed 3600200049 failed at 8+4: a call never ended. Two members lie, and in the end fall silent. During a move, a third member's disk rots, and that member takes a new incarnation.
 That is beyond the bound, and a half-committed write is left with seven pieces. The simulator excuses such a block only until a new holder overwrites it, and that holder never got its lists.
 
-**Cause.** All ten correct members and the source answer the closer. With two members unheard, it can allow for one doubtful server, and the active source is that one. The resyncs of the lost block never end. So the members that wait for them
+**Cause.** All ten correct members and the source answer the closer. With two members unheard, it can allow for one doubtful server, and the active source is that one. The resyncs of the lost block never end. So, by reading, the members that wait for them
 neither make their handovers nor finish comparing since the new incarnation, and are doubtful too. The overwrite would end those resyncs, but waits for the close. With the count of doubtful servers taken out, the seed passes.
 
 **How long it lasts,** by reading. Until one of the two silent members answers.

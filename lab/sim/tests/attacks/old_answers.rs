@@ -124,6 +124,20 @@ fn nor_if_the_joiner_does_not_hear_of_that_restart() {
     deny_a_write_in_turn(2, In::Pages, false);
 }
 
+/// A cure for that story made this joiner wait for a fifth witness.
+#[test]
+fn a_dead_server_is_replaced_beside_a_silent_member_and_an_unfinished_write() {
+    let mut group = Group::new("4+2");
+    group.write();
+    group.wait(SECOND);
+    group.lying_write(group.rank_in(1), Flaws::default());
+    group.silence(0);
+    group.silence(5);
+    group.begin_move(0, 6);
+    group.wait(60 * SECOND);
+    assert!(group.lacks_nothing(6));
+}
+
 /// Only server 1 has committed the write. First the source and then server 4 say that they have too.
 #[test]
 fn a_sources_old_answer_does_not_make_its_successor_adopt_a_version() {

@@ -701,6 +701,20 @@ fn a_close_at_8_4_beside_f_silent_members_ends_once_the_others_have_compared() {
     assert_eq!(group.read_as(holder), old);
 }
 
+/// After a power cut every member is doubtful. Two cures for N1112 made this close wait.
+#[test]
+fn a_close_at_8_4_after_a_power_cut_waits_for_no_comparison() {
+    let mut group = Group::new("8+4");
+    let old = group.write();
+    group.wait(SECOND);
+    group.lose(|it| it.kind == Kind::ListDigests);
+    (0..12).for_each(|server| group.restart(server));
+    let holder = group.attach(Access::Exclusive);
+    group.wait(60 * SECOND);
+    assert!(group.has_closed_generation(holder));
+    assert_eq!(group.read_as(holder), old);
+}
+
 /// Nobody lies, and no disk loses anything. Server 1 commits the write and is down for a while, in
 /// which server 0 is drained. Server 4 then dies, and server 2 restarts, just as the volume is taken over.
 fn read_beside_a_drained_source(is_dormant: bool) {
