@@ -12,5 +12,12 @@ neither make their handovers nor finish comparing since the new incarnation, and
 
 **Test.** `a_lost_block_is_overwritten_at_8_4_in_seed_3600200049`, in `first_seeds.rs`, is expected to fail. The seed's schedule may change with the protocol. The simulator excuses nothing new.
 
+**It needs no move.** Seed 702040485 failed at 8+4 with "messages or timers went on without end". A lying writer leaves two versions of a block, each committed at one member. All ten correct members restart, one of them on an old disk,
+and the two liars fall silent. Each version is left with seven pieces. The closer hears all ten, and all ten are doubtful, since none has compared everything since those restarts. With the count of doubtful servers taken out, the seed passes.
+
+The message differs only because the stall is a busy one. The members keep trying to repair both versions, each time with the Fetches of [N835](0835-invented-versions-at-the-widest-code.md), at a steady 83,000 requests in a simulated second,
+with a tick of 5 ms. So the limit of 3 million events comes after 20 s, before the call's own limit. With a limit of 60 million, the run fails because the overwrite never ends.
+`a_lost_block_is_overwritten_at_8_4_in_seed_702040485` is expected to fail.
+
 **Considered, and not built.** A member could list the blocks whose resyncs have not ended, and count as having compared all the rest. The closer would then rewrite those blocks. But that changes what a comparison and a handover
 promise to a close, and a mistake there brings a dead write back. To list lone commits and change nothing else does not help this seed ([N1112](1112-three-liars-that-confirm-in-turn.md#three-cures-that-were-built)).

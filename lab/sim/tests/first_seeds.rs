@@ -47,3 +47,11 @@ fn a_lost_block_is_overwritten_in_seed_600009246() {
 fn a_lost_block_is_overwritten_at_8_4_in_seed_3600200049() {
     replay("8+4", 3_600_200_049);
 }
+
+/// N1130 without a move: the members have restarted instead. Their repairs of the lost block use up
+/// the run's events while the close waits.
+#[test]
+#[should_panic(expected = "seed 702040485: messages or timers went on without end")]
+fn a_lost_block_is_overwritten_at_8_4_in_seed_702040485() {
+    replay("8+4", 702_040_485);
+}
