@@ -114,6 +114,11 @@ impl Network {
         self.disks.set_wait_for_room(wait);
     }
 
+    /// See [`Disks::stop_waiting_for_room`].
+    pub fn stop_waiting_for_room(&mut self, id: RequestId) {
+        self.disks.stop_waiting_for_room(id);
+    }
+
     /// See [`Disks::open`].
     pub fn open(&mut self, attachment: &Attachment) {
         self.disks.open(attachment, self.clock());

@@ -394,7 +394,10 @@ impl Driver {
                 Event::Revoked(volume)
                 | Event::GenerationClosed(volume)
                 | Event::GenerationExhausted(volume) => to_renew.push(volume),
-                Event::Ready(_) | Event::Closed(..) | Event::Accused(_) => {}
+                Event::WaitsForRoom(_)
+                | Event::Ready(_)
+                | Event::Closed(..)
+                | Event::Accused(_) => {}
             }
         }
         to_renew

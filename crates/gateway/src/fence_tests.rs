@@ -1,6 +1,7 @@
-//! What sessions do across a fence (H24). The test plays the watcher and the disk.
+//! What sessions do across a fence (H24), and on full disks. The test plays the watcher and the disk.
 
 use std::io::{Read, Write};
+use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,7 +10,7 @@ use stonework_client::disk::{Attachment, Error, Reply, Request};
 use stonework_control::{AttachmentId, Capability, OpenAttachment};
 use stonework_map::*;
 use stonework_nbd::TlsPolicy;
-use stonework_nbd::wire::{CMD_READ, CMD_TRIM, CMD_WRITE, REQUEST_MAGIC};
+use stonework_nbd::wire::{CMD_DISC, CMD_READ, CMD_TRIM, CMD_WRITE, REQUEST_MAGIC};
 
 use crate::budget::{Account, Budget, MAX_WRITES};
 use crate::connections::{Connections, Source};
@@ -63,8 +64,12 @@ struct Gateway {
 
 impl Gateway {
     fn new(access: Access) -> Self {
+        Self::with_path(access, Path::Direct)
+    }
+
+    fn with_path(access: Access, path: Path) -> Self {
         let budget = Budget::new(16 << 20, 32 << 20);
-        let exports = Arc::new(Exports::new(budget.clone(), Path::Direct, vec!["v".into()]));
+        let exports = Arc::new(Exports::new(budget.clone(), path, vec!["v".into()]));
         let (attachment, credentials) = (AttachmentId(1), credentials(access, FIRST));
         let opened = OpenAttachment {
             attachment,
@@ -267,7 +272,7 @@ fn a_departed_clients_write_is_not_repeated_and_gives_its_room_back() {
     guest.interrupt(write);
     assert!(gateway.export.account.room_bytes() < room_bytes);
 
-    guest.client.shutdown(std::net::Shutdown::Both).unwrap();
+    guest.client.shutdown(Shutdown::Both).unwrap();
     guest.turn();
     assert!(gateway.reopen(FIRST + 2));
     guest.assert_hung_up_on();
@@ -308,4 +313,66 @@ fn of_a_write_in_parts_only_the_interrupted_part_is_repeated() {
         part = guest.finish(part, Ok(Reply::Done));
     }
     assert!(guest.has_output());
+}
+
+/// N1140.
+#[test]
+fn a_write_is_abandoned_once_its_client_has_gone_and_is_awaited_and_holds_up_until_it_ends() {
+    for says_goodbye in [false, true] {
+        let gateway = Gateway::new(Access::Exclusive);
+        let mut old = gateway.connect();
+        let write = old.write(0);
+        if says_goodbye {
+            old.request(CMD_DISC, 0, 0, &[]);
+        }
+        old.client.shutdown(Shutdown::Write).unwrap();
+        old.turn();
+        assert!(!write[0].ticket.is_abandoned());
+
+        let mut new = gateway.connect();
+        assert!(new.request(CMD_READ, 4096, 512, &[]).is_empty());
+        old.turn();
+        assert!(write[0].ticket.is_abandoned() && new.turn().is_empty());
+
+        old.finish(write, Err(Error::Full));
+        assert_eq!(old.has_output(), says_goodbye);
+        assert_eq!(new.turn().len(), 1);
+    }
+}
+
+#[test]
+fn the_write_of_a_client_that_is_still_there_is_not_abandoned() {
+    let gateway = Gateway::new(Access::Exclusive);
+    let mut old = gateway.connect();
+    let write = old.write(0);
+    let mut new = gateway.connect();
+    assert!(new.request(CMD_READ, 4096, 512, &[]).is_empty());
+    assert!(!write[0].ticket.is_abandoned());
+    old.turn();
+    assert!(new.turn().len() == 1 && !write[0].ticket.is_abandoned());
+}
+
+#[test]
+fn behind_a_proxy_an_older_connection_is_hung_up_on_rather_than_refused_early() {
+    let gateway = Gateway::with_path(Access::Exclusive, Path::Proxied);
+    let mut old = gateway.connect();
+    let write = old.write(0);
+    let mut new = gateway.connect();
+    assert!(new.request(CMD_READ, 4096, 512, &[]).is_empty());
+    old.turn();
+    assert!(write[0].ticket.is_abandoned());
+
+    old.finish(write, Err(Error::Full));
+    old.assert_hung_up_on();
+    assert_eq!(new.turn().len(), 1);
+}
+
+#[test]
+fn behind_a_proxy_the_newest_connections_write_is_not_abandoned() {
+    let gateway = Gateway::with_path(Access::Exclusive, Path::Proxied);
+    let (mut old, mut new) = (gateway.connect(), gateway.connect());
+    let write = new.write(0);
+    assert!(old.request(CMD_READ, 4096, 512, &[]).is_empty());
+    new.turn();
+    assert!(!write[0].ticket.is_abandoned());
 }

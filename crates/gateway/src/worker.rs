@@ -331,6 +331,11 @@ impl Worker {
                             .send(WorkerCommand::Finish(in_flight, result));
                     }
                 }
+                Event::WaitsForRoom(request) => {
+                    if self.in_flight_requests[&request].ticket.is_abandoned() {
+                        self.network.stop_waiting_for_room(request);
+                    }
+                }
                 Event::Closed(volume, reason) => {
                     // The first worker has every volume open, so it alone logs this.
                     if self.index == 0 && reason == Error::Fenced {

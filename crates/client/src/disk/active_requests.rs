@@ -58,6 +58,8 @@ struct ActiveRequest {
     /// Some subrequest has found no room. A trim goes on all the same, since the rest of it may be
     /// what makes room.
     was_refused: bool,
+    /// The driver wants no refused subrequest to be tried again.
+    has_stopped_waiting: bool,
     reply: PartialReply,
 }
 
@@ -161,6 +163,7 @@ impl ActiveRequests {
             subrequests,
             error: None,
             was_refused: false,
+            has_stopped_waiting: false,
             reply,
         };
         let earlier = self.0.insert(id, active);
@@ -175,6 +178,17 @@ impl ActiveRequests {
     pub fn is_refused_trim(&self, id: RequestId) -> bool {
         let request = &self.0[&id];
         request.was_refused && matches!(request.reply, PartialReply::Trim(_))
+    }
+
+    /// The request may have ended since the driver heard that it waits.
+    pub fn stop_waiting_for_room(&mut self, id: RequestId) {
+        if let Some(request) = self.0.get_mut(&id) {
+            request.has_stopped_waiting = true;
+        }
+    }
+
+    pub fn has_stopped_waiting(&self, id: RequestId) -> bool {
+        self.0[&id].has_stopped_waiting
     }
 
     /// Takes the result of a subrequest that has found no room for these bytes of the volume.

@@ -3,9 +3,10 @@
 //! **Problem.** A guest that gets ENOSPC is paused, or remounts its file system read-only, so even
 //! a passing refusal is an outage.
 //!
-//! **Rule.** A refused write or trim is tried again twice a second, for a time that the driver sets. The
-//! refused attempt was never revealed, so no reader can see the write twice. The rewrite of a
-//! listed block is tried again for ever, because the generation cannot be closed without it.
+//! **Rule.** A refused write or trim is tried again twice a second, for a time that the driver
+//! sets, and may end early for one request. The refused attempt was never revealed, so no reader can
+//! see the write twice. The rewrite of a listed block is tried again for ever, because the
+//! generation cannot be closed without it.
 //!
 //! **Invariant.** Between attempts a subrequest holds no lock, and a refused write holds no share
 //! of the window either. Otherwise it would keep out its own volume's overwrites and reads, and the

@@ -1,6 +1,6 @@
 //! Writes that full members refuse, and what they leave at the members that have room.
 
-use stonework_lab_sim::story::{Access, Group, Host};
+use stonework_lab_sim::story::{Access, Error, Group, Host, Value, Verb};
 
 use crate::SECOND;
 
@@ -131,4 +131,52 @@ fn a_trim_that_waits_for_room_does_not_zero_the_next_holders_write() {
     group.wait(30 * SECOND);
     assert!(!group.is_waiting(holder) && group.end(holder).is_err());
     assert_eq!(group.read_as(heir), value);
+}
+
+/// A holder on full disks, whose writes wait for room for an hour.
+fn patient_holder() -> (Group, Host) {
+    let mut group = Group::new("4+2");
+    let holder = group.attach(Access::Exclusive);
+    group.wait(SECOND);
+    group.fill_all_disks();
+    group.let_wait_for_room(holder, 3600 * SECOND);
+    (group, holder)
+}
+
+/// N1140.
+#[test]
+fn a_write_that_has_stopped_waiting_for_room_fails_and_never_takes_effect() {
+    let (mut group, holder) = patient_holder();
+    group.begin_write(holder);
+    group.wait(2 * SECOND);
+    group.stop_waiting_for_room(holder);
+    assert_eq!(group.end(holder), Err(Error::Full));
+
+    (0..6).for_each(|server| group.set_full(server, false));
+    group.wait(30 * SECOND);
+    assert_eq!(group.read_as(holder), Value::Zeros);
+}
+
+/// N1140: the two may come from different connections, and be merged or share a read-modify-write.
+#[test]
+fn a_write_that_stops_waiting_for_room_leaves_its_neighbour_waiting() {
+    for is_merged in [false, true] {
+        let (mut group, holder) = patient_holder();
+        if is_merged {
+            group.begin_write_in_halves(holder);
+        } else {
+            group.begin_on_half(holder, Verb::Write, 1);
+            group.begin_on_half(holder, Verb::Write, 0);
+        }
+        group.wait(2 * SECOND);
+        assert_eq!(group.open_calls(holder), 2);
+        group.stop_waiting_for_room(holder);
+        group.wait(5 * SECOND);
+        assert_eq!(group.open_calls(holder), 1);
+
+        (0..6).for_each(|server| group.set_full(server, false));
+        group.end(holder).expect("the neighbour has not waited");
+        // The checker knows that the failed half must read as zeros.
+        group.read_as(holder);
+    }
 }
