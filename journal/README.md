@@ -385,4 +385,4 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1113](1113-two-sources-and-two-liars-stop-a-close.md) | N1113: at 8+4, two liars beside two sources keep a volume from being opened |
 | [1120](1120-an-old-disk-from-before-a-move-stops-a-close.md) | N1120: an old disk from before a move keeps a lost block from being overwritten |
 | [1130](1130-a-lost-block-keeps-members-doubtful.md) | N1130: at 8+4, a lost block keeps members doubtful, and so cannot be overwritten |
-| [1140](1140-a-departed-write-that-waits-for-room.md) | N1140: a departed client's write that waits for room holds up the next connection |
+| [1140](1140-a-departed-write-that-waits-for-room.md) | N1140: a departed client's write that waits for room held up the next connection |
