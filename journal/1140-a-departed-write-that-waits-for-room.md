@@ -15,7 +15,7 @@ A client sent a write of new blocks to full disks, and 2 s later a new connectio
 **Cause.** A connection's first request claims the whole volume, and so waits for every write of a client that has gone, which P45 promises. A write that waited for room was tried again until its time was over, though nobody awaited its reply.
 By the code, the new connection's trims waited too, which could have made that room.
 
-**Fix.** A write or a trim is *abandoned* if a connection waits for its client, and that client has gone. At each refusal the disk tells the gateway that the request waits for room. If it is abandoned, the gateway answers that it shall
+**Fix.** A write or a trim is *unwanted* if a connection waits for its client, and that client has gone. At each refusal the disk tells the gateway that the request waits for room. If it is unwanted, the gateway answers that it shall
 wait no longer, and each of its parts then ends at its next refusal, in the same way as when its wait has run out. No attempt is cut short, and the write keeps its claim until it has ended. So the rule behind P45 is as it was.
 
 | the old client | while no connection waits for it | once one does |
@@ -28,14 +28,14 @@ wait no longer, and each of its parts then ends at its next refusal, in the same
 
 In the last two rows the client may still be there. ENOSPC would pause its guest, whereas after a hang-up it sends the write again.
 
-Writes of several connections can share a call. A merged write is parted at its first refusal, as before. Partial writes that share a read-modify-write are now parted too, so that only the abandoned ones fail.
+Writes of several connections can share a call. A merged write is parted at its first refusal, as before. Partial writes that share a read-modify-write are now parted too, so that only the unwanted ones fail.
 
-**What it costs.** A client that has closed its sending side may get ENOSPC before `wait_for_room_seconds` are over. So may one whose host answers again just after its write has been abandoned. On full disks, a TCP client that takes
+**What it costs.** A client that has closed its sending side may get ENOSPC before `wait_for_room_seconds` are over. So may one whose host answers again just after its write has become unwanted. On full disks, a TCP client that takes
 nothing for 10 s while another connection waits for it can lose its connection. The new connection still waits for up to two attempts of each write, which are half a second apart. No format or message has changed.
 
 **Tests.** `lab/reproducers/hang_up_on_full_disks.py` failed before the fix and passes now, also with `half-closed`. It then makes room, and checks that nothing of the old write lands late.
 
-- In the gateway: `a_write_is_abandoned_once_its_client_has_gone_and_is_awaited_and_holds_up_until_it_ends`, `a_write_is_abandoned_while_its_host_leaves_a_probe_unanswered_for_long` and
+- In the gateway: `a_write_is_unwanted_once_its_client_has_gone_and_is_awaited_and_holds_up_until_it_ends`, `a_write_is_unwanted_while_its_host_leaves_a_probe_unanswered_for_long` and
   `behind_a_proxy_an_older_connection_is_hung_up_on_rather_than_refused_early`. No test has a real host that dies.
 - In the simulator: `a_write_that_has_stopped_waiting_for_room_fails_and_never_takes_effect` and `a_write_that_stops_waiting_for_room_leaves_its_neighbour_waiting`.
 

@@ -317,7 +317,7 @@ fn of_a_write_in_parts_only_the_interrupted_part_is_repeated() {
 
 /// N1140.
 #[test]
-fn a_write_is_abandoned_once_its_client_has_gone_and_is_awaited_and_holds_up_until_it_ends() {
+fn a_write_is_unwanted_once_its_client_has_gone_and_is_awaited_and_holds_up_until_it_ends() {
     for says_goodbye in [false, true] {
         let gateway = Gateway::new(Access::Exclusive);
         let mut old = gateway.connect();
@@ -327,12 +327,12 @@ fn a_write_is_abandoned_once_its_client_has_gone_and_is_awaited_and_holds_up_unt
         }
         old.client.shutdown(Shutdown::Write).unwrap();
         old.turn();
-        assert!(!write[0].ticket.is_abandoned());
+        assert!(!write[0].ticket.is_unwanted());
 
         let mut new = gateway.connect();
         assert!(new.request(CMD_READ, 4096, 512, &[]).is_empty());
         old.turn();
-        assert!(write[0].ticket.is_abandoned() && new.turn().is_empty());
+        assert!(write[0].ticket.is_unwanted() && new.turn().is_empty());
 
         old.finish(write, Err(Error::Full));
         assert_eq!(old.has_output(), says_goodbye);
@@ -341,15 +341,15 @@ fn a_write_is_abandoned_once_its_client_has_gone_and_is_awaited_and_holds_up_unt
 }
 
 #[test]
-fn the_write_of_a_client_that_is_still_there_is_not_abandoned() {
+fn the_write_of_a_client_that_is_still_there_is_not_unwanted() {
     let gateway = Gateway::new(Access::Exclusive);
     let mut old = gateway.connect();
     let write = old.write(0);
     let mut new = gateway.connect();
     assert!(new.request(CMD_READ, 4096, 512, &[]).is_empty());
-    assert!(!write[0].ticket.is_abandoned());
+    assert!(!write[0].ticket.is_unwanted());
     old.turn();
-    assert!(new.turn().len() == 1 && !write[0].ticket.is_abandoned());
+    assert!(new.turn().len() == 1 && !write[0].ticket.is_unwanted());
 }
 
 #[test]
@@ -360,7 +360,7 @@ fn behind_a_proxy_an_older_connection_is_hung_up_on_rather_than_refused_early() 
     let mut new = gateway.connect();
     assert!(new.request(CMD_READ, 4096, 512, &[]).is_empty());
     old.turn();
-    assert!(write[0].ticket.is_abandoned());
+    assert!(write[0].ticket.is_unwanted());
 
     old.finish(write, Err(Error::Full));
     old.assert_hung_up_on();
@@ -368,11 +368,11 @@ fn behind_a_proxy_an_older_connection_is_hung_up_on_rather_than_refused_early() 
 }
 
 #[test]
-fn behind_a_proxy_the_newest_connections_write_is_not_abandoned() {
+fn behind_a_proxy_the_newest_connections_write_is_not_unwanted() {
     let gateway = Gateway::with_path(Access::Exclusive, Path::Proxied);
     let (mut old, mut new) = (gateway.connect(), gateway.connect());
     let write = new.write(0);
     assert!(old.request(CMD_READ, 4096, 512, &[]).is_empty());
     new.turn();
-    assert!(!write[0].ticket.is_abandoned());
+    assert!(!write[0].ticket.is_unwanted());
 }

@@ -332,7 +332,7 @@ impl Worker {
                     }
                 }
                 Event::WaitsForRoom(request) => {
-                    if self.in_flight_requests[&request].ticket.is_abandoned() {
+                    if self.in_flight_requests[&request].ticket.is_unwanted() {
                         self.network.stop_waiting_for_room(request);
                     }
                 }
