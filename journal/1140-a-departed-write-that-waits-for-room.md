@@ -39,5 +39,5 @@ nothing for 10 s while another connection waits for it can lose its connection. 
   `behind_a_proxy_an_older_connection_is_hung_up_on_rather_than_refused_early`. No test has a real host that dies.
 - In the simulator: `a_write_that_has_stopped_waiting_for_room_fails_and_never_takes_effect` and `a_write_that_stops_waiting_for_room_leaves_its_neighbour_waiting`.
 
-**The audit's `abuse`** passes with its limits unchanged and the seed 1745995629, with which it had failed at `6c49e3d`. Its reads of the full disks took 4 s. The build before the fix also passed one run of that story, in which they took 8 s.
+**The audit's `abuse`** passes with its limits unchanged and the seed 1745995629, with which it had failed at `6c49e3d`. Its reads of the full disks took 4 and 5 s in two runs. The build before the fix also passed one run of that story, in which they took 8 s.
 So these runs do not prove that this bug caused the story's failures.
