@@ -1,12 +1,13 @@
 //! What sessions do across a fence (H24), and on full disks. The test plays the watcher and the disk.
 
 use std::io::{Read, Write};
-use std::net::Shutdown;
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use stonework_client::disk::{Attachment, Error, Reply, Request};
+use socket2::{Domain, SockRef, Type};
+use stonework_client::disk::{Attachment, Data, Error, Reply, Request};
 use stonework_control::{AttachmentId, Capability, OpenAttachment};
 use stonework_map::*;
 use stonework_nbd::TlsPolicy;
@@ -100,15 +101,41 @@ impl Gateway {
         for stream in [&client, &server] {
             stream.set_nonblocking(true).unwrap();
         }
+        let stream = Stream::Unix(mio::net::UnixStream::from_std(server));
+        self.open(client.into(), stream)
+    }
+
+    /// A reply of 128 KiB fits into the gateway's socket, but not into the client's.
+    fn connect_by_tcp(&self) -> Guest {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let client = socket2::Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        client.set_recv_buffer_size(4096).unwrap();
+        client
+            .connect(&listener.local_addr().unwrap().into())
+            .unwrap();
+        let client = TcpStream::from(client);
+        let (server, _) = listener.accept().unwrap();
+        client.set_nodelay(true).unwrap();
+        SockRef::from(&server)
+            .set_send_buffer_size(1 << 20)
+            .unwrap();
+        for stream in [&client, &server] {
+            stream.set_nonblocking(true).unwrap();
+        }
+        let stream = Stream::tcp(mio::net::TcpStream::from_std(server));
+        self.open(client.into(), stream)
+    }
+
+    fn open(&self, client: socket2::Socket, stream: Stream) -> Guest {
         let poll = mio::Poll::new().unwrap();
         let permit = Arc::<Connections>::default().admit(0, Source::SharedSocket);
-        let stream = Stream::Unix(mio::net::UnixStream::from_std(server));
         let socket = Socket::register(stream, poll.registry(), permit.token).unwrap();
         let mut guest = Guest {
             session: Session::new(socket, permit, &self.context, Instant::now()),
             context: self.context.clone(),
             poll,
             client,
+            skipped: Duration::ZERO,
         };
         guest.send(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x01v");
         assert!(guest.has_output());
@@ -136,7 +163,9 @@ struct Guest {
     session: Session,
     context: Arc<SessionContext>,
     poll: mio::Poll,
-    client: UnixStream,
+    client: socket2::Socket,
+    /// How far the session's clock is ahead.
+    skipped: Duration,
 }
 
 impl Guest {
@@ -154,7 +183,7 @@ impl Guest {
                 ticket,
             });
         };
-        let now = Instant::now();
+        let now = Instant::now() + self.skipped;
         self.session.receive(&self.context, now, &mut start);
         self.session.send(&self.context, now);
         started
@@ -179,7 +208,8 @@ impl Guest {
     fn finish(&mut self, requests: Vec<Started>, result: Result<Reply, Error>) -> Vec<Started> {
         assert!(!requests.is_empty());
         for Started { ticket, .. } in requests {
-            self.session.finish(ticket, result.clone(), Instant::now());
+            self.session
+                .finish(ticket, result.clone(), Instant::now() + self.skipped);
         }
         self.turn()
     }
@@ -375,4 +405,31 @@ fn behind_a_proxy_the_newest_connections_write_is_not_unwanted() {
     assert!(old.request(CMD_READ, 4096, 512, &[]).is_empty());
     new.turn();
     assert!(!write[0].ticket.is_unwanted());
+}
+
+/// N1141.
+#[test]
+fn a_client_that_answers_again_after_its_write_was_unwanted_is_hung_up_on_at_once() {
+    let gateway = Gateway::new(Access::Exclusive);
+    let mut old = gateway.connect_by_tcp();
+    let (first, _second) = (old.write(0), old.write(4096));
+    let read = old.request(CMD_READ, 1 << 20, 128 << 10, &[]);
+    let mut data = Data::default();
+    data.0.push(vec![0; 128 << 10].into());
+    old.finish(read, Ok(Reply::Read { data, rounds: 1 }));
+
+    let mut new = gateway.connect();
+    assert!(new.request(CMD_READ, 8192, 512, &[]).is_empty());
+    for _ in 0..3 {
+        old.skipped += Duration::from_secs(10);
+        old.turn();
+    }
+    assert!(first[0].ticket.is_unwanted());
+
+    while new.turn().is_empty() {
+        old.has_output();
+        old.turn();
+    }
+    old.finish(first, Err(Error::Full));
+    assert!(!old.session.is_connected(), "it has had ENOSPC, or hangs");
 }

@@ -170,14 +170,13 @@ impl ActiveRequests {
         assert!(earlier.is_none(), "a request was started twice");
     }
 
-    pub fn is_merged(&self, id: RequestId) -> bool {
-        self.0[&id].ids.len() > 1
-    }
-
-    /// Whether the request is a trim that will fail for lack of room.
-    pub fn is_refused_trim(&self, id: RequestId) -> bool {
+    /// Whether a refused subrequest may be tried again for this request. A merged write is parted
+    /// instead. A long trim waits only once, since its later steps may make room.
+    pub fn may_wait_for_room(&self, id: RequestId) -> bool {
         let request = &self.0[&id];
-        request.was_refused && matches!(request.reply, PartialReply::Trim(_))
+        let is_merged = request.ids.len() > 1;
+        let is_refused_trim = request.was_refused && matches!(request.reply, PartialReply::Trim(_));
+        !(is_merged || is_refused_trim || request.has_stopped_waiting)
     }
 
     /// The request may have ended since the driver heard that it waits.
@@ -185,10 +184,6 @@ impl ActiveRequests {
         if let Some(request) = self.0.get_mut(&id) {
             request.has_stopped_waiting = true;
         }
-    }
-
-    pub fn has_stopped_waiting(&self, id: RequestId) -> bool {
-        self.0[&id].has_stopped_waiting
     }
 
     /// Takes the result of a subrequest that has found no room for these bytes of the volume.
