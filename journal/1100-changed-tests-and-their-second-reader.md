@@ -99,3 +99,13 @@ Another reader, who had written none of them either, read the changes after `51d
 
 That reader also agrees with the verdicts above on N1022's check of holders, `a_new_holder_answers_nothing_until_the_old_one_is_fenced` (`take_over_from_m_members`), `stuck_collection.py` and `generations_rise_across_a_restart`.
 N1022's excuse goes by the tag's position, so a predecessor's tag counts too. It still takes more than f faults at once.
+
+## The changes of N1140
+
+A reader who had not written [that fix](1140-a-departed-write-that-waits-for-room.md) read its changes.
+
+| test | verdict |
+|---|---|
+| `hang_up_on_full_disks.py` | Stricter. It is no longer expected to fail, and its workload and its 15 s are the same. It also checks that nothing lands late, and has the variant `half-closed`. |
+| the gateway's `fence_tests::` | As strict. The old tests still have a direct path, and one of them only imports a name that it had spelt out. |
+| the simulator's hosts | As strict. They pass over the new event, and stop a write's wait only when a story asks for that. |

@@ -30,7 +30,7 @@ In the last two rows the client may still be there. ENOSPC would pause its guest
 
 Writes of several connections can share a call. A merged write is parted at its first refusal, as before. Partial writes that share a read-modify-write are now parted too, so that only the unwanted ones fail.
 
-**What it costs.** A client that has closed its sending side may get ENOSPC before `wait_for_room_seconds` are over. So may one whose host answers again just after its write has become unwanted. On full disks, a TCP client that takes
+**What it costs.** A client that has closed its sending side may get ENOSPC before `wait_for_room_seconds` are over. One whose host answers again just after its write has become unwanted is hung up on ([N1141](1141-a-client-that-answers-again.md)). On full disks, a TCP client that takes
 nothing for 10 s while another connection waits for it can lose its connection. The new connection still waits for up to two attempts of each write, which are half a second apart. No format or message has changed.
 
 **Tests.** `lab/reproducers/hang_up_on_full_disks.py` failed before the fix and passes now, also with `half-closed`. It then makes room, and checks that nothing of the old write lands late.

@@ -386,3 +386,6 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1120](1120-an-old-disk-from-before-a-move-stops-a-close.md) | N1120: an old disk from before a move keeps a lost block from being overwritten |
 | [1130](1130-a-lost-block-keeps-members-doubtful.md) | N1130: at 8+4, a lost block keeps members doubtful, and so cannot be overwritten |
 | [1140](1140-a-departed-write-that-waits-for-room.md) | N1140: a departed client's write that waits for room held up the next connection |
+| [1141](1141-a-client-that-answers-again.md) | N1141: a client that answered again got ENOSPC before its wait was over |
+| [1142](1142-a-merged-write-in-a-shared-block.md) | N1142: a departed client's merged write could still wait for room |
+| [1143](1143-no-room-for-a-probe.md) | N1143: a host that died with a full socket was never taken for gone |

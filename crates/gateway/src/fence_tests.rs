@@ -102,11 +102,11 @@ impl Gateway {
             stream.set_nonblocking(true).unwrap();
         }
         let stream = Stream::Unix(mio::net::UnixStream::from_std(server));
-        self.open(client.into(), stream)
+        self.open(client.into(), stream, None)
     }
 
-    /// A reply of 128 KiB fits into the gateway's socket, but not into the client's.
-    fn connect_by_tcp(&self) -> Guest {
+    /// The client's host takes only a few KiB that the client has not read.
+    fn connect_by_tcp(&self, send_buffer_bytes: usize) -> Guest {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let client = socket2::Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
         client.set_recv_buffer_size(4096).unwrap();
@@ -117,16 +117,17 @@ impl Gateway {
         let (server, _) = listener.accept().unwrap();
         client.set_nodelay(true).unwrap();
         SockRef::from(&server)
-            .set_send_buffer_size(1 << 20)
+            .set_send_buffer_size(send_buffer_bytes)
             .unwrap();
         for stream in [&client, &server] {
             stream.set_nonblocking(true).unwrap();
         }
+        let far_end = server.try_clone().unwrap();
         let stream = Stream::tcp(mio::net::TcpStream::from_std(server));
-        self.open(client.into(), stream)
+        self.open(client.into(), stream, Some(far_end))
     }
 
-    fn open(&self, client: socket2::Socket, stream: Stream) -> Guest {
+    fn open(&self, client: socket2::Socket, stream: Stream, far_end: Option<TcpStream>) -> Guest {
         let poll = mio::Poll::new().unwrap();
         let permit = Arc::<Connections>::default().admit(0, Source::SharedSocket);
         let socket = Socket::register(stream, poll.registry(), permit.token).unwrap();
@@ -135,6 +136,7 @@ impl Gateway {
             context: self.context.clone(),
             poll,
             client,
+            far_end,
             skipped: Duration::ZERO,
         };
         guest.send(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x01v");
@@ -164,6 +166,8 @@ struct Guest {
     context: Arc<SessionContext>,
     poll: mio::Poll,
     client: socket2::Socket,
+    /// Over TCP, this shows when the client's bytes have arrived.
+    far_end: Option<TcpStream>,
     /// How far the session's clock is ahead.
     skipped: Duration,
 }
@@ -191,6 +195,7 @@ impl Guest {
 
     fn send(&mut self, bytes: &[u8]) -> Vec<Started> {
         self.client.write_all(bytes).unwrap();
+        while (self.far_end.as_ref()).is_some_and(|it| it.peek(&mut [0]).is_err()) {}
         [(); 3].iter().flat_map(|()| self.turn()).collect()
     }
 
@@ -407,12 +412,8 @@ fn behind_a_proxy_the_newest_connections_write_is_not_unwanted() {
     assert!(!write[0].ticket.is_unwanted());
 }
 
-/// N1141.
-#[test]
-fn a_client_that_answers_again_after_its_write_was_unwanted_is_hung_up_on_at_once() {
-    let gateway = Gateway::new(Access::Exclusive);
-    let mut old = gateway.connect_by_tcp();
-    let (first, _second) = (old.write(0), old.write(4096));
+/// Returns a new connection, whose read has waited for 30 s.
+fn wait_behind_a_client_that_takes_nothing(gateway: &Gateway, old: &mut Guest) -> Guest {
     let read = old.request(CMD_READ, 1 << 20, 128 << 10, &[]);
     let mut data = Data::default();
     data.0.push(vec![0; 128 << 10].into());
@@ -424,6 +425,16 @@ fn a_client_that_answers_again_after_its_write_was_unwanted_is_hung_up_on_at_onc
         old.skipped += Duration::from_secs(10);
         old.turn();
     }
+    new
+}
+
+/// N1141.
+#[test]
+fn a_client_that_answers_again_after_its_write_was_unwanted_is_hung_up_on_at_once() {
+    let gateway = Gateway::new(Access::Exclusive);
+    let mut old = gateway.connect_by_tcp(1 << 20);
+    let (first, _second) = (old.write(0), old.write(4096));
+    let mut new = wait_behind_a_client_that_takes_nothing(&gateway, &mut old);
     assert!(first[0].ticket.is_unwanted());
 
     while new.turn().is_empty() {
@@ -432,4 +443,14 @@ fn a_client_that_answers_again_after_its_write_was_unwanted_is_hung_up_on_at_onc
     }
     old.finish(first, Err(Error::Full));
     assert!(!old.session.is_connected(), "it has had ENOSPC, or hangs");
+}
+
+/// N1143.
+#[test]
+fn a_write_is_unwanted_though_its_socket_has_no_room_for_a_probe() {
+    let gateway = Gateway::new(Access::Exclusive);
+    let mut old = gateway.connect_by_tcp(4096);
+    let write = old.write(0);
+    let _new = wait_behind_a_client_that_takes_nothing(&gateway, &mut old);
+    assert!(write[0].ticket.is_unwanted());
 }
