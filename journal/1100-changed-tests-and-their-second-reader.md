@@ -109,3 +109,12 @@ A reader who had not written [that fix](1140-a-departed-write-that-waits-for-roo
 | `hang_up_on_full_disks.py` | Stricter. It is no longer expected to fail, and its workload and its 15 s are the same. It also checks that nothing lands late, and has the variant `half-closed`. |
 | the gateway's `fence_tests::` | As strict. The old tests still have a direct path, and one of them only imports a name that it had spelt out. |
 | the simulator's hosts | As strict. They pass over the new event, and stop a write's wait only when a story asks for that. |
+
+## The changes of N1141 to N1143
+
+A reader who had written none of those fixes read their changes.
+
+| test | verdict |
+|---|---|
+| the harness of the gateway's `fence_tests::` | As strict. The old tests keep their Unix sockets and their assertions. For them the clock is never put ahead, and the wait for TCP's bytes is passed over. |
+| `FakeSocket` in the gateway's `disconnects::` | As strict. It is never full, so each old test takes the path that it took before. N1143's own test has a real socket that is full. |

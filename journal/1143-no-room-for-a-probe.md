@@ -9,5 +9,6 @@
 **Fix.** The time also runs while the socket is full.
 
 **What it costs.** N1140's cost for a client that takes nothing for 10 s now applies whatever the size of its unsent replies.
+A probe queues behind those replies, so the cost also falls on a client that takes them too slowly to reach it in 10 s. One that took 100 kB a second of a 16 MiB reply was hung up on.
 
 **Test.** `a_write_is_unwanted_though_its_socket_has_no_room_for_a_probe` failed before the fix. In the case on real processes, the read is now answered.

@@ -389,3 +389,5 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1141](1141-a-client-that-answers-again.md) | N1141: a client that answered again got ENOSPC before its wait was over |
 | [1142](1142-a-merged-write-in-a-shared-block.md) | N1142: a departed client's merged write could still wait for room |
 | [1143](1143-no-room-for-a-probe.md) | N1143: a host that died with a full socket was never taken for gone |
+| [1144](1144-a-waiter-that-has-left.md) | N1144: a stalled client was hung up on for a connection that had left |
+| [1145](1145-a-host-that-dies-with-no-probe-left.md) | N1145: a host that dies with no byte left for a probe is not taken for gone |

@@ -454,3 +454,23 @@ fn a_write_is_unwanted_though_its_socket_has_no_room_for_a_probe() {
     let _new = wait_behind_a_client_that_takes_nothing(&gateway, &mut old);
     assert!(write[0].ticket.is_unwanted());
 }
+
+/// N1144.
+#[test]
+fn a_silent_clients_write_is_unwanted_only_while_another_connection_still_waits() {
+    let gateway = Gateway::new(Access::Exclusive);
+    let mut old = gateway.connect_by_tcp(4096);
+    let write = old.write(0);
+    let mut new = wait_behind_a_client_that_takes_nothing(&gateway, &mut old);
+    new.client.shutdown(Shutdown::Both).unwrap();
+    new.turn();
+    old.turn();
+    assert!(new.session.is_finished() && !write[0].ticket.is_unwanted());
+
+    let [mut staying, mut leaving] = [(); 2].map(|()| gateway.connect());
+    for guest in [&mut staying, &mut leaving] {
+        assert!(guest.request(CMD_READ, 8192, 512, &[]).is_empty());
+    }
+    drop(leaving);
+    assert!(write[0].ticket.is_unwanted());
+}
