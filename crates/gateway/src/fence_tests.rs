@@ -1,15 +1,17 @@
-//! What sessions do across a fence (H24). The test plays the watcher and the disk.
+//! What sessions do across a fence (H24), and on full disks. The test plays the watcher and the disk.
 
 use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use stonework_client::disk::{Attachment, Error, Reply, Request};
+use socket2::{Domain, SockRef, Type};
+use stonework_client::disk::{Attachment, Data, Error, Reply, Request};
 use stonework_control::{AttachmentId, Capability, OpenAttachment};
 use stonework_map::*;
 use stonework_nbd::TlsPolicy;
-use stonework_nbd::wire::{CMD_READ, CMD_TRIM, CMD_WRITE, REQUEST_MAGIC};
+use stonework_nbd::wire::{CMD_DISC, CMD_READ, CMD_TRIM, CMD_WRITE, REQUEST_MAGIC};
 
 use crate::budget::{Account, Budget, MAX_WRITES};
 use crate::connections::{Connections, Source};
@@ -63,8 +65,12 @@ struct Gateway {
 
 impl Gateway {
     fn new(access: Access) -> Self {
+        Self::with_path(access, Path::Direct)
+    }
+
+    fn with_path(access: Access, path: Path) -> Self {
         let budget = Budget::new(16 << 20, 32 << 20);
-        let exports = Arc::new(Exports::new(budget.clone(), Path::Direct, vec!["v".into()]));
+        let exports = Arc::new(Exports::new(budget.clone(), path, vec!["v".into()]));
         let (attachment, credentials) = (AttachmentId(1), credentials(access, FIRST));
         let opened = OpenAttachment {
             attachment,
@@ -95,15 +101,43 @@ impl Gateway {
         for stream in [&client, &server] {
             stream.set_nonblocking(true).unwrap();
         }
+        let stream = Stream::Unix(mio::net::UnixStream::from_std(server));
+        self.open(client.into(), stream, None)
+    }
+
+    /// The client's host takes only a few KiB that the client has not read.
+    fn connect_by_tcp(&self, send_buffer_bytes: usize) -> Guest {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let client = socket2::Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        client.set_recv_buffer_size(4096).unwrap();
+        client
+            .connect(&listener.local_addr().unwrap().into())
+            .unwrap();
+        let client = TcpStream::from(client);
+        let (server, _) = listener.accept().unwrap();
+        client.set_nodelay(true).unwrap();
+        SockRef::from(&server)
+            .set_send_buffer_size(send_buffer_bytes)
+            .unwrap();
+        for stream in [&client, &server] {
+            stream.set_nonblocking(true).unwrap();
+        }
+        let far_end = server.try_clone().unwrap();
+        let stream = Stream::tcp(mio::net::TcpStream::from_std(server));
+        self.open(client.into(), stream, Some(far_end))
+    }
+
+    fn open(&self, client: socket2::Socket, stream: Stream, far_end: Option<TcpStream>) -> Guest {
         let poll = mio::Poll::new().unwrap();
         let permit = Arc::<Connections>::default().admit(0, Source::SharedSocket);
-        let stream = Stream::Unix(mio::net::UnixStream::from_std(server));
         let socket = Socket::register(stream, poll.registry(), permit.token).unwrap();
         let mut guest = Guest {
             session: Session::new(socket, permit, &self.context, Instant::now()),
             context: self.context.clone(),
             poll,
             client,
+            far_end,
+            skipped: Duration::ZERO,
         };
         guest.send(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x01v");
         assert!(guest.has_output());
@@ -131,7 +165,11 @@ struct Guest {
     session: Session,
     context: Arc<SessionContext>,
     poll: mio::Poll,
-    client: UnixStream,
+    client: socket2::Socket,
+    /// Over TCP, this shows when the client's bytes have arrived.
+    far_end: Option<TcpStream>,
+    /// How far the session's clock is ahead.
+    skipped: Duration,
 }
 
 impl Guest {
@@ -149,7 +187,7 @@ impl Guest {
                 ticket,
             });
         };
-        let now = Instant::now();
+        let now = Instant::now() + self.skipped;
         self.session.receive(&self.context, now, &mut start);
         self.session.send(&self.context, now);
         started
@@ -157,6 +195,7 @@ impl Guest {
 
     fn send(&mut self, bytes: &[u8]) -> Vec<Started> {
         self.client.write_all(bytes).unwrap();
+        while (self.far_end.as_ref()).is_some_and(|it| it.peek(&mut [0]).is_err()) {}
         [(); 3].iter().flat_map(|()| self.turn()).collect()
     }
 
@@ -174,7 +213,8 @@ impl Guest {
     fn finish(&mut self, requests: Vec<Started>, result: Result<Reply, Error>) -> Vec<Started> {
         assert!(!requests.is_empty());
         for Started { ticket, .. } in requests {
-            self.session.finish(ticket, result.clone(), Instant::now());
+            self.session
+                .finish(ticket, result.clone(), Instant::now() + self.skipped);
         }
         self.turn()
     }
@@ -267,7 +307,7 @@ fn a_departed_clients_write_is_not_repeated_and_gives_its_room_back() {
     guest.interrupt(write);
     assert!(gateway.export.account.room_bytes() < room_bytes);
 
-    guest.client.shutdown(std::net::Shutdown::Both).unwrap();
+    guest.client.shutdown(Shutdown::Both).unwrap();
     guest.turn();
     assert!(gateway.reopen(FIRST + 2));
     guest.assert_hung_up_on();
@@ -308,4 +348,129 @@ fn of_a_write_in_parts_only_the_interrupted_part_is_repeated() {
         part = guest.finish(part, Ok(Reply::Done));
     }
     assert!(guest.has_output());
+}
+
+/// N1140.
+#[test]
+fn a_write_is_unwanted_once_its_client_has_gone_and_is_awaited_and_holds_up_until_it_ends() {
+    for says_goodbye in [false, true] {
+        let gateway = Gateway::new(Access::Exclusive);
+        let mut old = gateway.connect();
+        let write = old.write(0);
+        if says_goodbye {
+            old.request(CMD_DISC, 0, 0, &[]);
+        }
+        old.client.shutdown(Shutdown::Write).unwrap();
+        old.turn();
+        assert!(!write[0].ticket.is_unwanted());
+
+        let mut new = gateway.connect();
+        assert!(new.request(CMD_READ, 4096, 512, &[]).is_empty());
+        old.turn();
+        assert!(write[0].ticket.is_unwanted() && new.turn().is_empty());
+
+        old.finish(write, Err(Error::Full));
+        assert_eq!(old.has_output(), says_goodbye);
+        assert_eq!(new.turn().len(), 1);
+    }
+}
+
+#[test]
+fn the_write_of_a_client_that_is_still_there_is_not_unwanted() {
+    let gateway = Gateway::new(Access::Exclusive);
+    let mut old = gateway.connect();
+    let write = old.write(0);
+    let mut new = gateway.connect();
+    assert!(new.request(CMD_READ, 4096, 512, &[]).is_empty());
+    assert!(!write[0].ticket.is_unwanted());
+    old.turn();
+    assert!(new.turn().len() == 1 && !write[0].ticket.is_unwanted());
+}
+
+#[test]
+fn behind_a_proxy_an_older_connection_is_hung_up_on_rather_than_refused_early() {
+    let gateway = Gateway::with_path(Access::Exclusive, Path::Proxied);
+    let mut old = gateway.connect();
+    let write = old.write(0);
+    let mut new = gateway.connect();
+    assert!(new.request(CMD_READ, 4096, 512, &[]).is_empty());
+    old.turn();
+    assert!(write[0].ticket.is_unwanted());
+
+    old.finish(write, Err(Error::Full));
+    old.assert_hung_up_on();
+    assert_eq!(new.turn().len(), 1);
+}
+
+#[test]
+fn behind_a_proxy_the_newest_connections_write_is_not_unwanted() {
+    let gateway = Gateway::with_path(Access::Exclusive, Path::Proxied);
+    let (mut old, mut new) = (gateway.connect(), gateway.connect());
+    let write = new.write(0);
+    assert!(old.request(CMD_READ, 4096, 512, &[]).is_empty());
+    new.turn();
+    assert!(!write[0].ticket.is_unwanted());
+}
+
+/// Returns a new connection, whose read has waited for 30 s.
+fn wait_behind_a_client_that_takes_nothing(gateway: &Gateway, old: &mut Guest) -> Guest {
+    let read = old.request(CMD_READ, 1 << 20, 128 << 10, &[]);
+    let mut data = Data::default();
+    data.0.push(vec![0; 128 << 10].into());
+    old.finish(read, Ok(Reply::Read { data, rounds: 1 }));
+
+    let mut new = gateway.connect();
+    assert!(new.request(CMD_READ, 8192, 512, &[]).is_empty());
+    for _ in 0..3 {
+        old.skipped += Duration::from_secs(10);
+        old.turn();
+    }
+    new
+}
+
+/// N1141.
+#[test]
+fn a_client_that_answers_again_after_its_write_was_unwanted_is_hung_up_on_at_once() {
+    let gateway = Gateway::new(Access::Exclusive);
+    let mut old = gateway.connect_by_tcp(1 << 20);
+    let (first, _second) = (old.write(0), old.write(4096));
+    let mut new = wait_behind_a_client_that_takes_nothing(&gateway, &mut old);
+    assert!(first[0].ticket.is_unwanted());
+
+    while new.turn().is_empty() {
+        old.has_output();
+        old.turn();
+    }
+    old.finish(first, Err(Error::Full));
+    assert!(!old.session.is_connected(), "it has had ENOSPC, or hangs");
+}
+
+/// N1143.
+#[test]
+fn a_write_is_unwanted_though_its_socket_has_no_room_for_a_probe() {
+    let gateway = Gateway::new(Access::Exclusive);
+    let mut old = gateway.connect_by_tcp(4096);
+    let write = old.write(0);
+    let _new = wait_behind_a_client_that_takes_nothing(&gateway, &mut old);
+    assert!(write[0].ticket.is_unwanted());
+}
+
+/// N1144.
+#[test]
+fn a_silent_clients_write_is_unwanted_only_while_another_connection_still_waits() {
+    let gateway = Gateway::new(Access::Exclusive);
+    let mut old = gateway.connect_by_tcp(4096);
+    let write = old.write(0);
+    let mut new = wait_behind_a_client_that_takes_nothing(&gateway, &mut old);
+    new.client.shutdown(Shutdown::Both).unwrap();
+    new.turn();
+    old.turn();
+    assert!(new.session.is_finished() && !write[0].ticket.is_unwanted());
+
+    let [mut staying, mut leaving] = [(); 2].map(|()| gateway.connect());
+    for guest in [&mut staying, &mut leaving] {
+        assert!(guest.request(CMD_READ, 8192, 512, &[]).is_empty());
+    }
+    drop(leaving);
+    assert!(write[0].ticket.is_unwanted());
 }

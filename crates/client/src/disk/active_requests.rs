@@ -58,6 +58,8 @@ struct ActiveRequest {
     /// Some subrequest has found no room. A trim goes on all the same, since the rest of it may be
     /// what makes room.
     was_refused: bool,
+    /// The driver wants no refused subrequest to be tried again.
+    has_stopped_waiting: bool,
     reply: PartialReply,
 }
 
@@ -161,20 +163,27 @@ impl ActiveRequests {
             subrequests,
             error: None,
             was_refused: false,
+            has_stopped_waiting: false,
             reply,
         };
         let earlier = self.0.insert(id, active);
         assert!(earlier.is_none(), "a request was started twice");
     }
 
-    pub fn is_merged(&self, id: RequestId) -> bool {
-        self.0[&id].ids.len() > 1
+    /// Whether a refused subrequest may be tried again for this request. A merged write is parted
+    /// instead. A long trim waits only once, since its later steps may make room.
+    pub fn may_wait_for_room(&self, id: RequestId) -> bool {
+        let request = &self.0[&id];
+        let is_merged = request.ids.len() > 1;
+        let is_refused_trim = request.was_refused && matches!(request.reply, PartialReply::Trim(_));
+        !(is_merged || is_refused_trim || request.has_stopped_waiting)
     }
 
-    /// Whether the request is a trim that will fail for lack of room.
-    pub fn is_refused_trim(&self, id: RequestId) -> bool {
-        let request = &self.0[&id];
-        request.was_refused && matches!(request.reply, PartialReply::Trim(_))
+    /// The request may have ended since the driver heard that it waits.
+    pub fn stop_waiting_for_room(&mut self, id: RequestId) {
+        if let Some(request) = self.0.get_mut(&id) {
+            request.has_stopped_waiting = true;
+        }
     }
 
     /// Takes the result of a subrequest that has found no room for these bytes of the volume.
