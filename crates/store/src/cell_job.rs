@@ -6,7 +6,8 @@
 //!
 //! **Rule.** If the dirty records fit their slots, they are written *in place*. The pages that they
 //! share with other slots are read first, unless the cache has those slots. Otherwise the cell
-//! *moves*: it is written whole, in its smallest shape, to a new allocation.
+//! *moves*: it is written whole, in its smallest shape, to a new allocation. It also moves when one
+//! of its [`Counters`] has run out.
 //!
 //! **Invariants.** A slot is overwritten only with a record that is durable in the journal, so a
 //! replay repairs a torn write. A neighbour's bytes are rewritten exactly as they were, and only
@@ -21,8 +22,8 @@ use stonework_protocol::Revealed;
 use crate::format::frame::{Entry, FrameMark};
 use crate::format::saved_page::SavedPage;
 use crate::format::{
-    Allocation, Cell, CellIdentity, CellKey, CellLocation, CellShape, Contents, ExtentKey,
-    FrameNumber, SecretHashes, Trim, set_bits,
+    Allocation, Cell, CellIdentity, CellKey, CellLocation, CellShape, Contents, Counters,
+    ExtentKey, FrameNumber, SecretHashes, Trim, set_bits,
 };
 use crate::io::{Buffer, PAGE_BYTES};
 use crate::memory::ResidentCell;
@@ -78,6 +79,7 @@ impl CellJob {
         debug_assert_ne!(ready, 0, "a job has a durable record to write");
 
         let stays = failed_reads < MAX_FAILED_READS
+            && resident.dirty & identity.cell.counters.exhausted() == 0
             && fits_in_place(resident, shape, written, &mut state.secret_hashes);
         let in_place = stays.then(|| shape.pages_of(nearest_slots(resident, ready, shape)));
         let to_read = match &in_place {
@@ -151,15 +153,14 @@ impl CellJob {
 
     /// The pages that must be saved before the write, each with its offset in the write.
     pub fn pages_to_save(&self) -> Vec<(SavedPage, usize)> {
-        let CellIdentity { key, salt, cell } = self.identity;
+        let CellIdentity { key, cell, .. } = self.identity;
         let pages = self.in_place.clone().unwrap_or_default();
         let shape = cell.location.shape().unwrap_or_default();
         let to_save = |start: usize| {
             let (_, overlapping) = shape.slots_in(&(start..start + PAGE_BYTES));
             let saved = SavedPage {
                 key,
-                salt,
-                moves: cell.moves,
+                placement: cell.placement,
                 location: cell.location,
                 page: (start / PAGE_BYTES) as u16,
                 neighbours: overlapping & self.neighbours,
@@ -249,7 +250,7 @@ impl CellJob {
         // Since the job began, a record may have changed to one for which the cell has to move. Such a
         // record stays dirty, and a later job takes it.
         let slots = resident
-            .entries(ready)
+            .entries(ready & !identity.cell.counters.exhausted())
             .filter(|(_, entry)| {
                 may_overwrite_slot(shape, &entry.contents(), &mut state.secret_hashes)
             })
@@ -297,7 +298,8 @@ impl CellJob {
             .chain(clean)
             .collect();
 
-        identity.cell.moves = identity.cell.moves.wrapping_add(1);
+        identity.cell.placement = rand::random();
+        identity.cell.counters = Counters::after_move(identity.cell.counters.written(), 0);
         if let Some(trim) = as_one_trim(&slots, &mut state.secret_hashes) {
             identity.cell.location = CellLocation::Trimmed(trim);
             self.outcome = Some(identity.cell);
@@ -337,10 +339,7 @@ impl CellJob {
         let outcome = self
             .outcome
             .filter(|_| is_durable && self.is_current(state));
-        if let Some(Cell {
-            moves, location, ..
-        }) = outcome
-        {
+        if let Some(mut cell) = outcome {
             // Old slots move with their cell, where no start would suspect them.
             let source = self.identity.cell.location.allocation();
             if source.is_some_and(|source| state.stamps.is_old(source.pages)) {
@@ -348,14 +347,15 @@ impl CellJob {
                 state.log(&Entry::Summary(ExtentKey(key.extent), summary), None);
             }
 
-            let blocks = state.memory.cell_mut(key).writing;
-            let entry = Entry::WrittenBack {
-                key,
-                moves,
-                location,
-                blocks,
+            // Records may have changed since the write was prepared, and their counters with them.
+            let resident = state.memory.cell_mut(key);
+            let blocks = resident.writing;
+            let now = state.table.identity(key).expect("the job is current").cell;
+            cell.counters = match self.in_place {
+                Some(_) => now.counters,
+                None => Counters::after_move(now.counters.written(), resident.dirty & !blocks),
             };
-            state.log(&entry, None);
+            state.log(&Entry::WrittenBack { key, cell, blocks }, None);
         }
 
         if let Some(allocation) = self.identity.cell.location.allocation() {

@@ -242,8 +242,7 @@ impl Place {
         let (_, overlapping) = shape.slots_in(&(start..start + PAGE_BYTES));
         let dirty = state.memory.cell(saved.key).map_or(0, |it| it.dirty);
         let relied_on = overlapping & cell.counters.written() & !dirty;
-        let has_not_moved =
-            (identity.salt, cell.moves, cell.location) == (saved.salt, saved.moves, saved.location);
+        let has_not_moved = (cell.placement, cell.location) == (saved.placement, saved.location);
         let is_good =
             has_not_moved && start < allocation.bytes() && relied_on & !saved.neighbours == 0;
         is_good.then_some(Self {

@@ -87,27 +87,43 @@ impl Trim {
     }
 }
 
-/// Two bits for each block of a cell: 0 if the block was never written, and otherwise a counter
-/// that goes round 1, 2, 3.
+/// Four bits for each block of a cell: 0 if the block was never written, and otherwise a counter of
+/// its writes since the cell last moved.
 ///
 /// A write that the disk drops leaves an older slot, which would pass a plain checksum. So a slot's
 /// checksum also covers its block's counter, and the counter steps whenever the slot has to be
-/// written again.
+/// written again. A counter that came round would let an old slot pass. So it stops at its highest
+/// value, which no slot ever has, and the cell must then move and get a new [`Cell::placement`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Counters([u32; 2]);
+pub(crate) struct Counters([u32; COUNTER_BITS]);
+
+const COUNTER_BITS: usize = 4;
+const MAX_COUNTER: u8 = (1 << COUNTER_BITS) - 1;
 
 impl Counters {
+    /// The counters of a cell that has just moved. The slots of all `written` blocks have 1. The
+    /// blocks that have `changed` during the move are one step ahead of their slots.
+    pub fn after_move(written: u32, changed: u32) -> Self {
+        Self([written & !changed, changed, 0, 0])
+    }
+
     /// The set of the blocks that have been written.
     pub fn written(self) -> u32 {
-        self.0[0] | self.0[1]
+        self.0.iter().fold(0, |set, plane| set | plane)
+    }
+
+    /// The set of the blocks that cannot be written in place, since their counters have run out.
+    pub fn exhausted(self) -> u32 {
+        self.0.iter().fold(u32::MAX, |set, plane| set & plane)
     }
 
     pub fn get(self, slot: u8) -> u8 {
-        (self.0[0] >> slot & 1 | (self.0[1] >> slot & 1) << 1) as u8
+        let planes = self.0.iter().rev();
+        planes.fold(0, |counter, plane| counter << 1 | (plane >> slot & 1) as u8)
     }
 
     pub fn next(self, slot: u8) -> u8 {
-        self.get(slot) % 3 + 1
+        (self.get(slot) + 1).min(MAX_COUNTER)
     }
 
     pub fn set(&mut self, slot: u8, counter: u8) {
@@ -121,9 +137,10 @@ impl Counters {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Cell {
     pub counters: Counters,
-    /// Counts the cell's moves. If the cell returns to an earlier allocation, the slots that it
-    /// once left there cannot pass for new ones.
-    pub moves: u8,
+    /// A random number that is drawn for each move. If the cell returns to an earlier allocation,
+    /// the slots that it once left there cannot pass for new ones. A count of the moves would not
+    /// do, since a move that fails or that a crash undoes leaves slots too.
+    pub placement: u32,
     pub location: CellLocation,
 }
 

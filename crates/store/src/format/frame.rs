@@ -12,7 +12,7 @@ use stonework_protocol::storage::Summary;
 use stonework_protocol::{Secret, Version};
 use stonework_seal::SealDigest;
 
-use super::cell::{CellLocation, Spilled};
+use super::cell::{Cell, Spilled};
 use super::encoding::{Span, checksum, parse_all, read_header, write_header};
 use super::keys::{CellKey, ExtentKey, FrameNumber, PieceKey};
 
@@ -97,11 +97,10 @@ pub(crate) enum Entry {
     RemovePiece(PieceKey),
     RemoveExtent(ExtentKey),
     Metadata(Vec<u8>, Option<Vec<u8>>),
-    /// The latest records of `blocks` are durable in `location`.
+    /// The latest records of `blocks` are durable in the cell, which is now as `cell` says.
     WrittenBack {
         key: CellKey,
-        moves: u8,
-        location: CellLocation,
+        cell: Cell,
         blocks: u32,
     },
     /// A noncurrent piece is durable outside the journal.

@@ -28,8 +28,7 @@ struct Header {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SavedPage {
     pub key: CellKey,
-    pub salt: u32,
-    pub moves: u8,
+    pub placement: u32,
     pub location: CellLocation,
     /// The page's number within the cell.
     pub page: u16,

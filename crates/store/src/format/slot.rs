@@ -35,27 +35,30 @@ pub(crate) struct CellIdentity {
 impl CellIdentity {
     /// Whether the cell has neither moved nor been removed since it was `earlier`.
     pub fn has_not_moved_since(&self, earlier: &Self) -> bool {
-        (self.salt, self.cell.moves, self.cell.location.allocation())
-            == (
-                earlier.salt,
-                earlier.cell.moves,
-                earlier.cell.location.allocation(),
-            )
+        (
+            self.salt,
+            self.cell.placement,
+            self.cell.location.allocation(),
+        ) == (
+            earlier.salt,
+            earlier.cell.placement,
+            earlier.cell.location.allocation(),
+        )
     }
 
     fn checksum(&self, shape: CellShape, slot: u8, body: &[u8]) -> u32 {
-        let mut identity = [0; 32];
+        let mut identity = [0; 34];
         let fields = (
             self.key,
             slot,
             self.salt,
-            self.cell.moves,
+            self.cell.placement,
             self.cell.counters.get(slot),
             shape,
         );
         fields
             .serialize(&mut &mut identity[..])
-            .expect("an identity has 31 bytes");
+            .expect("an identity has 34 bytes");
         checksum(body) ^ checksum(&identity)
     }
 

@@ -33,7 +33,7 @@ fn the_bytes_belong_to_the_formats_version() {
         first_byte: 3,
     };
     let mut cell = Cell {
-        moves: 4,
+        placement: 4,
         location: CellLocation::Slots { shape, index: 9 },
         ..Cell::default()
     };
@@ -103,8 +103,7 @@ fn the_bytes_belong_to_the_formats_version() {
         Entry::Metadata(vec![1], Some(vec![2])),
         Entry::WrittenBack {
             key: identity.key,
-            moves: 4,
-            location: cell.location,
+            cell,
             blocks: 64,
         },
         Entry::Spilled(key, spilled),
@@ -155,8 +154,7 @@ fn the_bytes_belong_to_the_formats_version() {
 
     let saved = SavedPage {
         key: identity.key,
-        salt: 8,
-        moves: 4,
+        placement: 4,
         location: cell.location,
         page: 1,
         neighbours: 48,
@@ -191,10 +189,10 @@ fn the_bytes_belong_to_the_formats_version() {
         (
             "slots-8",
             [
-                147_218_446,
-                190_930_617,
-                4_129_771_342,
-                3_333_687_339,
+                2_179_394_149,
+                2_465_782_315,
+                1_614_903_010,
+                1_319_917_288,
                 45_732_458
             ]
         )

@@ -3,11 +3,15 @@
 use std::io::ErrorKind;
 use std::ops::Range;
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use stonework_protocol::Revealed;
 use stonework_protocol::storage::{Lost, Storage, Summary};
 
 use super::fake::FakeFiles;
 use super::{Rig, block, data, sized, trim};
 use crate::capacity::BALLAST;
+use crate::format::CellKey;
 use crate::format::stamp::STAMPS_BYTES;
 use crate::io::{Files, PAGE_BYTES};
 use crate::options::{Options, Tuning};
@@ -76,7 +80,7 @@ fn an_old_file_of_cells_costs_the_summaries_of_its_extents_and_nothing_else() {
         let mut rig = meets_old_bytes(writes, |length| 0..length);
         assert!(rig.store.suspects_damage() && has_summary(&rig, ELSEWHERE));
         assert!(!has_summary(&rig, 1) && rig.holds(2, &data(1)));
-        assert!(writes % 3 == 0 || rig.store.record(block(1)) == Err(Lost));
+        assert_eq!(rig.store.record(block(1)), Err(Lost));
     }
 }
 
@@ -88,22 +92,79 @@ fn an_old_range_of_a_file_gives_no_version_that_is_one_or_two_writes_old() {
     }
 }
 
-/// What is left of N1061: the stamps are current, and the slot's counter has come round.
+/// N1160. The stamps are current, so only the slot's own check can tell.
 #[test]
-#[should_panic(expected = "the store gives an old version: Ok(1)")]
 fn nor_one_that_is_three_writes_old() {
     meets_old_bytes(3, |length| STAMPS_BYTES..length);
 }
 
-/// What is left of N1061, too: a read does not look at the stamps.
+/// N1160. A read does not look at the stamps.
 #[test]
-#[should_panic(expected = "the store gives an old version: Ok(1)")]
 fn nor_a_whole_file_that_goes_back_under_a_running_store() {
     let (files, rig, old) = after(3, 0);
     rig.close();
     let mut rig = Rig::open(&files);
     *files.state().file(CELLS) = old;
     assert_no_old_version_under_the_summary(&mut rig);
+}
+
+/// Gives the store each past state of all its allocations of that size, and reads block 1 as a server
+/// does, which is without the rest of its cell.
+fn assert_no_past_passes(files: &FakeFiles, past: &[Vec<u8>], current: &Revealed) {
+    for (age, old) in past.iter().rev().enumerate() {
+        let copy = FakeFiles::with(files.state().clone());
+        let mut rig = Rig::open(&copy);
+        copy.state().file(CELLS).clone_from(old);
+        rig.fetch(1, 1);
+        let is_lost = rig.store.record(block(1)) == Err(Lost);
+        assert!(is_lost || rig.holds(1, current), "{age} states back");
+    }
+}
+
+/// The cell moves several times meanwhile, and returns to its first allocation.
+#[test]
+fn no_number_of_writes_makes_an_old_slot_pass() {
+    let (files, mut rig, old) = after(0, 0);
+    let mut past = vec![old];
+    for timestamp in 3..60 {
+        rig.write_all([1], &data(timestamp));
+        settle(&mut rig);
+        assert_no_past_passes(&files, &past, &data(timestamp));
+        past.push(files.state().file(CELLS).clone());
+    }
+    rig.close();
+    let mut rig = Rig::open(&files);
+    assert!(rig.holds(1, &data(59)) && (2..32).all(|number| rig.holds(number, &data(1))));
+}
+
+/// A move that a kill has undone leaves whole slots in an allocation that the next move takes again.
+#[test]
+fn nor_do_kills_and_writes_in_the_middle_of_a_write_back() {
+    for seed in 0..4 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (files, mut rig, old) = after(0, seed);
+        let mut past = vec![old];
+        for timestamp in 3..120 {
+            rig.write_all([1], &data(timestamp));
+            let mut stop_after = random.random_range(0..12);
+            while rig.store.state.memory.oldest_pin().is_some() && stop_after > 0 {
+                rig.turn(50).unwrap();
+                let cell = rig.store.state.memory.cell(CellKey::of(block(1)).0);
+                stop_after -= u32::from(cell.is_some_and(|cell| cell.writing != 0));
+            }
+            if random.random_ratio(1, 3) {
+                drop(rig);
+                rig = Rig::open(&files);
+            }
+            assert!(rig.holds(1, &data(timestamp)) && rig.holds(2, &data(1)));
+            if rig.store.state.memory.oldest_pin().is_none() {
+                settle(&mut rig);
+                assert_no_past_passes(&files, &past, &data(timestamp));
+            }
+            past.push(files.state().file(CELLS).clone());
+            past.drain(..past.len().saturating_sub(20));
+        }
+    }
 }
 
 /// The start has a cell of that file to write back, and the catalog may have no room at first.
