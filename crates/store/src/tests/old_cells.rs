@@ -64,6 +64,12 @@ fn assert_no_old_version_under_the_summary(rig: &mut Rig) {
     );
 }
 
+/// The old slot fails its check too. But without the stamps only a read of it would tell the member.
+fn assert_the_stamps_have_told(rig: &mut Rig) {
+    assert!(!has_summary(rig, 1));
+    assert_no_old_version_under_the_summary(rig);
+}
+
 fn meets_old_bytes(writes: u64, range: fn(usize) -> Range<usize>) -> Rig {
     let (files, rig, old) = after(writes, 0);
     rig.close();
@@ -108,8 +114,8 @@ fn nor_a_whole_file_that_goes_back_under_a_running_store() {
     assert_no_old_version_under_the_summary(&mut rig);
 }
 
-/// Gives the store each past state of all its allocations of that size, and reads block 1 as a server
-/// does, which is without the rest of its cell.
+/// Gives a running store each past state of its file, and reads block 1 as a server does,
+/// which is without the rest of its cell.
 fn assert_no_past_passes(files: &FakeFiles, past: &[Vec<u8>], current: &Revealed) {
     for (age, old) in past.iter().rev().enumerate() {
         let copy = FakeFiles::with(files.state().clone());
@@ -167,6 +173,45 @@ fn nor_do_kills_and_writes_in_the_middle_of_a_write_back() {
     }
 }
 
+/// Block 1's counter runs out. The block changes again at each moment of the move that follows, and
+/// the store is killed or loses power at each moment too.
+#[test]
+fn a_move_for_a_counter_loses_nothing_and_leaves_no_slot_that_passes_later() {
+    let (before, rig, _) = after(12, 0);
+    rig.close();
+    for (turns, changes) in (0..24).flat_map(|turns| (0..14).map(move |changes| (turns, changes))) {
+        let files = FakeFiles::with(before.state().clone());
+        files.state().garbles = true;
+        let mut rig = Rig::open(&files);
+        rig.write_all([1], &data(20));
+        settle(&mut rig);
+        rig.write_all([1], &data(21));
+        let key = CellKey::of(block(1)).0;
+        let cell = rig.store.state.table.identity(key).unwrap().cell;
+        assert_eq!(cell.counters.exhausted(), 1 << 1);
+
+        let mut past = Vec::new();
+        rig.run_until(50, |store| store.state.memory.oldest_waiting().is_none());
+        (0..turns).for_each(|_| rig.turn(50).unwrap());
+        rig.write_all([1], &data(22));
+        past.push(files.state().file(CELLS).clone());
+        files.state().changes_left = changes;
+        _ = (0..200).try_for_each(|_| rig.turn(50));
+        drop(rig);
+        if turns % 2 == 0 {
+            files.state().restore_power();
+        }
+        files.state().changes_left = u64::MAX;
+        past.push(files.state().file(CELLS).clone());
+
+        let mut rig = Rig::open(&files);
+        assert!(!rig.store.suspects_damage() && rig.holds(1, &data(22)));
+        settle(&mut rig);
+        assert!((2..32).all(|number| rig.holds(number, &data(1))));
+        assert_no_past_passes(&files, &past, &data(22));
+    }
+}
+
 /// The start has a cell of that file to write back, and the catalog may have no room at first.
 #[test]
 fn no_crash_after_the_start_makes_an_old_file_look_current() {
@@ -189,7 +234,7 @@ fn no_crash_after_the_start_makes_an_old_file_look_current() {
         drop(rig);
         files.state().next_write = None;
         files.state().restore_power();
-        assert_no_old_version_under_the_summary(&mut Rig::open(&files));
+        assert_the_stamps_have_told(&mut Rig::open(&files));
     }
 }
 
@@ -226,7 +271,7 @@ fn an_old_file_that_comes_while_the_store_runs_stops_it_at_the_next_sync_or_scru
         }
         assert!((0..400).any(|_| rig.turn(50).is_err()));
         drop(rig);
-        assert_no_old_version_under_the_summary(&mut Rig::open(&files));
+        assert_the_stamps_have_told(&mut Rig::open(&files));
     }
 }
 
@@ -326,7 +371,7 @@ fn a_cell_that_leaves_an_old_file_before_a_checkpoint_gets_no_summary_back() {
     drop(rig);
     files.state().next_write = None;
     files.state().restore_power();
-    assert_no_old_version_under_the_summary(&mut Rig::open(&files));
+    assert_the_stamps_have_told(&mut Rig::open(&files));
 }
 
 #[test]
@@ -340,7 +385,7 @@ fn a_store_with_an_old_file_starts_reads_and_deletes_on_a_full_file_system() {
 
     let mut rig = Rig::open(&files);
     rig.rest();
-    assert_no_old_version_under_the_summary(&mut rig);
+    assert_the_stamps_have_told(&mut rig);
     assert!(rig.holds(2, &data(1)));
     rig.store.remove_extent(block(1).extent);
     settle(&mut rig);
