@@ -1,6 +1,6 @@
 # 1061. N1061: an old copy of one file of cells gives old versions
 
-**This is fixed for a whole file that a start finds, and open otherwise.** The fix had two bugs of its own, [N1070 and N1071](1070-two-bugs-of-the-stamps.md).
+**This is fixed here for a whole file that a start finds. The rest was fixed later, as [N1160](1160-a-counter-came-round.md).** The fix had two bugs of its own, [N1070 and N1071](1070-two-bugs-of-the-stamps.md).
 
 **How it showed.** On the fake disk. A file `cells-PAGES` is replaced by an older copy, while the catalog and the journal stay. A slot that is one or two write-backs behind fails its check, and its block is lost, as it should be.
 One that is three behind, or any multiple of three, passes. The catalog still has the extent's summary, so the member finds itself equal to its peers, says that it is in sync, and answers with the old version.
@@ -17,11 +17,11 @@ And if one did, no block would be lost: the store forgets only summaries. Taking
 **The cost.** Each sync of the write-back reads two pages and writes one more, in each file that it covers. The time of that was not measured. Each file of cells takes 8 KiB more, for good.
 A start syncs each such file. After an old file, or rot in its newest stamp, the server reads its disk once for the scrub and those extents once more for the member. The format stays `slots-8`, which had not been released.
 
-**What is left.** An old range of a file whose stamps are current, which is the same as a disk that drops a multiple of three writes of a slot. The next write of the block ends that. So does a resync of its extent, which begins
+**What this left.** An old range of a file whose stamps are current, which is the same as a disk that drops a multiple of three writes of a slot. The next write of the block ends that. So does a resync of its extent, which begins
 when a read or the scrub finds one of the extent's other blocks lost. So it takes a range in which every changed slot of some extent is a multiple of three steps behind.
 
 A whole file that goes back while the store runs is noticed only at its next sync, the next scrub or the next start, since a read does not look at the stamps. A cell that moves to another file meanwhile is never suspected.
-`nor_a_whole_file_that_goes_back_under_a_running_store` is expected to fail.
+`nor_a_whole_file_that_goes_back_under_a_running_store` showed that.
 
 | option | why not |
 |---|---|
@@ -30,6 +30,6 @@ A whole file that goes back while the store runs is noticed only at its next syn
 | A wider counter | The table is in memory, and each bit more for each block costs 32 MiB for each TiB of 4 KiB blocks that the server has a share in. A slot can still come round. |
 
 **The tests** are in `old_cells.rs`. `an_old_file_of_cells_costs_the_summaries_of_its_extents_and_nothing_else` is the case that showed the bug. The others crash the start that finds the file, replace it while the store runs, rot the stamps,
-refuse them, and cut the power after a kill. `nor_one_that_is_three_writes_old` restores all of a file but its stamps, and is expected to fail.
+refuse them, and cut the power after a kill. `nor_one_that_is_three_writes_old` restores all of a file but its stamps, and failed until N1160.
 
 With the fix, 60 other seeds of each search in `harsh.rs` passed. So did 50 power cuts of real processes with `cuts.py`: 20 plain ones, and 30 with `--garble`, of which 10 came after errors.

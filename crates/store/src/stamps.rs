@@ -1,7 +1,7 @@
 //! The stamps, by which a store knows an old copy of a file of cells.
 //!
-//! **Problem.** A slot's counter comes round, so an old file has slots that pass their checks. The
-//! table still has their extents' summaries, and the member would never catch up on them.
+//! **Problem.** The outdated slots of an old file fail their checks, but only when they are read.
+//! The table still has their extents' summaries, so until then the member would call itself in sync.
 //!
 //! **Rule.** Each sync of written cells includes a new stamp in their file, and the table then names
 //! that stamp. If a start finds only lower ones, the extents with a cell in that file lose their

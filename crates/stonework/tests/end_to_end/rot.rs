@@ -175,7 +175,7 @@ fn writes_that_a_disk_acknowledged_and_dropped_are_repaired() {
     check_that_every_server_is_whole(&cluster, &mut [region]);
 }
 
-/// N1061. Every slot of the old file passes its check, since each is three write-backs behind.
+/// N1061. Every slot of the old file is three write-backs behind, and no read has found that out.
 #[test]
 fn a_server_with_an_old_file_of_cells_catches_up_before_it_is_in_sync() {
     let cluster = TestCluster::up("--servers 6 --size 64M");

@@ -415,7 +415,6 @@ fn hundreds_of_pages_are_saved_with_one_write_and_all_are_put_back() {
 }
 
 /// The file is as it was after any of the earlier writes.
-/// Three writes bring a slot's counter round, so the slot's checksum would not tell.
 #[test]
 fn an_outdated_saved_page_is_put_back_neither_over_a_later_write_nor_over_another_cell() {
     let files = FakeFiles::new(0);
@@ -489,7 +488,7 @@ fn outlives_lost_frames(lost: Range<usize>, keep_pages: impl Fn(&FakeFiles) -> R
     }
     let mut rig = keep_pages(&files);
 
-    // A write of the whole cell saves no page. Three bring a slot's counter round.
+    // A write of the whole cell saves no page.
     (3..6).for_each(|timestamp| write_back(&mut rig, 0..32, &data(timestamp)));
 
     // Block 1 is in the journal, so only its neighbours can show that its pages are outdated.

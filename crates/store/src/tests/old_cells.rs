@@ -114,6 +114,35 @@ fn nor_a_whole_file_that_goes_back_under_a_running_store() {
     assert_no_old_version_under_the_summary(&mut rig);
 }
 
+/// N1161. The journal and the catalog go back, so the next write takes a counter that a slot has had.
+/// Then the disk drops that write.
+#[test]
+#[should_panic(expected = "the store gives a forgotten version: Ok(3)")]
+fn nor_a_slot_of_a_write_that_the_store_has_forgotten() {
+    let (files, rig, _) = after(0, 0);
+    rig.close();
+    let earlier = FakeFiles::with(files.state().clone());
+    let mut rig = Rig::open(&files);
+    rig.write_all([1], &data(3));
+    rig.close();
+    let forgotten = files.state().file(CELLS).clone();
+    earlier.state().file(CELLS).clone_from(&forgotten);
+
+    let mut rig = Rig::open(&earlier);
+    assert_eq!(rig.store.record(block(1)), Err(Lost));
+    rig.write_all([1], &data(4));
+    rig.close();
+    earlier.state().file(CELLS)[STAMPS_BYTES..forgotten.len()]
+        .copy_from_slice(&forgotten[STAMPS_BYTES..]);
+
+    let found = Rig::open(&earlier).store.record(block(1));
+    let timestamp = found.map(|record| record.committed.version.rank.timestamp);
+    assert!(
+        matches!(timestamp, Ok(4) | Err(Lost)),
+        "the store gives a forgotten version: {timestamp:?}"
+    );
+}
+
 /// Gives a running store each past state of its file, and reads block 1 as a server does,
 /// which is without the rest of its cell.
 fn assert_no_past_passes(files: &FakeFiles, past: &[Vec<u8>], current: &Revealed) {
