@@ -35,7 +35,7 @@ These are the bytes for each block that is written back, on the fake disk at 4+2
 | 64 KiB, a random block of each cell | 38,193 | 40,138 | 51,806 | 53,750 |
 | 64 KiB, always the same block of each cell | 32,164 | 68,434 | 52,074 | 87,632 |
 
-- A cell takes 25 bytes of memory instead of 14. By calculation a full extent takes 1,020 bytes instead of 670, and a full server 5 GB instead of 3.3.
+- A cell takes 25 bytes of memory instead of 14. By calculation a full extent takes 1,020 bytes instead of 670, and a full server 5 GB instead of 3.3. The target of 4 GB is thus missed.
 - A cell takes 32 bytes of the catalog instead of 21, which is 0.24% more of a disk at 4+2 and 4 KiB. The journal's entry for a write-back has 19 bytes more. The format stays `slots-8`, which had not been released.
 - Cells that are often overwritten leave their neighbours, so a long read of them takes more transfers. That was not measured.
 - If the disk drops the write of such a move, or the journal loses it after the old allocation was reused, all of the cell's blocks are lost, and not only the changed ones. The member catches up on them.
