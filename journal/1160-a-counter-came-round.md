@@ -62,4 +62,4 @@ after kills and writes in the middle of write-backs, and after a crash at each s
 The stamps' tests would now pass by the lost block alone, so they also demand that the summary is gone. The pinned bytes changed for slots, frames, checkpoints and batches.
 
 With the fix, 100 other seeds of each search in `harsh.rs` passed, and 100 more with counters that run out at 3, so that such moves are frequent. So did 60 other seeds of each search in `full.rs`,
-and 20 power cuts of real processes with `cuts.py`, 10 of them with `--garble`.
+and 20 power cuts of real processes with `cuts.py`, 10 of them with `--garble`. Whether a counter ran out in those runs was not counted.
