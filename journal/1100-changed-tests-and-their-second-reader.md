@@ -99,3 +99,16 @@ Another reader, who had written none of them either, read the changes after `51d
 
 That reader also agrees with the verdicts above on N1022's check of holders, `a_new_holder_answers_nothing_until_the_old_one_is_fenced` (`take_over_from_m_members`), `stuck_collection.py` and `generations_rise_across_a_restart`.
 N1022's excuse goes by the tag's position, so a predecessor's tag counts too. It still takes more than f faults at once.
+
+## The changes for N1160
+
+A reader who had not written [that fix](1160-a-counter-came-round.md) read its changes of tests, and ran a mutant where a test could have lost its power.
+
+| test | verdict |
+|---|---|
+| `nor_one_that_is_three_writes_old` and `nor_a_whole_file_that_goes_back_under_a_running_store` | Stricter. Their bodies are unchanged, and they must now pass. |
+| `an_old_file_of_cells_costs_the_summaries_of_its_extents_and_nothing_else` | Stricter. The block must be lost after any number of writes. |
+| the four tests that now call `assert_the_stamps_have_told` | Stricter. They keep the old check, and add one. All four fail if a start keeps the summaries, and N1071's fails if a move does not log their loss. |
+| the tests of outdated saved pages, in `crashes.rs` | As strict. Only comments changed. They still fail if a page ignores later records, or the mark of its frame. |
+| the store's pinned bytes | As strict. The four sums changed whose layouts did, and the stamp's did not. The name `slots-8` stays, so a disk that was written under that name before the fix is not refused by its name. |
+| `a_server_with_an_old_file_of_cells_catches_up_before_it_is_in_sync` | As strict. Only its comment changed. No mutant was run against it. |

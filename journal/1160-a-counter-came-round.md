@@ -40,7 +40,7 @@ These are the bytes for each block that is written back, on the fake disk at 4+2
 - Cells that are often overwritten leave their neighbours, so a long read of them takes more transfers. That was not measured.
 - If the disk drops the write of such a move, or the journal loses it after the old allocation was reused, all of the cell's blocks are lost, and not only the changed ones. The member catches up on them.
 - Overwrites now need room for one more cell from time to time. A full store has that in its reserve. If another program has filled the file system, the ballast must hold it, or writers wait. With 64 KiB blocks that stopped a store of 256 MiB,
-  which had gone on before, and no store of 1 GiB. Thirty rounds of overwrites stopped such a store of 64 MiB both before and after the fix, and so did dense ones of 4 KiB at 256 MiB.
+  which had gone on before, and no store of 1 GiB. Thirty rounds of overwrites stopped such a store of 64 MiB both before and after the fix, and so did dense ones of 4 KiB at 256 MiB. Those are [N1162 and N1163](1162-a-ballast-that-is-too-small.md).
 
 ## What is left: N1161
 
@@ -63,3 +63,12 @@ The stamps' tests would now pass by the lost block alone, so they also demand th
 
 With the fix, 100 other seeds of each search in `harsh.rs` passed, and 100 more with counters that run out at 3, so that such moves are frequent. So did 60 other seeds of each search in `full.rs`,
 and 20 power cuts of real processes with `cuts.py`, 10 of them with `--garble`. Whether a counter ran out in those runs was not counted.
+
+## The attempt to break it
+
+A reader who had not written the fix found no lost block and no wrong answer.
+
+- `hot_cells.rs` overwrites a few blocks at every code and block size, amid kills, garbling power cuts, failed syncs, and failed or refused writes. One of its searches also drops writes of cells. Each passed 200 seeds, with about 16,000 moves for counters.
+- Full stores of 16 to 128 MiB, with five lengths of piece, went on while all their cells had to move at once, with and without crashes. That was 160 runs.
+- No test noticed if a saved page ignored the placement. `nor_over_a_cell_that_has_left_its_allocation_and_come_back` now does.
+- The memory was not reduced. The target allows about 17 bytes for a cell, which would leave three bits for a counter and none for the placement. The server's systemd unit has no `MemoryMax` to outgrow.

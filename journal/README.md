@@ -387,3 +387,4 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1130](1130-a-lost-block-keeps-members-doubtful.md) | N1130: at 8+4, a lost block keeps members doubtful, and so cannot be overwritten |
 | [1140](1140-a-departed-write-that-waits-for-room.md) | N1140: a departed client's write that waits for room holds up the next connection |
 | [1160](1160-a-counter-came-round.md) | N1160 and N1161: a slot's counter came round, and an old slot passed its check |
+| [1162](1162-a-ballast-that-is-too-small.md) | N1162 and N1163: the ballast is too small for a cell that moves, or for the catalog's growth |

@@ -465,6 +465,27 @@ fn write_back(rig: &mut Rig, numbers: Range<usize>, new: &Revealed) {
     rig.run_until(10, |store| store.state.memory.journaled_bytes() == 0);
 }
 
+/// Each trim moves the cell. The neighbours have no new record, so only the placement tells.
+#[test]
+fn nor_over_a_cell_that_has_left_its_allocation_and_come_back() {
+    let files = FakeFiles::new(0);
+    let mut rig = Rig::try_open(&files, &Options::default(), Tuning::USUAL, 0).unwrap();
+    rig.write_all(0..32, &data(1));
+    rig.rest();
+    let allocations = |rig: &Rig| rig.store.state.table.allocations().collect::<Vec<_>>();
+    let before = allocations(&rig);
+    write_back(&mut rig, 1..2, &data(2));
+    let outdated = files.state().file("double-write").clone();
+    (3..5).for_each(|timestamp| write_back(&mut rig, 31..32, &trim(timestamp)));
+    assert_eq!(allocations(&rig), before);
+
+    rig.write_all([1], &data(5));
+    drop(rig);
+    *files.state().file("double-write") = outdated;
+    let mut rig = Rig::open(&files);
+    assert!(rig.holds(1, &data(5)) && rig.holds(0, &data(1)) && rig.holds(2, &data(1)));
+}
+
 /// Pages are saved, and the journal loses some frames from before then. `keep_pages` makes the next
 /// start leave the pages in their file, and later writes get the numbers of the lost frames.
 fn outlives_lost_frames(lost: Range<usize>, keep_pages: impl Fn(&FakeFiles) -> Rig) {
