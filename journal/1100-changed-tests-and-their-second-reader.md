@@ -110,5 +110,5 @@ A reader who had not written [that fix](1160-a-counter-came-round.md) read its c
 | `an_old_file_of_cells_costs_the_summaries_of_its_extents_and_nothing_else` | Stricter. The block must be lost after any number of writes. |
 | the four tests that now call `assert_the_stamps_have_told` | Stricter. They keep the old check, and add one. All four fail if a start keeps the summaries, and N1071's fails if a move does not log their loss. |
 | the tests of outdated saved pages, in `crashes.rs` | As strict. Only comments changed. They still fail if a page ignores later records, or the mark of its frame. |
-| the store's pinned bytes | As strict. The four sums changed whose layouts did, and the stamp's did not. The name `slots-8` stays, so a disk that was written under that name before the fix is not refused by its name. |
+| the store's pinned bytes | As strict. The four sums changed whose layouts did, and the stamp's did not. The name `slots-8` may stay, since the last published commit, `a51b7dc`, has an older one. |
 | `a_server_with_an_old_file_of_cells_catches_up_before_it_is_in_sync` | As strict. Only its comment changed. No mutant was run against it. |
