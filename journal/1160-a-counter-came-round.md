@@ -70,5 +70,6 @@ A reader who had not written the fix found no lost block and no wrong answer.
 
 - `hot_cells.rs` overwrites a few blocks at every code and block size, amid kills, garbling power cuts, failed syncs, and failed or refused writes. One of its searches also drops writes of cells. Each passed 200 seeds, with about 16,000 moves for counters.
 - Full stores of 16 to 128 MiB, with five lengths of piece, went on while all their cells had to move at once, with and without crashes. That was 160 runs.
+- Six real servers were all killed after each of 32 overwrites of two blocks. Their cell moved meanwhile, as the length of one server's file showed, and every read was right, at the end with two servers down.
 - No test noticed if a saved page ignored the placement. `nor_over_a_cell_that_has_left_its_allocation_and_come_back` now does.
 - The memory was not reduced. The target allows about 17 bytes for a cell, which would leave three bits for a counter and none for the placement. The server's systemd unit has no `MemoryMax` to outgrow.
