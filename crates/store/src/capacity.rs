@@ -21,8 +21,13 @@ use crate::options::Tuning;
 
 pub(crate) const BALLAST: &str = "ballast";
 const BALLAST_FOR_STARTS: &str = "ballast-for-starts";
-/// The most that both files take together.
-const MAX_BALLAST_BYTES: u64 = 8 << 20;
+/// The most that the ballast for starts takes. The other file has as much, and room for moves.
+const MAX_BALLAST_BYTES: u64 = 4 << 20;
+
+/// Twice the largest cell, which has blocks of 64 KiB at 4+2.
+const MAX_MOVE_BYTES: u64 = 1040 << 10;
+/// A disk of up to this size sets no ballast aside for moves. A larger one gives a 64th of the rest.
+const SMALL_DISK_BYTES: u64 = 64 << 20;
 
 /// Stores that share a file system divide its free space once each of them has less than this.
 /// Until then, what they have promised and not yet written is small beside it.
@@ -100,10 +105,20 @@ impl Capacity {
         self.available_bytes
     }
 
+    /// What both files of ballast take together.
     pub fn ballast_bytes(&self) -> u64 {
-        (self.bytes() / 256)
-            .min(MAX_BALLAST_BYTES)
-            .next_multiple_of(2 * PAGE_BYTES as u64)
+        self.ballast_files().iter().map(|(_, bytes)| bytes).sum()
+    }
+
+    /// The name and the length of each file of ballast.
+    ///
+    /// A cell that is overwritten often must move, and takes two allocations meanwhile. So the file
+    /// that a refusal removes also has room for that.
+    fn ballast_files(&self) -> [(&'static str, u64); 2] {
+        let bytes = (self.bytes() / 512).min(MAX_BALLAST_BYTES);
+        let move_bytes = (self.bytes().saturating_sub(SMALL_DISK_BYTES) / 64).min(MAX_MOVE_BYTES);
+        [(BALLAST, bytes + move_bytes), (BALLAST_FOR_STARTS, bytes)]
+            .map(|(name, bytes)| (name, bytes.next_multiple_of(PAGE_BYTES as u64)))
     }
 
     /// Starts a task that removes or restores the ballast and then measures, unless one is in
@@ -116,15 +131,15 @@ impl Capacity {
 
         let files = disk.files.clone();
         let measurement = self.measurement.clone();
-        let ballast_bytes = self.ballast_bytes();
+        let ballast_files = self.ballast_files();
         let was_refused = std::mem::take(&mut disk.was_refused);
         disk.submit(Task::blocking(Owner::Capacity, move || {
             let result = if was_refused {
                 files.remove(BALLAST)
             } else {
-                [BALLAST, BALLAST_FOR_STARTS]
+                ballast_files
                     .into_iter()
-                    .try_for_each(|name| restore_ballast(&*files, name, ballast_bytes / 2))
+                    .try_for_each(|(name, bytes)| restore_ballast(&*files, name, bytes))
             };
             measure(&*files, &measurement);
             result

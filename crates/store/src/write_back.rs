@@ -46,6 +46,10 @@ const SYNC_BYTES: usize = 4 << 20;
 /// fewer would let the journal outrun the write-back.
 const MAX_UNSAVED_PAGES: usize = 512;
 
+/// A cell that moves is held in memory whole. So [`WriteBack::retry`], which does not wait for room
+/// for its transfers, starts no job while the cells that move take this much.
+const MAX_RETRIED_BYTES: u64 = 32 << 20;
+
 /// From this length on, a write is encoded by another thread. Encoding it would hold up the loop
 /// for longer than waking that thread does.
 const MIN_BLOCKING_WRITE_BYTES: usize = 256 << 10;
@@ -177,6 +181,11 @@ impl WriteBack {
         self.transfers_in_flight > 0 || !self.unsaved.is_empty() || !self.saved.is_empty()
     }
 
+    #[cfg(test)]
+    pub fn leaving_bytes(&self) -> u64 {
+        self.leaving_bytes
+    }
+
     /// Whether some work waits for [`WriteBack::retry`].
     pub fn is_held_up(&self) -> bool {
         !self.postponed.is_empty() || self.is_spill_refused
@@ -271,7 +280,10 @@ impl WriteBack {
         }
     }
 
-    /// Starts the postponed work again.
+    /// Starts the postponed work again, as far as memory and the disk have room for its moves.
+    ///
+    /// The other cells go back in the queue. But the queue does not count failed reads, so a cell
+    /// that has had any waits for the next call.
     pub fn retry(&mut self, state: &mut State) {
         self.is_spill_refused = false;
         for (key, failed_reads) in std::mem::take(&mut self.postponed) {
@@ -280,8 +292,11 @@ impl WriteBack {
                 .memory
                 .cell(key)
                 .is_some_and(|resident| resident.durably_dirty(durable) != 0);
-            if is_ready {
+            let has_room = self.leaving_bytes < MAX_RETRIED_BYTES && self.has_room_for_move(state);
+            if is_ready && has_room {
                 self.start_cell(state, key, failed_reads);
+            } else if is_ready && failed_reads > 0 {
+                self.postponed.push((key, failed_reads));
             } else {
                 state.memory.set_busy(key, false);
             }

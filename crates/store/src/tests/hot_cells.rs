@@ -14,7 +14,7 @@ use stonework_seal::Code;
 use super::fake::{FakeFiles, FakeQueue};
 use super::harsh::for_each_seed;
 use super::model::extent;
-use super::{Rig, TINY, block, sized};
+use super::{Rig, TINY, block, sized, trim};
 use crate::format::CellKey;
 use crate::options::Tuning;
 use crate::{Options, Store};
@@ -201,11 +201,20 @@ impl Squeezed {
     }
 }
 
-/// N1162. The ballast has 512 KiB, and a cell of 64 KiB blocks takes 516 KiB.
+/// N1162. A cell of 64 KiB blocks takes 516 KiB, which is more than 1/512 of these disks.
+#[test]
+fn the_ballast_has_room_for_the_largest_cell_to_move() {
+    for (capacity_mib, step) in [(128, 32), (128, 1), (256, 32), (256, 1)] {
+        let mut store = Squeezed::new(capacity_mib);
+        assert!(store.overwrites(step, 2..32) && store.has_every_block());
+    }
+}
+
+/// What is left of N1162. This disk's ballast has 128 KiB.
 #[test]
 #[should_panic(expected = "the cells cannot move")]
 fn overwrites_go_on_in_a_ballast_that_is_smaller_than_a_cell() {
-    let mut store = Squeezed::new(256);
+    let mut store = Squeezed::new(64);
     assert!(store.overwrites(32, 2..15));
     let goes_on = store.overwrites(32, 15..32);
     assert!(store.has_every_block() && !store.rig.store.catalog.is_refused());
@@ -224,7 +233,7 @@ fn overwrites_go_on_though_the_catalog_outgrows_the_ballast() {
 
 #[test]
 fn a_deletion_or_new_room_ends_those_stalls_even_after_a_power_cut() {
-    for (capacity_mib, step) in [(256, 32), (64, 1)] {
+    for (capacity_mib, step) in [(64, 32), (64, 1)] {
         for (is_cut, deletes) in [(false, false), (false, true), (true, false), (true, true)] {
             let mut store = Squeezed::new(capacity_mib);
             assert!(!store.overwrites(step, 2..32));
@@ -246,5 +255,47 @@ fn a_deletion_or_new_room_ends_those_stalls_even_after_a_power_cut() {
             }
             assert!(store.overwrites(32, 32..64) && store.has_every_block());
         }
+    }
+}
+
+/// N1164. A trim makes each of 192 cells of 516 KiB move, and none of them can for a while.
+#[test]
+fn postponed_moves_do_not_all_start_again_at_once() {
+    for fails_reads in [false, true] {
+        let files = FakeFiles::new(0);
+        files.state().capacity_bytes = 1 << 30;
+        let mut rig = Rig::try_open(&files, &Options::default(), Tuning::USUAL, 0).unwrap();
+        let blocks = 0..192 * 32;
+        let written = blocks.clone().filter(|number| number % 32 < 9);
+        rig.write_all(written.clone(), &large(1));
+        rig.rest();
+
+        rig.write_all(blocks.step_by(32), &trim(2));
+        if fails_reads {
+            files.state().fails_all_reads = true;
+        } else {
+            files.state().capacity_bytes = 0;
+        }
+        let mut max_moving_bytes = 0;
+        let mut turn = |rig: &mut Rig| {
+            rig.turn(1).unwrap();
+            max_moving_bytes = max_moving_bytes.max(rig.store.write_back.leaving_bytes());
+        };
+        // The write-back begins after two seconds, and gives up on reads after one more.
+        (0..2700).for_each(|_| turn(&mut rig));
+        assert!(rig.store.state.memory.oldest_pin().is_some());
+        files.state().fails_all_reads = false;
+        files.state().capacity_bytes = 1 << 30;
+        (0..10_000).for_each(|_| turn(&mut rig));
+
+        assert!(rig.store.state.memory.oldest_pin().is_none());
+        for number in written {
+            let version = if number % 32 == 0 { trim(2) } else { large(1) };
+            assert!(rig.holds(number, &version));
+        }
+        assert!(
+            max_moving_bytes < 64 << 20,
+            "{max_moving_bytes} bytes moved at once"
+        );
     }
 }
