@@ -41,6 +41,7 @@ These are the bytes for each block that is written back, on the fake disk at 4+2
 - If the disk drops the write of such a move, or the journal loses it after the old allocation was reused, all of the cell's blocks are lost, and not only the changed ones. The member catches up on them.
 - Overwrites now need room for one more cell from time to time. A full store has that in its reserve. If another program has filled the file system, the ballast must hold it, or writers wait. With 64 KiB blocks that stopped a store of 256 MiB,
   which had gone on before, and no store of 1 GiB. Thirty rounds of overwrites stopped such a store of 64 MiB both before and after the fix, and so did dense ones of 4 KiB at 256 MiB. Those are [N1162 and N1163](1162-a-ballast-that-is-too-small.md).
+  The ballast has since been given room for the move.
 
 ## What is left: N1161
 

@@ -388,3 +388,4 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1140](1140-a-departed-write-that-waits-for-room.md) | N1140: a departed client's write that waits for room holds up the next connection |
 | [1160](1160-a-counter-came-round.md) | N1160 and N1161: a slot's counter came round, and an old slot passed its check |
 | [1162](1162-a-ballast-that-is-too-small.md) | N1162 and N1163: the ballast is too small for a cell that moves, or for the catalog's growth |
+| [1164](1164-postponed-moves-all-at-once.md) | N1164: postponed moves all started again at once, each with its cell in memory |

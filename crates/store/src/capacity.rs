@@ -26,8 +26,8 @@ const MAX_BALLAST_BYTES: u64 = 4 << 20;
 
 /// Twice the largest cell, which has blocks of 64 KiB at 4+2.
 const MAX_MOVE_BYTES: u64 = 1040 << 10;
-/// A disk of up to this size sets no ballast aside for moves. A larger one gives a 64th of the rest.
-const SMALL_DISK_BYTES: u64 = 64 << 20;
+/// A disk of up to this size sets no ballast aside for moves. A larger one gives a 32nd of the rest.
+const SMALL_DISK_BYTES: u64 = 96 << 20;
 
 /// Stores that share a file system divide its free space once each of them has less than this.
 /// Until then, what they have promised and not yet written is small beside it.
@@ -116,7 +116,7 @@ impl Capacity {
     /// that a refusal removes also has room for that.
     fn ballast_files(&self) -> [(&'static str, u64); 2] {
         let bytes = (self.bytes() / 512).min(MAX_BALLAST_BYTES);
-        let move_bytes = (self.bytes().saturating_sub(SMALL_DISK_BYTES) / 64).min(MAX_MOVE_BYTES);
+        let move_bytes = (self.bytes().saturating_sub(SMALL_DISK_BYTES) / 32).min(MAX_MOVE_BYTES);
         [(BALLAST, bytes + move_bytes), (BALLAST_FOR_STARTS, bytes)]
             .map(|(name, bytes)| (name, bytes.next_multiple_of(PAGE_BYTES as u64)))
     }
