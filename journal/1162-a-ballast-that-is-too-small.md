@@ -24,7 +24,7 @@ Nothing is lost, and new room or the deletion of a volume ends both stalls, even
 **The fix of N1162.** The ballast that a refusal frees has 1,040 KiB more, which is twice the largest cell. The amount depends on the capacity alone, so it never has to grow with what tenants write, and the sums
 count it like the rest of the ballast. It rises from nothing at 96 MiB by a 32nd of the excess, since a step would make a larger disk hold less. The ballast for starts is as it was.
 
-Thirty rounds of scattered and of dense overwrites, with blocks of 16 and 64 KiB, then went on at 128, 192, 256 and 512 MiB. Without the fix, eight of those 16 runs stopped.
+Thirty rounds of scattered and of dense overwrites, with blocks of 16 and 64 KiB, then went on at 128, 192, 256 and 512 MiB, in a trial with 1,032 KiB. Without the fix, eight of those 16 runs stopped.
 
 **The cost.** A disk of more than 96 MiB holds up to 1,040 KiB less, which is 0.8% at 128 MiB and 0.1% at 1 GiB. A ballast is made only while eight times its length is free, and that is now about 8 MiB more.
 
