@@ -118,3 +118,16 @@ A reader who had written none of those fixes read their changes.
 |---|---|
 | the harness of the gateway's `fence_tests::` | As strict. The old tests keep their Unix sockets and their assertions. For them the clock is never put ahead, and the wait for TCP's bytes is passed over. |
 | `FakeSocket` in the gateway's `disconnects::` | As strict. It is never full, so each old test takes the path that it took before. N1143's own test has a real socket that is full. |
+
+## The changes for N1160
+
+A reader who had not written [that fix](1160-a-counter-came-round.md) read its changes of tests, and ran a mutant where a test could have lost its power.
+
+| test | verdict |
+|---|---|
+| `nor_one_that_is_three_writes_old` and `nor_a_whole_file_that_goes_back_under_a_running_store` | Stricter. Their bodies are unchanged, and they must now pass. |
+| `an_old_file_of_cells_costs_the_summaries_of_its_extents_and_nothing_else` | Stricter. The block must be lost after any number of writes. |
+| the four tests that now call `assert_the_stamps_have_told` | Stricter. They keep the old check, and add one. All four fail if a start keeps the summaries, and N1071's fails if a move does not log their loss. |
+| the tests of outdated saved pages, in `crashes.rs` | As strict. Only comments changed. They still fail if a page ignores later records, or the mark of its frame. |
+| the store's pinned bytes | As strict. The four sums changed whose layouts did, and the stamp's did not. The name `slots-8` may stay, since the last published commit, `a51b7dc`, has an older one. |
+| `a_server_with_an_old_file_of_cells_catches_up_before_it_is_in_sync` | As strict. Only its comment changed. No mutant was run against it. |

@@ -391,3 +391,6 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1143](1143-no-room-for-a-probe.md) | N1143: a host that died with a full socket was never taken for gone |
 | [1144](1144-a-waiter-that-has-left.md) | N1144: a stalled client was hung up on for a connection that had left |
 | [1145](1145-a-host-that-dies-with-no-probe-left.md) | N1145: a host that dies with no byte left for a probe is not taken for gone |
+| [1160](1160-a-counter-came-round.md) | N1160 and N1161: a slot's counter came round |
+| [1162](1162-a-ballast-that-is-too-small.md) | N1162 and N1163: the ballast is too small for long overwrites |
+| [1164](1164-postponed-moves-all-at-once.md) | N1164: postponed moves all started again at once |

@@ -3,11 +3,15 @@
 use std::io::ErrorKind;
 use std::ops::Range;
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use stonework_protocol::Revealed;
 use stonework_protocol::storage::{Lost, Storage, Summary};
 
 use super::fake::FakeFiles;
 use super::{Rig, block, data, sized, trim};
 use crate::capacity::BALLAST;
+use crate::format::CellKey;
 use crate::format::stamp::STAMPS_BYTES;
 use crate::io::{Files, PAGE_BYTES};
 use crate::options::{Options, Tuning};
@@ -60,6 +64,12 @@ fn assert_no_old_version_under_the_summary(rig: &mut Rig) {
     );
 }
 
+/// The old slot fails its check too. But without the stamps only a read of it would tell the member.
+fn assert_the_stamps_have_told(rig: &mut Rig) {
+    assert!(!has_summary(rig, 1));
+    assert_no_old_version_under_the_summary(rig);
+}
+
 fn meets_old_bytes(writes: u64, range: fn(usize) -> Range<usize>) -> Rig {
     let (files, rig, old) = after(writes, 0);
     rig.close();
@@ -76,7 +86,7 @@ fn an_old_file_of_cells_costs_the_summaries_of_its_extents_and_nothing_else() {
         let mut rig = meets_old_bytes(writes, |length| 0..length);
         assert!(rig.store.suspects_damage() && has_summary(&rig, ELSEWHERE));
         assert!(!has_summary(&rig, 1) && rig.holds(2, &data(1)));
-        assert!(writes % 3 == 0 || rig.store.record(block(1)) == Err(Lost));
+        assert_eq!(rig.store.record(block(1)), Err(Lost));
     }
 }
 
@@ -88,22 +98,147 @@ fn an_old_range_of_a_file_gives_no_version_that_is_one_or_two_writes_old() {
     }
 }
 
-/// What is left of N1061: the stamps are current, and the slot's counter has come round.
+/// N1160. The stamps are current, so only the slot's own check can tell.
 #[test]
-#[should_panic(expected = "the store gives an old version: Ok(1)")]
 fn nor_one_that_is_three_writes_old() {
     meets_old_bytes(3, |length| STAMPS_BYTES..length);
 }
 
-/// What is left of N1061, too: a read does not look at the stamps.
+/// N1160. A read does not look at the stamps.
 #[test]
-#[should_panic(expected = "the store gives an old version: Ok(1)")]
 fn nor_a_whole_file_that_goes_back_under_a_running_store() {
     let (files, rig, old) = after(3, 0);
     rig.close();
     let mut rig = Rig::open(&files);
     *files.state().file(CELLS) = old;
     assert_no_old_version_under_the_summary(&mut rig);
+}
+
+/// N1161. The journal and the catalog go back, so the next write takes a counter that a slot has had.
+/// Then the disk drops that write.
+#[test]
+#[should_panic(expected = "the store gives a forgotten version: Ok(3)")]
+fn nor_a_slot_of_a_write_that_the_store_has_forgotten() {
+    let (files, rig, _) = after(0, 0);
+    rig.close();
+    let earlier = FakeFiles::with(files.state().clone());
+    let mut rig = Rig::open(&files);
+    rig.write_all([1], &data(3));
+    rig.close();
+    let forgotten = files.state().file(CELLS).clone();
+    earlier.state().file(CELLS).clone_from(&forgotten);
+
+    let mut rig = Rig::open(&earlier);
+    assert_eq!(rig.store.record(block(1)), Err(Lost));
+    rig.write_all([1], &data(4));
+    rig.close();
+    earlier.state().file(CELLS)[STAMPS_BYTES..forgotten.len()]
+        .copy_from_slice(&forgotten[STAMPS_BYTES..]);
+
+    let found = Rig::open(&earlier).store.record(block(1));
+    let timestamp = found.map(|record| record.committed.version.rank.timestamp);
+    assert!(
+        matches!(timestamp, Ok(4) | Err(Lost)),
+        "the store gives a forgotten version: {timestamp:?}"
+    );
+}
+
+/// Gives a running store each past state of its file, and reads block 1 as a server does,
+/// which is without the rest of its cell.
+fn assert_no_past_passes(files: &FakeFiles, past: &[Vec<u8>], current: &Revealed) {
+    for (age, old) in past.iter().rev().enumerate() {
+        let copy = FakeFiles::with(files.state().clone());
+        let mut rig = Rig::open(&copy);
+        copy.state().file(CELLS).clone_from(old);
+        rig.fetch(1, 1);
+        let is_lost = rig.store.record(block(1)) == Err(Lost);
+        assert!(is_lost || rig.holds(1, current), "{age} states back");
+    }
+}
+
+/// The cell moves several times meanwhile, and returns to its first allocation.
+#[test]
+fn no_number_of_writes_makes_an_old_slot_pass() {
+    let (files, mut rig, old) = after(0, 0);
+    let mut past = vec![old];
+    for timestamp in 3..60 {
+        rig.write_all([1], &data(timestamp));
+        settle(&mut rig);
+        assert_no_past_passes(&files, &past, &data(timestamp));
+        past.push(files.state().file(CELLS).clone());
+    }
+    rig.close();
+    let mut rig = Rig::open(&files);
+    assert!(rig.holds(1, &data(59)) && (2..32).all(|number| rig.holds(number, &data(1))));
+}
+
+/// A move that a kill has undone leaves whole slots in an allocation that the next move takes again.
+#[test]
+fn nor_do_kills_and_writes_in_the_middle_of_a_write_back() {
+    for seed in 0..4 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (files, mut rig, old) = after(0, seed);
+        let mut past = vec![old];
+        for timestamp in 3..120 {
+            rig.write_all([1], &data(timestamp));
+            let mut stop_after = random.random_range(0..12);
+            while rig.store.state.memory.oldest_pin().is_some() && stop_after > 0 {
+                rig.turn(50).unwrap();
+                let cell = rig.store.state.memory.cell(CellKey::of(block(1)).0);
+                stop_after -= u32::from(cell.is_some_and(|cell| cell.writing != 0));
+            }
+            if random.random_ratio(1, 3) {
+                drop(rig);
+                rig = Rig::open(&files);
+            }
+            assert!(rig.holds(1, &data(timestamp)) && rig.holds(2, &data(1)));
+            if rig.store.state.memory.oldest_pin().is_none() {
+                settle(&mut rig);
+                assert_no_past_passes(&files, &past, &data(timestamp));
+            }
+            past.push(files.state().file(CELLS).clone());
+            past.drain(..past.len().saturating_sub(20));
+        }
+    }
+}
+
+/// Block 1's counter runs out. The block changes again at each moment of the move that follows, and
+/// the store is killed or loses power at each moment too.
+#[test]
+fn a_move_for_a_counter_loses_nothing_and_leaves_no_slot_that_passes_later() {
+    let (before, rig, _) = after(12, 0);
+    rig.close();
+    for (turns, changes) in (0..24).flat_map(|turns| (0..14).map(move |changes| (turns, changes))) {
+        let files = FakeFiles::with(before.state().clone());
+        files.state().garbles = true;
+        let mut rig = Rig::open(&files);
+        rig.write_all([1], &data(20));
+        settle(&mut rig);
+        rig.write_all([1], &data(21));
+        let key = CellKey::of(block(1)).0;
+        let cell = rig.store.state.table.identity(key).unwrap().cell;
+        assert_eq!(cell.counters.exhausted(), 1 << 1);
+
+        let mut past = Vec::new();
+        rig.run_until(50, |store| store.state.memory.oldest_waiting().is_none());
+        (0..turns).for_each(|_| rig.turn(50).unwrap());
+        rig.write_all([1], &data(22));
+        past.push(files.state().file(CELLS).clone());
+        files.state().changes_left = changes;
+        _ = (0..200).try_for_each(|_| rig.turn(50));
+        drop(rig);
+        if turns % 2 == 0 {
+            files.state().restore_power();
+        }
+        files.state().changes_left = u64::MAX;
+        past.push(files.state().file(CELLS).clone());
+
+        let mut rig = Rig::open(&files);
+        assert!(!rig.store.suspects_damage() && rig.holds(1, &data(22)));
+        settle(&mut rig);
+        assert!((2..32).all(|number| rig.holds(number, &data(1))));
+        assert_no_past_passes(&files, &past, &data(22));
+    }
 }
 
 /// The start has a cell of that file to write back, and the catalog may have no room at first.
@@ -128,7 +263,7 @@ fn no_crash_after_the_start_makes_an_old_file_look_current() {
         drop(rig);
         files.state().next_write = None;
         files.state().restore_power();
-        assert_no_old_version_under_the_summary(&mut Rig::open(&files));
+        assert_the_stamps_have_told(&mut Rig::open(&files));
     }
 }
 
@@ -165,7 +300,7 @@ fn an_old_file_that_comes_while_the_store_runs_stops_it_at_the_next_sync_or_scru
         }
         assert!((0..400).any(|_| rig.turn(50).is_err()));
         drop(rig);
-        assert_no_old_version_under_the_summary(&mut Rig::open(&files));
+        assert_the_stamps_have_told(&mut Rig::open(&files));
     }
 }
 
@@ -265,7 +400,7 @@ fn a_cell_that_leaves_an_old_file_before_a_checkpoint_gets_no_summary_back() {
     drop(rig);
     files.state().next_write = None;
     files.state().restore_power();
-    assert_no_old_version_under_the_summary(&mut Rig::open(&files));
+    assert_the_stamps_have_told(&mut Rig::open(&files));
 }
 
 #[test]
@@ -279,7 +414,7 @@ fn a_store_with_an_old_file_starts_reads_and_deletes_on_a_full_file_system() {
 
     let mut rig = Rig::open(&files);
     rig.rest();
-    assert_no_old_version_under_the_summary(&mut rig);
+    assert_the_stamps_have_told(&mut rig);
     assert!(rig.holds(2, &data(1)));
     rig.store.remove_extent(block(1).extent);
     settle(&mut rig);
