@@ -112,3 +112,12 @@ A reader who had not written [that fix](1160-a-counter-came-round.md) read its c
 | the tests of outdated saved pages, in `crashes.rs` | As strict. Only comments changed. They still fail if a page ignores later records, or the mark of its frame. |
 | the store's pinned bytes | As strict. The four sums changed whose layouts did, and the stamp's did not. The name `slots-8` may stay, since the last published commit, `a51b7dc`, has an older one. |
 | `a_server_with_an_old_file_of_cells_catches_up_before_it_is_in_sync` | As strict. Only its comment changed. No mutant was run against it. |
+
+## The changes for N1162
+
+A reader who had not written [that fix](1162-a-ballast-that-is-too-small.md) read the two tests whose disk went from 256 MiB to 64. Both need a store that stops, and the larger one no longer does.
+
+| test | verdict |
+|---|---|
+| `overwrites_go_on_in_a_ballast_that_is_smaller_than_a_cell` | As strict now. Its old case must pass in `the_ballast_has_room_for_the_largest_cell_to_move`, with the same rounds and the same check of every block. That had left out the check that the catalog is not refused, which `that_room_outlasts_a_power_cut_and_a_deletion` puts back. |
+| `a_deletion_or_new_room_ends_those_stalls_even_after_a_power_cut` | As strict now. The stall for a move is still played, at 64 MiB. But nothing played the power cut and the deletion at 256 MiB any more. The same new test does, and gives the store no new room. It fails without the fix. |

@@ -11,3 +11,8 @@ so a cell that has had one waits for the next tick instead.
 **The test.** `postponed_moves_do_not_all_start_again_at_once` failed without the fix. With it, 34 MB move at once after failed reads, and 8 MB after refused writes instead of 79.
 
 **The cost.** After read errors, moves are tried again at 32 MiB for each tick at most, and more slowly on a small disk that is full. So the store takes longer to give up on many unreadable cells.
+With 205 unreadable cells on a full disk of 128 MiB, that took 12 s of the fake clock instead of 3.
+
+**An attempt to break it.** A second reader played 621 random schedules of read errors, refused writes and trims on file systems that another program had filled, each with and without this fix. None of the 521 on disks from 128 MiB to 16 GiB stopped
+with it, and one did without. At 64 MiB, 98 of 100 stopped either way ([N1162 and N1163](1162-a-ballast-that-is-too-small.md)), and new room cured each. That trial was not kept, but `postponed_moves_end_on_a_full_disk_even_if_reads_fail_for_good` was.
+No test fails if a cell with failed reads goes back in the queue like the others.

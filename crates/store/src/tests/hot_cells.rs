@@ -210,6 +210,28 @@ fn the_ballast_has_room_for_the_largest_cell_to_move() {
     }
 }
 
+#[test]
+fn that_room_outlasts_a_power_cut_and_a_deletion() {
+    for (is_cut, deletes) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut store = Squeezed::new(256);
+        assert!(store.overwrites(32, 2..32) && !store.rig.store.catalog.is_refused());
+        store.rig.rest();
+        assert_eq!(store.rig.store.durable(), store.rig.store.written());
+        if is_cut {
+            store.files.state().garbles = true;
+            drop(store.rig);
+            store.files.state().restore_power();
+            store.rig = Rig::try_open(&store.files, &Options::default(), Tuning::USUAL, 1).unwrap();
+        }
+
+        if deletes {
+            store.rig.store.note_deleted(extent(1).volume);
+            store.rig.store.remove_extent(extent(1));
+        }
+        assert!(store.overwrites(32, 32..64) && store.has_every_block());
+    }
+}
+
 /// What is left of N1162. This disk's ballast has 128 KiB.
 #[test]
 #[should_panic(expected = "the cells cannot move")]
@@ -297,5 +319,41 @@ fn postponed_moves_do_not_all_start_again_at_once() {
             max_moving_bytes < 64 << 20,
             "{max_moving_bytes} bytes moved at once"
         );
+    }
+}
+
+/// A full disk has room for only a few moves at a time, so most cells are postponed again.
+#[test]
+fn postponed_moves_end_on_a_full_disk_even_if_reads_fail_for_good() {
+    for (is_cured, stops) in [(false, false), (false, true), (true, false), (true, true)] {
+        let files = FakeFiles::new(0);
+        files.state().capacity_bytes = 128 << 20;
+        let open = || Rig::try_open(&files, &Options::default(), Tuning::USUAL, 0).unwrap();
+        let mut rig = open();
+        let mut end = 0;
+        while rig.has_room_for(end, 32) {
+            rig.write_all(end..end + 9, &large(1));
+            end += 32;
+        }
+        rig.rest();
+
+        rig.write_all((0..end).step_by(32), &trim(2));
+        files.state().fails_all_reads = true;
+        (0..270).for_each(|_| rig.turn(10).unwrap());
+        assert!(rig.store.write_back.is_held_up());
+        if stops {
+            rig.close();
+            files.state().fails_all_reads = false;
+            rig = open();
+        }
+        files.state().fails_all_reads = !is_cured;
+        rig.run_until(10, |store| store.state.memory.oldest_pin().is_none());
+
+        files.state().fails_all_reads = false;
+        for number in (0..end).filter(|number| number % 32 < 9) {
+            let version = if number % 32 == 0 { trim(2) } else { large(1) };
+            let is_right = rig.holds(number, &version);
+            assert!(is_right || !is_cured && rig.store.record(block(number)) == Err(Lost));
+        }
     }
 }
