@@ -11,4 +11,4 @@ three older members and the first successor. The fourth older member, the two so
 
 **Cost.** If a recovery finds several unfinished moves in one group, a successor that had joined, and is no longer in sync, is a joiner until it is. Confirmations and the group's next move may wait for that.
 
-**Not covered.** A source that was removed by force is dropped early if the record has no room for another. Its successor is then marked only if it is the latest. That is [N1054](1054-a-joiner-whose-source-was-dropped.md).
+**Not covered.** A source that was removed by force is dropped early if the record has no room for another. Its successor was then marked only if it was the latest. That was [N1054](1054-a-joiner-whose-source-was-dropped.md), whose fix no longer goes by the sources.

@@ -1,15 +1,19 @@
-# 1054. N1054: a recovery takes a joiner whose source was dropped for a member that has joined
+# 1054. N1054: a recovery took a joiner whose source was dropped for a member that had joined
 
-**Open.** It is what is left of [N1048](1048-a-recovery-knew-only-one-joiner.md).
+It is what was left of [N1048](1048-a-recovery-knew-only-one-joiner.md).
 
-**How it shows.** In a test of the manager. A group has 13 members removed by force while no move ends. Its record has room for 12 sources, so one is dropped, and that source's successor has not caught up. The manager starts on a copy from
-before all this. It calls a deletion confirmed on the word of three older members and that successor. The test goes no further. As in N1048, a liar and the members that lack the deletion could then undo it.
+**How it showed.** In a test of the manager. A group has 13 members removed by force while no move ends. Its record has room for 12 sources, so one is dropped, and that source's successor has not caught up. The manager starts on a copy from
+before all this. It called a deletion confirmed on the word of three older members and that successor. In a second test, such a successor counted among the m members that a forced `resume` waits for, and a confirmed deletion was undone,
+as in [N741](0741-a-joiner-undid-a-confirmed-deletion.md).
 
-**Cause.** A recovery tells a joiner by its source, or by its being the latest member. This one is neither.
+**Cause.** The manager told a new member by the source at its position, or by its being the latest member. This one is neither.
 
-**Why it is not fixed.** A recovery could mark every unknown member of a full record. But [N741](0741-a-joiner-undid-a-confirmed-deletion.md)'s count of new members has the same gap, and would have to leave out all that ever replaced another.
-Such a group's volumes could then wait for good after a forced `resume`. The cure is a mark in the group's record, which changes the format at every node. Neither was tried.
+**Fix.** A group's record has the new field `settled_epoch`, which is the epoch in which the group was made or its last move ended. The members that took their shards later are new, whatever has become of their sources. A recovery marks those as joiners,
+and N741's count leaves them out. That also fixes [N1150](1150-a-joiner-whose-source-is-a-member-again.md).
 
-**What to do.** After a recovery, let such a group get in sync before you rely on a deletion, a `volume detach` or a `revoke`.
+**Tests.** `nor_does_a_joiner_whose_source_the_record_has_dropped` and `a_joiner_whose_source_the_record_has_dropped_does_not_help_to_undo_a_deletion` fail without the fix and pass with it. The manager's test cluster checks of every record
+that it has new members exactly if it has sources.
 
-**Test.** `nor_does_a_joiner_whose_source_the_record_has_dropped` is expected to fail.
+**Cost.** A group's record has 4 more bytes, in messages, on the servers' disks and in the manager's database. The versions of those formats had already risen since `a51b7dc`, and do not rise again. The waits of N741 and N1048 now apply to these members too.
+
+**What was not chosen.** Without a new field, a recovery could only doubt every member of a full record that has ever replaced another. An old group's volumes could then wait for good after a forced `resume`, and N1150 would remain.

@@ -372,7 +372,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1051](1051-a-name-stays-with-the-older-volume.md) | N1051: after a restore, a name can stay with a volume that the admin had deleted |
 | [1052](1052-each-report-reviewed-every-group.md) | N1052: after a start, each server's report had every group reviewed |
 | [1053](1053-a-holder-that-keeps-calling-the-steward.md) | N1053: beside slow disks, a lying holder can hold up a command against another host |
-| [1054](1054-a-joiner-whose-source-was-dropped.md) | N1054: a recovery takes a joiner whose source was dropped for a member that has joined |
+| [1054](1054-a-joiner-whose-source-was-dropped.md) | N1054: a recovery took a joiner whose source was dropped for a member that had joined |
 | [1055](1055-a-revoked-key-that-was-never-known.md) | N1055: a second `revoke` succeeded at once if the manager had never known the key |
 | [1060](1060-frames-of-another-history.md) | N1060: lost frames came back, and were replayed into another history |
 | [1061](1061-an-old-file-of-cells.md) | N1061: an old copy of one file of cells gives old versions |
@@ -386,3 +386,4 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1120](1120-an-old-disk-from-before-a-move-stops-a-close.md) | N1120: an old disk from before a move keeps a lost block from being overwritten |
 | [1130](1130-a-lost-block-keeps-members-doubtful.md) | N1130: at 8+4, a lost block keeps members doubtful, and so cannot be overwritten |
 | [1140](1140-a-departed-write-that-waits-for-room.md) | N1140: a departed client's write that waits for room holds up the next connection |
+| [1150](1150-a-joiner-whose-source-is-a-member-again.md) | N1150: a recovery took a joiner whose source was a member again for one that had joined |

@@ -73,7 +73,7 @@ fn count_at_one_moment(
 /// word of members that have promised `term`.
 ///
 /// A recovery may have found a new member in the place of one that confirmed such a change. So while
-/// any member has yet to show its records, those that have replaced a source do not count.
+/// any member has yet to show its records, those whose moves have not ended do not count.
 pub(crate) fn knows_confirmed(
     registry: &Registry,
     liveness: &Liveness,
@@ -81,10 +81,7 @@ pub(crate) fn knows_confirmed(
     term: u64,
 ) -> bool {
     let is_any_unheard = members(group).any(|it| registry.unheard.contains_key(&it));
-    let is_new = |server| {
-        let position = group.position_of(server);
-        (group.sources.iter()).any(|it| Some(it.position) == position)
-    };
+    let is_new = |server| group.new_members().any(|it| it.endpoint.server == server);
     let counted =
         promisers(registry, liveness, group, term).filter(|&it| !(is_any_unheard && is_new(it)));
     count_at_one_moment(liveness, counted, term) >= group.code.decision_quorum()

@@ -48,6 +48,9 @@ pub struct Group {
     /// keep their fragments, and serve them for every committed version. But no member uses those
     /// to bring back an unfinished write of an older generation.
     pub dormant_sources: Vec<ServerId>,
+    /// The epoch in which the group was made, or in which its last move ended. It tells a restored
+    /// manager which members may still be joining, and means nothing to a server.
+    pub settled_epoch: Epoch,
 }
 
 impl Group {
@@ -76,6 +79,12 @@ impl Group {
         self.sources.len() >= Self::MAX_SOURCES
     }
 
+    /// The members whose moves have not ended. The sources do not tell which those are, since a
+    /// source may have been dropped for room, or may have become a member again.
+    pub fn new_members(&self) -> impl Iterator<Item = &Shard> {
+        (self.members.iter()).filter(|shard| shard.since > self.settled_epoch)
+    }
+
     /// The members, then the sources.
     pub fn shards(&self) -> impl Iterator<Item = &Shard> {
         self.members.iter().chain(&self.sources)
@@ -83,7 +92,7 @@ impl Group {
 }
 
 impl Record for Group {
-    const DOMAIN: &'static str = "stonework 1 group";
+    const DOMAIN: &'static str = "stonework 2 group";
 
     fn is_well_formed(&self) -> bool {
         let is_listed_once = |shard: &Shard| {

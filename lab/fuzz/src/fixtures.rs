@@ -47,6 +47,7 @@ pub(crate) static FIXTURES: LazyLock<Fixtures> = LazyLock::new(|| {
             members,
             sources: vec![],
             dormant_sources: vec![],
+            settled_epoch: Epoch(1),
         },
         &manager,
     );

@@ -115,6 +115,7 @@ impl Manager {
             members,
             sources: Vec::new(),
             dormant_sources: Vec::new(),
+            settled_epoch: Epoch(1),
         };
         let groups: Vec<_> = (1..=plan.shards_per_server as u32)
             .map(|id| Group {
@@ -330,6 +331,7 @@ impl Manager {
         let mut group = Group::clone(self.group());
         group.revision += 1;
         group.dormant_sources.clear();
+        group.settled_epoch = group.epoch;
         self.spares
             .extend(group.sources.drain(..).map(|shard| shard.endpoint.server));
         self.groups.push(sign(group));

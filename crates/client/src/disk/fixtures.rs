@@ -37,6 +37,7 @@ pub fn credentials(access: Access) -> Credentials {
         members: (0..6).map(shard).collect(),
         sources: Vec::new(),
         dormant_sources: Vec::new(),
+        settled_epoch: Epoch(1),
     };
     let volume = Volume {
         id: VolumeId(1),

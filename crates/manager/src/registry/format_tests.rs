@@ -34,7 +34,7 @@ fn the_bytes_of_the_rows_are_pinned() {
     );
 
     let hash = blake3::hash(&borsh::to_vec(&(entries, variants)).unwrap());
-    assert_eq!(&hash.to_hex()[..16], "756cc1b2506619f1");
+    assert_eq!(&hash.to_hex()[..16], "b2875acd3341ca85");
 }
 
 fn signed<T: Record>(record: T) -> Signed<T> {
@@ -91,6 +91,7 @@ fn group_entry() -> GroupEntry {
             members: vec![],
             sources: vec![],
             dormant_sources: vec![],
+            settled_epoch: Epoch(79),
         }),
         joiners: [ServerId(2)].into(),
     }

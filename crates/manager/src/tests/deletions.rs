@@ -567,7 +567,6 @@ fn promises_of_one_moment_come_about_beside_liars_restarts_and_slow_reports() {
 /// N1054: as in N1048, but one position is replaced so often that the record has no room for the
 /// source of the other.
 #[test]
-#[should_panic(expected = "a joiner has confirmed the deletion")]
 fn nor_does_a_joiner_whose_source_the_record_has_dropped() {
     let mut world = World::new(6);
     world.manager.settings_mut().shards_per_server = 1;
@@ -597,6 +596,87 @@ fn nor_does_a_joiner_whose_source_the_record_has_dropped() {
     world.run(5 * SECOND);
     let is_confirmed = check(&mut world, id).is_ok();
     assert!(!is_confirmed, "a joiner has confirmed the deletion");
+
+    world.servers[last + 1].stuck = false;
+    world.run(5 * SECOND);
+    assert_eq!(check(&mut world, id), Ok(()));
+}
+
+/// N1150: the record also loses a source that takes the shard of a dead member. Its successor has yet
+/// to sync the manager's records then, and is no longer in sync when it has.
+#[test]
+fn nor_does_a_joiner_whose_source_is_a_member_again() {
+    let mut world = World::new(6);
+    world.manager.settings_mut().shards_per_server = 1;
+    world.create("v", "4+2", GIB).unwrap();
+    world.run(5 * SECOND);
+    let (id, copy) = (world.volume().id, world.copy_rows());
+    world.kill(4);
+    world.add_server("rack-6");
+    world.servers[6].syncs_only_through = Some(0);
+    world.run(2 * GRACE);
+    world.start(4);
+    world.kill(5);
+    world.remove(5, true).unwrap();
+    world.run(GRACE);
+    let entry = &world.manager.registry().groups[&world.volume().groups[0]];
+    let (group, joiner) = (entry.record.claim(), world.servers[6].commands.server);
+    assert!(entry.joiners.contains(&joiner));
+    assert!((group.sources.iter()).all(|it| Some(it.position) != group.position_of(joiner)));
+
+    world.servers[6].stuck = true;
+    world.servers[6].syncs_only_through = None;
+    world.restart_manager_on(copy);
+    resume(&mut world, true).unwrap();
+    world.run(5 * SECOND);
+    for index in [3, 4] {
+        world.servers[index].syncs_only_through = Some(0);
+    }
+    delete_by_force(&mut world);
+    world.run(5 * SECOND);
+    assert_eq!(check(&mut world, id), Err(RefusalKind::Unconfirmed));
+}
+
+/// N1054, as in N741: two of the four servers that confirm a deletion are replaced, and the record
+/// drops the source of one joiner. The first server lies, and the second is away.
+#[test]
+fn a_joiner_whose_source_the_record_has_dropped_does_not_help_to_undo_a_deletion() {
+    let mut world = World::new(6);
+    world.manager.settings_mut().shards_per_server = 1;
+    world.create("v", "4+2", GIB).unwrap();
+    world.run(5 * SECOND);
+    let (id, copy) = (world.volume().id, world.copy_rows());
+    let live = world.manager.registry().volumes[&id].record.clone();
+    (4..6).for_each(|index| world.servers[index].syncs_only_through = Some(0));
+    delete_by_force(&mut world);
+    world.run(2 * SECOND);
+    assert_eq!(check(&mut world, id), Ok(()));
+    let last = 4 + Group::MAX_SOURCES;
+    for leaver in [2].into_iter().chain(6..last).chain([3, last]) {
+        world.kill(leaver);
+        world.add_server(if leaver == 3 { "rack-3" } else { "rack-2" });
+        let joiner = world.servers.last_mut().unwrap();
+        (joiner.stuck, joiner.syncs_only_through) = (true, Some(0));
+        world.remove(leaver, true).unwrap();
+        world.run(5 * SECOND);
+    }
+    let group = world.manager.registry().group(live.claim().groups[0]);
+    assert!((group.sources.iter()).all(|it| it.position == group.sources[0].position));
+
+    for index in [0, 4, 5, last + 1, last + 2] {
+        world.servers[index].take(live.clone());
+    }
+    world.servers[1].paused = true;
+    world.restart_manager_on(copy);
+    resume(&mut world, true).unwrap();
+    world.run(5 * SECOND);
+    let attached = world.attach("a", Access::Exclusive, false);
+    assert!(attached.is_err(), "a deleted volume is back");
+
+    world.servers[1].paused = false;
+    (4..6).for_each(|index| world.servers[index].syncs_only_through = None);
+    world.run(5 * SECOND);
+    assert_eq!(check(&mut world, id), Ok(()));
 }
 
 /// N1052: a review counts every group, so a round of reports shares one.

@@ -123,6 +123,7 @@ mod tests {
             members: vec![],
             sources: vec![],
             dormant_sources: vec![],
+            settled_epoch: Epoch(1),
         };
         let record = Signed::new(group, &NodeKey::from_seed([1; 32]));
         let group_metadata = GroupMetadata {
@@ -135,6 +136,6 @@ mod tests {
         };
 
         let hash = blake3::hash(&bytes(&(keys, group_metadata)));
-        assert_eq!(&hash.to_hex()[..16], "76f54f9ca413d37c");
+        assert_eq!(&hash.to_hex()[..16], "815a5102d7593826");
     }
 }

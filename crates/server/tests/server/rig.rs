@@ -168,6 +168,7 @@ impl Rig {
                 members,
                 sources: vec![],
                 dormant_sources: vec![],
+                settled_epoch: Epoch(1),
             },
             &manager_key(),
         )
