@@ -12,5 +12,4 @@ A volume that the state had, or that an earlier recovery has found, takes no nam
 
 **Cost.** None.
 
-**What a restore still loses.** Only a grant carries a name. So if the deletion was never confirmed, and no node proves the new volume before `resume`, the old one keeps the name. The manual now says how to tell the two apart.
-To keep a name taken until its deletion is confirmed would cure that, but a volume on servers that are gone would then block its name for good.
+**Not covered.** If the deletion was never confirmed, and no node proved the new volume before `resume`, the old one kept the name. That was [N1051](1051-a-name-stays-with-the-older-volume.md), whose fix has replaced this rule.

@@ -1,15 +1,28 @@
-# 1051. N1051: after a restore, a name can stay with a volume that the admin had deleted
+# 1051. N1051: after a restore, a name stayed with a volume that the admin had deleted
 
-**Open.** It is what is left of [N1040](1040-a-restore-gave-a-name-to-the-older-volume.md).
+It is what was left of [N1040](1040-a-restore-gave-a-name-to-the-older-volume.md).
 
-**How it shows.** After a back-up the admin deletes `v`, which too few servers confirm, and makes another `v`. The manager is restored, and no host proves the new volume before `resume`. `v` then means the old volume, with its old data.
-The new one is whole, its host keeps it, and it is called `recovered-volume-ID`. A host that is given `v` gets the old data.
+**How it showed.** After a back-up the admin deletes `v`, which too few servers confirm, and makes another `v`. The manager is restored, and no host proves the new volume before `resume`. `v` then meant the old volume, with its old data.
+The new one was whole, and was called `recovered-volume-ID`. A host that was given `v` got the old data.
 
-**Cause.** Only a grant carries a volume's name.
+**Cause.** Only a grant carried a volume's name.
 
-**Why it is not fixed.** A proof that comes after `resume` could take the name, but the admin may by then have attached the old volume by that name, or have given it the name with `rename`. Nor would that help a volume that nobody holds.
-The cure is a name in each volume's signed record, which changes the format at every node. That was not tried.
+**Fix.** A volume's signed record has a *naming*: a hash of the last name that the admin gave it, and the revision at which that was. `rename` signs a new one. A name means a volume only while that volume's record has the last naming of it that the manager knows.
+So when a record with a later naming turns up, from a server or from a host, and before or after `resume`, the older volume is called `recovered-volume-ID`. That holds even if the newer volume is deleted, or its groups are unknown.
+The name then means nothing until a grant proves it for the newer volume, or the admin gives it with `rename`. This one rule replaces N1040's, which went by ids and by when a volume was found.
 
-**What to do.** `resume` lists the volumes that have lost their names. Look at those before you attach anything ([the manual](../docs/MANAGER.md#restoring)).
+**Tests.** These fail without the fix and pass with it:
 
-**Test.** `a_restore_gives_a_name_to_its_last_volume_though_the_host_calls_late` is expected to fail.
+- `a_restore_gives_a_name_to_its_last_volume_though_the_host_calls_late`;
+- `a_name_that_was_used_again_never_returns_to_the_older_volume`;
+- `a_record_that_comes_late_takes_a_name_only_from_an_earlier_volume`;
+- `a_name_does_not_return_to_the_volume_that_had_it_before_a_rename`;
+- `hostile_schedules`, in its new mode `REUSES_NAMES`.
+
+`a_volume_is_renamed_only_when_its_record_may_be_signed` has the new wait. `name_used_again.py late` relied on the bug to get two volumes of one name to a gateway. It now demands that `v` means nothing, and then gives that name to the old volume with `rename`.
+
+**Cost.** A volume's record has 16 more bytes, in messages, on the servers' disks and in the manager's database. The versions of those formats had already risen since `a51b7dc`, and do not rise again. A volume can no longer be renamed during a recovery,
+or while too few of its servers have reported. A volume that is in use loses its name if a later naming turns up late, though its hosts keep it.
+
+**What a restore still loses.** While nobody has shown the manager a record of the new volume, the manager cannot know of it, as of any other change. That is so if no server had heard of the volume, if `resume` was forced without its servers, or if the back-up knows none of them.
+The name means the old volume until such a record is shown, as it does after any deletion that was never confirmed. To keep a name taken until its deletion is confirmed would cure that, but a volume on servers that are gone would then block its name for good.

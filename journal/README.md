@@ -369,7 +369,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1048](1048-a-recovery-knew-only-one-joiner.md) | N1048: a recovery took the first of two joiners for a member that had joined |
 | [1049](1049-a-lost-change-was-called-void.md) | N1049: a command was called void, though it had taken effect or later did |
 | [1050](1050-a-second-revoke-confirmed-nothing.md) | N1050: a second `revoke` of a server succeeded at once, and signed nothing |
-| [1051](1051-a-name-stays-with-the-older-volume.md) | N1051: after a restore, a name can stay with a volume that the admin had deleted |
+| [1051](1051-a-name-stays-with-the-older-volume.md) | N1051: after a restore, a name stayed with a volume that the admin had deleted |
 | [1052](1052-each-report-reviewed-every-group.md) | N1052: after a start, each server's report had every group reviewed |
 | [1053](1053-a-holder-that-keeps-calling-the-steward.md) | N1053: beside slow disks, a lying holder can hold up a command against another host |
 | [1054](1054-a-joiner-whose-source-was-dropped.md) | N1054: a recovery took a joiner whose source was dropped for a member that had joined |

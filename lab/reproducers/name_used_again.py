@@ -3,7 +3,8 @@
 
 N1040: the gateway calls before the servers have shown the deletion. The new volume must get its name back.
 
-N1041, with `late`: the old volume's servers were away, so its deletion is lost, and the gateway first calls after `resume`. It must serve both volumes.
+N1041, with `late`: the old volume's servers were away, so its deletion is lost, and the gateway first calls after `resume`. The old volume must lose its name (N1051).
+The admin gives it that name again, and the gateway must serve both volumes.
 """
 
 from rig import *
@@ -27,6 +28,7 @@ with Cluster() as c:
     # The back-up then has every group that a small volume on these servers may get.
     c.sh("volume", "create", "wide", "--size", "64G")
     c.volume("v", "16M")
+    old = json.loads(c.sh("volume", "show", "v", "--json"))["id"]
     if IS_LATE:
         for server in SERVERS:
             c.kill(server)
@@ -58,6 +60,8 @@ with Cluster() as c:
     c.wait(lambda: "makes changes again" in c.sh("manager", "resume", check=False))
 
     if IS_LATE:
+        assert "no volume named" in c.sh("volume", "show", "v", check=False), "N1051: the name means the volume that the admin had deleted"
+        c.wait(lambda: "error" not in c.sh("manager", "rename", f"recovered-volume-{old}", "v", check=False))
         c.resume(*slow)
         assert read(c.attach("v", 0, "--wait", 60)) == bytes(4), "the deletion was meant to be lost"
         verdict(read(uri) != b"AAAA", "an older volume of the same name has taken the disk of a running guest")

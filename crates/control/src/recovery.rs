@@ -160,6 +160,7 @@ mod tests {
             deleted: false,
             keeps_data: false,
             spared: Vec::new(),
+            naming: Default::default(),
         };
         let volumes: Vec<_> = (1..=400)
             .map(|number| Signed::new(volume(number * 77 % 401), &manager))

@@ -38,6 +38,7 @@ fn credentials(access: Access, generation: u32) -> Credentials {
         deleted: false,
         keeps_data: false,
         spared: Vec::new(),
+        naming: Default::default(),
     };
     let grant = Grant {
         id: GrantId(generation.into()),

@@ -89,7 +89,9 @@ pub(crate) fn has_unconfirmed_deletion(
     liveness: &Liveness,
     name: &str,
 ) -> bool {
-    let is_named = |id: &&VolumeId| registry.volumes[id].name == name;
+    let is_named = |id: &&VolumeId| {
+        registry.volumes[id].name == name || registry.volume(**id).naming.is_of(name)
+    };
     let mut kept = registry.kept_volumes().iter().filter(is_named);
     registry.deletions.keys().any(|id| is_named(&id))
         || kept.any(|&id| registry.volume(id).deleted && !is_confirmed(registry, liveness, id))

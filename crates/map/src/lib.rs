@@ -28,5 +28,5 @@ pub use signed::{BadRecord, Record, Signed, Verified};
 pub use stonework_seal::{Code, Position, VARIANT};
 pub use volume::{
     Access, Credentials, EXTENT_BYTES, Grant, GrantedAttachment, Limits, MAX_BLOCKS_IN_EXTENT,
-    Volume,
+    Naming, Volume,
 };

@@ -64,6 +64,7 @@ pub(crate) static FIXTURES: LazyLock<Fixtures> = LazyLock::new(|| {
         deleted: false,
         keeps_data: false,
         spared: Vec::new(),
+        naming: Default::default(),
     };
     // The first client is a sharer, and the second is the holder of the next generation.
     let credentials = |(index, access, number): (usize, Access, u32)| {

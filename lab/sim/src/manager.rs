@@ -136,6 +136,7 @@ impl Manager {
             deleted: false,
             keeps_data: false,
             spared: Vec::new(),
+            naming: Default::default(),
         };
         let (groups, volumes) = if plan.is_story {
             (groups.into_iter().map(sign).collect(), vec![sign(volume)])

@@ -52,6 +52,7 @@ pub fn credentials(access: Access) -> Credentials {
         deleted: false,
         keeps_data: false,
         spared: Vec::new(),
+        naming: Default::default(),
     };
     let grant = Grant {
         id: GrantId(access as u64),

@@ -34,7 +34,7 @@ fn the_bytes_of_the_rows_are_pinned() {
     );
 
     let hash = blake3::hash(&borsh::to_vec(&(entries, variants)).unwrap());
-    assert_eq!(&hash.to_hex()[..16], "b2875acd3341ca85");
+    assert_eq!(&hash.to_hex()[..16], "a323832c8af9c3d6");
 }
 
 fn signed<T: Record>(record: T) -> Signed<T> {
@@ -162,6 +162,10 @@ fn volume() -> Volume {
         deleted: false,
         keeps_data: false,
         spared: vec![GrantId(77)],
+        naming: Naming {
+            digest: 80,
+            revision: 81,
+        },
     }
 }
 

@@ -11,6 +11,7 @@ use super::recovery::{
     count_discarding, delete_by_force, forget, pause_all_but, pause_servers, prove_attachment,
     resume,
 };
+use super::schedules::Rows;
 use super::world::{GIB, GRACE, SECOND, World};
 
 /// Every server confirms the announcement of the deletion of `v`. Those that are not `hearing` are
@@ -519,7 +520,6 @@ fn neither_of_two_joiners_confirms_a_deletion_after_a_recovery() {
 
 /// N1051: as in N1040, but the host of the new `v` calls only after `resume`.
 #[test]
-#[should_panic(expected = "the name means the volume that the admin had deleted")]
 fn a_restore_gives_a_name_to_its_last_volume_though_the_host_calls_late() {
     let mut world = World::with_volume(6);
     let (old, copy) = (world.volume().id, world.copy_rows());
@@ -538,6 +538,146 @@ fn a_restore_gives_a_name_to_its_last_volume_though_the_host_calls_late() {
         world.manager.registry().volume_names().get("v") != Some(&old),
         "the name means the volume that the admin had deleted"
     );
+    assert_eq!(world.volume().id, opened.volume.claim().id);
+}
+
+fn meaning_of_v(world: &World) -> Option<VolumeId> {
+    world.manager.registry().find_volume("v").ok()
+}
+
+/// Deletes `v`, whose servers then stay away, and makes another on six new ones. Returns the two, and
+/// copies of the state from before the deletion and from after it.
+fn use_name_again(world: &mut World) -> ([VolumeId; 2], [Rows; 2]) {
+    let old = world.volume().id;
+    (6..12).for_each(|index| world.add_server(&format!("rack-{index}")));
+    pause_all_but(world, 6..12);
+    world.run(10 * SECOND);
+    let before = world.copy_rows();
+    delete_by_force(world);
+    let after = world.copy_rows();
+    world.create("v", "4+2", GIB).unwrap();
+    world.run(3 * SECOND);
+    ([old, world.volume().id], [before, after])
+}
+
+/// N1051: nobody holds the new volume, which may itself be deleted. The back-up may have the deletion.
+#[test]
+fn a_name_that_was_used_again_never_returns_to_the_older_volume() {
+    for (copy, is_deleted) in (0..3).flat_map(|it| [(it, false), (it, true)]) {
+        let mut world = World::with_volume(6);
+        let ([old, new], copies) = use_name_again(&mut world);
+        if is_deleted {
+            delete_by_force(&mut world);
+            world.run(5 * SECOND);
+        }
+        let rows = copies.get(copy).cloned();
+        let rows = rows.unwrap_or_else(|| world.copy_rows());
+        // The last copy lacks something too, so that a recovery begins.
+        world.create("w", "4+2", GIB).unwrap();
+        world.run(3 * SECOND);
+
+        world.restart_manager_on(rows);
+        world.run(3 * SECOND);
+        pause_servers(&mut world, false);
+        resume(&mut world, false).unwrap();
+        world.restart_manager(SECOND);
+        world.run(5 * SECOND);
+        assert!(!world.manager.registry().is_deleted(old));
+        let is_known = copy == 2 && !is_deleted;
+        assert_eq!(meaning_of_v(&world), is_known.then_some(new));
+    }
+}
+
+/// N1051: the manager is forced on without the new volume's servers. Its record comes later, from them
+/// or from its host. A name that the admin has given meanwhile stays.
+#[test]
+fn a_record_that_comes_late_takes_a_name_only_from_an_earlier_volume() {
+    for (is_from_host, is_made_anew) in [false, true]
+        .into_iter()
+        .flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut world = World::with_volume(6);
+        let (_, [copy, _]) = use_name_again(&mut world);
+        let opened = world.attach_and_open("a", Access::Exclusive);
+        world.run(3 * SECOND);
+        pause_all_but(&mut world, 0..6);
+        world.restart_manager_on(copy);
+        resume(&mut world, true).unwrap();
+        world.run(10 * SECOND);
+        let third = is_made_anew.then(|| {
+            delete_by_force(&mut world);
+            world.create("v", "4+2", GIB).unwrap();
+            world.volume().id
+        });
+
+        if is_from_host {
+            prove_attachment(&mut world, "a", &opened).unwrap_err();
+            assert_eq!(meaning_of_v(&world), third);
+            world.restart_manager(SECOND);
+        }
+        pause_servers(&mut world, false);
+        world.run(5 * SECOND);
+        assert_eq!(meaning_of_v(&world), third);
+        prove_attachment(&mut world, "a", &opened).unwrap();
+        assert_eq!(world.volume().id, third.unwrap_or(opened.volume.claim().id));
+    }
+}
+
+/// N1051: the name goes from a newer volume to an older one, by `rename`, and the manager loses that.
+#[test]
+fn a_name_does_not_return_to_the_volume_that_had_it_before_a_rename() {
+    let mut world = World::new(6);
+    let older = forget(&mut world, |world| {
+        world.create("w", "4+2", GIB).unwrap();
+        world.manager.registry().find_volume("w").unwrap()
+    });
+    world.run(5 * SECOND);
+    world.create("v", "4+2", GIB).unwrap();
+    let opened = world.attach_and_open("a", Access::Exclusive);
+    world.run(3 * SECOND);
+    let copy = world.copy_rows();
+    (world.servers.iter_mut()).for_each(|it| it.syncs_only_through = Some(0));
+    delete_by_force(&mut world);
+    rename_to_v(&mut world, older);
+    world.run(3 * SECOND);
+
+    world.restart_manager_on(copy);
+    world.run(3 * SECOND);
+    prove_attachment(&mut world, "a", &opened).unwrap();
+    assert_eq!(meaning_of_v(&world), None);
+}
+
+/// A volume's new name takes a record, which must not outrank a deletion that the state lacks.
+#[test]
+fn a_volume_is_renamed_only_when_its_record_may_be_signed() {
+    let mut world = World::new(6);
+    let copy = world.copy_rows();
+    world.create("w", "4+2", GIB).unwrap();
+    let id = world.manager.registry().find_volume("w").unwrap();
+    world.run(3 * SECOND);
+    world.restart_manager_on(copy);
+    world.run(3 * SECOND);
+    let rename = || AdminRequest::Rename {
+        old: format!("recovered-volume-{id}"),
+        new: "v".into(),
+        domain: None,
+    };
+    assert_eq!(
+        world.admin(rename()).unwrap_err().kind,
+        RefusalKind::Unavailable
+    );
+
+    pause_servers(&mut world, true);
+    world.run(10 * SECOND);
+    resume(&mut world, true).unwrap();
+    assert_eq!(
+        world.admin(rename()).unwrap_err().kind,
+        RefusalKind::Unavailable
+    );
+
+    pause_servers(&mut world, false);
+    world.run(5 * SECOND);
+    world.admin(rename()).unwrap();
 }
 
 /// Two members stay away or promise nothing, while another starts anew again and again, and the last

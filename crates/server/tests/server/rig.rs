@@ -190,6 +190,7 @@ impl Rig {
             deleted: false,
             keeps_data: false,
             spared: Vec::new(),
+            naming: Default::default(),
         };
         let grant = Grant {
             id: grant_of(client),
