@@ -61,7 +61,7 @@ with Cluster() as c:
 
     if IS_LATE:
         assert "no volume named" in c.sh("volume", "show", "v", check=False), "N1051: the name means the volume that the admin had deleted"
-        c.wait(lambda: "error" not in c.sh("manager", "rename", f"recovered-volume-{old}", "v", check=False))
+        c.sh("manager", "rename", f"recovered-volume-{old}", "v")
         c.resume(*slow)
         assert read(c.attach("v", 0, "--wait", 60)) == bytes(4), "the deletion was meant to be lost"
         verdict(read(uri) != b"AAAA", "an older volume of the same name has taken the disk of a running guest")

@@ -10,6 +10,9 @@ use stonework_control::{Refusal, RefusalKind};
 /// Begins the name of whatever a recovery has found without one.
 pub(crate) const UNNAMED: &str = "recovered-";
 
+/// Begins the name of such a volume. Its id follows.
+pub(crate) const UNNAMED_VOLUME: &str = "recovered-volume-";
+
 const MAX_NAME_BYTES: usize = 63;
 
 /// The most names that a message lists.

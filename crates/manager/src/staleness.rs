@@ -27,6 +27,7 @@ use stonework_control::{Purpose, Refusal, RefusalKind, Role};
 use stonework_map::{Group, PublicKey, ServerId, VolumeId};
 
 use crate::liveness::Liveness;
+use crate::names::UNNAMED_VOLUME;
 use crate::registry::{Registry, members};
 
 /// A record has taken effect only once m+f members hold it. Of those, m-1 are correct members of
@@ -264,7 +265,7 @@ pub(crate) fn check_request(
     let name = match request {
         Request::Node(NodeRequest::Open { volume, .. }) => volume,
         Request::Admin(request) | Request::Once(_, request) => match request {
-            ResizeVolume { name, .. } | LimitVolume { name, .. } => name,
+            ResizeVolume { name, .. } | LimitVolume { name, .. } | Rename { old: name, .. } => name,
             Attach { volume, .. } | AttachStandby { volume, .. } | Detach { volume, .. } => volume,
             _ if makes_admin(registry, request) => return check_may_make_admin(registry, liveness),
             _ => return Ok(()),
@@ -304,6 +305,10 @@ pub(crate) fn needs_newest_state(request: &Request) -> bool {
         | Request::Node(
             NodeRequest::Accuse(_) | NodeRequest::Traffic(_) | NodeRequest::ProveAttachment(_),
         ) => false,
+        // Only a volume's name is in a record.
+        Request::Admin(Rename { old, .. }) | Request::Once(_, Rename { old, .. }) => {
+            old.starts_with(UNNAMED_VOLUME)
+        }
         Request::Admin(request) | Request::Once(_, request) => !matches!(
             request,
             ListVolumes { .. }
@@ -313,7 +318,6 @@ pub(crate) fn needs_newest_state(request: &Request) -> bool {
                 | Status { .. }
                 | Overview
                 | CanStop { .. }
-                | Rename { .. }
                 | StartSyncCheck
                 | CountChanges
                 | CheckDeletion(_)

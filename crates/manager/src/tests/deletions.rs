@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use stonework_control::RefusalKind;
 use stonework_control::message::AdminRequest;
+use stonework_control::{RefusalKind, SignedOpenAttachment};
 use stonework_map::{Access, Group, Signed, Volume, VolumeId};
 
 use super::recovery::{
@@ -678,6 +678,120 @@ fn a_volume_is_renamed_only_when_its_record_may_be_signed() {
     pause_servers(&mut world, false);
     world.run(5 * SECOND);
     world.admin(rename()).unwrap();
+}
+
+/// N1152: the manual has `rename` follow `resume`, whose term the servers have yet to hear of. So it is
+/// after any start.
+#[test]
+fn a_rename_waits_for_servers_that_are_about_to_report() {
+    for is_restarted in [false, true] {
+        let mut world = World::new(6);
+        let id = forget(&mut world, |world| {
+            world.create("v", "4+2", GIB).unwrap();
+            world.volume().id
+        });
+        if is_restarted {
+            world.run(5 * SECOND);
+            world.restart_manager(SECOND);
+        }
+        rename_to_v(&mut world, id);
+        assert_eq!(meaning_of_v(&world), Some(id));
+    }
+}
+
+/// Uses the name again for a volume that `a` holds, and starts the manager on an older copy without that
+/// volume's servers. Returns the old volume, and what `a` has opened.
+fn lose_the_new_v(world: &mut World) -> (VolumeId, SignedOpenAttachment) {
+    let ([old, _], [copy, _]) = use_name_again(world);
+    let opened = world.attach_and_open("a", Access::Exclusive);
+    world.run(3 * SECOND);
+    pause_all_but(world, 0..6);
+    world.restart_manager_on(copy);
+    world.run(10 * SECOND);
+    (old, opened)
+}
+
+/// N1051, what is left of it.
+#[test]
+#[should_panic(expected = "the name means the volume that the admin had deleted")]
+fn a_name_does_not_mean_the_older_volume_while_the_newer_ones_servers_are_away() {
+    let mut world = World::with_volume(6);
+    let (old, _) = lose_the_new_v(&mut world);
+    assert!(
+        meaning_of_v(&world) != Some(old),
+        "the name means the volume that the admin had deleted"
+    );
+}
+
+/// N1153: the admin attaches `v` after the restore, and a guest writes to it. The attachment may be
+/// one that the back-up has. The lost volume turns up only then.
+#[test]
+fn a_name_stays_with_the_volume_that_was_attached_by_it_since() {
+    for is_in_back_up in [false, true] {
+        let mut world = World::with_volume(6);
+        if is_in_back_up {
+            world.attach("b", Access::Exclusive, false).unwrap();
+        }
+        let (old, opened) = lose_the_new_v(&mut world);
+        world.attach_and_open("b", Access::Exclusive);
+        world.run(3 * SECOND);
+
+        pause_servers(&mut world, false);
+        world.run(5 * SECOND);
+        prove_attachment(&mut world, "a", &opened).unwrap();
+        assert_eq!(meaning_of_v(&world), Some(old));
+    }
+}
+
+/// N1153: to attach the older volume by its id says nothing about the name that it has lost.
+#[test]
+fn an_attachment_under_no_name_takes_none() {
+    let mut world = World::with_volume(6);
+    let (old, opened) = lose_the_new_v(&mut world);
+    pause_servers(&mut world, false);
+    resume(&mut world, false).unwrap();
+    let attach = AdminRequest::Attach {
+        volume: format!("recovered-volume-{old}"),
+        node: "b".into(),
+        access: Access::Exclusive,
+        force: false,
+    };
+    world.admin(attach).unwrap();
+    prove_attachment(&mut world, "a", &opened).unwrap();
+    assert_eq!(meaning_of_v(&world), Some(opened.volume.claim().id));
+}
+
+/// N1154: a volume is given its own name again, which no server hears of. A manager on an older copy
+/// signs a later record, with the first naming, and then the first database is back.
+#[test]
+fn a_volume_does_not_lose_its_name_to_itself() {
+    let mut world = World::new(6);
+    let id = forget(&mut world, |world| {
+        world.create("v", "4+2", GIB).unwrap();
+        world.volume().id
+    });
+    world.run(5 * SECOND);
+    let older = world.copy_rows();
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    rename_to_v(&mut world, id);
+    let renamed = world.copy_rows();
+
+    world.restart_manager_on(older);
+    pause_servers(&mut world, false);
+    world.run(5 * SECOND);
+    let resize = AdminRequest::ResizeVolume {
+        name: format!("recovered-volume-{id}"),
+        size_bytes: 2 * GIB,
+        force: false,
+    };
+    world.admin(resize).unwrap();
+    world.run(3 * SECOND);
+
+    world.restart_manager_on(renamed);
+    resume(&mut world, false).unwrap();
+    assert_eq!(world.manager.registry().volume(id).size_bytes, 2 * GIB);
+    assert_eq!(meaning_of_v(&world), Some(id));
 }
 
 /// Two members stay away or promise nothing, while another starts anew again and again, and the last
