@@ -1,6 +1,6 @@
 # 1051. N1051: after a restore, a name stayed with a volume that the admin had deleted
 
-It is what was left of [N1040](1040-a-restore-gave-a-name-to-the-older-volume.md).
+**Open in part.** It is what was left of [N1040](1040-a-restore-gave-a-name-to-the-older-volume.md).
 
 **How it showed.** After a back-up the admin deletes `v`, which too few servers confirm, and makes another `v`. The manager is restored, and no host proves the new volume before `resume`. `v` then meant the old volume, with its old data.
 The new one was whole, and was called `recovered-volume-ID`. A host that was given `v` got the old data.
@@ -22,7 +22,10 @@ The name then means nothing until a grant proves it for the newer volume, or the
 `a_volume_is_renamed_only_when_its_record_may_be_signed` has the new wait. `name_used_again.py late` relied on the bug to get two volumes of one name to a gateway. It now demands that `v` means nothing, and then gives that name to the old volume with `rename`.
 
 **Cost.** A volume's record has 16 more bytes, in messages, on the servers' disks and in the manager's database. The versions of those formats had already risen since `a51b7dc`, and do not rise again. A volume can no longer be renamed during a recovery,
-or while too few of its servers have reported. A volume that is in use loses its name if a later naming turns up late, though its hosts keep it.
+or while too few of its servers have reported. A volume that is in use loses its name if a later naming turns up late, though its hosts keep it. That is not so once the admin has attached it again ([N1153](1153-a-name-turned-to-a-lost-volume.md)).
 
-**What a restore still loses.** While nobody has shown the manager a record of the new volume, the manager cannot know of it, as of any other change. That is so if no server had heard of the volume, if `resume` was forced without its servers, or if the back-up knows none of them.
+**Still open.** While nobody has shown the manager a record of the new volume, the manager cannot know of it, as of any other change. That is so if no server had heard of the volume, if `resume` was forced without its servers, or if the back-up knows none of them and they are away.
 The name means the old volume until such a record is shown, as it does after any deletion that was never confirmed. To keep a name taken until its deletion is confirmed would cure that, but a volume on servers that are gone would then block its name for good.
+That was not tried. `a_name_does_not_mean_the_older_volume_while_the_newer_ones_servers_are_away` is expected to fail.
+
+A record has only its volume's last naming. So if the admin has since given the newer volume another name, a second restore can leave the first name with the older volume. No other volume has that name then.

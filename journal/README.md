@@ -387,3 +387,6 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1130](1130-a-lost-block-keeps-members-doubtful.md) | N1130: at 8+4, a lost block keeps members doubtful, and so cannot be overwritten |
 | [1140](1140-a-departed-write-that-waits-for-room.md) | N1140: a departed client's write that waits for room holds up the next connection |
 | [1150](1150-a-joiner-whose-source-is-a-member-again.md) | N1150: a recovery took a joiner whose source was a member again for one that had joined |
+| [1152](1152-a-rename-just-after-resume.md) | N1152: a `rename` just after `resume` was refused |
+| [1153](1153-a-name-turned-to-a-lost-volume.md) | N1153: a name that was in use again turned to a lost volume |
+| [1154](1154-a-volume-lost-its-name-to-itself.md) | N1154: a volume lost its name to its own later naming |
