@@ -99,3 +99,18 @@ Another reader, who had written none of them either, read the changes after `51d
 
 That reader also agrees with the verdicts above on N1022's check of holders, `a_new_holder_answers_nothing_until_the_old_one_is_fenced` (`take_over_from_m_members`), `stuck_collection.py` and `generations_rise_across_a_restart`.
 N1022's excuse goes by the tag's position, so a predecessor's tag counts too. It still takes more than f faults at once.
+
+## The changes of N1051 and N1054
+
+A reader who had written neither fix read these.
+
+| test | verdict |
+|---|---|
+| `name_used_again.py late` | Stricter: the old volume must lose its name. The gateway then gets the same two volumes as before, and the script still fails if N1041's fix is taken out. It repeated its new `rename` until that worked, which hid [N1152](1152-a-rename-just-after-resume.md). It now runs it once. |
+| `hostile_schedules` | Stricter, by a mode and a check. The old modes draw the same random numbers and names. The new check knows nothing of [N1153](1153-a-name-turned-to-a-lost-volume.md)'s rule, and would call that a failure. None of 700 more seeds of the new mode meets that case. |
+| `check_group`, in the manager's `world.rs` | Stricter, by one assertion. |
+| the two expected failures of N1051 and N1054 | Stricter. They pass with their old schedules, and each demands more at its end. |
+| the pinned bytes of records and rows | As strict. Each new field has a value of its own in them, and the signatures' domains have changed. |
+
+**A combination that CI does not play.** With `MODE=995`, which adds the new mode to `HANDS_ROUND`, seed 2038 of 700 fails with "an epoch fell". Four servers hold a lost move, but two of them are sources of its record, and only two are its members.
+So that move has had no effect, and may be undone. The check's excuse counts every server that holds the record. It was left as it is.
