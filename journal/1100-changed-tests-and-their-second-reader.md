@@ -140,3 +140,18 @@ A reader who had not written [that fix](1162-a-ballast-that-is-too-small.md) rea
 |---|---|
 | `overwrites_go_on_in_a_ballast_that_is_smaller_than_a_cell` | As strict now. Its old case must pass in `the_ballast_has_room_for_the_largest_cell_to_move`, with the same rounds and the same check of every block. That had left out the check that the catalog is not refused, which `that_room_outlasts_a_power_cut_and_a_deletion` puts back. |
 | `a_deletion_or_new_room_ends_those_stalls_even_after_a_power_cut` | As strict now. The stall for a move is still played, at 64 MiB. But nothing played the power cut and the deletion at 256 MiB any more. The same new test does, and gives the store no new room. It fails without the fix. |
+
+## The changes of N1051 and N1054
+
+A reader who had written neither fix read these.
+
+| test | verdict |
+|---|---|
+| `name_used_again.py late` | Stricter: the old volume must lose its name. The gateway then gets the same two volumes as before, and the script still fails if N1041's fix is taken out. It repeated its new `rename` until that worked, which hid [N1152](1152-a-rename-just-after-resume.md). It now runs it once. |
+| `hostile_schedules` | Stricter, by a mode and a check. The old modes draw the same random numbers and names. The new check knows nothing of [N1153](1153-a-name-turned-to-a-lost-volume.md)'s rule, and would call that a failure. None of 700 more seeds of the new mode meets that case. |
+| `check_group`, in the manager's `world.rs` | Stricter, by one assertion. |
+| the two expected failures of N1051 and N1054 | Stricter. They pass with their old schedules, and each demands more at its end. |
+| the pinned bytes of records and rows | As strict. Each new field has a value of its own in them, and the signatures' domains have changed. |
+
+**A combination that CI does not play.** With `MODE=995`, which adds the new mode to `HANDS_ROUND`, seed 2038 of 700 fails with "an epoch fell". Four servers hold a lost move, but two of them are sources of its record, and only two are its members.
+So that move has had no effect, and may be undone. The check's excuse counts every server that holds the record. It was left as it is.

@@ -369,10 +369,10 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1048](1048-a-recovery-knew-only-one-joiner.md) | N1048: a recovery took the first of two joiners for a member that had joined |
 | [1049](1049-a-lost-change-was-called-void.md) | N1049: a command was called void, though it had taken effect or later did |
 | [1050](1050-a-second-revoke-confirmed-nothing.md) | N1050: a second `revoke` of a server succeeded at once, and signed nothing |
-| [1051](1051-a-name-stays-with-the-older-volume.md) | N1051: after a restore, a name can stay with a volume that the admin had deleted |
+| [1051](1051-a-name-stays-with-the-older-volume.md) | N1051: after a restore, a name stayed with a volume that the admin had deleted |
 | [1052](1052-each-report-reviewed-every-group.md) | N1052: after a start, each server's report had every group reviewed |
 | [1053](1053-a-holder-that-keeps-calling-the-steward.md) | N1053: beside slow disks, a lying holder can hold up a command against another host |
-| [1054](1054-a-joiner-whose-source-was-dropped.md) | N1054: a recovery takes a joiner whose source was dropped for a member that has joined |
+| [1054](1054-a-joiner-whose-source-was-dropped.md) | N1054: a recovery took a joiner whose source was dropped for a member that had joined |
 | [1055](1055-a-revoked-key-that-was-never-known.md) | N1055: a second `revoke` succeeded at once if the manager had never known the key |
 | [1060](1060-frames-of-another-history.md) | N1060: lost frames came back, and were replayed into another history |
 | [1061](1061-an-old-file-of-cells.md) | N1061: an old copy of one file of cells gives old versions |
@@ -391,6 +391,10 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1143](1143-no-room-for-a-probe.md) | N1143: a host that died with a full socket was never taken for gone |
 | [1144](1144-a-waiter-that-has-left.md) | N1144: a stalled client was hung up on for a connection that had left |
 | [1145](1145-a-host-that-dies-with-no-probe-left.md) | N1145: a host that dies with no byte left for a probe is not taken for gone |
+| [1150](1150-a-joiner-whose-source-is-a-member-again.md) | N1150: a recovery took a joiner whose source was a member again for one that had joined |
+| [1152](1152-a-rename-just-after-resume.md) | N1152: a `rename` just after `resume` was refused |
+| [1153](1153-a-name-turned-to-a-lost-volume.md) | N1153: a name that was in use again turned to a lost volume |
+| [1154](1154-a-volume-lost-its-name-to-itself.md) | N1154: a volume lost its name to its own later naming |
 | [1160](1160-a-counter-came-round.md) | N1160 and N1161: a slot's counter came round |
 | [1162](1162-a-ballast-that-is-too-small.md) | N1162 and N1163: the ballast is too small for long overwrites |
 | [1164](1164-postponed-moves-all-at-once.md) | N1164: postponed moves all started again at once |

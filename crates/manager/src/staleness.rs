@@ -27,6 +27,7 @@ use stonework_control::{Purpose, Refusal, RefusalKind, Role};
 use stonework_map::{Group, PublicKey, ServerId, VolumeId};
 
 use crate::liveness::Liveness;
+use crate::names::UNNAMED_VOLUME;
 use crate::registry::{Registry, members};
 
 /// A record has taken effect only once m+f members hold it. Of those, m-1 are correct members of
@@ -73,7 +74,7 @@ fn count_at_one_moment(
 /// word of members that have promised `term`.
 ///
 /// A recovery may have found a new member in the place of one that confirmed such a change. So while
-/// any member has yet to show its records, those that have replaced a source do not count.
+/// any member has yet to show its records, those whose moves have not ended do not count.
 pub(crate) fn knows_confirmed(
     registry: &Registry,
     liveness: &Liveness,
@@ -81,10 +82,7 @@ pub(crate) fn knows_confirmed(
     term: u64,
 ) -> bool {
     let is_any_unheard = members(group).any(|it| registry.unheard.contains_key(&it));
-    let is_new = |server| {
-        let position = group.position_of(server);
-        (group.sources.iter()).any(|it| Some(it.position) == position)
-    };
+    let is_new = |server| group.new_members().any(|it| it.endpoint.server == server);
     let counted =
         promisers(registry, liveness, group, term).filter(|&it| !(is_any_unheard && is_new(it)));
     count_at_one_moment(liveness, counted, term) >= group.code.decision_quorum()
@@ -267,7 +265,7 @@ pub(crate) fn check_request(
     let name = match request {
         Request::Node(NodeRequest::Open { volume, .. }) => volume,
         Request::Admin(request) | Request::Once(_, request) => match request {
-            ResizeVolume { name, .. } | LimitVolume { name, .. } => name,
+            ResizeVolume { name, .. } | LimitVolume { name, .. } | Rename { old: name, .. } => name,
             Attach { volume, .. } | AttachStandby { volume, .. } | Detach { volume, .. } => volume,
             _ if makes_admin(registry, request) => return check_may_make_admin(registry, liveness),
             _ => return Ok(()),
@@ -307,6 +305,10 @@ pub(crate) fn needs_newest_state(request: &Request) -> bool {
         | Request::Node(
             NodeRequest::Accuse(_) | NodeRequest::Traffic(_) | NodeRequest::ProveAttachment(_),
         ) => false,
+        // Only a volume's name is in a record.
+        Request::Admin(Rename { old, .. }) | Request::Once(_, Rename { old, .. }) => {
+            old.starts_with(UNNAMED_VOLUME)
+        }
         Request::Admin(request) | Request::Once(_, request) => !matches!(
             request,
             ListVolumes { .. }
@@ -316,7 +318,6 @@ pub(crate) fn needs_newest_state(request: &Request) -> bool {
                 | Status { .. }
                 | Overview
                 | CanStop { .. }
-                | Rename { .. }
                 | StartSyncCheck
                 | CountChanges
                 | CheckDeletion(_)

@@ -47,6 +47,7 @@ pub(crate) static FIXTURES: LazyLock<Fixtures> = LazyLock::new(|| {
             members,
             sources: vec![],
             dormant_sources: vec![],
+            settled_epoch: Epoch(1),
         },
         &manager,
     );
@@ -63,6 +64,7 @@ pub(crate) static FIXTURES: LazyLock<Fixtures> = LazyLock::new(|| {
         deleted: false,
         keeps_data: false,
         spared: Vec::new(),
+        naming: Default::default(),
     };
     // The first client is a sharer, and the second is the holder of the next generation.
     let credentials = |(index, access, number): (usize, Access, u32)| {

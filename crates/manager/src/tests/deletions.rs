@@ -3,14 +3,15 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use stonework_control::RefusalKind;
 use stonework_control::message::AdminRequest;
+use stonework_control::{RefusalKind, SignedOpenAttachment};
 use stonework_map::{Access, Group, Signed, Volume, VolumeId};
 
 use super::recovery::{
     count_discarding, delete_by_force, forget, pause_all_but, pause_servers, prove_attachment,
     resume,
 };
+use super::schedules::Rows;
 use super::world::{GIB, GRACE, SECOND, World};
 
 /// Every server confirms the announcement of the deletion of `v`. Those that are not `hearing` are
@@ -519,7 +520,6 @@ fn neither_of_two_joiners_confirms_a_deletion_after_a_recovery() {
 
 /// N1051: as in N1040, but the host of the new `v` calls only after `resume`.
 #[test]
-#[should_panic(expected = "the name means the volume that the admin had deleted")]
 fn a_restore_gives_a_name_to_its_last_volume_though_the_host_calls_late() {
     let mut world = World::with_volume(6);
     let (old, copy) = (world.volume().id, world.copy_rows());
@@ -538,6 +538,260 @@ fn a_restore_gives_a_name_to_its_last_volume_though_the_host_calls_late() {
         world.manager.registry().volume_names().get("v") != Some(&old),
         "the name means the volume that the admin had deleted"
     );
+    assert_eq!(world.volume().id, opened.volume.claim().id);
+}
+
+fn meaning_of_v(world: &World) -> Option<VolumeId> {
+    world.manager.registry().find_volume("v").ok()
+}
+
+/// Deletes `v`, whose servers then stay away, and makes another on six new ones. Returns the two, and
+/// copies of the state from before the deletion and from after it.
+fn use_name_again(world: &mut World) -> ([VolumeId; 2], [Rows; 2]) {
+    let old = world.volume().id;
+    (6..12).for_each(|index| world.add_server(&format!("rack-{index}")));
+    pause_all_but(world, 6..12);
+    world.run(10 * SECOND);
+    let before = world.copy_rows();
+    delete_by_force(world);
+    let after = world.copy_rows();
+    world.create("v", "4+2", GIB).unwrap();
+    world.run(3 * SECOND);
+    ([old, world.volume().id], [before, after])
+}
+
+/// N1051: nobody holds the new volume, which may itself be deleted. The back-up may have the deletion.
+#[test]
+fn a_name_that_was_used_again_never_returns_to_the_older_volume() {
+    for (copy, is_deleted) in (0..3).flat_map(|it| [(it, false), (it, true)]) {
+        let mut world = World::with_volume(6);
+        let ([old, new], copies) = use_name_again(&mut world);
+        if is_deleted {
+            delete_by_force(&mut world);
+            world.run(5 * SECOND);
+        }
+        let rows = copies.get(copy).cloned();
+        let rows = rows.unwrap_or_else(|| world.copy_rows());
+        // The last copy lacks something too, so that a recovery begins.
+        world.create("w", "4+2", GIB).unwrap();
+        world.run(3 * SECOND);
+
+        world.restart_manager_on(rows);
+        world.run(3 * SECOND);
+        pause_servers(&mut world, false);
+        resume(&mut world, false).unwrap();
+        world.restart_manager(SECOND);
+        world.run(5 * SECOND);
+        assert!(!world.manager.registry().is_deleted(old));
+        let is_known = copy == 2 && !is_deleted;
+        assert_eq!(meaning_of_v(&world), is_known.then_some(new));
+    }
+}
+
+/// N1051: the manager is forced on without the new volume's servers. Its record comes later, from them
+/// or from its host. A name that the admin has given meanwhile stays.
+#[test]
+fn a_record_that_comes_late_takes_a_name_only_from_an_earlier_volume() {
+    for (is_from_host, is_made_anew) in [false, true]
+        .into_iter()
+        .flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut world = World::with_volume(6);
+        let (_, [copy, _]) = use_name_again(&mut world);
+        let opened = world.attach_and_open("a", Access::Exclusive);
+        world.run(3 * SECOND);
+        pause_all_but(&mut world, 0..6);
+        world.restart_manager_on(copy);
+        resume(&mut world, true).unwrap();
+        world.run(10 * SECOND);
+        let third = is_made_anew.then(|| {
+            delete_by_force(&mut world);
+            world.create("v", "4+2", GIB).unwrap();
+            world.volume().id
+        });
+
+        if is_from_host {
+            prove_attachment(&mut world, "a", &opened).unwrap_err();
+            assert_eq!(meaning_of_v(&world), third);
+            world.restart_manager(SECOND);
+        }
+        pause_servers(&mut world, false);
+        world.run(5 * SECOND);
+        assert_eq!(meaning_of_v(&world), third);
+        prove_attachment(&mut world, "a", &opened).unwrap();
+        assert_eq!(world.volume().id, third.unwrap_or(opened.volume.claim().id));
+    }
+}
+
+/// N1051: the name goes from a newer volume to an older one, by `rename`, and the manager loses that.
+#[test]
+fn a_name_does_not_return_to_the_volume_that_had_it_before_a_rename() {
+    let mut world = World::new(6);
+    let older = forget(&mut world, |world| {
+        world.create("w", "4+2", GIB).unwrap();
+        world.manager.registry().find_volume("w").unwrap()
+    });
+    world.run(5 * SECOND);
+    world.create("v", "4+2", GIB).unwrap();
+    let opened = world.attach_and_open("a", Access::Exclusive);
+    world.run(3 * SECOND);
+    let copy = world.copy_rows();
+    (world.servers.iter_mut()).for_each(|it| it.syncs_only_through = Some(0));
+    delete_by_force(&mut world);
+    rename_to_v(&mut world, older);
+    world.run(3 * SECOND);
+
+    world.restart_manager_on(copy);
+    world.run(3 * SECOND);
+    prove_attachment(&mut world, "a", &opened).unwrap();
+    assert_eq!(meaning_of_v(&world), None);
+}
+
+/// A volume's new name takes a record, which must not outrank a deletion that the state lacks.
+#[test]
+fn a_volume_is_renamed_only_when_its_record_may_be_signed() {
+    let mut world = World::new(6);
+    let copy = world.copy_rows();
+    world.create("w", "4+2", GIB).unwrap();
+    let id = world.manager.registry().find_volume("w").unwrap();
+    world.run(3 * SECOND);
+    world.restart_manager_on(copy);
+    world.run(3 * SECOND);
+    let rename = || AdminRequest::Rename {
+        old: format!("recovered-volume-{id}"),
+        new: "v".into(),
+        domain: None,
+    };
+    assert_eq!(
+        world.admin(rename()).unwrap_err().kind,
+        RefusalKind::Unavailable
+    );
+
+    pause_servers(&mut world, true);
+    world.run(10 * SECOND);
+    resume(&mut world, true).unwrap();
+    assert_eq!(
+        world.admin(rename()).unwrap_err().kind,
+        RefusalKind::Unavailable
+    );
+
+    pause_servers(&mut world, false);
+    world.run(5 * SECOND);
+    world.admin(rename()).unwrap();
+}
+
+/// N1152: the manual has `rename` follow `resume`, whose term the servers have yet to hear of. So it is
+/// after any start.
+#[test]
+fn a_rename_waits_for_servers_that_are_about_to_report() {
+    for is_restarted in [false, true] {
+        let mut world = World::new(6);
+        let id = forget(&mut world, |world| {
+            world.create("v", "4+2", GIB).unwrap();
+            world.volume().id
+        });
+        if is_restarted {
+            world.run(5 * SECOND);
+            world.restart_manager(SECOND);
+        }
+        rename_to_v(&mut world, id);
+        assert_eq!(meaning_of_v(&world), Some(id));
+    }
+}
+
+/// Uses the name again for a volume that `a` holds, and starts the manager on an older copy without that
+/// volume's servers. Returns the old volume, and what `a` has opened.
+fn lose_the_new_v(world: &mut World) -> (VolumeId, SignedOpenAttachment) {
+    let ([old, _], [copy, _]) = use_name_again(world);
+    let opened = world.attach_and_open("a", Access::Exclusive);
+    world.run(3 * SECOND);
+    pause_all_but(world, 0..6);
+    world.restart_manager_on(copy);
+    world.run(10 * SECOND);
+    (old, opened)
+}
+
+/// N1051, what is left of it.
+#[test]
+#[should_panic(expected = "the name means the volume that the admin had deleted")]
+fn a_name_does_not_mean_the_older_volume_while_the_newer_ones_servers_are_away() {
+    let mut world = World::with_volume(6);
+    let (old, _) = lose_the_new_v(&mut world);
+    assert!(
+        meaning_of_v(&world) != Some(old),
+        "the name means the volume that the admin had deleted"
+    );
+}
+
+/// N1153: the admin attaches `v` after the restore, and a guest writes to it. The attachment may be
+/// one that the back-up has. The lost volume turns up only then.
+#[test]
+fn a_name_stays_with_the_volume_that_was_attached_by_it_since() {
+    for is_in_back_up in [false, true] {
+        let mut world = World::with_volume(6);
+        if is_in_back_up {
+            world.attach("b", Access::Exclusive, false).unwrap();
+        }
+        let (old, opened) = lose_the_new_v(&mut world);
+        world.attach_and_open("b", Access::Exclusive);
+        world.run(3 * SECOND);
+
+        pause_servers(&mut world, false);
+        world.run(5 * SECOND);
+        prove_attachment(&mut world, "a", &opened).unwrap();
+        assert_eq!(meaning_of_v(&world), Some(old));
+    }
+}
+
+/// N1153: to attach the older volume by its id says nothing about the name that it has lost.
+#[test]
+fn an_attachment_under_no_name_takes_none() {
+    let mut world = World::with_volume(6);
+    let (old, opened) = lose_the_new_v(&mut world);
+    pause_servers(&mut world, false);
+    resume(&mut world, false).unwrap();
+    let attach = AdminRequest::Attach {
+        volume: format!("recovered-volume-{old}"),
+        node: "b".into(),
+        access: Access::Exclusive,
+        force: false,
+    };
+    world.admin(attach).unwrap();
+    prove_attachment(&mut world, "a", &opened).unwrap();
+    assert_eq!(meaning_of_v(&world), Some(opened.volume.claim().id));
+}
+
+/// N1154: a volume is given its own name again, which no server hears of. A manager on an older copy
+/// signs a later record, with the first naming, and then the first database is back.
+#[test]
+fn a_volume_does_not_lose_its_name_to_itself() {
+    let mut world = World::new(6);
+    let id = forget(&mut world, |world| {
+        world.create("v", "4+2", GIB).unwrap();
+        world.volume().id
+    });
+    world.run(5 * SECOND);
+    let older = world.copy_rows();
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    rename_to_v(&mut world, id);
+    let renamed = world.copy_rows();
+
+    world.restart_manager_on(older);
+    pause_servers(&mut world, false);
+    world.run(5 * SECOND);
+    let resize = AdminRequest::ResizeVolume {
+        name: format!("recovered-volume-{id}"),
+        size_bytes: 2 * GIB,
+        force: false,
+    };
+    world.admin(resize).unwrap();
+    world.run(3 * SECOND);
+
+    world.restart_manager_on(renamed);
+    resume(&mut world, false).unwrap();
+    assert_eq!(world.manager.registry().volume(id).size_bytes, 2 * GIB);
+    assert_eq!(meaning_of_v(&world), Some(id));
 }
 
 /// Two members stay away or promise nothing, while another starts anew again and again, and the last
@@ -567,7 +821,6 @@ fn promises_of_one_moment_come_about_beside_liars_restarts_and_slow_reports() {
 /// N1054: as in N1048, but one position is replaced so often that the record has no room for the
 /// source of the other.
 #[test]
-#[should_panic(expected = "a joiner has confirmed the deletion")]
 fn nor_does_a_joiner_whose_source_the_record_has_dropped() {
     let mut world = World::new(6);
     world.manager.settings_mut().shards_per_server = 1;
@@ -597,6 +850,87 @@ fn nor_does_a_joiner_whose_source_the_record_has_dropped() {
     world.run(5 * SECOND);
     let is_confirmed = check(&mut world, id).is_ok();
     assert!(!is_confirmed, "a joiner has confirmed the deletion");
+
+    world.servers[last + 1].stuck = false;
+    world.run(5 * SECOND);
+    assert_eq!(check(&mut world, id), Ok(()));
+}
+
+/// N1150: the record also loses a source that takes the shard of a dead member. Its successor has yet
+/// to sync the manager's records then, and is no longer in sync when it has.
+#[test]
+fn nor_does_a_joiner_whose_source_is_a_member_again() {
+    let mut world = World::new(6);
+    world.manager.settings_mut().shards_per_server = 1;
+    world.create("v", "4+2", GIB).unwrap();
+    world.run(5 * SECOND);
+    let (id, copy) = (world.volume().id, world.copy_rows());
+    world.kill(4);
+    world.add_server("rack-6");
+    world.servers[6].syncs_only_through = Some(0);
+    world.run(2 * GRACE);
+    world.start(4);
+    world.kill(5);
+    world.remove(5, true).unwrap();
+    world.run(GRACE);
+    let entry = &world.manager.registry().groups[&world.volume().groups[0]];
+    let (group, joiner) = (entry.record.claim(), world.servers[6].commands.server);
+    assert!(entry.joiners.contains(&joiner));
+    assert!((group.sources.iter()).all(|it| Some(it.position) != group.position_of(joiner)));
+
+    world.servers[6].stuck = true;
+    world.servers[6].syncs_only_through = None;
+    world.restart_manager_on(copy);
+    resume(&mut world, true).unwrap();
+    world.run(5 * SECOND);
+    for index in [3, 4] {
+        world.servers[index].syncs_only_through = Some(0);
+    }
+    delete_by_force(&mut world);
+    world.run(5 * SECOND);
+    assert_eq!(check(&mut world, id), Err(RefusalKind::Unconfirmed));
+}
+
+/// N1054, as in N741: two of the four servers that confirm a deletion are replaced, and the record
+/// drops the source of one joiner. The first server lies, and the second is away.
+#[test]
+fn a_joiner_whose_source_the_record_has_dropped_does_not_help_to_undo_a_deletion() {
+    let mut world = World::new(6);
+    world.manager.settings_mut().shards_per_server = 1;
+    world.create("v", "4+2", GIB).unwrap();
+    world.run(5 * SECOND);
+    let (id, copy) = (world.volume().id, world.copy_rows());
+    let live = world.manager.registry().volumes[&id].record.clone();
+    (4..6).for_each(|index| world.servers[index].syncs_only_through = Some(0));
+    delete_by_force(&mut world);
+    world.run(2 * SECOND);
+    assert_eq!(check(&mut world, id), Ok(()));
+    let last = 4 + Group::MAX_SOURCES;
+    for leaver in [2].into_iter().chain(6..last).chain([3, last]) {
+        world.kill(leaver);
+        world.add_server(if leaver == 3 { "rack-3" } else { "rack-2" });
+        let joiner = world.servers.last_mut().unwrap();
+        (joiner.stuck, joiner.syncs_only_through) = (true, Some(0));
+        world.remove(leaver, true).unwrap();
+        world.run(5 * SECOND);
+    }
+    let group = world.manager.registry().group(live.claim().groups[0]);
+    assert!((group.sources.iter()).all(|it| it.position == group.sources[0].position));
+
+    for index in [0, 4, 5, last + 1, last + 2] {
+        world.servers[index].take(live.clone());
+    }
+    world.servers[1].paused = true;
+    world.restart_manager_on(copy);
+    resume(&mut world, true).unwrap();
+    world.run(5 * SECOND);
+    let attached = world.attach("a", Access::Exclusive, false);
+    assert!(attached.is_err(), "a deleted volume is back");
+
+    world.servers[1].paused = false;
+    (4..6).for_each(|index| world.servers[index].syncs_only_through = None);
+    world.run(5 * SECOND);
+    assert_eq!(check(&mut world, id), Ok(()));
 }
 
 /// N1052: a review counts every group, so a round of reports shares one.

@@ -168,6 +168,7 @@ impl Rig {
                 members,
                 sources: vec![],
                 dormant_sources: vec![],
+                settled_epoch: Epoch(1),
             },
             &manager_key(),
         )
@@ -189,6 +190,7 @@ impl Rig {
             deleted: false,
             keeps_data: false,
             spared: Vec::new(),
+            naming: Default::default(),
         };
         let grant = Grant {
             id: grant_of(client),
