@@ -9,6 +9,10 @@ That is beyond the bound, and the write is left with three pieces. The simulator
 the member's version: the fourth has committed the lost write, and the fifth is silent. So the close hears four members, and needs five. The overwrite would let the member catch up, but waits for the close.
 With the refusal of an overdue member taken out, both seeds and the story pass.
 
+**Seed 1700103055** showed it again at 4+2. Servers 4 and 8 have committed a write, and server 2 has it pending. Server 7 then gets a disk from before the group's moves, beside the liar 5, which later falls silent.
+That is two faults, and leaves three pieces. Server 7 answers every closer with `TryAgain`, and the four other correct members send their lists. With that refusal taken out from the overwrite on, the seed passes.
+With N1130's count taken out instead, it still fails.
+
 **Within the bound** the story stalls in the same way if the silent member is only cut off. It ends when that member is back.
 
 **Tests,** in `beyond_the_bound::`. `also_if_that_disk_is_from_before_a_move` is expected to fail, and so are the two seeds, in `first_seeds.rs`. The seeds' schedules may change with the protocol.

@@ -47,3 +47,10 @@ fn a_lost_block_is_overwritten_in_seed_600009246() {
 fn a_lost_block_is_overwritten_at_8_4_in_seed_3600200049() {
     replay("8+4", 3_600_200_049);
 }
+
+/// N1130 without a move: restarts make the members doubtful.
+#[test]
+#[should_panic(expected = "seed 3702061848: a call of host 11 never ended")]
+fn a_lost_block_is_overwritten_at_8_4_in_seed_3702061848() {
+    replay("8+4", 3_702_061_848);
+}
