@@ -386,3 +386,4 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1120](1120-an-old-disk-from-before-a-move-stops-a-close.md) | N1120: an old disk from before a move keeps a lost block from being overwritten |
 | [1130](1130-a-lost-block-keeps-members-doubtful.md) | N1130: at 8+4, a lost block keeps members doubtful, and so cannot be overwritten |
 | [1140](1140-a-departed-write-that-waits-for-room.md) | N1140: a departed client's write that waits for room holds up the next connection |
+| [1190](1190-an-overdue-source-beside-a-liar.md) | N1190: an overdue source beside a liar keeps a volume from being opened |

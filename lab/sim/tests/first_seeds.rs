@@ -54,3 +54,10 @@ fn a_lost_block_is_overwritten_at_8_4_in_seed_3600200049() {
 fn a_lost_block_is_overwritten_at_8_4_in_seed_3702061848() {
     replay("8+4", 3_702_061_848);
 }
+
+/// N1190: the source sends no list, and stays active because no server is down.
+#[test]
+#[should_panic(expected = "seed 3700224328: a call of host 15 never ended")]
+fn a_volume_is_opened_beside_an_overdue_source_and_a_liar_in_seed_3700224328() {
+    replay("4+2", 3_700_224_328);
+}

@@ -1,0 +1,25 @@
+# 1190. N1190: an overdue source beside a liar keeps a volume from being opened
+
+**Open.** It is a further price of [N971](0971-a-commit-that-a-former-liar-has-hidden.md), and a stall. No answer was wrong, and no block was lost: the run writes none.
+
+**How it showed.** Seed 3700224328 failed at 4+2: a call never ended. Server 4 starts on a copy of its disk from before a move had ended. Five milliseconds later it is drained, and its shards go to server 7, a liar that refuses every request.
+That is two faults, and so beyond the bound, since a source never catches up. The five correct members send their lists, and no close ends.
+
+**Cause.** Server 4 was overdue when it was replaced, so as a source it never sends a list. The closer thus misses a member and an active source, which at 4+2 is one too many. The liar keeps the move from ending.
+The manager would make the source dormant if any server of the group were down. But all of them report to it, and it does not know that this source refuses closers.
+
+The seed passes if either of two rules is taken out once the faults have ended: the refusal of an overdue server, or the manager's condition that some server be down.
+
+It differs from [N1120](1120-an-old-disk-from-before-a-move-stops-a-close.md) in that it needs no unfinished write. The manager's part is that of [N1113](1113-two-sources-and-two-liars-stop-a-close.md).
+
+**How long it lasts,** by reading. Until the source or the liar is stopped, so that the manager makes the source dormant, or until the liar answers.
+
+**Within the bound,** by reading and not played. The members that stay when a superseded source is dropped are overdue without any fault. If one of them is replaced before its handover, one liar should be able to cause the same stall.
+
+**Test.** `a_volume_is_opened_beside_an_overdue_source_and_a_liar_in_seed_3700224328`, in `first_seeds.rs`, is expected to fail. The seed's schedule may change with the protocol. The simulator excuses nothing new.
+
+## Considered, and not built
+
+- To let an overdue source list. That is the mutant `overdue_sources_list`, and brings a dead write back.
+- To make sources dormant whenever m+f members are in sync and the rest are not. That deletes a rule, and ends this stall. But every move with one lagging member would then risk [N972](0972-a-dormant-source-that-is-up.md), with no liar at all.
+- To have a source tell the manager that it is overdue, and count it as down. That looks like the cure, and gives a liar nothing, since it can already be down. It changes the servers' reports to the manager.
