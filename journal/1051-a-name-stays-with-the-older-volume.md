@@ -25,7 +25,21 @@ The name then means nothing until a grant proves it for the newer volume, or the
 or while too few of its servers have reported. A volume that is in use loses its name if a later naming turns up late, though its hosts keep it. That is not so once the admin has attached it again ([N1153](1153-a-name-turned-to-a-lost-volume.md)).
 
 **Still open.** While nobody has shown the manager a record of the new volume, the manager cannot know of it, as of any other change. That is so if no server had heard of the volume, if `resume` was forced without its servers, or if the back-up knows none of them and they are away.
-The name means the old volume until such a record is shown, as it does after any deletion that was never confirmed. To keep a name taken until its deletion is confirmed would cure that, but a volume on servers that are gone would then block its name for good.
-That was not tried. `a_name_does_not_mean_the_older_volume_while_the_newer_ones_servers_are_away` is expected to fail.
+The name means the old volume until such a record is shown, as it does after any deletion that was never confirmed.
+`a_name_does_not_mean_the_older_volume_while_the_newer_ones_servers_are_away` is expected to fail.
 
 A record has only its volume's last naming. So if the admin has since given the newer volume another name, a second restore can leave the first name with the older volume. No other volume has that name then.
+
+**An attempt: keep a name taken until its deletion is confirmed.** It was built, and is not in the code. `create` and a volume's `rename` called `has_unconfirmed_deletion` for the name, and refused with
+"too few servers have confirmed the deletion of the last volume named v" and the hint "bring them back, or choose another name". That is about ten lines.
+
+- It does end the wrong answer of the expected failure. The second `create` is refused while the old servers are away, and works once they have confirmed. After a start on the old copy, `v` then does not mean the old volume.
+- It binds only a manager that knows of the deletion. One that was forced on from a copy without the old volume made a second `v` all the same.
+- A volume whose servers are gone blocks its name for good. All six were removed with `--force`, and the name was still refused ten minutes later.
+- MANAGER says that `volume delete` frees the name at once. That would be false, even for `delete --wait 0` and `create` on a healthy cluster. No promise in PROMISES says so.
+- 16 of the manager's tests fail, with the expected failure among them, since each uses a name again before its deletion is confirmed. Ten are in `deletions::`, three in `late_requests::`, two in `grants::` and one in `recovery::`.
+  Some could wait for the confirmation. Others are about that very state, such as `a_deletion_is_not_confirmed_while_an_older_volume_of_that_name_can_come_back` and
+  `a_deleted_volume_is_fenced_even_at_a_server_that_was_away_and_its_id_is_not_reused`, and would have to demand less or play another story. So would `name_used_again.py late`, by reading.
+  `hostile_schedules` and the tests of other crates were not run with it.
+
+It was left out for the last reason. Whoever takes it up must replace those tests with ones as strict, and should give the admin a way to free the name of a volume that is lost.

@@ -148,10 +148,22 @@ A reader who had written neither fix read these.
 | test | verdict |
 |---|---|
 | `name_used_again.py late` | Stricter: the old volume must lose its name. The gateway then gets the same two volumes as before, and the script still fails if N1041's fix is taken out. It repeated its new `rename` until that worked, which hid [N1152](1152-a-rename-just-after-resume.md). It now runs it once. |
-| `hostile_schedules` | Stricter, by a mode and a check. The old modes draw the same random numbers and names. The new check knows nothing of [N1153](1153-a-name-turned-to-a-lost-volume.md)'s rule, and would call that a failure. None of 700 more seeds of the new mode meets that case. |
+| `hostile_schedules` | Stricter, by a mode and a check. The old modes draw the same random numbers and names. The new check knew nothing of [N1153](1153-a-name-turned-to-a-lost-volume.md)'s rule, and would have called that a failure. None of 700 more seeds of the new mode met that case. It knows the rule now: see below. |
 | `check_group`, in the manager's `world.rs` | Stricter, by one assertion. |
 | the two expected failures of N1051 and N1054 | Stricter. They pass with their old schedules, and each demands more at its end. |
 | the pinned bytes of records and rows | As strict. Each new field has a value of its own in them, and the signatures' domains have changed. |
 
 **A combination that CI does not play.** With `MODE=995`, which adds the new mode to `HANDS_ROUND`, seed 2038 of 700 fails with "an epoch fell". Four servers hold a lost move, but two of them are sources of its record, and only two are its members.
 So that move has had no effect, and may be undone. The check's excuse counts every server that holds the record. It was left as it is.
+
+## The changes of N1152 to N1154
+
+A reader who had written none of those fixes read these.
+
+| test | verdict |
+|---|---|
+| `name_used_again.py late` | Stricter, by reading. Its `rename` had been repeated until it printed no error, and must now succeed at once. Nothing else changed. |
+| seed 2038 of `MODE=995` | A false alarm, as said above. The lost record is with servers 3 and 7, which are its members, and with 4 and 8, which are its sources. Even with the liar that is three members, where a read or a write needs at least four. The other four members hold the earlier epoch, and have promised a later term. |
+
+That reader then changed the search's check of names, which nobody else has read yet. It now lets a name stay with a volume whose record has the naming of an attachment, against those volumes alone that were made before that attachment.
+If that naming is lost, the check is as it was. No random number is drawn differently. `the_search_lets_a_name_stay_with_a_volume_that_was_attached_by_it` plays the case, and fails with the old check.

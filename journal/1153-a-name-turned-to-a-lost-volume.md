@@ -5,7 +5,7 @@ Then those servers come back, and the new volume's host proves its grant. `v` th
 
 **Cause.** The fix of [N1051](1051-a-name-stays-with-the-older-volume.md) gave a name to its last naming however late that turned up, and whatever the admin had done with the name meanwhile.
 
-**Fix.** To attach a volume by its name is to name it again. The first `attach` in a term signs a new naming, which outranks every lost one. The lost volume is then called `recovered-volume-ID`, and its host keeps it.
+**Fix.** To attach a volume by its name is to name it again. The first `attach` in a term signs a new naming, which outranks every lost one of a lower term ([N1155](1155-a-lost-naming-of-a-higher-term.md) has the others). The lost volume is then called `recovered-volume-ID`, and its host keeps it.
 
 **Tests.** `a_name_stays_with_the_volume_that_was_attached_by_it_since` fails without the fix and passes with it. `an_attachment_under_no_name_takes_none` has the exception.
 

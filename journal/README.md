@@ -395,6 +395,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1152](1152-a-rename-just-after-resume.md) | N1152: a `rename` just after `resume` was refused |
 | [1153](1153-a-name-turned-to-a-lost-volume.md) | N1153: a name that was in use again turned to a lost volume |
 | [1154](1154-a-volume-lost-its-name-to-itself.md) | N1154: a volume lost its name to its own later naming |
+| [1155](1155-a-lost-naming-of-a-higher-term.md) | N1155: a name in use turned to a lost volume of a higher term |
 | [1160](1160-a-counter-came-round.md) | N1160 and N1161: a slot's counter came round |
 | [1162](1162-a-ballast-that-is-too-small.md) | N1162 and N1163: the ballast is too small for long overwrites |
 | [1164](1164-postponed-moves-all-at-once.md) | N1164: postponed moves all started again at once |

@@ -743,6 +743,62 @@ fn a_name_stays_with_the_volume_that_was_attached_by_it_since() {
     }
 }
 
+/// The manager that uses the name again was forced on, so its term is far ahead of the next one's,
+/// which starts on an older copy. `b` then gets the old volume as `v`, before the new one turns up.
+fn meet_a_naming_of_a_higher_term(is_restarted: bool) {
+    let mut world = World::with_volume(6);
+    (6..12).for_each(|index| world.add_server(&format!("rack-{index}")));
+    pause_all_but(&mut world, 6..12);
+    world.run(10 * SECOND);
+    let (old, copy) = (world.volume().id, world.copy_rows());
+    world.restart_manager(SECOND);
+    world.run(10 * SECOND);
+    resume(&mut world, true).unwrap();
+    world.run(5 * SECOND);
+    delete_by_force(&mut world);
+    world.create("v", "4+2", GIB).unwrap();
+    let opened = world.attach_and_open("a", Access::Exclusive);
+    let new = world.volume().id;
+    world.run(3 * SECOND);
+
+    pause_all_but(&mut world, 0..6);
+    world.restart_manager_on(copy);
+    world.run(10 * SECOND);
+    world.attach_and_open("b", Access::Exclusive);
+    assert_eq!(meaning_of_v(&world), Some(old));
+    world.run(3 * SECOND);
+    if is_restarted {
+        world.restart_manager(SECOND);
+    }
+
+    pause_servers(&mut world, false);
+    world.run(5 * SECOND);
+    prove_attachment(&mut world, "a", &opened).unwrap();
+    resume(&mut world, false).unwrap();
+    world.restart_manager(SECOND);
+    world.run(5 * SECOND);
+    prove_attachment(&mut world, "a", &opened).unwrap();
+    assert!(
+        meaning_of_v(&world) != Some(new),
+        "the name has turned to the lost volume"
+    );
+    rename_to_v(&mut world, old);
+    assert_eq!(meaning_of_v(&world), Some(old));
+}
+
+/// N1155.
+#[test]
+fn a_name_in_use_does_not_turn_to_a_lost_volume_of_a_higher_term() {
+    meet_a_naming_of_a_higher_term(false);
+}
+
+/// N1155, what is left of it.
+#[test]
+#[should_panic(expected = "the name has turned to the lost volume")]
+fn a_name_in_use_does_not_turn_to_a_lost_volume_after_a_restart() {
+    meet_a_naming_of_a_higher_term(true);
+}
+
 /// N1153: to attach the older volume by its id says nothing about the name that it has lost.
 #[test]
 fn an_attachment_under_no_name_takes_none() {
