@@ -167,3 +167,12 @@ A reader who had written none of those fixes read these.
 
 That reader then changed the search's check of names, which nobody else has read yet. It now lets a name stay with a volume whose record has the naming of an attachment, against those volumes alone that were made before that attachment.
 If that naming is lost, the check is as it was. No random number is drawn differently. `the_search_lets_a_name_stay_with_a_volume_that_was_attached_by_it` plays the case, and fails with the old check.
+
+## The changes of N1130 and N1155
+
+A reader who had written neither read these.
+
+| test | verdict |
+|---|---|
+| `replay`, in `first_seeds.rs` | As strict. It takes the code as an argument, and the old seeds still run at 4+2. |
+| the check of names in `hostile_schedules` | Looser, since it rejected N1153's rule. It excuses only a naming that an attachment has renewed, and only against volumes that were made before that. The random draws are the same. |
