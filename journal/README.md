@@ -399,3 +399,4 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1162](1162-a-ballast-that-is-too-small.md) | N1162 and N1163: the ballast is too small for long overwrites |
 | [1164](1164-postponed-moves-all-at-once.md) | N1164: postponed moves all started again at once |
 | [1190](1190-an-overdue-source-beside-a-liar.md) | N1190: an overdue source beside a liar keeps a volume from being opened |
+| [1191](1191-a-lost-trim-that-the-simulator-does-not-watch.md) | N1191: two faults destroy a trim in blocks that the simulator does not watch |

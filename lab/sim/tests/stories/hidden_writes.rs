@@ -672,6 +672,42 @@ fn nor_do_three_commits_that_were_hidden_in_turn() {
     must_still_read(&mut group, holder, old);
 }
 
+/// Server 2 is replaced, and takes server 5's shard once the members that stay have passed a sync
+/// check. It then sends no list, and keeps that move from ending. No other server is faulty.
+fn open_after_a_source_has_taken_a_shard(is_leaver_slow: bool) {
+    let mut group = Group::new("4+2");
+    group.write();
+    group.wait(SECOND);
+    group.lose(move |it| is_leaver_slow && it.requester.node == Node::Server(ServerId(5)));
+    group.begin_move(2, 6);
+    group.wait(SECOND);
+    group.order_sync_check();
+    group.wait(SECOND);
+    for server in [0, 1, 6, 3, 4] {
+        assert!(group.has_passed_sync_check(server));
+    }
+    group.begin_further_move(5, 2);
+    group.heal();
+
+    group.lose(|it| it.kind == Kind::ListPending && it.server.0 == 2);
+    let holder = group.attach(Access::Exclusive);
+    group.wait(60 * SECOND);
+    let has_closed = group.has_closed_generation(holder);
+    assert!(has_closed, "the close has waited a minute");
+}
+
+#[test]
+fn a_volume_is_opened_beside_a_liar_after_a_source_has_taken_a_shard() {
+    open_after_a_source_has_taken_a_shard(false);
+}
+
+/// N1190 within the bound: server 5 becomes overdue as it becomes a source.
+#[test]
+#[should_panic(expected = "the close has waited a minute")]
+fn also_if_the_leaver_had_not_made_its_handover() {
+    open_after_a_source_has_taken_a_shard(true);
+}
+
 /// The price of N1010, N1113. No server is down, so the sources do not become dormant.
 #[test]
 #[should_panic(expected = "the close has waited a minute")]
