@@ -6,7 +6,7 @@
 Only server 1 commits before a new holder fences the sharer. Server 7 then gets an old disk, and the liar falls silent. That is two faults, and leaves the trim with three holders.
 
 **Cause.** A member takes a trim from its peers only if m of them hold it, like any other version. So servers 3 and 7 cannot vouch for it, and nobody can finish it. The closer has its lists, but its reads of those blocks never end.
-The holder's request for block status waits meanwhile.
+Servers 3 and 7 have both restarted, and cannot catch up on those blocks, so they refuse every scan of the volume. The holder's request for the status of two other extents thus has three answers, and waits too.
 
 The stall is a busy one, since the members try to repair each block by itself. The limit of 3 million events comes after 20 s. With a limit of 60 million, the run fails because that request never ends.
 

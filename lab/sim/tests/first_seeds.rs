@@ -78,7 +78,7 @@ fn a_volume_is_opened_beside_an_overdue_source_and_a_liar_in_seed_3700369855() {
 }
 
 /// N1191: two faults destroy a trim between the blocks that the simulator watches, so nobody
-/// overwrites it. Its repairs use up the run's events while a status waits for the close.
+/// overwrites it. Its repairs use up the run's events while a status waits for two members to catch up.
 #[test]
 #[should_panic(expected = "seed 3700246457: messages or timers went on without end")]
 fn a_status_ends_beside_a_lost_trim_in_seed_3700246457() {
