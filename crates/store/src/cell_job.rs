@@ -7,7 +7,7 @@
 //! **Rule.** If the dirty records fit their slots, they are written *in place*. The pages that they
 //! share with other slots are read first, unless the cache has those slots. Otherwise the cell
 //! *moves*: it is written whole, in its smallest shape, to a new allocation. It also moves when one
-//! of its [`Counters`] has run out.
+//! of its [`Counters`] has run out, or the store has gone back since the cell last moved.
 //!
 //! **Invariants.** A slot is overwritten only with a record that is durable in the journal, so a
 //! replay repairs a torn write. A neighbour's bytes are rewritten exactly as they were, and only
@@ -79,6 +79,7 @@ impl CellJob {
         debug_assert_ne!(ready, 0, "a job has a durable record to write");
 
         let stays = failed_reads < MAX_FAILED_READS
+            && !state.table.must_move(key)
             && resident.dirty & identity.cell.counters.exhausted() == 0
             && fits_in_place(resident, shape, written, &mut state.secret_hashes);
         let in_place = stays.then(|| shape.pages_of(nearest_slots(resident, ready, shape)));
@@ -307,7 +308,17 @@ impl CellJob {
         }
 
         let old_shape = identity.cell.location.shape().unwrap_or_default();
-        let shape = CellShape::holding(&slots, old_shape, &mut state.secret_hashes);
+        let written = identity.cell.counters.written();
+        let has_lost_blocks = slots.len() < written.count_ones() as usize;
+
+        // Lost blocks keep their slots, as they would in place, so that their repair needs no room.
+        let shape = if has_lost_blocks
+            && fits_in_place(resident, old_shape, written, &mut state.secret_hashes)
+        {
+            old_shape
+        } else {
+            CellShape::holding(&slots, old_shape, &mut state.secret_hashes)
+        };
         let allocation = state.allocator.allocate(&state.disk, shape.pages())?;
         identity.cell.location = CellLocation::Slots {
             shape,

@@ -29,6 +29,7 @@ use crate::capacity::BALLAST;
 use crate::catalog::{self, Catalog};
 use crate::double_write::{self, DoubleWrite, SavedPages};
 use crate::format::frame::{Entry, FrameLink, Header, Region, parse_entries};
+use crate::format::stamp::Stamp;
 use crate::format::{FrameNumber, PieceKey, Span, checkpoint};
 use crate::io::{Buffer, Disk, Durability, File, PAGE_BYTES, is_out_of_space, read_salvaging};
 use crate::journal::{self, Journal, Replayed};
@@ -83,7 +84,9 @@ pub(crate) fn recover(mut disk: Disk, tuning: &Tuning) -> io::Result<Recovered> 
     table.released.clear();
 
     let (allocator, is_cut_short) = Allocator::open(&disk, table.allocations())?;
-    let stamps = Stamps::open(catalog.last().nonce, &allocator, &mut table)?;
+    let end = replayed.tail + replayed.regions.len() as u64;
+    let mut stamps = Stamps::open(catalog.last().nonce, end, &allocator, &mut table)?;
+    let stamps_ahead = stamps.take_ahead();
     if stamps.has_old_files() {
         catalog.renew();
     }
@@ -104,6 +107,15 @@ pub(crate) fn recover(mut disk: Disk, tuning: &Tuning) -> io::Result<Recovered> 
         saved_pages.distrust();
     }
     saved_pages.restore(&state)?;
+
+    // These entries come first, so no frame of the new history is durable without them.
+    if has_gap || !stamps_ahead.is_empty() {
+        tracing::warn!("the journal has lost writes, so each cell will move at its next write");
+        state.log(&Entry::WentBack, None);
+    }
+    for Stamp { pages, number, .. } in stamps_ahead {
+        state.log(&Entry::Stamp { pages, number }, None);
+    }
 
     // A missing piece matters only if its version is still the committed one.
     for PieceKey { block, version } in missing_pieces {

@@ -67,6 +67,7 @@ pub(crate) enum Delta {
         salt: u32,
         max_rank: Rank,
         summary: Option<Summary>,
+        must_move: u32,
         indices: u32,
         cells: Vec<Cell>,
     },
@@ -77,6 +78,8 @@ pub(crate) enum Delta {
         pages: u16,
         number: u64,
     },
+    /// All cells must move, except where a later delta says otherwise.
+    WentBack,
 }
 
 pub(crate) fn parse_deltas(bytes: &[u8]) -> Option<Vec<Delta>> {

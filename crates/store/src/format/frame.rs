@@ -123,6 +123,10 @@ pub(crate) enum Entry {
         pages: u16,
         number: u64,
     },
+    /// A start has found that the journal lost durable frames. Their records may have reached their
+    /// slots, under counters that later records would take again. So each cell that exists must move
+    /// at its next write.
+    WentBack,
 }
 
 impl Entry {

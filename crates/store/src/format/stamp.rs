@@ -7,11 +7,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::encoding::{read_header, write_header};
+use super::keys::FrameNumber;
 use crate::io::{Buffer, PAGE_BYTES};
 
 /// What the two stamps take at the start of a file. Each has a page of its own.
 pub(crate) const STAMPS_BYTES: usize = 2 * PAGE_BYTES;
-const HEADER_BYTES: usize = 22;
+const HEADER_BYTES: usize = 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Stamp {
@@ -20,6 +21,8 @@ pub(crate) struct Stamp {
     /// The file is `cells-PAGES`.
     pub pages: u16,
     pub number: u64,
+    /// The first frame that was not durable. A journal that ends before it has lost frames.
+    pub frame: FrameNumber,
 }
 
 impl Stamp {

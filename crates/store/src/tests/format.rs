@@ -111,6 +111,7 @@ fn the_bytes_belong_to_the_formats_version() {
             pages: 9,
             number: 3,
         },
+        Entry::WentBack,
     ];
     entries.iter().for_each(|entry| append(entry, &mut frame));
     assert_eq!(
@@ -124,6 +125,7 @@ fn the_bytes_belong_to_the_formats_version() {
             salt: 8,
             max_rank: rank,
             summary,
+            must_move: 2,
             indices: 1,
             cells: vec![cell],
         },
@@ -134,6 +136,7 @@ fn the_bytes_belong_to_the_formats_version() {
             pages: 9,
             number: 3,
         },
+        Delta::WentBack,
     ];
     let mut encoded = Vec::new();
     deltas.iter().for_each(|delta| append(delta, &mut encoded));
@@ -170,6 +173,7 @@ fn the_bytes_belong_to_the_formats_version() {
         nonce: 1,
         pages: 9,
         number: 3,
+        frame: 4,
     };
     assert_eq!(
         (stamp.offset(), spilled.allocation.unwrap().offset()),
@@ -190,10 +194,10 @@ fn the_bytes_belong_to_the_formats_version() {
             "slots-8",
             [
                 2_179_394_149,
-                2_465_782_315,
-                1_614_903_010,
+                1_917_986_133,
+                422_042_639,
                 1_319_917_288,
-                45_732_458
+                4_062_884_333
             ]
         )
     );

@@ -117,7 +117,6 @@ fn nor_a_whole_file_that_goes_back_under_a_running_store() {
 /// N1161. The journal and the catalog go back, so the next write takes a counter that a slot has had.
 /// Then the disk drops that write.
 #[test]
-#[should_panic(expected = "the store gives a forgotten version: Ok(3)")]
 fn nor_a_slot_of_a_write_that_the_store_has_forgotten() {
     let (files, rig, _) = after(0, 0);
     rig.close();

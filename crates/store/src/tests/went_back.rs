@@ -1,0 +1,229 @@
+//! N1161: the journal and the catalog go back, while the files of cells keep what they have forgotten.
+
+use std::ops::Range;
+
+use stonework_protocol::storage::{Lost, Storage};
+
+use super::fake::{FakeFiles, State};
+use super::{Rig, block, data, sized};
+use crate::allocator::FILE_PREFIX;
+use crate::format::CellKey;
+use crate::format::stamp::STAMPS_BYTES;
+use crate::io::PAGE_BYTES;
+use crate::journal::FILE_NAME as JOURNAL;
+use crate::options::{Options, Tuning};
+
+const CELLS: &str = "cells-9";
+
+fn write_back(rig: &mut Rig) {
+    rig.run_until(50, |store| store.state.memory.oldest_pin().is_none());
+}
+
+fn placement(rig: &Rig, number: usize) -> u32 {
+    let key = CellKey::of(block(number)).0;
+    rig.store.state.table.identity(key).unwrap().cell.placement
+}
+
+/// Returns a disk with two cells, of which one has a record that only the journal holds.
+fn two_cells() -> State {
+    let files = FakeFiles::new(0);
+    let mut rig = Rig::open(&files);
+    rig.write_all(0..64, &data(1));
+    rig.close();
+    Rig::open(&files).write_all([40], &data(2));
+    files.state().clone()
+}
+
+/// Writes block 1 back three times on a copy of the disk, and returns its file after each.
+fn forgotten_files(disk: &State) -> Vec<Vec<u8>> {
+    let files = FakeFiles::with(disk.clone());
+    let mut rig = Rig::open(&files);
+    let write = |timestamp| {
+        rig.write_all([1], &data(timestamp));
+        write_back(&mut rig);
+        files.state().file(CELLS).clone()
+    };
+    (3..6).map(write).collect()
+}
+
+/// Writes block 1 without reading it, and then has the slots of each forgotten file come back.
+fn assert_no_forgotten_slot_passes(files: &FakeFiles, forgotten: &[Vec<u8>]) {
+    let mut rig = Rig::open(files);
+    rig.prepare(1, &data(9));
+    rig.store.state.overwrite_record(block(1), data(9));
+    rig.close();
+    assert!(Rig::open(files).holds(1, &data(9)));
+
+    for old in forgotten {
+        let copy = FakeFiles::with(files.state().clone());
+        let slots = STAMPS_BYTES..old.len().min(copy.state().file(CELLS).len());
+        copy.state().file(CELLS)[slots.clone()].copy_from_slice(&old[slots]);
+        let found = Rig::open(&copy).store.record(block(1));
+        let timestamp = found.map(|record| record.committed.version.rank.timestamp);
+        assert!(
+            matches!(timestamp, Ok(9) | Err(Lost)),
+            "the store gives a forgotten version: {timestamp:?}"
+        );
+    }
+}
+
+/// The start has a cell to write back, so it replaces the stamp that gave the journal away.
+#[test]
+fn no_crash_after_that_start_makes_the_store_forget_that_it_went_back() {
+    let disk = two_cells();
+    let forgotten = forgotten_files(&disk);
+    for changes in 0..160 {
+        let files = FakeFiles::with(disk.clone());
+        files.state().file(CELLS).clone_from(&forgotten[2]);
+        files.state().garbles = true;
+
+        let mut rig = Rig::open(&files);
+        files.state().changes_left = changes / 4;
+        _ = (0..400).try_for_each(|turn| {
+            let is_refused = changes % 2 == 1 && turn < 200;
+            let refusal = (JOURNAL, Err(std::io::ErrorKind::StorageFull));
+            files.state().next_write = is_refused.then_some(refusal);
+            rig.turn(50)
+        });
+        drop(rig);
+        files.state().next_write = None;
+        if changes % 4 < 2 {
+            files.state().restore_power();
+        }
+        files.state().changes_left = u64::MAX;
+        assert_no_forgotten_slot_passes(&files, &forgotten);
+    }
+}
+
+#[test]
+fn nor_does_a_checkpoint_or_a_new_catalog_and_each_cell_moves_only_once() {
+    let disk = two_cells();
+    let forgotten = forgotten_files(&disk);
+    for scrubbing in [false, true] {
+        let files = FakeFiles::with(disk.clone());
+        files.state().file(CELLS).clone_from(&forgotten[2]);
+        let mut rig = Rig::open(&files);
+        if scrubbing {
+            rig.scrub();
+            rig.rest();
+        }
+        rig.close();
+        assert_no_forgotten_slot_passes(&files, &forgotten);
+
+        let mut rig = Rig::open(&files);
+        let before = [1, 40].map(|number| placement(&rig, number));
+        rig.write_all([1, 40], &data(10));
+        write_back(&mut rig);
+        assert_eq!([1, 40].map(|number| placement(&rig, number)), before);
+    }
+}
+
+/// No extent changes after the start, so no delta of an extent can tell the next one.
+#[test]
+fn nor_does_a_start_that_writes_nothing() {
+    let files = FakeFiles::with(two_cells());
+    Rig::open(&files).close();
+    let forgotten = forgotten_files(&files.state().clone());
+    files.state().file(CELLS).clone_from(&forgotten[2]);
+    (0..3).for_each(|_| Rig::open(&files).close());
+    assert_no_forgotten_slot_passes(&files, &forgotten);
+}
+
+#[test]
+fn a_gap_in_the_journal_tells_as_much_as_a_stamp() {
+    let files = FakeFiles::with(two_cells());
+    Rig::open(&files).close();
+    let forgotten = forgotten_files(&files.state().clone());
+    let later = FakeFiles::with(files.state().clone());
+    let mut rig = Rig::open(&later);
+    (3..9).for_each(|timestamp| rig.write_all([1], &data(timestamp)));
+
+    // Only the last of those frames is left.
+    let region = rig.store.state.journal.link().region;
+    let frame = region.offset as usize..region.offset as usize + PAGE_BYTES;
+    let mut journal = files.state().file(JOURNAL).clone();
+    journal.resize(journal.len().max(frame.end), 0);
+    journal[frame.clone()].copy_from_slice(&later.state().file(JOURNAL)[frame]);
+    *files.state().file(JOURNAL) = journal;
+    assert_no_forgotten_slot_passes(&files, &forgotten);
+}
+
+/// N1165. The stamps go back with all else, so no start could tell.
+#[test]
+#[should_panic(expected = "the store gives a forgotten version: Ok(3)")]
+fn no_forgotten_slot_passes_after_the_whole_disk_has_gone_back() {
+    let disk = two_cells();
+    let forgotten = forgotten_files(&disk);
+    assert_no_forgotten_slot_passes(&FakeFiles::with(disk), &forgotten);
+}
+
+/// N1165. A crash has come between the write of the slot and that of its stamp.
+#[test]
+#[should_panic(expected = "the store gives a forgotten version: Ok(3)")]
+fn nor_if_the_forgotten_write_never_got_its_stamp() {
+    let files = FakeFiles::with(two_cells());
+    Rig::open(&files).close();
+    let forgotten = forgotten_files(&files.state().clone());
+    files.state().file(CELLS)[STAMPS_BYTES..].copy_from_slice(&forgotten[0][STAMPS_BYTES..]);
+    assert_no_forgotten_slot_passes(&files, &forgotten);
+}
+
+/// Most blocks of every cell are lost. They are repaired in two passes, and new blocks take
+/// whatever room the first one leaves. Either the store is full, or its file system is.
+#[test]
+fn repairs_end_on_a_full_disk_though_every_cell_must_move() {
+    for (capacity_mib, is_squeezed) in [(16, false), (128, true)] {
+        for piece_bytes in [1089, 16449] {
+            repairs_end(capacity_mib, piece_bytes, is_squeezed);
+        }
+    }
+}
+
+fn repairs_end(capacity_mib: u64, piece_bytes: usize, is_squeezed: bool) {
+    let open = |files| Rig::try_open(files, &Options::default(), Tuning::USUAL, 0).unwrap();
+    let fill = |rig: &mut Rig, mut end: usize| {
+        while rig.has_room_for(end, 32) && (!is_squeezed || end * piece_bytes < 8 << 20) {
+            rig.write_all(end..end + 32, &sized(1, piece_bytes));
+            end += 32;
+        }
+        end
+    };
+    let files = FakeFiles::new(0);
+    files.state().capacity_bytes = capacity_mib << 20;
+    let mut rig = open(&files);
+    let count = fill(&mut rig, 0);
+    rig.close();
+    let blocks = |slots: Range<usize>| (0..count).filter(move |it| slots.contains(&(it % 32)));
+
+    let later = FakeFiles::with(files.state().clone());
+    let mut rig = open(&later);
+    rig.write_all(blocks(0..30), &sized(2, piece_bytes));
+    rig.close();
+    let names = later.state().names();
+    for name in names.iter().filter(|name| name.starts_with(FILE_PREFIX)) {
+        files
+            .state()
+            .file(name)
+            .clone_from(later.state().file(name));
+    }
+
+    let mut rig = open(&files);
+    assert_eq!(rig.store.record(block(0)), Err(Lost));
+    let before = placement(&rig, 0);
+    if is_squeezed {
+        let used_bytes = files.state().used_bytes();
+        files.state().capacity_bytes = used_bytes;
+    }
+    for slots in [0..1, 1..30] {
+        for number in blocks(slots) {
+            assert!(rig.has_room_for(number, 1));
+            rig.write(number, &sized(2, piece_bytes));
+            rig.run_until(20, |store| !store.is_congested());
+        }
+        write_back(&mut rig);
+        fill(&mut rig, count);
+    }
+    assert_ne!(placement(&rig, 0), before);
+    assert!(blocks(0..30).all(|number| rig.holds(number, &sized(2, piece_bytes))));
+    assert!(blocks(30..32).all(|number| rig.holds(number, &sized(1, piece_bytes))));
+}
