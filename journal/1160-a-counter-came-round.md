@@ -1,6 +1,6 @@
 # 1160. N1160 and N1161: a slot's counter came round
 
-N1160 is what [the stamps](1061-an-old-file-of-cells.md) left of N1061, and is fixed. N1161 is what this fix leaves, and is open.
+N1160 is what [the stamps](1061-an-old-file-of-cells.md) left of N1061, and is fixed. N1161 is what this fix left. It has since been [fixed in part](1165-a-store-that-has-gone-back.md).
 
 **How it showed.** On the fake disk, a whole file of cells went back under a running store, or a range of it went back without its stamps. A slot that was a multiple of three write-backs old passed its check.
 The server gave that version, and said that it was in sync.
@@ -47,9 +47,9 @@ These are the bytes for each block that is written back, on the fake disk at 4+2
 
 A store that goes back to an earlier prefix, after a gap in its journal or with an old journal and catalog, takes its counters back too. A slot that was written in the forgotten time is then ahead of its counter, and is lost as it should be.
 But a later write of the block takes that same counter. If the disk drops this write as well, or that range comes back, the forgotten version passes. That takes two faults of one disk at one block, and no power cut or kill is either of them.
-It ends with the block's next write. It was possible before the fix too. `nor_a_slot_of_a_write_that_the_store_has_forgotten` is expected to fail.
+It ends with the block's next write. It was possible before the fix too. `nor_a_slot_of_a_write_that_the_store_has_forgotten` showed it.
 
-Two cures were considered, and neither was built. A cell could move whenever a lost block of it is written. That misses a write that comes before anything has read the slot, and repairs on a full disk would need room.
+Two cures were considered, and neither was built, but [a third](1165-a-store-that-has-gone-back.md) was. A cell could move whenever a lost block of it is written. That misses a write that comes before anything has read the slot, and repairs on a full disk would need room.
 Or each cell could move at its first write after every start, since a start cannot always tell that it has gone back. That is complete, but for a long time after each restart every scattered write would read and write a whole cell.
 
 Apart from that, an old slot passes only if two checksums of 32 bits happen to agree. And like rot, an old range is found only by a read or the scrub, so until then the server has less than it believes.

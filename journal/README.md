@@ -394,3 +394,4 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1160](1160-a-counter-came-round.md) | N1160 and N1161: a slot's counter came round |
 | [1162](1162-a-ballast-that-is-too-small.md) | N1162 and N1163: the ballast is too small for long overwrites |
 | [1164](1164-postponed-moves-all-at-once.md) | N1164: postponed moves all started again at once |
+| [1165](1165-a-store-that-has-gone-back.md) | N1161 and N1165: a store that has gone back takes a counter again |

@@ -179,6 +179,13 @@ fn repairs_end_on_a_full_disk_though_every_cell_must_move() {
     }
 }
 
+/// N1163. The file system is full, and the ballast of so small a disk cannot hold one cell.
+#[test]
+#[should_panic(expected = "the store is stuck")]
+fn so_they_do_in_a_ballast_that_is_smaller_than_a_cell() {
+    repairs_end(64, 16449, true);
+}
+
 fn repairs_end(capacity_mib: u64, piece_bytes: usize, is_squeezed: bool) {
     let open = |files| Rig::try_open(files, &Options::default(), Tuning::USUAL, 0).unwrap();
     let fill = |rig: &mut Rig, mut end: usize| {
