@@ -98,7 +98,8 @@ impl Trim {
 pub(crate) struct Counters([u32; COUNTER_BITS]);
 
 const COUNTER_BITS: usize = 4;
-const MAX_COUNTER: u8 = (1 << COUNTER_BITS) - 1;
+/// A counter that has run out. No slot ever has it.
+pub(crate) const MAX_COUNTER: u8 = (1 << COUNTER_BITS) - 1;
 
 impl Counters {
     /// The counters of a cell that has just moved. The slots of all `written` blocks have 1. The

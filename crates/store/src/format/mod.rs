@@ -13,7 +13,7 @@ mod shape;
 mod slot;
 pub(crate) mod stamp;
 
-pub(crate) use cell::{Allocation, Cell, CellLocation, Counters, Spilled, Trim};
+pub(crate) use cell::{Allocation, Cell, CellLocation, Counters, MAX_COUNTER, Spilled, Trim};
 #[cfg(test)]
 pub(crate) use encoding::checksum;
 pub(crate) use encoding::{Span, append};

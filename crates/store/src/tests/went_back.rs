@@ -5,7 +5,7 @@ use std::ops::Range;
 use stonework_protocol::storage::{Lost, Storage};
 
 use super::fake::{FakeFiles, State};
-use super::{Rig, block, data, sized};
+use super::{Rig, block, data, sized, trim};
 use crate::allocator::FILE_PREFIX;
 use crate::format::CellKey;
 use crate::format::stamp::STAMPS_BYTES;
@@ -233,4 +233,107 @@ fn repairs_end(capacity_mib: u64, piece_bytes: usize, is_squeezed: bool) {
     assert_ne!(placement(&rig, 0), before);
     assert!(blocks(0..30).all(|number| rig.holds(number, &sized(2, piece_bytes))));
     assert!(blocks(30..32).all(|number| rig.holds(number, &sized(1, piece_bytes))));
+}
+
+/// N1166. The block is written again, and the catalog learns of that before its cell has moved. Then
+/// the journal is wiped, so only the block's counter can say that its slot is outdated.
+#[test]
+fn no_forgotten_slot_passes_for_a_record_that_the_journal_has_lost() {
+    let disk = two_cells();
+    for forgotten in forgotten_files(&disk) {
+        let files = FakeFiles::with(disk.clone());
+        *files.state().file(CELLS) = forgotten;
+        let mut rig = Rig::open(&files);
+        let before = placement(&rig, 1);
+
+        // The write-back of these older blocks brings the checkpoint.
+        rig.write_all(1024..1088, &data(1));
+        (0..5).for_each(|_| rig.turn(100).unwrap());
+        rig.write_all([1], &data(9));
+        let tail = rig.store.state.journal.tail();
+        rig.run_until(10, |store| store.state.journal.tail() > tail);
+        drop(rig);
+
+        files.state().file(JOURNAL).fill(0);
+        let mut rig = Rig::open(&files);
+        let max_rank = rig.store.state.table.max_rank(block(1).extent);
+        assert_eq!((max_rank.timestamp, placement(&rig, 1)), (9, before));
+        let found = rig.store.record(block(1));
+        let timestamp = found.map(|record| record.committed.version.rank.timestamp);
+        assert_eq!(timestamp, Err(Lost), "the store gives a forgotten version");
+    }
+}
+
+#[test]
+fn rot_in_a_stamp_or_a_failed_sync_makes_no_cell_move() {
+    for rotten in [0..0, 0..1, 1..2, 0..2] {
+        for (fails_sync, cuts_power) in [(false, false), (true, false), (true, true)] {
+            let files = FakeFiles::with(two_cells());
+            let mut rig = Rig::open(&files);
+            rig.write_all([1], &data(3));
+            write_back(&mut rig);
+            rig.write_all([1], &data(4));
+            files.state().fails_next_sync = fails_sync;
+            let result = (0..2000).try_for_each(|_| rig.turn(50));
+            assert_eq!(result.is_err(), fails_sync);
+            drop(rig);
+            if cuts_power {
+                files.state().restore_power();
+            }
+
+            // This is the highest byte of the stamp's frame.
+            for page in rotten.clone() {
+                files.state().file(CELLS)[page * PAGE_BYTES + 29] ^= 1;
+            }
+            let mut rig = Rig::open(&files);
+            assert!(!rig.store.state.table.must_move(CellKey::of(block(1)).0));
+            assert!(rig.holds(1, &data(4)));
+        }
+    }
+}
+
+/// Only the stamps are ahead, so no block is lost.
+#[test]
+fn overwrites_and_trims_end_on_a_full_store_that_has_gone_back_and_leave_no_space_behind() {
+    for piece_bytes in [1089, 16449] {
+        let open = |files| Rig::try_open(files, &Options::default(), Tuning::USUAL, 0).unwrap();
+        let files = FakeFiles::new(0);
+        files.state().capacity_bytes = 16 << 20;
+        let mut rig = open(&files);
+        let mut count = 0;
+        while rig.has_room_for(count, 32) {
+            rig.write_all(count..count + 32, &sized(1, piece_bytes));
+            count += 32;
+        }
+        rig.close();
+        let full_bytes = files.state().allocated_bytes();
+
+        let later = FakeFiles::with(files.state().clone());
+        let mut rig = open(&later);
+        rig.write_all([0], &sized(2, piece_bytes));
+        rig.close();
+        let names = later.state().names();
+        for name in names.iter().filter(|name| name.starts_with(FILE_PREFIX)) {
+            let file = later.state().file(name).clone();
+            *files.state().file(name) = file;
+        }
+
+        let mut rig = open(&files);
+        assert!(rig.store.state.table.must_move(CellKey::of(block(0)).0));
+        rig.write_all((0..count).step_by(64), &sized(3, piece_bytes));
+        rig.write_all((32..count).step_by(64), &trim(3));
+        write_back(&mut rig);
+        rig.rest();
+        assert!(files.state().allocated_bytes() <= full_bytes);
+        assert!((0..count).all(|number| match number % 64 {
+            0 => rig.holds(number, &sized(3, piece_bytes)),
+            32 => rig.holds(number, &trim(3)),
+            _ => rig.holds(number, &sized(1, piece_bytes)),
+        }));
+
+        rig.write_all(0..count, &trim(4));
+        write_back(&mut rig);
+        rig.rest();
+        assert_eq!(files.state().allocated_bytes(), 0);
+    }
 }
