@@ -140,3 +140,14 @@ A reader who had not written [that fix](1162-a-ballast-that-is-too-small.md) rea
 |---|---|
 | `overwrites_go_on_in_a_ballast_that_is_smaller_than_a_cell` | As strict now. Its old case must pass in `the_ballast_has_room_for_the_largest_cell_to_move`, with the same rounds and the same check of every block. That had left out the check that the catalog is not refused, which `that_room_outlasts_a_power_cut_and_a_deletion` puts back. |
 | `a_deletion_or_new_room_ends_those_stalls_even_after_a_power_cut` | As strict now. The stall for a move is still played, at 64 MiB. But nothing played the power cut and the deletion at 256 MiB any more. The same new test does, and gives the store no new room. It fails without the fix. |
+
+## The changes for N1161
+
+A reader who had not written [that fix](1165-a-store-that-has-gone-back.md) read its changes of tests.
+
+| test | verdict |
+|---|---|
+| `nor_a_slot_of_a_write_that_the_store_has_forgotten` | Stricter. Its body is unchanged, and it must now pass. |
+| the two searches for an exact prefix, in `harsh.rs` | Stricter. Their seeds and workload are the same, and they gain one assertion. Both fail at it if a stamp that names the journal's very end raises the alarm. |
+| the store's pinned bytes | As strict. The samples gain the new entry, delta and fields. Only the sums of frames, checkpoints and stamps changed. |
+| `so_they_do_in_a_ballast_that_is_smaller_than_a_cell` | New, and expected to fail. It asserts the promise. It accepts any wait that does not end, but the same story must pass on a disk of 128 MiB. |

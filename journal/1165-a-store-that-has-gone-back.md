@@ -11,7 +11,7 @@ N1161 is fixed wherever the disk shows that the store has gone back. N1165 is th
 A start knows from a gap in the journal, or from a stamp. A stamp's number cannot tell, since a crash also leaves stamps that the table does not name. So a stamp now names the first frame that was not durable.
 Only durable records are written in place, and no crash takes a durable frame. A journal that ends before that frame has therefore lost writes, and no kill or power cut gives a false alarm.
 
-Two more rules go with it.
+A second reader found two holes, [N1166](1166-a-forgotten-slot-passes-before-the-move.md) and [N1167](1167-a-torn-frame-erased-the-gap.md), which are fixed. Two more rules go with the fix.
 
 - A write-back can replace the telling stamp before the first frame is durable. Until then new stamps name the highest possible frame.
 - A move used to drop the slots of lost blocks. New blocks could then take that room on a full disk, and leave none for the repairs. A cell with lost blocks now keeps its shape if its new records fit their slots.

@@ -395,3 +395,5 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1162](1162-a-ballast-that-is-too-small.md) | N1162 and N1163: the ballast is too small for long overwrites |
 | [1164](1164-postponed-moves-all-at-once.md) | N1164: postponed moves all started again at once |
 | [1165](1165-a-store-that-has-gone-back.md) | N1161 and N1165: a store that has gone back takes a counter again |
+| [1166](1166-a-forgotten-slot-passes-before-the-move.md) | N1166: a forgotten slot passed before its cell had moved |
+| [1167](1167-a-torn-frame-erased-the-gap.md) | N1167: a torn frame erased the gap that showed that a store had gone back |

@@ -42,11 +42,17 @@ use crate::table::Table;
 
 const READ_BYTES: usize = 4 << 20;
 
+/// An empty file that exists from a start that finds a gap until the next checkpoint. A torn first
+/// frame can erase the gap without saying that the store went back.
+pub(crate) const GAP: &str = "gap";
+
 pub(crate) struct Recovered {
     pub state: State,
     pub catalog: Catalog,
     /// Whether slots may have been lost that only a scrub will find.
     pub needs_scrub: bool,
+    /// Whether the first checkpoint must remove [`GAP`].
+    pub has_marked_gap: bool,
 }
 
 pub(crate) fn recover(mut disk: Disk, tuning: &Tuning) -> io::Result<Recovered> {
@@ -61,7 +67,7 @@ pub(crate) fn recover(mut disk: Disk, tuning: &Tuning) -> io::Result<Recovered> 
     let has_file = |wanted| names.iter().any(|name| name == wanted);
     let has_journal = has_file(journal::FILE_NAME);
     if !has_journal {
-        scrub::mark_damaged(&*disk.files)?;
+        scrub::mark(&*disk.files, scrub::DAMAGED)?;
     }
     let file = disk.files.open(journal::FILE_NAME, Durability::OnWrite)?;
     file.sync()?;
@@ -92,8 +98,12 @@ pub(crate) fn recover(mut disk: Disk, tuning: &Tuning) -> io::Result<Recovered> 
     }
     let has_lost_slots = has_gap || is_cut_short || stamps.has_old_files();
     if has_lost_slots {
-        scrub::mark_damaged(&*disk.files)?;
+        scrub::mark(&*disk.files, scrub::DAMAGED)?;
     }
+    if has_gap {
+        scrub::mark(&*disk.files, GAP)?;
+    }
+    let has_marked_gap = disk.files.list()?.iter().any(|name| name == GAP);
     let mut state = State::new(
         disk,
         Journal::new(file, replayed)?,
@@ -109,7 +119,7 @@ pub(crate) fn recover(mut disk: Disk, tuning: &Tuning) -> io::Result<Recovered> 
     saved_pages.restore(&state)?;
 
     // These entries come first, so no frame of the new history is durable without them.
-    if has_gap || !stamps_ahead.is_empty() {
+    if has_gap || has_marked_gap || !stamps_ahead.is_empty() {
         tracing::warn!("the journal has lost writes, so each cell will move at its next write");
         state.log(&Entry::WentBack, None);
     }
@@ -138,6 +148,7 @@ pub(crate) fn recover(mut disk: Disk, tuning: &Tuning) -> io::Result<Recovered> 
         state,
         catalog,
         needs_scrub,
+        has_marked_gap,
     })
 }
 
@@ -151,6 +162,7 @@ fn create(disk: &Disk, tuning: &Tuning) -> io::Result<Catalog> {
         double_write::FILE_NAME,
         BALLAST,
         scrub::DAMAGED,
+        GAP,
     ];
     for name in disk
         .files

@@ -35,10 +35,10 @@ const SPILLED_PIECES_PER_STEP: usize = 256;
 /// New writes soon hide a gap in the journal or a short file, so a second start could not tell.
 pub(crate) const DAMAGED: &str = "damaged";
 
-/// Creates [`DAMAGED`] durably. A file system that is too full for that must not keep the store
-/// from starting.
-pub(crate) fn mark_damaged(files: &dyn Files) -> io::Result<()> {
-    let created = files.open(DAMAGED, Durability::OnSync);
+/// Creates an empty file such as [`DAMAGED`] durably. A file system that is too full for that must
+/// not keep the store from starting.
+pub(crate) fn mark(files: &dyn Files, name: &str) -> io::Result<()> {
+    let created = files.open(name, Durability::OnSync);
     match created.and_then(|_| files.sync()) {
         Err(error) if is_out_of_space(&error) => Ok(()),
         result => result,

@@ -129,8 +129,8 @@ fn nor_does_a_start_that_writes_nothing() {
     assert_no_forgotten_slot_passes(&files, &forgotten);
 }
 
-#[test]
-fn a_gap_in_the_journal_tells_as_much_as_a_stamp() {
+/// Returns a disk on which only a gap shows that the journal has gone back, and its forgotten files.
+fn with_a_gap() -> (FakeFiles, Vec<Vec<u8>>) {
     let files = FakeFiles::with(two_cells());
     Rig::open(&files).close();
     let forgotten = forgotten_files(&files.state().clone());
@@ -145,7 +145,33 @@ fn a_gap_in_the_journal_tells_as_much_as_a_stamp() {
     journal.resize(journal.len().max(frame.end), 0);
     journal[frame.clone()].copy_from_slice(&later.state().file(JOURNAL)[frame]);
     *files.state().file(JOURNAL) = journal;
+    (files, forgotten)
+}
+
+#[test]
+fn a_gap_in_the_journal_tells_as_much_as_a_stamp() {
+    let (files, forgotten) = with_a_gap();
     assert_no_forgotten_slot_passes(&files, &forgotten);
+}
+
+/// N1167. A power cut tears the first frame, which has overwritten the one that showed the gap.
+#[test]
+fn even_after_a_torn_frame_has_erased_it() {
+    let (files, forgotten) = with_a_gap();
+    let mut rig = Rig::open(&files);
+    let torn = FakeFiles::with(files.state().clone());
+    let first = rig.store.state.journal.durable_frames();
+    rig.write(1024, &sized(1, 60_000));
+    rig.run_until(0, |store| store.state.journal.durable_frames() > first);
+
+    let region = rig.store.state.journal.link().region;
+    let rest = region.offset as usize + PAGE_BYTES..region.end() as usize;
+    torn.state().file(JOURNAL)[rest.clone()].copy_from_slice(&files.state().file(JOURNAL)[rest]);
+    assert_no_forgotten_slot_passes(&torn, &forgotten);
+
+    // The cell has moved, and no later start asks for that again.
+    let table = &Rig::open(&torn).store.state.table;
+    assert!(!table.must_move(CellKey::of(block(1)).0));
 }
 
 /// N1165. The stamps go back with all else, so no start could tell.
