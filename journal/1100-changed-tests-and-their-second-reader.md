@@ -176,3 +176,14 @@ A reader who had written neither read these.
 |---|---|
 | `replay`, in `first_seeds.rs` | As strict. It takes the code as an argument, and the old seeds still run at 4+2. |
 | the check of names in `hostile_schedules` | Looser, since it rejected N1153's rule. It excuses only a naming that an attachment has renewed, and only against volumes that were made before that. The random draws are the same. |
+
+## The changes for N1161
+
+A reader who had not written [that fix](1165-a-store-that-has-gone-back.md) read its changes of tests.
+
+| test | verdict |
+|---|---|
+| `nor_a_slot_of_a_write_that_the_store_has_forgotten` | Stricter. Its body is unchanged, and it must now pass. |
+| the two searches for an exact prefix, in `harsh.rs` | Stricter. Their seeds and workload are the same, and they gain one assertion. Both fail at it if a stamp that names the journal's very end raises the alarm. |
+| the store's pinned bytes | As strict. The samples gain the new entry, delta and fields. Only the sums of frames, checkpoints and stamps changed. |
+| `so_they_do_in_a_ballast_that_is_smaller_than_a_cell` | New, and expected to fail. It asserts the promise. It accepts any wait that does not end, but the same story must pass on a disk of 128 MiB. |
