@@ -50,4 +50,14 @@ ranges overlap.
 | full: 64 KiB writes, MB/s | 305 (297 to 315) | 279 (260 to 300) |
 | full: 1 MiB writes, MB/s | 578 (550 to 600) | 546 (537 to 582) |
 
+**The store's counters,** from `30069d8` to `9d492ec`. Scattered writes on full disks lose about 6%, and the other ranges overlap. These runs overwrite the data only once, so they hardly show the moves of
+[hot blocks](1160-a-counter-came-round.md#the-cost).
+
+| | `30069d8` | `9d492ec` |
+|---|--:|--:|
+| full: 4 KiB writes a second | 8,930 (8,630 to 9,010) | 8,410 (8,390 to 8,790) |
+| full: 4 KiB reads a second | 31,800 (31,400 to 33,500) | 31,400 (29,100 to 36,500) |
+| full: 64 KiB writes, MB/s | 255 (241 to 263) | 259 (250 to 301) |
+| full: 1 MiB writes, MB/s | 487 (485 to 493) | 477 (454 to 535) |
+
 Nothing was timed under faults, and neither were the manager's commits or the admin's commands.
