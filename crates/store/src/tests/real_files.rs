@@ -9,6 +9,7 @@ use stonework_protocol::Run;
 use stonework_protocol::storage::Storage;
 
 use super::model::{Model, extent, has_piece, piece, revealed};
+use crate::directory::FORMAT;
 use crate::io::{Buffer, Durability, Files, LocalFiles, PAGE_BYTES};
 use crate::{OpenError, Options, Store};
 
@@ -113,6 +114,28 @@ fn a_directory_that_is_not_ours_is_refused() {
     assert!(matches!(open("home"), Err(OpenError::Foreign { .. })));
     std::fs::create_dir_all(directory.path().join("future/format-99")).unwrap();
     assert!(matches!(open("future"), Err(OpenError::Format { .. })));
+}
+
+/// N1200. The loss of the journal leaves the file `damaged`, and no scrub has removed that yet.
+#[test]
+#[should_panic(expected = "the store takes its own file for a foreign one: damaged")]
+fn a_damaged_store_starts_without_the_file_that_names_its_format() {
+    let directory = tempfile::tempdir().unwrap();
+    let open = || Store::open(directory.path(), &Options::default());
+    let marker = format!("format-{FORMAT}{}", stonework_seal::VARIANT);
+    let starts_without = |name: &str| {
+        std::fs::remove_file(directory.path().join(name)).unwrap();
+        open().map(drop)
+    };
+    drop(open().unwrap());
+    starts_without(&marker).unwrap();
+    starts_without("journal").unwrap();
+    match starts_without(&marker) {
+        Err(OpenError::Foreign { file, .. }) => {
+            panic!("the store takes its own file for a foreign one: {file}")
+        }
+        result => result.unwrap(),
+    }
 }
 
 #[test]

@@ -12,6 +12,7 @@ use crate::format::stamp::STAMPS_BYTES;
 use crate::io::PAGE_BYTES;
 use crate::journal::FILE_NAME as JOURNAL;
 use crate::options::{Options, Tuning};
+use crate::recovery::GAP;
 
 const CELLS: &str = "cells-9";
 
@@ -154,11 +155,10 @@ fn a_gap_in_the_journal_tells_as_much_as_a_stamp() {
     assert_no_forgotten_slot_passes(&files, &forgotten);
 }
 
-/// N1167. A power cut tears the first frame, which has overwritten the one that showed the gap.
-#[test]
-fn even_after_a_torn_frame_has_erased_it() {
-    let (files, forgotten) = with_a_gap();
-    let mut rig = Rig::open(&files);
+/// Returns the disk after a start, and a power cut that tears its first frame. That frame has
+/// overwritten the one that showed the gap.
+fn after_a_torn_frame(files: &FakeFiles) -> FakeFiles {
+    let mut rig = Rig::open(files);
     let torn = FakeFiles::with(files.state().clone());
     let first = rig.store.state.journal.durable_frames();
     rig.write(1024, &sized(1, 60_000));
@@ -167,11 +167,59 @@ fn even_after_a_torn_frame_has_erased_it() {
     let region = rig.store.state.journal.link().region;
     let rest = region.offset as usize + PAGE_BYTES..region.end() as usize;
     torn.state().file(JOURNAL)[rest.clone()].copy_from_slice(&files.state().file(JOURNAL)[rest]);
+    torn
+}
+
+/// N1167.
+#[test]
+fn even_after_a_torn_frame_has_erased_it() {
+    let (files, forgotten) = with_a_gap();
+    let torn = after_a_torn_frame(&files);
     assert_no_forgotten_slot_passes(&torn, &forgotten);
 
     // The cell has moved, and no later start asks for that again.
     let table = &Rig::open(&torn).store.state.table;
     assert!(!table.must_move(CellKey::of(block(1)).0));
+}
+
+/// N1165. The start goes on without the file that stands for the gap.
+#[test]
+#[should_panic(expected = "the store gives a forgotten version: Ok(3)")]
+fn even_if_the_file_system_has_refused_an_empty_file() {
+    let (files, forgotten) = with_a_gap();
+    files.state().refuses_new_files = true;
+    let torn = after_a_torn_frame(&files);
+    torn.state().refuses_new_files = false;
+    assert_no_forgotten_slot_passes(&torn, &forgotten);
+}
+
+/// The crashes come before, during and after the checkpoint that removes the file `gap`.
+#[test]
+fn no_crash_loses_a_write_after_a_gap_or_makes_the_store_forget_the_gap() {
+    let (before, forgotten) = with_a_gap();
+    let mut has_outlived_the_file = false;
+    for changes in 0..120 {
+        let files = FakeFiles::with(before.state().clone());
+        files.state().garbles = true;
+        files.state().is_harsh = true;
+        let mut rig = Rig::open(&files);
+        rig.write_all([41], &data(7));
+        files.state().changes_left = changes / 2;
+        _ = (0..400).try_for_each(|_| rig.turn(50));
+        drop(rig);
+        if changes % 2 == 0 {
+            files.state().restore_power();
+        }
+        files.state().changes_left = u64::MAX;
+        has_outlived_the_file |= !files.state().names().contains(&GAP.into());
+
+        assert_no_forgotten_slot_passes(&files, &forgotten);
+        assert!(!files.state().names().contains(&GAP.into()));
+        let mut rig = Rig::open(&files);
+        assert!(rig.holds(40, &data(2)) && rig.holds(41, &data(7)));
+        assert!((2..40).chain(42..64).all(|it| rig.holds(it, &data(1))));
+    }
+    assert!(has_outlived_the_file);
 }
 
 /// N1165. The stamps go back with all else, so no start could tell.
