@@ -187,3 +187,13 @@ A reader who had not written [that fix](1165-a-store-that-has-gone-back.md) read
 | the two searches for an exact prefix, in `harsh.rs` | Stricter. Their seeds and workload are the same, and they gain one assertion. Both fail at it if a stamp that names the journal's very end raises the alarm. |
 | the store's pinned bytes | As strict. The samples gain the new entry, delta and fields. Only the sums of frames, checkpoints and stamps changed. |
 | `so_they_do_in_a_ballast_that_is_smaller_than_a_cell` | New, and expected to fail. It asserts the promise. It accepts any wait that does not end, but the same story must pass on a disk of 128 MiB. |
+
+## The change for N1167
+
+A reader who had not written [that fix](1167-a-torn-frame-erased-the-gap.md) read its change of a test.
+
+| test | verdict |
+|---|---|
+| `a_gap_in_the_journal_tells_as_much_as_a_stamp` | As strict. Its steps moved into `with_a_gap` word for word, and its check is the same. It still fails if a gap raises no alarm. |
+
+That reader then moved the first half of `even_after_a_torn_frame_has_erased_it` into `after_a_torn_frame`, with the same steps and checks. Nobody else has read that yet.

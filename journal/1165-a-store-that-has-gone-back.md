@@ -33,7 +33,9 @@ A start cannot tell if the stamps have lost what the journal has lost, and there
 Only something that happens after every start can cure the first. Moving every cell would make each scattered write read and write a whole cell, for a long time after each restart. A slot has no spare byte to name its start,
 and the table has no memory to name one for each block. Neither was built.
 
-`no_forgotten_slot_passes_after_the_whole_disk_has_gone_back` and `nor_if_the_forgotten_write_never_got_its_stamp` are expected to fail.
+A start that has found a gap can also forget it, if the file system refuses [the file that stands for it](1167-a-torn-frame-erased-the-gap.md).
+
+`no_forgotten_slot_passes_after_the_whole_disk_has_gone_back`, `nor_if_the_forgotten_write_never_got_its_stamp` and `even_if_the_file_system_has_refused_an_empty_file` are expected to fail.
 
 ## The tests
 

@@ -11,6 +11,6 @@ The next start found nothing wrong, so no cell had to move, and a forgotten slot
 The file `damaged` would have done as well. But it lasts for a whole scrub and has other causes, so each restart meanwhile would have made all cells move again.
 
 **The cost.** Such a start syncs its directory once more. After a crash around its first checkpoint, the cells that have moved must move again.
-A file system that refuses even an empty file does not stop the start, as with `damaged`. The hole is then open, as a part of N1165.
+A file system that refuses even an empty file does not stop the start, as with `damaged`. The hole is then open, as a part of N1165, and `even_if_the_file_system_has_refused_an_empty_file` is expected to fail.
 
 **The test.** `even_after_a_torn_frame_has_erased_it` fails without the fix. It builds the torn frame by hand, since 40 random power cuts did not find it.

@@ -404,3 +404,5 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1167](1167-a-torn-frame-erased-the-gap.md) | N1167: a torn frame erased the gap that showed that a store had gone back |
 | [1190](1190-an-overdue-source-beside-a-liar.md) | N1190: an overdue source beside a liar keeps a volume from being opened |
 | [1191](1191-a-lost-trim-that-the-simulator-does-not-watch.md) | N1191: two faults destroy a trim in blocks that the simulator does not watch |
+| [1200](1200-a-store-refuses-its-own-mark.md) | N1200: a store takes its own mark of damage for a foreign file |
+| [1201](1201-an-arrival-that-has-passed-still-counts.md) | N1201: an arrival that has passed a client still makes its write unwanted |
