@@ -25,7 +25,7 @@ None of those was built.
 
 ## The cost
 
-These are the bytes for each block that is written back, on the fake disk at 4+2 with no cache. They include the journal and the catalog. Eight cells were written, with a write-back after each round. Time was not measured.
+These are the bytes for each block that is written back, on the fake disk at 4+2 with no cache. They include the journal and the catalog. Eight cells were written, with a write-back after each round. Time was [measured later](0799-what-the-fixes-cost.md), but not for hot blocks.
 
 | load | read, before | after | written, before | after |
 |---|---|---|---|---|

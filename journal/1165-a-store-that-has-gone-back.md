@@ -21,7 +21,7 @@ A second reader found two holes, [N1166](1166-a-forgotten-slot-passes-before-the
 - A stamp has 8 bytes more in its page, and an extent has 4 more in the table and in the catalog. The format stays `slots-8`, which had not been released.
 - After a store has gone back, the first write of each cell reads and writes the whole cell. Time was not measured. Every wider gap counts, even one that took no counter back.
 - Those moves need room for a cell. A full store has that in its reserve, and a disk of 128 MiB or more has it in its ballast. On a smaller disk whose file system another program has filled, repairs of large blocks now wait
-  for new room, where they needed no move before. That is [N1163](1162-a-ballast-that-is-too-small.md), and `so_they_do_in_a_ballast_that_is_smaller_than_a_cell` is expected to fail.
+  for new room, where they needed no move before. That is what is left of [N1162](1162-a-ballast-that-is-too-small.md), and `so_they_do_in_a_ballast_that_is_smaller_than_a_cell` is expected to fail.
 
 ## What is left: N1165
 
@@ -30,7 +30,9 @@ A start cannot tell if the stamps have lost what the journal has lost, and there
 - The whole disk goes back, or the journal does and the stamps are old or rotten. After the whole disk has gone back, the files are exactly those of an ordinary start, so no rule at a start can find it.
 - A crash comes after a slot's write and before its stamp, and the journal then loses the end that has this record. A stamp that was synced before each write in place would close this, at the price of another sync for each. That was not built.
 
-Only something that happens after every start can cure the first. Moving every cell would make each scattered write read and write a whole cell, for a long time after each restart. A slot has no spare byte to name its start,
+On a file system that refuses even an empty file, a torn frame can also [erase the gap](1167-a-torn-frame-erased-the-gap.md).
+
+Only something that happens after every start can cure the first way. Moving every cell would make each scattered write read and write a whole cell, for a long time after each restart. A slot has no spare byte to name its start,
 and the table has no memory to name one for each block. Neither was built.
 
 `no_forgotten_slot_passes_after_the_whole_disk_has_gone_back` and `nor_if_the_forgotten_write_never_got_its_stamp` are expected to fail.
