@@ -6,7 +6,8 @@
 //! **Rule.** A *pass* reads and checks every slot and every spilled piece. The journal and the
 //! catalog hold nothing that is not also in memory, so a pass replaces them instead of reading
 //! them. In the background a pass is spread over the scrub interval, and on request it goes at full
-//! speed.
+//! speed. So it does once the store keeps finding losses. Each of those costs the member an
+//! incarnation, and it would not get in sync for as long as reads found them one by one.
 //!
 //! **Invariant.** When a pass has ended, all that the store depends on has been either checked or
 //! written afresh during that pass.
@@ -30,6 +31,8 @@ use crate::write_back::WriteBack;
 const FETCHES_AT_FULL_SPEED: usize = 4;
 const MAX_STEPS_PER_TURN: usize = 64;
 const SPILLED_PIECES_PER_STEP: usize = 256;
+/// After this many losses, a pass at full speed looks for the rest. One bad page seldom makes as many.
+const LOSSES_BEFORE_FULL_SPEED: u64 = 10;
 
 /// An empty file that exists from a start on damaged files until the end of the pass that follows.
 /// New writes soon hide a gap in the journal or a short file, so a second start could not tell.
@@ -151,6 +154,11 @@ impl Scrubber {
         catalog: &mut Catalog,
         now: Instant,
     ) -> Option<Instant> {
+        if state.losses >= LOSSES_BEFORE_FULL_SPEED && !self.is_urgent() {
+            tracing::warn!("the store keeps finding damage, so it scrubs at full speed");
+            self.request();
+        }
+
         let pause = self.period.div_f64(state.table.extent_count() as f64 + 1.0);
         for _ in 0..MAX_STEPS_PER_TURN {
             let max_fetches = if self.is_urgent() {
@@ -209,6 +217,7 @@ impl Scrubber {
                         let removed = state.disk.files.remove(DAMAGED);
                         removed.unwrap_or_else(|error| state.disk.fail(&error));
                     }
+                    state.losses = 0;
                     self.passes += 1;
                     self.extents_done = 0;
                     ScrubStage::Reopening

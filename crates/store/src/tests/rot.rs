@@ -188,6 +188,48 @@ fn a_store_whose_file_is_cut_short_suspects_damage_until_it_has_reported_every_l
     assert!(!reported.is_empty() && reported == missing_blocks(&mut rig));
 }
 
+/// N1210. Each loss costs the member an incarnation, so it is not in sync while they keep coming.
+#[test]
+fn a_running_store_that_keeps_finding_losses_looks_for_the_rest_at_once() {
+    let files = filled();
+    let mut rig = Rig::open(&files);
+    files
+        .state()
+        .file(CELLS)
+        .truncate(STAMPS_BYTES + CELL_BYTES);
+
+    // A guest reads one block a second, and the member repairs what the store reports.
+    let mut reported = BTreeSet::new();
+    let mut seconds_with_losses = 0;
+    for number in 0..BLOCKS {
+        rig.fetch(number, 1);
+        (0..100).for_each(|_| rig.turn(10).unwrap());
+        let lost = rig.damaged_blocks();
+        seconds_with_losses += usize::from(!lost.is_empty());
+        for number in lost {
+            assert!(reported.insert(number), "{number} was lost twice");
+            rig.write(number, &latest(number));
+            rig.sync();
+        }
+    }
+    assert!(seconds_with_losses <= 12, "{seconds_with_losses}");
+    assert!(reported.len() > BLOCKS / 2 && missing_blocks(&mut rig).is_empty());
+    assert_eq!(rig.store.scrub_progress().passes, 1);
+}
+
+#[test]
+fn one_bad_page_starts_no_scrub() {
+    let files = filled();
+    let mut rig = Rig::open(&files);
+    files.state().file(CELLS)[STAMPS_BYTES + PAGE_BYTES..][..PAGE_BYTES].fill(0);
+    (0..BLOCKS).for_each(|number| _ = rig.fetch(number, 1));
+    rig.rest();
+
+    assert!(!rig.damaged_blocks().is_empty());
+    let progress = rig.store.scrub_progress();
+    assert!(!progress.running && progress.passes == 0);
+}
+
 #[test]
 fn a_store_that_restarts_during_its_scrub_still_suspects_damage() {
     let files = filled();
