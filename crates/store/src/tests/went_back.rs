@@ -253,7 +253,7 @@ fn repairs_end_on_a_full_disk_though_every_cell_must_move() {
     }
 }
 
-/// N1163. The file system is full, and the ballast of so small a disk cannot hold one cell.
+/// N1162. The file system is full, and the ballast of so small a disk cannot hold one cell.
 #[test]
 #[should_panic(expected = "the store is stuck")]
 fn so_they_do_in_a_ballast_that_is_smaller_than_a_cell() {
