@@ -73,6 +73,8 @@ pub(crate) struct Scrubber {
     wanted_passes: u64,
     /// Whether the files were found damaged at the start, and no pass has read them all since.
     suspects_damage: bool,
+    /// The disk's count of failed reads in the last turn.
+    read_errors: u64,
 }
 
 impl Scrubber {
@@ -86,6 +88,7 @@ impl Scrubber {
             passes: 0,
             wanted_passes: 0,
             suspects_damage: false,
+            read_errors: 0,
         }
     }
 
@@ -109,6 +112,21 @@ impl Scrubber {
     pub fn request_for_damage(&mut self) {
         self.suspects_damage = true;
         self.request();
+    }
+
+    /// Begins a pass if the store keeps finding losses, unless that pass could do harm.
+    ///
+    /// A disk may fail all reads for a moment, and a pass would then take everything for lost. And
+    /// without room for the new edition of the catalog, the end of a pass would stop all writers.
+    pub fn request_for_losses(&mut self, state: &mut State, has_room_for_catalog: bool) {
+        let read_errors = state.disk.traffic.read_errors;
+        if std::mem::replace(&mut self.read_errors, read_errors) != read_errors {
+            state.losses = 0;
+        }
+        if state.losses >= LOSSES_BEFORE_FULL_SPEED && has_room_for_catalog && !self.is_urgent() {
+            tracing::warn!("the store keeps finding damage, so it scrubs at full speed");
+            self.request();
+        }
     }
 
     pub fn suspects_damage(&self) -> bool {
@@ -154,11 +172,6 @@ impl Scrubber {
         catalog: &mut Catalog,
         now: Instant,
     ) -> Option<Instant> {
-        if state.losses >= LOSSES_BEFORE_FULL_SPEED && !self.is_urgent() {
-            tracing::warn!("the store keeps finding damage, so it scrubs at full speed");
-            self.request();
-        }
-
         let pause = self.period.div_f64(state.table.extent_count() as f64 + 1.0);
         for _ in 0..MAX_STEPS_PER_TURN {
             let max_fetches = if self.is_urgent() {

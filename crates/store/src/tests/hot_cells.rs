@@ -253,6 +253,34 @@ fn overwrites_go_on_though_the_catalog_outgrows_the_ballast() {
     assert!(goes_on, "the catalog has used up the ballast");
 }
 
+/// N1212. A pass ends with a new edition of the catalog, and this table is larger than the ballast.
+#[test]
+fn rot_does_not_stop_overwrites_on_a_file_system_that_another_program_has_filled() {
+    let files = FakeFiles::new(0);
+    files.state().capacity_bytes = 4 << 30;
+    let open = || Rig::try_open(&files, &Options::default(), Tuning::USUAL, 0).unwrap();
+    let mut rig = open();
+    rig.write_all(0..256, &large(1));
+    rig.write_all((1024..4000 * 1024).step_by(32), &trim(1));
+    rig.close();
+    let mut rig = open();
+    rig.rest();
+    let used_bytes = files.state().used_bytes();
+    files.state().capacity_bytes = used_bytes;
+    rig.rest();
+
+    for slot in 0..12 {
+        files.state().file("cells-129")[100_000 + slot * 17_000] ^= 1;
+    }
+    (0..256).for_each(|number| _ = rig.fetch(number, 1));
+    rig.rest();
+    assert_eq!(rig.damaged_blocks().len(), 12);
+
+    let latest = vec![1; 256];
+    let mut store = Squeezed { files, rig, latest };
+    assert!(store.overwrites(1, 2..8) && store.has_every_block());
+}
+
 #[test]
 fn a_deletion_or_new_room_ends_those_stalls_even_after_a_power_cut() {
     for (capacity_mib, step) in [(64, 32), (64, 1)] {

@@ -230,6 +230,116 @@ fn one_bad_page_starts_no_scrub() {
     assert!(!progress.running && progress.passes == 0);
 }
 
+/// A store with nothing in its cache, eight extents of data, and a spilled piece of block 8000.
+fn cold_with_spilled_piece(files: &FakeFiles) -> Rig {
+    let mut rig = Rig::open(files);
+    rig.write_all(0..8192, &data(1));
+    rig.prepare(8000, &data(2));
+    rig.close();
+    let mut rig = Rig::open(files);
+    rig.rest();
+    rig
+}
+
+/// N1211. A pass would take all that it read meanwhile for lost, and remove the spilled pieces.
+#[test]
+fn a_disk_that_fails_all_reads_for_a_moment_loses_only_what_was_asked_for() {
+    let files = FakeFiles::new(0);
+    let mut rig = cold_with_spilled_piece(&files);
+    files.state().fails_all_reads = true;
+    (0..20).for_each(|cell| _ = rig.fetch(cell * 32, 1));
+    (0..500).for_each(|_| rig.turn(1).unwrap());
+    files.state().fails_all_reads = false;
+    rig.rest();
+
+    assert_eq!(rig.damaged_blocks().len(), 20);
+    assert!(rig.has_piece(8000, &data(2).version));
+}
+
+/// Whether losses still turn up after a guest has read 30 cells, one in each second.
+fn finds_losses_one_by_one(rig: &mut Rig) -> bool {
+    for cell in 0..=30 {
+        rig.damaged_blocks();
+        rig.fetch(cell * 32, 1);
+        (0..100).for_each(|_| rig.turn(10).unwrap());
+    }
+    !rig.damaged_blocks().is_empty()
+}
+
+/// What is left of N1210.
+#[test]
+#[should_panic(expected = "the losses keep coming")]
+fn losses_end_soon_on_a_disk_that_fails_reads_for_good() {
+    let files = FakeFiles::new(0);
+    let mut rig = cold_with_spilled_piece(&files);
+    files.state().fails_all_reads = true;
+    assert!(!finds_losses_one_by_one(&mut rig), "the losses keep coming");
+}
+
+/// Zeroes the cells of a running store, and lets another program fill its file system.
+fn zeroed_and_squeezed(files: &FakeFiles) -> Rig {
+    let mut rig = cold_with_spilled_piece(files);
+    files.state().file(CELLS)[STAMPS_BYTES..].fill(0);
+    let used_bytes = files.state().used_bytes();
+    files.state().capacity_bytes = used_bytes;
+    rig.rest();
+    rig
+}
+
+/// What is left of N1210.
+#[test]
+#[should_panic(expected = "the losses keep coming")]
+fn losses_end_soon_on_a_file_system_that_another_program_has_filled() {
+    let mut rig = zeroed_and_squeezed(&FakeFiles::new(0));
+    assert!(!finds_losses_one_by_one(&mut rig), "the losses keep coming");
+}
+
+#[test]
+fn the_pass_for_losses_begins_once_the_file_system_has_room() {
+    let files = FakeFiles::new(0);
+    let mut rig = zeroed_and_squeezed(&files);
+    (0..10).for_each(|cell| _ = rig.fetch(cell * 32, 1));
+    rig.rest();
+    files.state().capacity_bytes = 1 << 30;
+    rig.rest();
+    assert_eq!(rig.damaged_blocks().len(), 8192);
+    assert_eq!(rig.store.scrub_progress().passes, 1);
+}
+
+#[test]
+fn a_store_that_is_full_by_its_own_sums_has_room_for_that_pass() {
+    let files = FakeFiles::new(0);
+    files.state().capacity_bytes = 64 << 20;
+    let open = || Rig::try_open(&files, &Options::default(), Tuning::USUAL, 0).unwrap();
+    let mut rig = open();
+    let mut end = 0;
+    while rig.has_room_for(end, 32) {
+        rig.write_all(end..end + 32, &data(1));
+        end += 32;
+    }
+    rig.close();
+    let mut rig = open();
+    rig.rest();
+
+    files.state().file(CELLS)[STAMPS_BYTES..].fill(0);
+    assert!(!finds_losses_one_by_one(&mut rig));
+    assert_eq!(rig.store.scrub_progress().passes, 1);
+}
+
+#[test]
+fn losses_that_nobody_repairs_start_only_one_pass() {
+    let files = filled();
+    let mut rig = Rig::open(&files);
+    files.state().file(CELLS).fill(0);
+    for _ in 0..5 {
+        (0..BLOCKS).for_each(|number| _ = rig.fetch(number, 1));
+        rig.write(7, &latest(7));
+        rig.rest();
+    }
+    let progress = rig.store.scrub_progress();
+    assert!(!progress.running && progress.passes == 1);
+}
+
 #[test]
 fn a_store_that_restarts_during_its_scrub_still_suspects_damage() {
     let files = filled();
