@@ -1,16 +1,15 @@
 # 1212. N1212: ten losses stopped all writers on a file system without room
 
-N1212 came with [N1210's fix](1210-losses-that-were-found-one-by-one.md), and is fixed.
+N1212 came with [N1210's fix](1210-losses-that-were-found-one-by-one.md), and went when that was undone. The cure below went with it. The first test stays, for the next attempt.
 
 **How it showed.** Another program had filled the fake file system of a store whose table took 7 MB. Then reads found twelve rotten slots. Before N1210's fix, thirty rounds of overwrites went on in the ballast's space.
 With it, not even the first round ended. A table of 1.8 MB still had room.
 
 **The cause.** A pass ends with a new edition of the catalog. The file system refused that, and a refused checkpoint frees no frame. This is the stall of [N1163](1162-a-ballast-that-is-too-small.md), which the losses brought on at once.
 
-**The fix.** Losses begin a pass only while the file system, as it was last measured, has room for all that the catalog may grow to. The count is kept, so the pass begins when room comes.
+**The cure.** Losses begin a pass only while the file system, as it was last measured, has room for all that the catalog may grow to. The count is kept, so the pass begins when room comes.
 
 **The cost.** N1210 is open again on a file system without that room, as it was before its fix. Make room there before you order a scrub. A pass that ends there still runs into N1163, if it was ordered,
 ran in the background, or began before the store had measured the lack of room.
 
-**The tests.** `rot_does_not_stop_overwrites_on_a_file_system_that_another_program_has_filled` fails without the fix. `the_pass_for_losses_begins_once_the_file_system_has_room` and
-`a_store_that_is_full_by_its_own_sums_has_room_for_that_pass` hold the other side. `losses_end_soon_on_a_file_system_that_another_program_has_filled` is expected to fail. None of this was tried with real processes.
+**The tests.** `rot_does_not_stop_overwrites_on_a_file_system_that_another_program_has_filled` failed without this cure. `losses_end_soon_on_a_file_system_that_another_program_has_filled` is expected to fail. None of this was tried with real processes.

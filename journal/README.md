@@ -406,6 +406,6 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1191](1191-a-lost-trim-that-the-simulator-does-not-watch.md) | N1191: two faults destroy a trim in blocks that the simulator does not watch |
 | [1200](1200-a-store-refuses-its-own-mark.md) | N1200: a store takes its own mark of damage for a foreign file |
 | [1201](1201-an-arrival-that-has-passed-still-counts.md) | N1201: an arrival that has passed a client still makes its write unwanted |
-| [1210](1210-losses-that-were-found-one-by-one.md) | N1210: losses that were found one by one kept a server unconfirmed |
+| [1210](1210-losses-that-were-found-one-by-one.md) | N1210: losses that are found one by one keep a server unconfirmed |
 | [1211](1211-a-pass-during-failed-reads.md) | N1211: a moment of failed reads cost a whole disk |
 | [1212](1212-a-pass-without-room-for-the-catalog.md) | N1212: ten losses stopped all writers on a file system without room |

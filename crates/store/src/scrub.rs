@@ -6,8 +6,7 @@
 //! **Rule.** A *pass* reads and checks every slot and every spilled piece. The journal and the
 //! catalog hold nothing that is not also in memory, so a pass replaces them instead of reading
 //! them. In the background a pass is spread over the scrub interval, and on request it goes at full
-//! speed. So it does once the store keeps finding losses. Each of those costs the member an
-//! incarnation, and it would not get in sync for as long as reads found them one by one.
+//! speed.
 //!
 //! **Invariant.** When a pass has ended, all that the store depends on has been either checked or
 //! written afresh during that pass.
@@ -31,8 +30,6 @@ use crate::write_back::WriteBack;
 const FETCHES_AT_FULL_SPEED: usize = 4;
 const MAX_STEPS_PER_TURN: usize = 64;
 const SPILLED_PIECES_PER_STEP: usize = 256;
-/// After this many losses, a pass at full speed looks for the rest. One bad page seldom makes as many.
-const LOSSES_BEFORE_FULL_SPEED: u64 = 10;
 
 /// An empty file that exists from a start on damaged files until the end of the pass that follows.
 /// New writes soon hide a gap in the journal or a short file, so a second start could not tell.
@@ -73,8 +70,6 @@ pub(crate) struct Scrubber {
     wanted_passes: u64,
     /// Whether the files were found damaged at the start, and no pass has read them all since.
     suspects_damage: bool,
-    /// The disk's count of failed reads in the last turn.
-    read_errors: u64,
 }
 
 impl Scrubber {
@@ -88,7 +83,6 @@ impl Scrubber {
             passes: 0,
             wanted_passes: 0,
             suspects_damage: false,
-            read_errors: 0,
         }
     }
 
@@ -112,21 +106,6 @@ impl Scrubber {
     pub fn request_for_damage(&mut self) {
         self.suspects_damage = true;
         self.request();
-    }
-
-    /// Begins a pass if the store keeps finding losses, unless that pass could do harm.
-    ///
-    /// A disk may fail all reads for a moment, and a pass would then take everything for lost. And
-    /// without room for the new edition of the catalog, the end of a pass would stop all writers.
-    pub fn request_for_losses(&mut self, state: &mut State, has_room_for_catalog: bool) {
-        let read_errors = state.disk.traffic.read_errors;
-        if std::mem::replace(&mut self.read_errors, read_errors) != read_errors {
-            state.losses = 0;
-        }
-        if state.losses >= LOSSES_BEFORE_FULL_SPEED && has_room_for_catalog && !self.is_urgent() {
-            tracing::warn!("the store keeps finding damage, so it scrubs at full speed");
-            self.request();
-        }
     }
 
     pub fn suspects_damage(&self) -> bool {
@@ -230,7 +209,6 @@ impl Scrubber {
                         let removed = state.disk.files.remove(DAMAGED);
                         removed.unwrap_or_else(|error| state.disk.fail(&error));
                     }
-                    state.losses = 0;
                     self.passes += 1;
                     self.extents_done = 0;
                     ScrubStage::Reopening
