@@ -197,3 +197,8 @@ A reader who had not written [that fix](1167-a-torn-frame-erased-the-gap.md) rea
 | `a_gap_in_the_journal_tells_as_much_as_a_stamp` | As strict. Its steps moved into `with_a_gap` word for word, and its check is the same. It still fails if a gap raises no alarm. |
 
 That reader then moved the first half of `even_after_a_torn_frame_has_erased_it` into `after_a_torn_frame`, with the same steps and checks. Another reader found it as strict.
+
+## The undoing of N1210's fix
+
+A reader who had not written it accepted these. `a_running_store_that_keeps_finding_losses_looks_for_the_rest_at_once` is now expected to fail, with the same workload and limit, and accepts only that failure. Three tests of the undone pass
+were deleted, and no promise rested on them.

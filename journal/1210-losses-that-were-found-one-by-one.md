@@ -13,11 +13,11 @@ Torture orders its scrub only after the health is `ok`.
 
 - [N1211](1211-a-pass-during-failed-reads.md): a moment of failed reads cost a whole disk.
 - [N1212](1212-a-pass-without-room-for-the-catalog.md): the end of the pass stopped all writers on a file system without room.
-- N1213: `stonework scrub` said that it had found no damage on a rotten disk, since it counts only what turns up after the order, and the store's own pass had come first.
+- [N1213](1213-a-scrub-that-reported-no-damage.md): `stonework scrub` said that it had found no damage on a rotten disk, since it counts only what turns up after the order, and the store's own pass had come first.
   [The check of the promises](../docs/AUDIT.md#the-run-at-e950a04) found that, in `full_and_forgetful`.
 
 The first two were cured by beginning no pass in those cases, which left N1210 open there. No cure for the third was tried. An ordered scrub could count the damage since the last ordered one.
-N1210 tells the admin nothing false and loses nothing, so it is the lesser bug, and the store's code is again that of `fb09e22`.
+N1210 costs only time, so it is the lesser bug, and the store's code is again that of `fb09e22`.
 
 **The tests.** In `a_running_store_that_keeps_finding_losses_looks_for_the_rest_at_once`, a guest reads one block a second. 256 of those seconds bring a new loss, though no block is lost twice. It is expected to fail, as are the two
 `losses_end_soon_…` tests. Three tests of the undone pass itself went with it. No test in CI covers the whole way from the losses to the status.

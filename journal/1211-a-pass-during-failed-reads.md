@@ -7,9 +7,9 @@ a spilled piece for good. The slots were back after a restart, but the piece was
 
 **The cause.** A slot or a piece that cannot be read counts as lost. Ten such losses began a pass at full speed, at the very moment at which the disk could read nothing.
 
-**The cure.** A failed read sets the count of losses back to zero. Only damage that the disk hands over without an error begins a pass.
+**The cure.** A failed read set the count of losses back to zero, so only damage that the disk handed over without an error began a pass.
 
-**The cost.** N1210 is open again for a disk that keeps failing reads, as it was before its fix. `stonework scrub` finds all of those losses at once. A pass that is already under way, for whatever reason, still takes all that it cannot read for lost.
+**Its cost.** N1210 stayed open for a disk that keeps failing reads. Replace such a disk. A pass that is already under way, for whatever reason, still takes all that it cannot read for lost.
 
 **The tests.** `a_disk_that_fails_all_reads_for_a_moment_loses_only_what_was_asked_for` failed without this cure. `losses_end_soon_on_a_disk_that_fails_reads_for_good` is expected to fail.
 Neither case was tried with real processes.

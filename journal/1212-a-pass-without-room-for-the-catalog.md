@@ -7,9 +7,8 @@ With it, not even the first round ended. A table of 1.8 MB still had room.
 
 **The cause.** A pass ends with a new edition of the catalog. The file system refused that, and a refused checkpoint frees no frame. This is the stall of [N1163](1162-a-ballast-that-is-too-small.md), which the losses brought on at once.
 
-**The cure.** Losses begin a pass only while the file system, as it was last measured, has room for all that the catalog may grow to. The count is kept, so the pass begins when room comes.
+**The cure.** Losses began a pass only while the file system, as it was last measured, had room for all that the catalog may grow to.
 
-**The cost.** N1210 is open again on a file system without that room, as it was before its fix. Make room there before you order a scrub. A pass that ends there still runs into N1163, if it was ordered,
-ran in the background, or began before the store had measured the lack of room.
+**Its cost.** N1210 stayed open on a file system without that room. Make room there before you order a scrub. A pass that ends there still runs into N1163.
 
 **The tests.** `rot_does_not_stop_overwrites_on_a_file_system_that_another_program_has_filled` failed without this cure. `losses_end_soon_on_a_file_system_that_another_program_has_filled` is expected to fail. None of this was tried with real processes.
