@@ -410,3 +410,5 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1211](1211-a-pass-during-failed-reads.md) | N1211: a moment of failed reads cost a whole disk |
 | [1212](1212-a-pass-without-room-for-the-catalog.md) | N1212: ten losses stopped all writers on a file system without room |
 | [1213](1213-a-scrub-that-reported-no-damage.md) | N1213: a scrub reported no damage on a rotten disk |
+| [1300](1300-slow-links-take-a-gateways-memory.md) | N1300: servers that read slowly take a gateway past `memory_bytes` |
+| [1301](1301-a-revoked-admin-reads-the-lists.md) | N1301: on an old copy, a revoked admin reads the lists until a server reports |

@@ -45,4 +45,6 @@ with Cluster(tcp=True, gateway_toml=settings) as c:
         say("the gateway has dropped the old write")
     proxy.s.close()
     new = Nbd(uri) if is_reattached else new
-    verdict(new.read(0, 4) != b"NNNN", "a departed client's write replaced its successor's acknowledged one")
+    data = new.read(0, 4096)
+    assert data in (b"N" * 4096, b"O" * 4096), "the block holds neither write"
+    verdict(data != b"N" * 4096, "a departed client's write replaced its successor's acknowledged one")

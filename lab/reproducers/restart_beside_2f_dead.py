@@ -25,7 +25,8 @@ with Cluster(servers=sum(map(int, CODE.split("+")))) as c:
     while data is None and time.time() < end:
         try:
             data = Nbd(uri, timeout=20).read(0, 16 * M)
-        except (OSError, EOFError):
+        except (OSError, EOFError) as error:
+            assert "the read failed" not in str(error), "the read has got an error, and has not waited"
             time.sleep(0.2)
 
     if data is not None:

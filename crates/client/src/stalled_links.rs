@@ -78,4 +78,36 @@ mod tests {
         );
         assert!(stalled.has_room(&links, all[0], later - STALLED_AFTER));
     }
+
+    /// A known issue, N1300. The clock stands still, so each link has always just made progress.
+    #[test]
+    #[should_panic(expected = "slow links hold more than a worker's memory")]
+    fn links_that_are_slow_stay_within_a_workers_memory() {
+        const WORKER_BYTES: usize = 96 << 20;
+        let poll = mio::Poll::new().unwrap();
+        let key = NodeKey::from_seed([1; 32]);
+        let slow = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut links = Links::new(poll.registry(), &key, Options::new("test", 2 << 20)).unwrap();
+        let (mut stalled, now) = (StalledLinks::default(), Instant::now());
+
+        let mut queued_bytes = 0;
+        for id in 1..=8 {
+            let endpoint = Endpoint {
+                server: ServerId(id),
+                key: key.public(),
+                address: slow.local_addr().unwrap().to_string(),
+            };
+            let link = links.reach(&endpoint).unwrap();
+            for _ in 0..16 {
+                if stalled.has_room(&links, link, now) {
+                    links.send(link, &[], vec![0; 1 << 20].into()).unwrap();
+                }
+            }
+            queued_bytes += links.queued_bytes(link);
+        }
+        assert!(
+            queued_bytes <= WORKER_BYTES,
+            "slow links hold more than a worker's memory"
+        );
+    }
 }

@@ -380,6 +380,16 @@ fn a_revoked_admin_adds_no_server_to_a_copy_from_before_the_first_change() {
     assert!(response.is_err(), "a revoked admin has added a server");
 }
 
+/// A known issue, N1301.
+#[test]
+#[should_panic(expected = "a revoked admin has listed the volumes")]
+fn a_revoked_admin_lists_no_volumes_on_an_old_copy() {
+    let mut world = forget_a_thief(World::with_volume(6));
+    let list = Request::Admin(AdminRequest::ListVolumes { after: None });
+    let response = world.call("thief", list);
+    assert!(response.is_err(), "a revoked admin has listed the volumes");
+}
+
 /// N741: the fourth server confirms the revocation, and is replaced by one that lacks it. The first
 /// lies, and the last two were never told.
 #[test]
