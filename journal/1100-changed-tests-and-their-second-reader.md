@@ -202,3 +202,12 @@ That reader then moved the first half of `even_after_a_torn_frame_has_erased_it`
 
 A reader who had not written it accepted these. `a_running_store_that_keeps_finding_losses_looks_for_the_rest_at_once` is now expected to fail, with the same workload and limit, and accepts only that failure. Three tests of the undone pass
 were deleted, and no promise rested on them.
+
+## Two expected failures that accepted too much
+
+These have had no second reader yet.
+
+| test | what has changed |
+|---|---|
+| `reconnect_behind_proxy.py` | It took any other first four bytes for the departed client's write. It now reads the whole block, which must be one of the two writes. |
+| `restart_beside_2f_dead.py` | It took a read that got an error for one that hung. Such an error now fails it. |
