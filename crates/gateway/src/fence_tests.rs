@@ -173,6 +173,14 @@ struct Guest {
     skipped: Duration,
 }
 
+/// Fails a test that would otherwise hang.
+fn repeat_until(goal: &str, mut step: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !step() {
+        assert!(Instant::now() < deadline, "waited in vain until {goal}");
+    }
+}
+
 impl Guest {
     fn turn(&mut self) -> Vec<Started> {
         let mut events = mio::Events::with_capacity(8);
@@ -196,7 +204,9 @@ impl Guest {
 
     fn send(&mut self, bytes: &[u8]) -> Vec<Started> {
         self.client.write_all(bytes).unwrap();
-        while (self.far_end.as_ref()).is_some_and(|it| it.peek(&mut [0]).is_err()) {}
+        repeat_until("the client's bytes have arrived", || {
+            (self.far_end.as_ref()).is_none_or(|it| it.peek(&mut [0]).is_ok())
+        });
         [(); 3].iter().flat_map(|()| self.turn()).collect()
     }
 
@@ -438,10 +448,14 @@ fn a_client_that_answers_again_after_its_write_was_unwanted_is_hung_up_on_at_onc
     let mut new = wait_behind_a_client_that_takes_nothing(&gateway, &mut old);
     assert!(first[0].ticket.is_unwanted());
 
-    while new.turn().is_empty() {
-        old.has_output();
-        old.turn();
-    }
+    repeat_until("the new connection's read has started", || {
+        let has_started = !new.turn().is_empty();
+        if !has_started {
+            old.has_output();
+            old.turn();
+        }
+        has_started
+    });
     old.finish(first, Err(Error::Full));
     assert!(!old.session.is_connected(), "it has had ENOSPC, or hangs");
 }

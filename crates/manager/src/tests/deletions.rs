@@ -384,6 +384,38 @@ fn promises_from_different_times_do_not_undo_a_confirmed_deletion() {
     assert_eq!(check(&mut world, id), Ok(()), "a deleted volume is back");
 }
 
+/// Each server's report takes so long that the manager has declared it down. Its link stays.
+fn report_slowly(world: &mut World) {
+    for _ in 0..20 {
+        pause_servers(world, true);
+        world.run(4 * SECOND + SECOND / 2);
+        pause_servers(world, false);
+        world.run(SECOND / 10);
+    }
+}
+
+/// N1282.
+#[test]
+fn servers_that_are_heard_only_every_few_seconds_end_the_staleness_check() {
+    let mut world = World::with_volume(6);
+    world.restart_manager(SECOND);
+    report_slowly(&mut world);
+    pause_servers(&mut world, true);
+    world.attach("a", Access::Exclusive, false).unwrap();
+}
+
+#[test]
+fn they_also_confirm_a_deletion() {
+    let mut world = World::with_volume(6);
+    let id = world.volume().id;
+    let name = "v".into();
+    let request = AdminRequest::DeleteVolume { name, force: true };
+    world.send("admin", Request::Admin(request));
+    report_slowly(&mut world);
+    pause_servers(&mut world, true);
+    assert_eq!(check(&mut world, id), Ok(()));
+}
+
 /// The servers have promised at one moment, which no later restart or absence undoes.
 #[test]
 fn a_group_stays_up_to_date_when_its_members_leave() {

@@ -1,6 +1,6 @@
 //! Requests that arrive after their senders have given up, and have gone on to others.
 
-use stonework_control::RefusalKind;
+use stonework_control::{Invitation, Purpose, RefusalKind, Role};
 use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request, Stamp};
 use stonework_map::Access::{Exclusive, ReadOnly};
 
@@ -70,6 +70,32 @@ fn a_late_delete_spares_the_next_volume_of_that_name() {
     assert_eq!(world.deliver("admin", late), Err(RefusalKind::Overtaken));
     let name = "v".into();
     world.admin(AdminRequest::ShowVolume { name }).unwrap();
+}
+
+/// N1283: the first copy has replaced any earlier token of that name, and its response was lost.
+#[test]
+fn a_repeated_token_request_that_was_overtaken_is_not_told_that_it_did_nothing() {
+    let invite = |hash| {
+        AdminRequest::Invite(Invitation {
+            name: "d".into(),
+            purpose: Purpose::Node(Role::Gateway),
+            hash: [hash; 32],
+            lifetime_seconds: 60,
+        })
+    };
+    let mut world = World::new(6);
+    let (repeated, late) = (world.stamp(invite(1)), world.stamp(invite(2)));
+    for _ in 0..2 {
+        world.deliver("admin", repeated.clone()).unwrap();
+    }
+    world.command(invite(3));
+
+    for (request, outcome) in [(repeated, "took effect"), (late, "did nothing")] {
+        let refusal = world.call("admin", request).unwrap_err();
+        assert_eq!(refusal.kind, RefusalKind::Overtaken);
+        assert!(refusal.message.contains(outcome), "{}", refusal.message);
+    }
+    assert_eq!(world.manager.registry().tokens["d"].hash, [3; 32]);
 }
 
 #[test]

@@ -617,6 +617,49 @@ fn so_is_one_that_is_garbled_to_zeros() {
     assert_eq!(lost.sum::<usize>(), 0);
 }
 
+/// A start during which one page of the double-write file cannot be read.
+fn start_without_page(files: &FakeFiles, page: usize) -> std::io::Result<Rig> {
+    files.state().unreadable = Some(("double-write".into(), page));
+    let started = Rig::try_open(files, &Options::default(), TINY, 0);
+    files.state().unreadable = None;
+    started
+}
+
+/// N1280: the start that meets the error may fail, but must not give the saved pages up. Page 0 is a
+/// batch's header.
+#[test]
+fn a_garbled_page_is_mended_though_a_start_cannot_read_its_saved_copy() {
+    let lost = [0, 1, 2].map(|page| {
+        let start = |files: &FakeFiles| drop(start_without_page(files, page));
+        let lost = (0..20).map(|seed| cut_under_runs_and(seed, true, 64 << 10, start));
+        lost.sum::<usize>()
+    });
+    assert_eq!(lost, [0; 3]);
+}
+
+#[test]
+fn a_start_need_not_read_a_saved_page_that_is_not_garbled() {
+    for page in 0..3 {
+        let start = |files: &FakeFiles| drop(start_without_page(files, page).unwrap());
+        assert!((0..20).all(|seed| cut_under_runs_and(seed, false, 64 << 10, start) == 0));
+    }
+}
+
+/// The error's hint is the way out if the page never becomes readable.
+#[test]
+fn a_store_that_cannot_read_a_saved_page_starts_once_the_file_is_removed() {
+    let mut refusals = 0;
+    let mut start = |files: &FakeFiles| {
+        if let Err(error) = start_without_page(files, 0) {
+            assert!(error.to_string().contains("remove the file `double-write`"));
+            files.remove("double-write").unwrap();
+            refusals += 1;
+        }
+    };
+    (0..20).for_each(|seed| _ = cut_under_runs_and(seed, true, 64 << 10, &mut start));
+    assert!(refusals > 0);
+}
+
 /// The price of N851's fix.
 #[test]
 #[should_panic(expected = "the store does not start")]

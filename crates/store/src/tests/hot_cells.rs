@@ -350,6 +350,24 @@ fn postponed_moves_do_not_all_start_again_at_once() {
     }
 }
 
+/// The queue does not count failed reads, so a cell that went back there would begin its count anew.
+#[test]
+fn a_postponed_move_that_must_wait_for_room_remembers_its_failed_reads() {
+    const CELLS: usize = 192;
+    let files = FakeFiles::new(0);
+    files.state().capacity_bytes = 1 << 30;
+    let mut rig = Rig::try_open(&files, &Options::default(), Tuning::USUAL, 0).unwrap();
+    rig.write_all((0..CELLS * 32).filter(|it| it % 32 < 9), &large(1));
+    rig.rest();
+
+    rig.write_all((0..CELLS * 32).step_by(32), &trim(2));
+    files.state().fails_all_reads = true;
+    rig.run_until(1, |store| store.state.memory.oldest_pin().is_none());
+
+    let tries = u64::from(crate::cell_job::MAX_FAILED_READS) + 1;
+    assert_eq!(rig.store.usage().read_errors, CELLS as u64 * tries);
+}
+
 /// A full disk has room for only a few moves at a time, so most cells are postponed again.
 #[test]
 fn postponed_moves_end_on_a_full_disk_even_if_reads_fail_for_good() {

@@ -535,6 +535,41 @@ fn nor_if_the_closer_has_not_heard_that_the_other_holders_were_dropped() {
     close_over_a_stranded_commit(group, old, version);
 }
 
+/// Two dead servers have been replaced, and a close waits for them. The manager drops them, and dies
+/// when it has told the members.
+fn close_as_dead_sources_are_dropped() -> (Group, Host) {
+    let mut group = Group::new("4+2");
+    group.write();
+    for (lost, joiner) in [(0, 6), (1, 7)] {
+        group.compromise(lost.into());
+        group.shard(lost, joiner);
+    }
+    let holder = group.attach(Access::Exclusive);
+    (2..8).for_each(|member| tell_of_the_moves_end(&mut group, member));
+    (group, holder)
+}
+
+/// N1281.
+#[test]
+#[should_panic(expected = "the close has waited ten minutes")]
+fn a_closer_learns_from_the_members_that_dead_sources_are_dropped() {
+    let (mut group, holder) = close_as_dead_sources_are_dropped();
+    group.wait(600 * SECOND);
+    assert!(
+        group.has_closed_generation(holder),
+        "the close has waited ten minutes"
+    );
+}
+
+#[test]
+fn that_close_ends_once_the_manager_is_back() {
+    let (mut group, holder) = close_as_dead_sources_are_dropped();
+    group.drop_sources_untold();
+    group.renew_credentials(holder);
+    group.wait(10 * SECOND);
+    assert!(group.has_closed_generation(holder));
+}
+
 #[test]
 fn a_former_liar_that_has_made_up_for_its_handover_counts_in_a_close() {
     let mut group = Group::with_spares("4+2", 3);
