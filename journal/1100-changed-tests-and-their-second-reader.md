@@ -202,3 +202,9 @@ That reader then moved the first half of `even_after_a_torn_frame_has_erased_it`
 
 A reader who had not written it accepted these. `a_running_store_that_keeps_finding_losses_looks_for_the_rest_at_once` is now expected to fail, with the same workload and limit, and accepts only that failure. Three tests of the undone pass
 were deleted, and no promise rested on them.
+
+## Bounds on two loops
+
+| test | change |
+|---|---|
+| `Guest::send` in the gateway's `fence_tests::`, and `a_client_that_answers_again_after_its_write_was_unwanted_is_hung_up_on_at_once` | Each had a loop without a bound, and now fails after two minutes instead of hanging. The steps and assertions are the same. |

@@ -15,4 +15,4 @@ With 205 unreadable cells on a full disk of 128 MiB, that took 12 s of the fake 
 
 **An attempt to break it.** A second reader played 621 random schedules of read errors, refused writes and trims on file systems that another program had filled, each with and without this fix. None of the 521 on disks from 128 MiB to 16 GiB stopped
 with it, and one did without. At 64 MiB, 98 of 100 stopped either way ([N1162 and N1163](1162-a-ballast-that-is-too-small.md)), and new room cured each. That trial was not kept, but `postponed_moves_end_on_a_full_disk_even_if_reads_fail_for_good` was.
-No test fails if a cell with failed reads goes back in the queue like the others.
+`a_postponed_move_that_must_wait_for_room_remembers_its_failed_reads` fails if a cell with failed reads goes back in the queue like the others.

@@ -410,3 +410,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1211](1211-a-pass-during-failed-reads.md) | N1211: a moment of failed reads cost a whole disk |
 | [1212](1212-a-pass-without-room-for-the-catalog.md) | N1212: ten losses stopped all writers on a file system without room |
 | [1213](1213-a-scrub-that-reported-no-damage.md) | N1213: a scrub reported no damage on a rotten disk |
+| [1280](1280-a-saved-page-that-could-not-be-read.md) | N1280: a start that could not read a saved page gave it up |
+| [1281](1281-a-closer-that-misses-a-drop.md) | N1281: a closer does not learn from the members that dead sources are dropped |
+| [1282](1282-servers-that-are-heard-seldom.md) | N1282: a server that was heard less often than every 4 s never counted |
+| [1283](1283-a-repeated-token-request.md) | N1283: a repeated request for a token was told that it did nothing |

@@ -6,7 +6,8 @@
 //!
 //! **Rule.** Before a write in place begins, those of its pages that hold a neighbour are made
 //! durable in a file of fixed length. They stay there until the write has been synced. A start puts
-//! them back, and the journal has the rest of what they hold.
+//! them back, and the journal has the rest of what they hold. If a start cannot read all of the file,
+//! it goes on only if it finds no neighbour garbled.
 //!
 //! **Invariant.** A saved page is put back only if that changes no slot on which the store relies.
 //! Its cell has not moved, and each written block with a byte in the page either is dirty, or is a
@@ -21,7 +22,9 @@ use foldhash::HashMap;
 use crate::capacity::Capacity;
 use crate::format::frame::FrameMark;
 use crate::format::saved_page::{MAX_BATCH_PAGES, SavedPage, encode_batch, parse_batch};
-use crate::format::{Allocation, CellKey, CellShape, FrameNumber, PieceKey, set_bits};
+use crate::format::{
+    Allocation, CellKey, CellShape, FrameNumber, PieceKey, SecretHashes, set_bits,
+};
 use crate::io::{
     Buffer, Disk, Durability, File, Owner, PAGE_BYTES, Task, is_out_of_space, read_salvaging,
 };
@@ -136,9 +139,12 @@ impl DoubleWrite {
     pub fn read(&self, disk: &mut Disk, tail: FrameNumber) -> SavedPages {
         let mut bytes = Buffer::zeroed(self.file_bytes as usize / PAGE_BYTES * PAGE_BYTES);
         let result = read_salvaging(&*self.file, &mut bytes, 0, |_| {});
+        let mut found = SavedPages {
+            is_incomplete: result.is_err(),
+            ..SavedPages::default()
+        };
         result.unwrap_or_else(|error| disk.handle_read_error(&error));
 
-        let mut found = SavedPages::default();
         for offset in (0..bytes.len()).step_by(PAGE_BYTES) {
             let pages = parse_batch(self.nonce, &bytes[offset..]).unwrap_or_default();
             for (saved, page) in pages.into_iter().filter(|(saved, _)| saved.frame >= tail) {
@@ -164,6 +170,8 @@ pub(crate) struct SavedPages {
     predecessors: HashMap<FrameNumber, FrameMark>,
     /// The part of the file that holds the headers of these pages.
     used_bytes: usize,
+    /// A part of the file could not be read, and may hold a page that is needed.
+    is_incomplete: bool,
 }
 
 impl SavedPages {
@@ -186,6 +194,7 @@ impl SavedPages {
     /// Gives all pages up. After a gap in the journal, nothing shows which of them are outdated.
     pub fn distrust(&mut self) {
         self.cells.clear();
+        self.is_incomplete = false;
     }
 
     /// Puts the pages back, and then erases them. Until they are synced the file stays as it is, so
@@ -212,12 +221,50 @@ impl SavedPages {
             file.sync()?;
         }
 
+        if self.is_incomplete
+            && state
+                .memory
+                .dirty_cells()
+                .any(|it| may_be_garbled(state, it))
+        {
+            return Err(io::Error::other(format!(
+                "the disk failed a read of a page that may mend acknowledged writes\nhint: if this \
+                 recurs, remove the file `{FILE_NAME}`, and other servers will rebuild those blocks"
+            )));
+        }
+
         if self.used_bytes > 0 {
             let zeros = Buffer::zeroed(self.used_bytes);
             unless_out_of_space(state.double_write.file.write(&zeros, 0))?;
         }
         Ok(())
     }
+}
+
+/// Whether a write in place of the cell's `dirty` slots may have garbled a neighbour, which then fails
+/// its checksum or cannot be read.
+fn may_be_garbled(state: &State, (key, dirty): (CellKey, u32)) -> bool {
+    let Some(identity) = state.table.identity(key) else {
+        return false;
+    };
+    let location = identity.cell.location;
+    let (Some(allocation), Some(shape)) = (location.allocation(), location.shape()) else {
+        return false;
+    };
+    if dirty & shape.blocks == 0 {
+        return false;
+    }
+
+    let (_, overlapping) = shape.slots_in(&shape.pages_of(dirty & shape.blocks));
+    let file = state.allocator.file(allocation);
+    set_bits(overlapping & identity.cell.counters.written() & !dirty).any(|slot| {
+        let (pages, range) = (shape.pages_of(1 << slot), shape.range(slot));
+        let mut found = Buffer::zeroed(pages.len());
+        let offset = allocation.offset() + pages.start as u64;
+        let is_read = read_salvaging(&*file, &mut found, offset, |_| {}).is_ok();
+        let bytes = &found[range.start - pages.start..range.end - pages.start];
+        !is_read || (identity.decode(slot, bytes, &mut SecretHashes::default())).is_none()
+    })
 }
 
 /// Where a saved page belongs.

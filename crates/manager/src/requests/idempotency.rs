@@ -138,7 +138,10 @@ pub(crate) fn check_not_overtaken(
     }
 
     // A manager that has been lost since may have applied an earlier copy of the request.
-    let message = if is_logged && stamp.seen_changes >= registry.meta.term {
+    let message = if registry.has_applied(stamp.key) {
+        "this command took effect once, but things have changed since, so the manager does not \
+         repeat it"
+    } else if is_logged && stamp.seen_changes >= registry.meta.term {
         "another command has changed the same thing since this one began, so it did nothing"
     } else {
         "things have changed since this command began, so the manager refuses it now; whether an \

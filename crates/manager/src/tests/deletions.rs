@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use stonework_control::message::AdminRequest;
+use stonework_control::message::{AdminRequest, Request};
 use stonework_control::{RefusalKind, SignedOpenAttachment};
 use stonework_map::{Access, Group, Signed, Volume, VolumeId};
 
@@ -402,6 +402,18 @@ fn servers_that_are_heard_only_every_few_seconds_end_the_staleness_check() {
     report_slowly(&mut world);
     pause_servers(&mut world, true);
     world.attach("a", Access::Exclusive, false).unwrap();
+}
+
+#[test]
+fn they_also_show_a_recovering_manager_their_records() {
+    let mut world = World::new(6);
+    let copy = world.copy_rows();
+    world.create("v", "4+2", GIB).unwrap();
+    world.run(5 * SECOND);
+    world.restart_manager_on(copy);
+    report_slowly(&mut world);
+    let registry = world.manager.registry();
+    assert!(registry.meta.is_recovering && registry.unheard.is_empty());
 }
 
 #[test]

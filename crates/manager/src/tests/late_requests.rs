@@ -1,7 +1,7 @@
 //! Requests that arrive after their senders have given up, and have gone on to others.
 
-use stonework_control::{Invitation, Purpose, RefusalKind, Role};
 use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request, Stamp};
+use stonework_control::{Invitation, Purpose, RefusalKind, Role};
 use stonework_map::Access::{Exclusive, ReadOnly};
 
 use super::recovery::{is_fenced, is_recovering, pause_all_but, pause_servers, resume};

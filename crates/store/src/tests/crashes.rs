@@ -645,6 +645,19 @@ fn a_start_need_not_read_a_saved_page_that_is_not_garbled() {
     }
 }
 
+/// The price of N1280's fix.
+#[test]
+#[should_panic(expected = "the store does not start")]
+fn a_store_with_a_garbled_page_starts_though_its_saved_copy_is_unreadable() {
+    let start = |files: &FakeFiles| {
+        if let Err(error) = start_without_page(files, 0) {
+            assert!(error.to_string().contains("may mend acknowledged writes"));
+            panic!("the store does not start");
+        }
+    };
+    (0..20).for_each(|seed| _ = cut_under_runs_and(seed, true, 64 << 10, start));
+}
+
 /// The error's hint is the way out if the page never becomes readable.
 #[test]
 fn a_store_that_cannot_read_a_saved_page_starts_once_the_file_is_removed() {
