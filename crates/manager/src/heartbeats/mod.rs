@@ -144,7 +144,7 @@ impl Heartbeats {
         if news.has_new_link {
             session.revoked_through = 0;
         }
-        session.has_new_commands |= news.has_new_link;
+        session.has_new_commands |= news.has_new_link || news.has_come_up;
         if news.has_new_status {
             session.active_at = now;
         }
