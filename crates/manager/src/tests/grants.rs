@@ -107,6 +107,48 @@ impl World {
     }
 }
 
+/// The gateway `b` can serve one volume, and has it, while `a` holds `v`.
+fn beside_a_full_gateway() -> World {
+    let mut world = World::with_volume(6);
+    world.create("w", "4+2", GIB).unwrap();
+    world.attach_and_open("a", Exclusive);
+    let attach = AdminRequest::Attach {
+        volume: "w".into(),
+        node: "b".into(),
+        access: Exclusive,
+        force: false,
+    };
+    world.admin(attach).unwrap();
+    let watch = NodeRequest::Watch {
+        seen: 0,
+        serving: vec![],
+        max_volumes: Some(1),
+        wait_ms: 0,
+    };
+    world.node("b", watch).unwrap();
+    world
+}
+
+/// N870.
+#[test]
+fn a_takeover_by_a_full_gateway_is_refused() {
+    let refusal = beside_a_full_gateway().attach("b", Exclusive, true);
+    assert!(refusal.unwrap_err().message.contains("can serve only 1"));
+}
+
+/// A known issue, which is what is left of N870.
+#[test]
+#[should_panic(expected = "the holder is fenced for a gateway without room")]
+fn so_it_is_by_a_manager_that_has_yet_to_hear_from_that_gateway() {
+    let mut world = beside_a_full_gateway();
+    world.restart_manager(SECOND);
+    world.run(3 * SECOND);
+    let Err(refusal) = world.attach("b", Exclusive, true) else {
+        panic!("the holder is fenced for a gateway without room");
+    };
+    assert_eq!(refusal.kind, RefusalKind::InUse);
+}
+
 #[test]
 fn a_key_may_ask_only_what_its_role_allows() {
     let mut world = World::with_volume(6);

@@ -1,6 +1,7 @@
 //! A manager that starts on an old copy of its rows.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request, Response};
 use stonework_control::{
@@ -581,6 +582,59 @@ fn a_recovering_manager_that_was_left_running_beside_the_real_one_hears_every_se
         .unwrap_err();
     resume(&mut world, false).unwrap();
     assert_eq!(world.volume().size_bytes, 8 * GIB);
+}
+
+/// The recovering manager misses a report from each server, which gives that call up and goes to the
+/// real manager. The reports arrive in the end, just before the admin's request.
+fn resume_after_reports_that_were_given_up(silence: Duration) {
+    let mut world = World::with_volume(6);
+    let copy = world.copy_rows();
+    world.create("w", "4+2", GIB).unwrap();
+    world.run(3 * SECOND);
+    let first = world.swap_manager(None);
+    world.restart_manager_on(copy);
+    world.run(3 * SECOND);
+    assert!(is_recovering(&world) && world.manager.registry().unheard.is_empty());
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    let late: Vec<_> = (0..6)
+        .map(|index| (world.servers[index].link.unwrap(), world.report_of(index)))
+        .collect();
+
+    let second = world.swap_manager(Some(first));
+    pause_servers(&mut world, false);
+    world.run(3 * SECOND);
+    grow(&mut world);
+    world.run(3 * SECOND);
+
+    world.swap_manager(Some(second));
+    pause_servers(&mut world, true);
+    world.run(silence);
+    for (index, (link, report)) in late.into_iter().enumerate() {
+        let server = key(&format!("s{index}"));
+        (world.manager).handle_request(link, server, report, world.now);
+    }
+    let resumed = world.admin(AdminRequest::Resume { force: false });
+    assert!(
+        resumed.is_err(),
+        "it has resumed with a volume of {} GiB",
+        world.volume().size_bytes / GIB
+    );
+
+    pause_servers(&mut world, false);
+    resume(&mut world, false).unwrap();
+    assert_eq!(world.volume().size_bytes, 8 * GIB);
+}
+
+/// N1284.
+#[test]
+fn a_recovery_does_not_end_on_reports_that_a_partition_has_held_up() {
+    resume_after_reports_that_were_given_up(10 * SECOND);
+}
+
+#[test]
+fn nor_on_reports_that_have_waited_for_a_paused_manager() {
+    resume_after_reports_that_were_given_up(Duration::ZERO);
 }
 
 #[test]

@@ -10,10 +10,12 @@ use stonework_protocol::storage::{Lost, NoncurrentPiece, Sequence, Storage};
 use stonework_protocol::{Revealed, Run};
 
 use super::fake::FakeFiles;
+use super::harsh::for_each_seed;
 use super::{Rig, TINY, Tuning, block, data, piece, sized, trim};
 use crate::Options;
 use crate::format::checkpoint;
 use crate::format::frame::{self, FrameLink, Region};
+use crate::format::stamp::STAMPS_BYTES;
 use crate::io::{Durability, Files, PAGE_BYTES};
 use crate::state::State;
 use crate::tests::model::{Change, Model, blocks};
@@ -656,6 +658,59 @@ fn a_store_with_a_garbled_page_starts_though_its_saved_copy_is_unreadable() {
         }
     };
     (0..20).for_each(|seed| _ = cut_under_runs_and(seed, true, 64 << 10, start));
+}
+
+/// The same price without a power cut. The bad page has never been used, and no write in place has
+/// begun, but a start can tell neither.
+#[test]
+#[should_panic(expected = "the store does not start")]
+fn so_does_one_with_a_rotten_slot_beside_a_block_in_its_journal() {
+    let files = FakeFiles::new(0);
+    let mut rig = Rig::open(&files);
+    rig.write_all(0..32, &data(1));
+    rig.rest();
+    rig.write_all([1], &data(2));
+    drop(rig);
+
+    files.state().file("cells-9")[STAMPS_BYTES] ^= 1;
+    let last_page = files.state().file("double-write").len() / PAGE_BYTES - 1;
+    if let Err(error) = start_without_page(&files, last_page) {
+        assert!(error.to_string().contains("may mend acknowledged writes"));
+        panic!("the store does not start");
+    }
+}
+
+/// After a clean stop no slot is dirty, so nothing in the file is needed.
+#[test]
+fn a_store_that_was_closed_starts_with_rotten_slots_and_an_unreadable_saved_page() {
+    let files = FakeFiles::new(0);
+    let mut rig = Rig::open(&files);
+    rig.write_all(0..32, &data(1));
+    rig.rest();
+    rig.write_all([1], &data(2));
+    rig.close();
+
+    files.state().file("cells-9")[STAMPS_BYTES] ^= 1;
+    let mut rig = start_without_page(&files, 0).unwrap();
+    rig.scrub();
+    assert_eq!(rig.damaged_blocks(), BTreeSet::from([0]));
+}
+
+/// A start that gets by without a page may write over the file, so all must be whole by then.
+#[test]
+fn no_block_is_lost_if_the_start_that_misses_a_page_goes_on_until_the_next_power_cut() {
+    for_each_seed(0..10, |seed| {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let start = |files: &FakeFiles| {
+            files.state().garbles_to_zeros = random.random_ratio(1, 4);
+            if let Ok(mut rig) = start_without_page(files, random.random_range(0..8)) {
+                files.state().changes_left = random.random_range(0..60);
+                (0..200).try_for_each(|_| rig.turn(10)).ok();
+            }
+            files.state().restore_power();
+        };
+        assert_eq!(cut_under_runs_and(seed, true, 64 << 10, start), 0);
+    });
 }
 
 /// The error's hint is the way out if the page never becomes readable.
