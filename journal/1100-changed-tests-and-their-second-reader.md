@@ -208,3 +208,11 @@ were deleted, and no promise rested on them.
 | test | change |
 |---|---|
 | `Guest::send` in the gateway's `fence_tests::`, and `a_client_that_answers_again_after_its_write_was_unwanted_is_hung_up_on_at_once` | Each had a loop without a bound, and now fails after two minutes instead of hanging. The steps and assertions are the same. |
+
+A reader who had not written them accepted both. Each new condition is the exact negation of the old loop's, the calls come in the same order, and the bound can only turn a hang into a failure. No other existing test was changed with them.
+
+## Reports that are held up
+
+| test | change |
+|---|---|
+| `hostile_schedules` | It has one more mode, `DELAYS_REPORTS`, for [N1284](1284-a-report-that-was-given-up.md). The old modes draw the same random numbers and have the same checks. |

@@ -9,6 +9,6 @@ no deletion, and a recovery never had all of a server's records.
 
 **Tests.** `servers_that_are_heard_only_every_few_seconds_end_the_staleness_check`, `they_also_show_a_recovering_manager_their_records` and `they_also_confirm_a_deletion` fail without the fix and pass with it.
 
-**Cost.** None is known. The first version held the response to such a report, which delayed the sync check, and `health_follows_the_members_and_names_the_cause` failed. Such a server is still called down, and must still pass a sync check when it reports again.
+**Cost.** It caused [N1284](1284-a-report-that-was-given-up.md), which is fixed. The first version held the response to such a report, which delayed the sync check, and `health_follows_the_members_and_names_the_cause` failed. Such a server is still called down, and must still pass a sync check when it reports again.
 
-**Not covered.** A server gives up a call after 5 s. One whose every call takes longer gets no response at all, and is cut off from the manager.
+**Not covered.** A server gives up a call after 6 s. One whose every call takes longer gets no response at all, and is cut off from the manager.

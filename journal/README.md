@@ -414,3 +414,4 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1281](1281-a-closer-that-misses-a-drop.md) | N1281: a closer does not learn from the members that dead sources are dropped |
 | [1282](1282-servers-that-are-heard-seldom.md) | N1282: a server that was heard less often than every 4 s never counted |
 | [1283](1283-a-repeated-token-request.md) | N1283: a repeated request for a token was told that it did nothing |
+| [1284](1284-a-report-that-was-given-up.md) | N1284: a recovery ended on reports that their servers had given up |

@@ -1,0 +1,19 @@
+# 1284. N1284: a recovery ended on reports that their servers had given up
+
+**How it showed.** In an attempt to break [N1282](1282-servers-that-are-heard-seldom.md)'s fix. A recovering manager has seen every server's records, and is then cut off with one report of each on its way. The servers give those calls up, and go to
+the manager that seemed lost, which grows a volume from 4 to 8 GiB. The old reports arrive just before `manager resume`, and before the news that their links have closed. The manager resumed without `--force`, and with the volume at 4 GiB.
+N1282's fix had brought that about. With a manager that is paused instead of cut off, it happened before that fix too.
+
+**Cause.** What a server has shown counts only while it stays with this manager. The manager judged that by when the last report had arrived, and not by when it was made.
+
+**Fix.** A server waits 6 s for a response before it gives its link up. So `resume` counts a server only if its last report follows a response of the last 6 s. Any other must show its records again.
+
+**Tests.** `a_recovery_does_not_end_on_reports_that_a_partition_has_held_up` and `nor_on_reports_that_have_waited_for_a_paused_manager` fail without the fix and pass with it. In a new mode of `hostile_schedules`, reports take up to 8 s
+and outlive their links. No earlier mode had a silence on a link that lasted.
+
+**Cost.** `resume` may have to ask again, or need `--force`, beside a server whose reports take more than 2.5 s. That was 3 s before.
+
+**Not covered.** A server whose link is reset leaves at once. If the manager does not hear of the reset, it still counts that server for up to 4 s, as before. The records that it then lacks begin another recovery when they are shown.
+
+**The other uses of a link.** Confirmations, the staleness check, moves, closes and `can-stop` ask only that a report was made after a certain response. That holds on one link however late the report is, and a restart or another disk
+means a new link. A server that was down still has to pass a new sync check before it counts as in sync.
