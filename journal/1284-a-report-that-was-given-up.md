@@ -17,3 +17,6 @@ and outlive their links. No earlier mode had a silence on a link that lasted.
 
 **The other uses of a link.** Confirmations, the staleness check, moves, closes and `can-stop` ask only that a report was made after a certain response. That holds on one link however late the report is, and a restart or another disk
 means a new link. A server that was down still has to pass a new sync check before it counts as in sync.
+
+**The search.** The five old modes of `hostile_schedules` passed 2,500 seeds each. With `DELAYS_REPORTS`, five modes ran 1,500 seeds each, and only seed 2594 of mode 1507 failed, with "an epoch fell". There a forced `resume` undoes a lost move
+that two old members, a dormant source and the joiner hold. [That is allowed](0304-a-recovering-manager-that-dies.md), but the check counts all four towards m. The check was left as it is.
