@@ -10,10 +10,12 @@ use stonework_protocol::storage::{Lost, NoncurrentPiece, Sequence, Storage};
 use stonework_protocol::{Revealed, Run};
 
 use super::fake::FakeFiles;
+use super::harsh::for_each_seed;
 use super::{Rig, TINY, Tuning, block, data, piece, sized, trim};
 use crate::Options;
 use crate::format::checkpoint;
 use crate::format::frame::{self, FrameLink, Region};
+use crate::format::stamp::STAMPS_BYTES;
 use crate::io::{Durability, Files, PAGE_BYTES};
 use crate::state::State;
 use crate::tests::model::{Change, Model, blocks};
@@ -615,6 +617,115 @@ fn so_is_one_that_is_garbled_to_zeros() {
     };
     let lost = (0..20).map(|seed| cut_under_runs_and(seed, true, 64 << 10, refused_start));
     assert_eq!(lost.sum::<usize>(), 0);
+}
+
+/// A start during which one page of the double-write file cannot be read.
+fn start_without_page(files: &FakeFiles, page: usize) -> std::io::Result<Rig> {
+    files.state().unreadable = Some(("double-write".into(), page));
+    let started = Rig::try_open(files, &Options::default(), TINY, 0);
+    files.state().unreadable = None;
+    started
+}
+
+/// N1280: the start that meets the error may fail, but must not give the saved pages up. Page 0 is a
+/// batch's header.
+#[test]
+fn a_garbled_page_is_mended_though_a_start_cannot_read_its_saved_copy() {
+    let lost = [0, 1, 2].map(|page| {
+        let start = |files: &FakeFiles| drop(start_without_page(files, page));
+        let lost = (0..20).map(|seed| cut_under_runs_and(seed, true, 64 << 10, start));
+        lost.sum::<usize>()
+    });
+    assert_eq!(lost, [0; 3]);
+}
+
+#[test]
+fn a_start_need_not_read_a_saved_page_that_is_not_garbled() {
+    for page in 0..3 {
+        let start = |files: &FakeFiles| drop(start_without_page(files, page).unwrap());
+        assert!((0..20).all(|seed| cut_under_runs_and(seed, false, 64 << 10, start) == 0));
+    }
+}
+
+/// The price of N1280's fix.
+#[test]
+#[should_panic(expected = "the store does not start")]
+fn a_store_with_a_garbled_page_starts_though_its_saved_copy_is_unreadable() {
+    let start = |files: &FakeFiles| {
+        if let Err(error) = start_without_page(files, 0) {
+            assert!(error.to_string().contains("may mend acknowledged writes"));
+            panic!("the store does not start");
+        }
+    };
+    (0..20).for_each(|seed| _ = cut_under_runs_and(seed, true, 64 << 10, start));
+}
+
+/// The same price without a power cut. The bad page has never been used, and no write in place has
+/// begun, but a start can tell neither.
+#[test]
+#[should_panic(expected = "the store does not start")]
+fn so_does_one_with_a_rotten_slot_beside_a_block_in_its_journal() {
+    let files = FakeFiles::new(0);
+    let mut rig = Rig::open(&files);
+    rig.write_all(0..32, &data(1));
+    rig.rest();
+    rig.write_all([1], &data(2));
+    drop(rig);
+
+    files.state().file("cells-9")[STAMPS_BYTES] ^= 1;
+    let last_page = files.state().file("double-write").len() / PAGE_BYTES - 1;
+    if let Err(error) = start_without_page(&files, last_page) {
+        assert!(error.to_string().contains("may mend acknowledged writes"));
+        panic!("the store does not start");
+    }
+}
+
+/// After a clean stop no slot is dirty, so nothing in the file is needed.
+#[test]
+fn a_store_that_was_closed_starts_with_rotten_slots_and_an_unreadable_saved_page() {
+    let files = FakeFiles::new(0);
+    let mut rig = Rig::open(&files);
+    rig.write_all(0..32, &data(1));
+    rig.rest();
+    rig.write_all([1], &data(2));
+    rig.close();
+
+    files.state().file("cells-9")[STAMPS_BYTES] ^= 1;
+    let mut rig = start_without_page(&files, 0).unwrap();
+    rig.scrub();
+    assert_eq!(rig.damaged_blocks(), BTreeSet::from([0]));
+}
+
+/// A start that gets by without a page may write over the file, so all must be whole by then.
+#[test]
+fn no_block_is_lost_if_the_start_that_misses_a_page_goes_on_until_the_next_power_cut() {
+    for_each_seed(0..10, |seed| {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let start = |files: &FakeFiles| {
+            files.state().garbles_to_zeros = random.random_ratio(1, 4);
+            if let Ok(mut rig) = start_without_page(files, random.random_range(0..8)) {
+                files.state().changes_left = random.random_range(0..60);
+                (0..200).try_for_each(|_| rig.turn(10)).ok();
+            }
+            files.state().restore_power();
+        };
+        assert_eq!(cut_under_runs_and(seed, true, 64 << 10, start), 0);
+    });
+}
+
+/// The error's hint is the way out if the page never becomes readable.
+#[test]
+fn a_store_that_cannot_read_a_saved_page_starts_once_the_file_is_removed() {
+    let mut refusals = 0;
+    let mut start = |files: &FakeFiles| {
+        if let Err(error) = start_without_page(files, 0) {
+            assert!(error.to_string().contains("remove the file `double-write`"));
+            files.remove("double-write").unwrap();
+            refusals += 1;
+        }
+    };
+    (0..20).for_each(|seed| _ = cut_under_runs_and(seed, true, 64 << 10, &mut start));
+    assert!(refusals > 0);
 }
 
 /// The price of N851's fix.
