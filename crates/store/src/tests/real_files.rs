@@ -118,7 +118,6 @@ fn a_directory_that_is_not_ours_is_refused() {
 
 /// N1200. The loss of the journal leaves the file `damaged`, and no scrub has removed that yet.
 #[test]
-#[should_panic(expected = "the store takes its own file for a foreign one: damaged")]
 fn a_damaged_store_starts_without_the_file_that_names_its_format() {
     let directory = tempfile::tempdir().unwrap();
     let open = || Store::open(directory.path(), &Options::default());
@@ -135,6 +134,17 @@ fn a_damaged_store_starts_without_the_file_that_names_its_format() {
             panic!("the store takes its own file for a foreign one: {file}")
         }
         result => result.unwrap(),
+    }
+}
+
+#[test]
+fn only_the_exact_names_of_its_marks_belong_to_the_store() {
+    for (name, is_own) in [("gap", true), ("gap-year", false), ("damaged.jpg", false)] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(name);
+        std::fs::write(&path, "").unwrap();
+        let opened = Store::open(directory.path(), &Options::default());
+        assert_eq!((opened.is_ok(), path.exists()), (is_own, !is_own), "{name}");
     }
 }
 
