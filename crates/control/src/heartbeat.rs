@@ -55,7 +55,7 @@ pub struct ScrubProgress {
     pub progress_permille: u16,
     /// Whether the scrub has read everything.
     pub finished: bool,
-    /// The pieces and records that the scrub found damaged.
+    /// The pieces and records that were found damaged since the last ordered scrub, or the start.
     pub damaged: u64,
 }
 

@@ -225,6 +225,6 @@ pub struct ScrubView {
     pub down: Vec<String>,
     /// How far they have come on average, in thousandths.
     pub progress_permille: u16,
-    /// The pieces and records that they found damaged.
+    /// The pieces and records that they have found damaged since their last ordered scrub.
     pub damaged: u64,
 }
