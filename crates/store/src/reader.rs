@@ -6,6 +6,11 @@
 //! **Rule.** The cells of a *fetch* stay in memory until the fetch ends. So a block that has
 //! changed meanwhile is known, and its slot is ignored. A cell that has moved is read again.
 //!
+//! **Failed reads.** A read error may pass, and a scrub reads the whole disk, so a scrub that
+//! believed each error could lose everything in a moment. A fetch that is only a check is therefore
+//! *postponed* after a failed read, and tried again. A request cannot wait, and loses the slots that
+//! it cannot read. Its spilled pieces, whose removal would be for good, are left to such a check.
+//!
 //! **Invariant.** The requester of each fetch is told exactly once that it has ended, whether or
 //! not the reads succeeded.
 
@@ -31,6 +36,13 @@ const MAX_ROUNDS: u8 = 4;
 /// Fetching an extent's records reads all of its slots, about a megabyte. Clients' reads must not
 /// queue behind many such fetches.
 const MAX_FETCHES_OF_RECORDS: usize = 2;
+/// A postponed fetch is tried again after this many ticks, which make a second.
+const TICKS_PER_RETRY: u32 = 4;
+/// A page is lost once this many retries have failed while the disk could read another page.
+const RETRIES_OF_A_BAD_PAGE: u32 = 5;
+/// It is lost after this many in any case, since that other page may be bad too.
+const MAX_RETRIES: u32 = 600;
+const MAX_PIECES_PER_RECHECK: usize = 256;
 
 /// Who waits for a fetch.
 #[derive(Clone, Copy, PartialEq)]
@@ -40,6 +52,8 @@ pub(crate) enum Requester {
     /// The member, which asks again until the extent's records are resident.
     Member(ExtentId),
     Scrub,
+    /// Nobody waits. The fetch checks spilled pieces that a request could not read.
+    Recheck,
 }
 
 /// The slots and spilled pieces that are about to be used.
@@ -91,6 +105,13 @@ struct Read {
     slots: SmallVec<[(CellIdentity, u32); 1]>,
 }
 
+struct SpilledRead {
+    allocation: Allocation,
+    bytes: Buffer,
+    /// Whether a request's read has failed, so that missing bytes are not yet a loss.
+    is_inconclusive: bool,
+}
+
 struct Fetch {
     requester: Requester,
     wanted: ReadSet,
@@ -98,10 +119,23 @@ struct Fetch {
     reads: Vec<Read>,
     reads_in_flight: usize,
     /// The allocations of spilled pieces that have been read. They are checked on delivery.
-    spilled_buffers: Vec<(Allocation, Buffer)>,
+    spilled_buffers: Vec<SpilledRead>,
     /// Whether a cell has moved during a read of this round.
     is_stale: bool,
     rounds: u8,
+    /// Whether a read of this round has failed, and must be tried again.
+    must_retry: bool,
+    retries: u32,
+    /// How many retries in a row have begun while the disk could read.
+    retries_on_readable_disk: u32,
+}
+
+impl Fetch {
+    /// Whether the pages that a read has just failed to bring count as lost.
+    fn gives_up(&self, state: &State) -> bool {
+        self.retries >= MAX_RETRIES
+            || self.retries_on_readable_disk >= RETRIES_OF_A_BAD_PAGE && state.journal.is_readable()
+    }
 }
 
 /// The fetches of records that wait for their turn.
@@ -173,11 +207,15 @@ pub(crate) struct Reader {
     reading_ahead: HashSet<ExtentId>,
     max_retained_extents: usize,
     scrub_fetches: usize,
+    /// The checks that wait for a retry, and the ticks for which the first has waited.
+    postponed: Vec<usize>,
+    postponed_ticks: u32,
+    is_rechecking: bool,
 }
 
 /// Plans the reads for the part of `wanted` that is not in memory. Neighbouring cells share a read.
 /// `fetched` has the allocations of spilled pieces that an earlier round has read.
-fn plan(state: &mut State, wanted: &ReadSet, fetched: &[(Allocation, Buffer)]) -> Vec<Read> {
+fn plan(state: &mut State, wanted: &ReadSet, fetched: &[SpilledRead]) -> Vec<Read> {
     let mut reads = Vec::<Read>::new();
     for &(key, slots) in &wanted.cells {
         let Some(identity) = state.table.identity(key) else {
@@ -221,7 +259,7 @@ fn plan(state: &mut State, wanted: &ReadSet, fetched: &[(Allocation, Buffer)]) -
     allocations.dedup();
     for allocation in allocations
         .into_iter()
-        .filter(|allocation| fetched.iter().all(|(other, _)| other != allocation))
+        .filter(|allocation| fetched.iter().all(|read| read.allocation != *allocation))
     {
         reads.push(Read {
             allocation,
@@ -268,6 +306,9 @@ impl Reader {
             spilled_buffers,
             is_stale: false,
             rounds: 0,
+            must_retry: false,
+            retries: 0,
+            retries_on_readable_disk: 0,
         };
         let number = self.fetches.insert(fetch);
 
@@ -327,6 +368,7 @@ impl Reader {
         let fetch = &mut self.fetches[number];
         fetch.reads_in_flight = fetch.reads.len();
         fetch.is_stale = false;
+        fetch.must_retry = false;
         if fetch.rounds == 0 {
             fetch
                 .wanted
@@ -362,13 +404,18 @@ impl Reader {
     /// Handles the end of read `index` of fetch `number`. Pages that could not be read are zeros,
     /// so their slots fail their checks.
     pub fn handle_read(&mut self, state: &mut State, number: usize, index: usize, done: Done) {
+        let has_failed = done.result.is_err();
         done.result
             .unwrap_or_else(|error| state.disk.handle_read_error(&error));
         self.bytes_in_flight -= done.buffer.len();
 
         let fetch = &mut self.fetches[number];
+        let is_check = matches!(fetch.requester, Requester::Scrub | Requester::Recheck);
+        let must_retry = has_failed && is_check && !fetch.gives_up(state);
+        fetch.must_retry |= must_retry;
+
         let read = &fetch.reads[index];
-        for (identity, slots) in &read.slots {
+        for (identity, slots) in read.slots.iter().filter(|_| !must_retry) {
             if state
                 .table
                 .identity(identity.key)
@@ -398,12 +445,17 @@ impl Reader {
                 fetch.wanted.cache_mode,
             );
         }
-        if read.slots.is_empty() {
-            fetch.spilled_buffers.push((read.allocation, done.buffer));
+        if read.slots.is_empty() && !must_retry {
+            fetch.spilled_buffers.push(SpilledRead {
+                allocation: read.allocation,
+                bytes: done.buffer,
+                is_inconclusive: has_failed && !is_check,
+            });
         }
 
         fetch.reads_in_flight -= 1;
         match fetch.reads_in_flight {
+            0 if fetch.must_retry => self.postponed.push(number),
             0 if fetch.is_stale && fetch.rounds < MAX_ROUNDS => self.start_afresh(state, number),
             0 => self.ended.push(number),
             _ => {}
@@ -441,20 +493,77 @@ impl Reader {
             }
 
             for (key, spilled) in wanted.spilled {
-                if let Some((_, bytes)) = spilled_buffers
+                if let Some(read) = spilled_buffers
                     .iter()
-                    .find(|(allocation, _)| Some(*allocation) == spilled.allocation)
+                    .find(|read| Some(read.allocation) == spilled.allocation)
                 {
-                    state.handle_spilled_read(key, spilled, bytes, wanted.cache_mode);
+                    if read.is_inconclusive && spilled.span.read(&read.bytes).is_none() {
+                        state.unreadable_spilled.insert(key);
+                    } else {
+                        state.handle_spilled_read(key, spilled, &read.bytes, wanted.cache_mode);
+                    }
                 }
             }
             match requester {
                 Requester::Request(token) => self.tokens.push_back(token),
                 Requester::Member(extent) => _ = self.reading_ahead.remove(&extent),
                 Requester::Scrub => self.scrub_fetches -= 1,
+                Requester::Recheck => self.is_rechecking = false,
             }
         }
         self.start_waiting(state);
+    }
+
+    /// Starts the check of spilled pieces that requests could not read, and the retries that are due.
+    pub fn tick(&mut self, state: &mut State) {
+        if !self.is_rechecking {
+            self.recheck(state);
+        }
+        if self.postponed.is_empty() {
+            return;
+        }
+        self.postponed_ticks += 1;
+        if self.postponed_ticks < TICKS_PER_RETRY {
+            return;
+        }
+        self.postponed_ticks = 0;
+
+        let is_readable = state.journal.is_readable();
+        for number in std::mem::take(&mut self.postponed) {
+            let fetch = &mut self.fetches[number];
+            fetch.retries += 1;
+            fetch.retries_on_readable_disk = match is_readable {
+                true => fetch.retries_on_readable_disk + 1,
+                false => 0,
+            };
+
+            // A retry has its rounds afresh, but for the first, which has pinned the cells.
+            fetch.rounds = 1;
+            self.start_afresh(state, number);
+        }
+    }
+
+    fn recheck(&mut self, state: &mut State) {
+        let State {
+            table,
+            unreadable_spilled,
+            ..
+        } = state;
+        unreadable_spilled.retain(|key| table.spilled(key).is_some());
+        let spilled = unreadable_spilled
+            .iter()
+            .filter_map(|key| Some((*key, table.spilled(key)?)));
+        let wanted = ReadSet {
+            cells: SmallVec::new(),
+            cache_mode: CacheMode::Nothing,
+            spilled: spilled.take(MAX_PIECES_PER_RECHECK).collect(),
+        };
+        self.is_rechecking = !self.fetch(state, wanted, Requester::Recheck);
+    }
+
+    /// Whether [`Reader::tick`] has work ahead.
+    pub fn needs_ticks(&self, state: &State) -> bool {
+        !self.postponed.is_empty() || !state.unreadable_spilled.is_empty()
     }
 
     pub fn poll_token(&mut self) -> Option<u64> {

@@ -1,8 +1,8 @@
 //! The access to the disk that all parts of the store share.
 //!
-//! It counts the traffic, and sorts errors into three kinds. A failed read loses some data. A write
-//! that finds no space is tried again. Any other failed write or sync is a *fault*, after which the
-//! contents of the disk are unknown.
+//! It counts the traffic, and sorts errors into three kinds. A failed read may lose some data. A
+//! write that finds no space is tried again. Any other failed write or sync is a *fault*, after
+//! which the contents of the disk are unknown.
 //!
 //! **Invariant.** After a fault nothing more is written, so a later write cannot hide the loss of
 //! an earlier one.
@@ -68,16 +68,17 @@ impl Disk {
     }
 
     /// Reads while the caller's thread waits. Pages that cannot be read come back as zeros, which
-    /// fail every check.
-    pub fn read_now(&mut self, file: &dyn File, offset: u64, bytes: usize) -> Buffer {
+    /// fail every check. Also returns whether there was such a page.
+    pub fn read_now(&mut self, file: &dyn File, offset: u64, bytes: usize) -> (Buffer, bool) {
         self.count_read(bytes);
         self.traffic.waiting_reads += 1;
 
         let mut buffer = Buffer::zeroed(bytes);
-        if let Err(error) = read_salvaging(file, &mut buffer, offset, |_| {}) {
-            self.handle_read_error(&error);
+        let result = read_salvaging(file, &mut buffer, offset, |_| {});
+        if let Err(error) = &result {
+            self.handle_read_error(error);
         }
-        buffer
+        (buffer, result.is_err())
     }
 
     fn count_read(&mut self, bytes: usize) {

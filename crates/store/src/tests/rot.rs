@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use stonework_map::BlockId;
 use stonework_protocol::Revealed;
 use stonework_protocol::storage::{Damage, Lost, Storage, Summary};
 
@@ -255,6 +256,116 @@ fn a_disk_that_fails_all_reads_for_a_moment_loses_only_what_was_asked_for() {
 
     assert_eq!(rig.damaged_blocks().len(), 20);
     assert!(rig.has_piece(8000, &data(2).version));
+}
+
+/// N1240. The reads fail for five minutes, from each point of the pass on.
+#[test]
+fn a_scrub_during_which_all_reads_fail_for_a_while_loses_nothing() {
+    let files = FakeFiles::new(0);
+    let mut rig = cold_with_spilled_piece(&files);
+    for turns in 0.. {
+        let passes = rig.store.scrub_now();
+        (0..turns).for_each(|_| rig.turn(0).unwrap());
+        if rig.store.scrub_progress().passes == passes {
+            break;
+        }
+        files.state().fails_all_reads = true;
+        (0..1200).for_each(|_| rig.turn(250).unwrap());
+        files.state().fails_all_reads = false;
+        rig.run_until(10, |store| store.scrub_progress().passes == passes);
+
+        assert_eq!(rig.damaged_blocks().len(), 0);
+        assert!(rig.has_piece(8000, &data(2).version));
+    }
+}
+
+/// N1240.
+#[test]
+fn a_read_error_that_passes_costs_a_scrub_nothing_and_one_that_stays_costs_its_page() {
+    for (name, lost) in [(CELLS, 4), ("cells-1", 1)] {
+        for (turns, cost) in [(300, 0), (1000, lost)] {
+            let files = FakeFiles::new(0);
+            let mut rig = cold_with_spilled_piece(&files);
+            files.state().unreadable = Some((name.into(), STAMPS_BYTES / PAGE_BYTES));
+            rig.store.scrub_now();
+            (0..turns).for_each(|_| rig.turn(10).unwrap());
+            files.state().unreadable = None;
+            rig.rest();
+
+            assert_eq!(rig.damaged_blocks().len(), cost, "{name}");
+            assert_eq!(rig.store.scrub_progress().passes, 1);
+        }
+    }
+}
+
+#[test]
+fn a_scrub_ends_even_if_the_disk_never_reads_again() {
+    let files = filled();
+    let mut rig = Rig::open(&files);
+    files.state().fails_all_reads = true;
+    rig.store.scrub_now();
+    rig.run_until(250, |store| !store.scrub_progress().running);
+    assert_eq!(rig.damaged_blocks().len(), BLOCKS);
+}
+
+/// N1240.
+#[test]
+fn a_read_of_a_spilled_piece_removes_it_only_if_the_error_stays() {
+    for (reads_ahead, stays) in [(false, false), (false, true), (true, false), (true, true)] {
+        let files = FakeFiles::new(0);
+        let mut rig = cold_with_spilled_piece(&files);
+        files.state().unreadable = Some(("cells-1".into(), STAMPS_BYTES / PAGE_BYTES));
+        let version = data(2).version;
+        if reads_ahead {
+            let BlockId { extent, index } = block(8000);
+            assert!(!(rig.store).read_versions_ahead(extent, &[(index, version)], 0));
+            while rig.store.poll_read_ahead().is_none() {
+                rig.turn(0).unwrap();
+            }
+        }
+        assert!(!rig.has_piece(8000, &version));
+        assert!(stays || rig.store.poll_damage().is_none());
+        assert!(!rig.store.is_asleep(), "nothing would try the read again");
+
+        if !stays {
+            files.state().unreadable = None;
+        }
+        rig.rest();
+        let damage = stays.then_some(Damage::Piece(block(8000), version));
+        assert_eq!(rig.store.poll_damage(), damage);
+        assert_eq!(rig.has_piece(8000, &version), !stays);
+        assert!(rig.store.is_asleep());
+    }
+}
+
+/// Commits the spilled version of block 8000 while the disk fails all reads. Block 8001 has a
+/// spilled piece beside it.
+fn committed_during_failed_reads() -> Rig {
+    let files = FakeFiles::new(0);
+    let mut rig = Rig::open(&files);
+    (8000..8002).for_each(|number| rig.prepare(number, &data(2)));
+    rig.rest();
+    files.state().fails_all_reads = true;
+    rig.store.set_record(block(8000), &data(2));
+    files.state().fails_all_reads = false;
+    rig.rest();
+    rig
+}
+
+#[test]
+fn a_commit_that_cannot_read_its_spilled_piece_reports_that_one_alone() {
+    let mut rig = committed_during_failed_reads();
+    assert_eq!(rig.damaged_blocks(), BTreeSet::from([8000]));
+    assert_eq!(rig.store.noncurrent_pieces().len(), 1);
+    assert!(rig.has_piece(8001, &data(2).version));
+}
+
+/// What is left of N1240.
+#[test]
+#[should_panic(expected = "the piece is gone")]
+fn a_commit_during_failed_reads_keeps_its_spilled_piece() {
+    let mut rig = committed_during_failed_reads();
+    assert!(rig.holds(8000, &data(2)), "the piece is gone");
 }
 
 /// Whether losses still turn up after a guest has read 30 cells, one in each second.
