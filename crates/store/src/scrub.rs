@@ -6,10 +6,12 @@
 //! **Rule.** A *pass* reads and checks every slot and every spilled piece. The journal and the
 //! catalog hold nothing that is not also in memory, so a pass replaces them instead of reading
 //! them. In the background a pass is spread over the scrub interval, and on request it goes at full
-//! speed.
+//! speed. So it does once the store keeps finding losses. Each of those costs the member an
+//! incarnation, and it would not get in sync for as long as reads found them one by one.
 //!
 //! **Invariant.** When a pass has ended, all that the store depends on has been either checked or
-//! written afresh during that pass.
+//! written afresh during that pass. The exception is a pass that losses have begun, which replaces
+//! nothing if the file system has no room for a new catalog.
 
 use std::io;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
@@ -30,6 +32,8 @@ use crate::write_back::WriteBack;
 const FETCHES_AT_FULL_SPEED: usize = 4;
 const MAX_STEPS_PER_TURN: usize = 64;
 const SPILLED_PIECES_PER_STEP: usize = 256;
+/// After this many losses, a pass at full speed looks for the rest. One bad page seldom makes as many.
+const LOSSES_BEFORE_FULL_SPEED: u64 = 10;
 
 /// An empty file that exists from a start on damaged files until the end of the pass that follows.
 /// New writes soon hide a gap in the journal or a short file, so a second start could not tell.
@@ -70,6 +74,8 @@ pub(crate) struct Scrubber {
     wanted_passes: u64,
     /// Whether the files were found damaged at the start, and no pass has read them all since.
     suspects_damage: bool,
+    /// Whether the pass has begun only because the store kept finding losses.
+    is_for_losses: bool,
 }
 
 impl Scrubber {
@@ -83,6 +89,7 @@ impl Scrubber {
             passes: 0,
             wanted_passes: 0,
             suspects_damage: false,
+            is_for_losses: false,
         }
     }
 
@@ -98,6 +105,7 @@ impl Scrubber {
     pub fn request(&mut self) -> u64 {
         self.stage = ScrubStage::Reopening;
         self.extents_done = 0;
+        self.is_for_losses = false;
         self.wanted_passes = self.passes + 1;
         self.wanted_passes
     }
@@ -106,6 +114,15 @@ impl Scrubber {
     pub fn request_for_damage(&mut self) {
         self.suspects_damage = true;
         self.request();
+    }
+
+    /// Begins a pass if the store keeps finding losses.
+    pub fn request_for_losses(&mut self, state: &State) {
+        if state.losses >= LOSSES_BEFORE_FULL_SPEED && !self.is_urgent() {
+            tracing::warn!("the store keeps finding damage, so it scrubs at full speed");
+            self.request();
+            self.is_for_losses = true;
+        }
     }
 
     pub fn suspects_damage(&self) -> bool {
@@ -149,6 +166,7 @@ impl Scrubber {
         reader: &mut Reader,
         write_back: &WriteBack,
         catalog: &mut Catalog,
+        has_room_for_catalog: bool,
         now: Instant,
     ) -> Option<Instant> {
         let pause = self.period.div_f64(state.table.extent_count() as f64 + 1.0);
@@ -191,6 +209,8 @@ impl Scrubber {
                 ScrubStage::Spilled(from) => match check_spilled(state, reader, from) {
                     Some(last) => ScrubStage::Spilled(Excluded(last)),
                     None if reader.scrub_fetches() > 0 => return None,
+                    // A new edition that the file system refuses would stop all writers.
+                    None if self.is_for_losses && !has_room_for_catalog => ScrubStage::Replacing(0),
                     None => {
                         self.suspects_damage = false;
                         catalog.renew();
@@ -209,6 +229,8 @@ impl Scrubber {
                         let removed = state.disk.files.remove(DAMAGED);
                         removed.unwrap_or_else(|error| state.disk.fail(&error));
                     }
+                    state.losses = 0;
+                    self.is_for_losses = false;
                     self.passes += 1;
                     self.extents_done = 0;
                     ScrubStage::Reopening

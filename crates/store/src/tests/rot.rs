@@ -191,7 +191,6 @@ fn a_store_whose_file_is_cut_short_suspects_damage_until_it_has_reported_every_l
 
 /// N1210. Each loss costs the member an incarnation, so it is not in sync while they keep coming.
 #[test]
-#[should_panic(expected = "the losses keep coming")]
 fn a_running_store_that_keeps_finding_losses_looks_for_the_rest_at_once() {
     let files = filled();
     let mut rig = Rig::open(&files);
@@ -378,13 +377,23 @@ fn finds_losses_one_by_one(rig: &mut Rig) -> bool {
     !rig.damaged_blocks().is_empty()
 }
 
-/// N1210.
+/// What is left of N1210.
 #[test]
 #[should_panic(expected = "the losses keep coming")]
 fn losses_end_soon_on_a_disk_that_fails_reads_for_good() {
     let files = FakeFiles::new(0);
     let mut rig = cold_with_spilled_piece(&files);
     files.state().fails_all_reads = true;
+    assert!(!finds_losses_one_by_one(&mut rig), "the losses keep coming");
+}
+
+/// N1210. Failed reads count as losses like any other.
+#[test]
+fn losses_end_soon_on_a_disk_that_also_has_a_bad_page() {
+    let files = FakeFiles::new(0);
+    let mut rig = cold_with_spilled_piece(&files);
+    files.state().file(CELLS)[STAMPS_BYTES..].fill(0);
+    files.state().unreadable = Some((CELLS.into(), STAMPS_BYTES / PAGE_BYTES));
     assert!(!finds_losses_one_by_one(&mut rig), "the losses keep coming");
 }
 
@@ -400,10 +409,55 @@ fn zeroed_and_squeezed(files: &FakeFiles) -> Rig {
 
 /// N1210.
 #[test]
-#[should_panic(expected = "the losses keep coming")]
 fn losses_end_soon_on_a_file_system_that_another_program_has_filled() {
     let mut rig = zeroed_and_squeezed(&FakeFiles::new(0));
     assert!(!finds_losses_one_by_one(&mut rig), "the losses keep coming");
+}
+
+#[test]
+fn one_pass_finds_all_losses_on_a_file_system_that_was_full_for_a_while() {
+    let files = FakeFiles::new(0);
+    let mut rig = zeroed_and_squeezed(&files);
+    (0..10).for_each(|cell| _ = rig.fetch(cell * 32, 1));
+    rig.rest();
+    files.state().capacity_bytes = 1 << 30;
+    rig.rest();
+    assert_eq!(rig.damaged_blocks().len(), 8192);
+    assert_eq!(rig.store.scrub_progress().passes, 1);
+}
+
+#[test]
+fn a_store_that_is_full_by_its_own_sums_has_room_for_that_pass() {
+    let files = FakeFiles::new(0);
+    files.state().capacity_bytes = 64 << 20;
+    let open = || Rig::try_open(&files, &Options::default(), Tuning::USUAL, 0).unwrap();
+    let mut rig = open();
+    let mut end = 0;
+    while rig.has_room_for(end, 32) {
+        rig.write_all(end..end + 32, &data(1));
+        end += 32;
+    }
+    rig.close();
+    let mut rig = open();
+    rig.rest();
+
+    files.state().file(CELLS)[STAMPS_BYTES..].fill(0);
+    assert!(!finds_losses_one_by_one(&mut rig));
+    assert_eq!(rig.store.scrub_progress().passes, 1);
+}
+
+#[test]
+fn losses_that_nobody_repairs_start_only_one_pass() {
+    let files = filled();
+    let mut rig = Rig::open(&files);
+    files.state().file(CELLS).fill(0);
+    for _ in 0..5 {
+        (0..BLOCKS).for_each(|number| _ = rig.fetch(number, 1));
+        rig.write(7, &latest(7));
+        rig.rest();
+    }
+    let progress = rig.store.scrub_progress();
+    assert!(!progress.running && progress.passes == 1);
 }
 
 #[test]
