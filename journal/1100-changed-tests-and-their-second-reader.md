@@ -202,3 +202,11 @@ That reader then moved the first half of `even_after_a_torn_frame_has_erased_it`
 
 A reader who had not written it accepted these. `a_running_store_that_keeps_finding_losses_looks_for_the_rest_at_once` is now expected to fail, with the same workload and limit, and accepts only that failure. Three tests of the undone pass
 were deleted, and no promise rested on them.
+
+## The changes for N1200, N1210 and N1240
+
+| test | change |
+|---|---|
+| `Rig::scrub`, which many of the store's tests call | Its clock stood still. Once the disk has failed a read, the clock now moves, since a retry waits for it. |
+| `a_damaged_store_starts_without_the_file_that_names_its_format`, `a_running_store_that_keeps_finding_losses_looks_for_the_rest_at_once` and `losses_end_soon_on_a_file_system_that_another_program_has_filled` | Their bodies are unchanged, and they must now pass. |
+| the three tests that went with N1210's first fix | They are back with the same bodies. `the_pass_for_losses_begins_once_the_file_system_has_room` is now named `one_pass_finds_all_losses_on_a_file_system_that_was_full_for_a_while`. |

@@ -1,6 +1,6 @@
 # 1210. N1210: losses that are found one by one keep a server unconfirmed
 
-**Open.** A fix was built, and undone. The bug costs time and no right answer. It is older than [N1160's fix](1160-a-counter-came-round.md).
+**Fixed, but for a disk that reads nothing.** A fix was built, undone, and [brought back](#the-second-fix). The bug costs time and no right answer. It is older than [N1160's fix](1160-a-counter-came-round.md).
 
 **How it showed.** `stonework-lab torture --duration 1500 --code 8+4 --seed 893460752` failed at `fb09e22`, in round 114. The file that held most of a running server's cells had been cut short.
 After 120 s that server was still `unconfirmed` in two of its 13 groups. It had counted 3,525 damaged blocks, and had started over in some group hundreds of times, ever more seldom.
@@ -16,11 +16,11 @@ Torture orders its scrub only after the health is `ok`.
 - [N1213](1213-a-scrub-that-reported-no-damage.md): `stonework scrub` said that it had found no damage on a rotten disk, since it counts only what turns up after the order, and the store's own pass had come first.
   [The check of the promises](../docs/AUDIT.md#the-run-at-e950a04) found that, in `full_and_forgetful`.
 
-The first two were cured by beginning no pass in those cases, which left N1210 open there. No cure for the third was tried. An ordered scrub could count the damage since the last ordered one.
-N1210 costs only time, so it is the lesser bug, and the store's code is again that of `fb09e22`.
+The first two were cured by beginning no pass in those cases, which left N1210 open there. No cure for the third was tried then.
+N1210 costs only time, so it was the lesser bug, and the fix was undone.
 
-**The tests.** In `a_running_store_that_keeps_finding_losses_looks_for_the_rest_at_once`, a guest reads one block a second. 256 of those seconds bring a new loss, though no block is lost twice. It is expected to fail, as are the two
-`losses_end_soon_…` tests. Three tests of the undone pass itself went with it. No test in CI covers the whole way from the losses to the status.
+**The tests.** In `a_running_store_that_keeps_finding_losses_looks_for_the_rest_at_once`, a guest reads one block a second. Without the fix, 256 of those seconds bring a new loss, though no block is lost twice. The
+`losses_end_soon_…` tests add a full file system, a bad page, and a disk that reads nothing. No test in CI covers the whole way from the losses to the status.
 
 **With real processes.** Torture ran at 8+4 with `--only server-kill`. After 45 s, `cells-5` of a server that had just restarted was cut to two fifths.
 
@@ -32,3 +32,16 @@ N1210 costs only time, so it is the lesser bug, and the store's code is again th
 
 Each of the first two was run once, which cannot tell whether N1160's moves have changed the odds. The fix also passed
 13 rounds of rot, kills and cuts at 8+4, in which two stores began such a pass.
+
+## The second fix
+
+Ten losses begin a pass at full speed again, and now without conditions, since the three bugs are cured where they arise.
+
+- A pass [retries a failed read](1240-a-passing-read-error.md), so failed reads count as losses like any other.
+- A pass that losses have begun only reads if the file system has no room for a new catalog when its reads end.
+- An ordered scrub [reports the damage that was found before the order](1241-damage-that-was-found-before-the-order.md).
+
+**Its cost.** Ten losses make a server read its whole disk at full speed. A pass that only reads counts as a pass, so the journal and the catalog wait for the next one to be replaced.
+
+**What is left.** A pass waits for a disk that reads nothing, because it cannot tell whether that will end. Reads then still find the losses one by one, and `losses_end_soon_on_a_disk_that_fails_reads_for_good` is expected to fail.
+That test wants the pass to give up on the whole disk within 20 s, which would bring N1240 back for every longer outage.
