@@ -45,3 +45,6 @@ Ten losses begin a pass at full speed again, and now without conditions, since t
 
 **What is left.** A pass waits for a disk that reads nothing, because it cannot tell whether that will end. Reads then still find the losses one by one, and `losses_end_soon_on_a_disk_that_fails_reads_for_good` is expected to fail.
 That test wants the pass to give up on the whole disk within 20 s, which would bring N1240 back for every longer outage.
+
+**With real processes.** The case with the cut `cells-5` passed twice, and so did `full_and_forgetful` once, and the part `disks` of the audit.
+That part's story `rot` failed once when it was run alone, since its scrub found no damage. Run alone, it may strike before any cell has been written. A probe of that moment met empty files of cells with and without the fix.
