@@ -210,3 +210,14 @@ were deleted, and no promise rested on them.
 | `Rig::scrub`, which many of the store's tests call | Its clock stood still. Once the disk has failed a read, the clock now moves, since a retry waits for it. |
 | `a_damaged_store_starts_without_the_file_that_names_its_format`, `a_running_store_that_keeps_finding_losses_looks_for_the_rest_at_once` and `losses_end_soon_on_a_file_system_that_another_program_has_filled` | Their bodies are unchanged, and they must now pass. |
 | the three tests that went with N1210's first fix | They are back with the same bodies. `the_pass_for_losses_begins_once_the_file_system_has_room` is now named `one_pass_finds_all_losses_on_a_file_system_that_was_full_for_a_while`. |
+
+A reader who had not written these accepted them. The clock of `Rig::scrub` still stands in every test without a read error, and the others assert what they did before. The three tests that must now pass lost only their
+`should_panic`, and the three that are back match those at `16006cf`. Since the pass now begins without room too, `a_store_that_is_full_by_its_own_sums_has_room_for_that_pass` shows only that it ends there.
+Of the checks that read a scrub's count, N1241 makes those that expect none stricter. Those that expect some could now pass on earlier damage. In `full_and_forgetful` the server has just started, so it has none. The other is changed below.
+
+That reader changed two more.
+
+| test | change |
+|---|---|
+| the audit's story `rot` | It orders a scrub before it flips the bits. Without that, the data [could still be in the journal](1210-losses-that-were-found-one-by-one.md#the-second-fix), so that there was no rot to find, and earlier damage could count as this rot. The flips and both claims are unchanged. |
+| `a_commit_during_failed_reads_keeps_its_spilled_piece` | Its body is unchanged, and it must now pass. |

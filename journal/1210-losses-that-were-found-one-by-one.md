@@ -47,4 +47,5 @@ Ten losses begin a pass at full speed again, and now without conditions, since t
 That test wants the pass to give up on the whole disk within 20 s, which would bring N1240 back for every longer outage.
 
 **With real processes.** The case with the cut `cells-5` passed twice, and so did `full_and_forgetful` once, and the part `disks` of the audit.
-That part's story `rot` failed once when it was run alone, since its scrub found no damage. Run alone, it may strike before any cell has been written. A probe of that moment met empty files of cells with and without the fix.
+That part's story `rot` failed once when it was run alone, since its scrub found no damage. The story was wrong. Run alone, it struck while all data was still in the journal, which a scrub replaces without reading it.
+A build without these fixes found no damage in two of three such runs. In one the server had no file of cells yet, and in the other only one of 136 KiB. The story now [begins with a scrub](1100-changed-tests-and-their-second-reader.md).

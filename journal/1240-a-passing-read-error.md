@@ -1,6 +1,6 @@
 # 1240. N1240: a passing read error cost a scrub the whole disk
 
-**Fixed, but for a commit.** No wrong answer was seen. It is the cause of [N1211](1211-a-pass-during-failed-reads.md), and older than that.
+**Fixed.** No wrong answer was seen. It is the cause of [N1211](1211-a-pass-during-failed-reads.md), and older than that.
 
 **How it showed.** The fake disk failed all reads for a while during a scrub. The store reported all 8,192 blocks as lost. One failed read of a spilled piece, for a scrub or for a request, removed that piece for good,
 and with it the others in the same pages.
@@ -12,13 +12,19 @@ The page is lost once five retries in a row have failed while the disk could rea
 
 A request that cannot read a spilled piece is told that the piece is missing, as before, but the piece stays. The store checks it at the next tick, with the same retries.
 
+A commit must copy its spilled piece to the journal, and cannot wait. If that read fails, the record is set without the piece and the damage is reported, so the member rebuilds the piece. But the spilled one stays,
+and is served to readers and peers if the error passes. It goes when the rebuilt piece arrives, when the block changes, or when the retries give up. So an error that strikes several members at once no longer costs the version.
+Having the store set the record again by itself was considered and not built, since the member's summary of the extent would go on saying that a piece is missing.
+
 **Its cost.** A scrub reports a bad page five seconds later, and takes that much longer for every four extents that have one. On a disk that reads nothing it takes ten minutes for every four, so `stonework scrub` does not end in useful time.
+On the fake disk, a file of cells that could not be read at all took 500 s for 400 extents, both in an ordered scrub and in the pass after a start. By calculation that is 35 hours for 100,000 extents.
+Such a server votes meanwhile, but is not in sync, and should be retired. More fetches at a time would be faster, but would lose more to an error that passes.
 While a fetch is postponed, the loop waits for one read of a page each second.
 
 **What is left.**
 
-- A commit must copy its spilled piece to the journal, and cannot wait. If that read fails, the piece is removed and reported, and the member rebuilds it. `a_commit_during_failed_reads_keeps_its_spilled_piece` is expected to fail.
-  A fix needs a commit that the store can refuse, and was not tried.
+- A server that restarts before it has rebuilt a piece that its commit could not read removes the spilled one, as it does any that is not pending.
+- A member still gives tags for a pending piece while the store retries it, as it does for rot that nobody has met. If the piece is then lost, a new incarnation takes those tags back.
 - A request that cannot read a slot still loses it at once. The slot stays on the disk, and the member catches up on the block.
 - An error that outlasts the retries costs what the four fetches cover. That is four extents or 1,024 spilled pieces every ten minutes, or every five seconds if the journal can be read meanwhile.
 
@@ -28,5 +34,6 @@ While a fetch is postponed, the loop waits for one read of a page each second.
 - `a_read_error_that_passes_costs_a_scrub_nothing_and_one_that_stays_costs_its_page`
 - `a_read_of_a_spilled_piece_removes_it_only_if_the_error_stays`
 - `a_commit_that_cannot_read_its_spilled_piece_reports_that_one_alone`
+- `a_commit_during_failed_reads_keeps_its_spilled_piece`
 
-`a_scrub_ends_even_if_the_disk_never_reads_again` guards the last limit. No read error was played with real processes.
+`a_scrub_ends_even_if_the_disk_never_reads_again` guards the last limit. The fix brought [N1242](1242-in-sync-during-retries.md) and [N1244](1244-a-commit-waited-for-each-piece.md), which are fixed too. No read error was played with real processes.

@@ -412,3 +412,6 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1213](1213-a-scrub-that-reported-no-damage.md) | N1213: a scrub reported no damage on a rotten disk |
 | [1240](1240-a-passing-read-error.md) | N1240: a passing read error cost a scrub the whole disk |
 | [1241](1241-damage-that-was-found-before-the-order.md) | N1241: a scrub did not report damage that was found before the order |
+| [1242](1242-in-sync-during-retries.md) | N1242: a server was in sync while its disk failed every read |
+| [1243](1243-a-scrub-that-replaces-another.md) | N1243: a scrub that replaces another drops its findings |
+| [1244](1244-a-commit-waited-for-each-piece.md) | N1244: a commit waited for the same bad page once for each piece |

@@ -121,6 +121,8 @@ def flip_bits(directory, flips):
 
 def rot(c):
     with c.phase("rot under a running server", "steady"):
+        # This moves fresh writes from the journal, where rot costs nothing, to their cells. It also resets the count.
+        c.do("scrub")
         flip_bits(c.disk("s1"), 30)
         c.expect(c.ask("scrub")["damaged"] > 0, "a scrub finds the rot")
         c.heal()

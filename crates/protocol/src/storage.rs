@@ -37,7 +37,7 @@ pub struct Lost;
 /// Something that the store found it no longer has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Damage {
-    /// The piece is gone, as if it had been removed.
+    /// The piece is gone, as if it had been removed. That of a committed version may yet be read.
     Piece(BlockId, Version),
     /// These records are [`Lost`].
     Records(ExtentId, BlockSet),
@@ -277,8 +277,8 @@ pub trait Storage {
         false
     }
 
-    /// Whether the store found its files damaged at the start, and is still finding out which
-    /// records that has cost.
+    /// Whether the store found its files damaged at the start, or has failed a read, and is still
+    /// finding out what that has cost.
     ///
     /// Anti-entropy compares summaries and reads no records, so it would not show the loss.
     fn suspects_damage(&self) -> bool {

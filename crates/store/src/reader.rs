@@ -561,9 +561,10 @@ impl Reader {
         self.is_rechecking = !self.fetch(state, wanted, Requester::Recheck);
     }
 
-    /// Whether [`Reader::tick`] has work ahead.
-    pub fn needs_ticks(&self, state: &State) -> bool {
-        !self.postponed.is_empty() || !state.unreadable_spilled.is_empty()
+    /// Whether a read has failed, and it is still open whether that has cost anything.
+    pub fn is_retrying(&self, state: &State) -> bool {
+        let has_failed = |(_, fetch): (_, &Fetch)| fetch.must_retry || fetch.retries > 0;
+        !state.unreadable_spilled.is_empty() || self.fetches.iter().any(has_failed)
     }
 
     pub fn poll_token(&mut self) -> Option<u64> {

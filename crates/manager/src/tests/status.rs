@@ -107,6 +107,26 @@ fn a_check_is_passed_only_by_reports_made_after_it_even_across_a_restart() {
     assert_eq!(world.status_since(second).health, Fine);
 }
 
+/// N1243. Whoever waits for the first scrub is shown the outcome of the second.
+#[test]
+#[should_panic(expected = "nobody hears of the first finding")]
+fn a_scrub_that_replaces_an_unfinished_one_reports_what_that_has_found() {
+    let mut world = World::with_volume(6);
+    let first = number(&mut world, AdminRequest::StartScrub);
+    world.servers[0].commands.scrub = Some(first);
+    let report = world.report_of(0);
+    world.send("s0", report);
+    let scrub = world.status().scrub.unwrap();
+    assert_eq!((scrub.finished, scrub.damaged), (1, 1));
+
+    // Each server finds one damaged piece in each scrub.
+    number(&mut world, AdminRequest::StartScrub);
+    world.run(3 * SECOND);
+    let scrub = world.status().scrub.unwrap();
+    assert_eq!(scrub.finished, 6);
+    assert_eq!(scrub.damaged, 7, "nobody hears of the first finding");
+}
+
 #[test]
 fn a_scrub_reaches_each_server_once_and_the_throttle_outlives_a_restart() {
     let mut world = World::with_volume(6);

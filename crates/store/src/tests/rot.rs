@@ -1,6 +1,7 @@
 //! Each kind of rot in each file, while the store runs and while it is stopped.
 
 use std::collections::BTreeSet;
+use std::ops::Bound::Unbounded;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -359,12 +360,130 @@ fn a_commit_that_cannot_read_its_spilled_piece_reports_that_one_alone() {
     assert!(rig.has_piece(8001, &data(2).version));
 }
 
-/// What is left of N1240.
+/// N1240.
 #[test]
-#[should_panic(expected = "the piece is gone")]
 fn a_commit_during_failed_reads_keeps_its_spilled_piece() {
     let mut rig = committed_during_failed_reads();
     assert!(rig.holds(8000, &data(2)), "the piece is gone");
+}
+
+/// N1244. A bad page can take seconds to fail, and the whole server waits meanwhile.
+#[test]
+fn the_commit_of_a_run_waits_for_a_bad_page_only_once() {
+    let files = FakeFiles::new(0);
+    let mut rig = Rig::open(&files);
+    (0..3).for_each(|number| rig.prepare(number, &data(2)));
+    rig.rest();
+    files.state().fails_all_reads = true;
+    let before = rig.store.usage().waiting_reads;
+    (0..3).for_each(|number| rig.store.set_record(block(number), &data(2)));
+    assert_eq!(rig.store.usage().waiting_reads - before, 1);
+}
+
+#[test]
+fn a_start_lists_a_piece_that_its_commit_could_not_read_so_that_it_is_removed() {
+    let files = FakeFiles::new(0);
+    let mut rig = cold_with_spilled_piece(&files);
+    files.state().unreadable = Some(("cells-1".into(), STAMPS_BYTES / PAGE_BYTES));
+    rig.store.set_record(block(8000), &data(2));
+    files.state().unreadable = None;
+    rig.close();
+
+    let mut rig = Rig::open(&files);
+    let record = rig.store.record(block(8000)).unwrap();
+    assert_eq!((record.committed, record.held), (data(2), false));
+    assert_eq!(rig.store.noncurrent_pieces().len(), 1);
+    rig.store.remove_piece(block(8000), &data(2).version);
+    assert!(rig.store.noncurrent_pieces().is_empty());
+}
+
+/// The member has been told that the piece is gone, so it would never remove it.
+#[test]
+fn a_piece_that_its_commit_could_not_read_goes_when_its_block_changes() {
+    let changes: [fn(&mut Rig); 4] = [
+        |rig| rig.prepare(8000, &data(2)),
+        |rig| rig.store.set_record(block(8000), &data(2)),
+        |rig| (rig.store).overwrite_record(block(8000), &data(3), &data(2).version),
+        |rig| rig.store.remove_extent(block(8000).extent),
+    ];
+    for (number, change) in changes.into_iter().enumerate() {
+        let mut rig = committed_during_failed_reads();
+        assert!(!rig.store.record(block(8000)).unwrap().held);
+        change(&mut rig);
+        rig.rest();
+
+        let is_held = rig.store.record(block(8000)).unwrap().held;
+        let has_piece = rig.has_piece(8000, &data(2).version);
+        assert_eq!((is_held, has_piece), (number < 2, number < 2), "{number}");
+        assert_eq!(rig.store.state.table.spilled_from(Unbounded).count(), 1);
+    }
+}
+
+#[test]
+fn a_piece_that_stays_unreadable_after_its_commit_is_removed_and_reported_once() {
+    let files = FakeFiles::new(0);
+    let mut rig = cold_with_spilled_piece(&files);
+    files.state().unreadable = Some(("cells-1".into(), STAMPS_BYTES / PAGE_BYTES));
+    rig.store.set_record(block(8000), &data(2));
+    rig.rest();
+
+    let damage: Vec<_> = std::iter::from_fn(|| rig.store.poll_damage()).collect();
+    assert_eq!(damage, [Damage::Piece(block(8000), data(2).version)]);
+    assert_eq!(rig.store.state.table.spilled_from(Unbounded).count(), 0);
+    assert!(rig.store.is_asleep());
+}
+
+/// N1242. The member would say that it is in sync, and the manager might drop its sources.
+#[test]
+fn a_store_suspects_damage_for_as_long_as_it_retries_a_read() {
+    let failing_reads: [fn(&mut Rig); 2] = [
+        |rig| {
+            rig.store.scrub_now();
+            rig.run_until(0, |store| store.usage().read_errors > 0);
+        },
+        |rig| assert!(!rig.has_piece(8000, &data(2).version)),
+    ];
+    for fail_a_read in failing_reads {
+        let files = FakeFiles::new(0);
+        let mut rig = cold_with_spilled_piece(&files);
+        files.state().fails_all_reads = true;
+        fail_a_read(&mut rig);
+        for _ in 0..6000 {
+            assert!(rig.store.suspects_damage(), "the store admits no doubt");
+            rig.turn(10).unwrap();
+        }
+        files.state().fails_all_reads = false;
+        rig.rest();
+        assert!(!rig.store.suspects_damage() && rig.store.poll_damage().is_none());
+    }
+}
+
+#[test]
+fn what_is_deleted_or_overwritten_during_a_retry_is_not_lost() {
+    for is_full in [false, true] {
+        let files = FakeFiles::new(0);
+        let mut rig = cold_with_spilled_piece(&files);
+        files.state().fails_all_reads = true;
+        assert!(!rig.has_piece(8000, &data(2).version));
+        let passes = rig.store.scrub_now();
+        (0..300).for_each(|_| rig.turn(10).unwrap());
+        if is_full {
+            let used_bytes = files.state().used_bytes();
+            files.state().capacity_bytes = used_bytes;
+        }
+
+        rig.store.remove_piece(block(8000), &data(2).version);
+        (0..2).for_each(|index| rig.store.remove_extent(extent(index)));
+        rig.rest();
+        rig.write_all(0..512, &data(3));
+        rig.rest();
+        files.state().fails_all_reads = false;
+        rig.run_until(10, |store| store.scrub_progress().passes == passes);
+
+        assert_eq!(rig.store.poll_damage(), None);
+        assert!((0..512).all(|number| rig.holds(number, &data(3))));
+        assert!((2048..8192).all(|number| rig.holds(number, &data(1))));
+    }
 }
 
 /// Whether losses still turn up after a guest has read 30 cells, one in each second.
