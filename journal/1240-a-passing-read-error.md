@@ -13,7 +13,7 @@ The page is lost once five retries in a row have failed while the disk could rea
 A request that cannot read a spilled piece is told that the piece is missing, as before, but the piece stays. The store checks it at the next tick, with the same retries.
 
 A commit must copy its spilled piece to the journal, and cannot wait. If that read fails, the record is set without the piece and the damage is reported, so the member rebuilds the piece. But the spilled one stays,
-and is served to readers and peers if the error passes. It goes when the rebuilt piece arrives, when the block changes, or when the retries give up. So an error that strikes several members at once no longer costs the version.
+and is served to readers and peers if the error passes. It goes when the rebuilt piece arrives, when the block changes, or when the retries give up, and it outlives a restart. So an error that strikes several members at once no longer costs the version.
 Having the store set the record again by itself was considered and not built, since the member's summary of the extent would go on saying that a piece is missing.
 
 **Its cost.** A scrub reports a bad page five seconds later, and takes that much longer for every four extents that have one. On a disk that reads nothing it takes ten minutes for every four, so `stonework scrub` does not end in useful time.
@@ -23,7 +23,6 @@ While a fetch is postponed, the loop waits for one read of a page each second.
 
 **What is left.**
 
-- A server that restarts before it has rebuilt a piece that its commit could not read removes the spilled one, as it does any that is not pending.
 - A member still gives tags for a pending piece while the store retries it, as it does for rot that nobody has met. If the piece is then lost, a new incarnation takes those tags back.
 - A request that cannot read a slot still loses it at once. The slot stays on the disk, and the member catches up on the block.
 - An error that outlasts the retries costs what the four fetches cover. That is four extents or 1,024 spilled pieces every ten minutes, or every five seconds if the journal can be read meanwhile.
@@ -35,5 +34,6 @@ While a fetch is postponed, the loop waits for one read of a page each second.
 - `a_read_of_a_spilled_piece_removes_it_only_if_the_error_stays`
 - `a_commit_that_cannot_read_its_spilled_piece_reports_that_one_alone`
 - `a_commit_during_failed_reads_keeps_its_spilled_piece`
+- `a_piece_that_its_commit_could_not_read_outlives_a_restart`
 
 `a_scrub_ends_even_if_the_disk_never_reads_again` guards the last limit. The fix brought [N1242](1242-in-sync-during-retries.md) and [N1244](1244-a-commit-waited-for-each-piece.md), which are fixed too. No read error was played with real processes.

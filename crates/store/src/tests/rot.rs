@@ -380,8 +380,9 @@ fn the_commit_of_a_run_waits_for_a_bad_page_only_once() {
     assert_eq!(rig.store.usage().waiting_reads - before, 1);
 }
 
+/// The member removes each noncurrent piece that is not pending.
 #[test]
-fn a_start_lists_a_piece_that_its_commit_could_not_read_so_that_it_is_removed() {
+fn a_piece_that_its_commit_could_not_read_outlives_a_restart() {
     let files = FakeFiles::new(0);
     let mut rig = cold_with_spilled_piece(&files);
     files.state().unreadable = Some(("cells-1".into(), STAMPS_BYTES / PAGE_BYTES));
@@ -392,9 +393,11 @@ fn a_start_lists_a_piece_that_its_commit_could_not_read_so_that_it_is_removed() 
     let mut rig = Rig::open(&files);
     let record = rig.store.record(block(8000)).unwrap();
     assert_eq!((record.committed, record.held), (data(2), false));
-    assert_eq!(rig.store.noncurrent_pieces().len(), 1);
-    rig.store.remove_piece(block(8000), &data(2).version);
     assert!(rig.store.noncurrent_pieces().is_empty());
+    assert!(rig.has_piece(8000, &data(2).version));
+
+    (rig.store).overwrite_record(block(8000), &data(3), &data(2).version);
+    assert_eq!(rig.store.state.table.spilled_from(Unbounded).count(), 0);
 }
 
 /// The member has been told that the piece is gone, so it would never remove it.
