@@ -410,6 +410,11 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1211](1211-a-pass-during-failed-reads.md) | N1211: a moment of failed reads cost a whole disk |
 | [1212](1212-a-pass-without-room-for-the-catalog.md) | N1212: ten losses stopped all writers on a file system without room |
 | [1213](1213-a-scrub-that-reported-no-damage.md) | N1213: a scrub reported no damage on a rotten disk |
+| [1240](1240-a-passing-read-error.md) | N1240: a passing read error cost a scrub the whole disk |
+| [1241](1241-damage-that-was-found-before-the-order.md) | N1241: a scrub did not report damage that was found before the order |
+| [1242](1242-in-sync-during-retries.md) | N1242: a server was in sync while its disk failed every read |
+| [1243](1243-a-scrub-that-replaces-another.md) | N1243: a scrub that replaces another drops its findings |
+| [1244](1244-a-commit-waited-for-each-piece.md) | N1244: a commit waited for the same bad page once for each piece |
 | [1280](1280-a-saved-page-that-could-not-be-read.md) | N1280: a start that could not read a saved page gave it up |
 | [1281](1281-a-closer-that-misses-a-drop.md) | N1281: a closer does not learn from the members that dead sources are dropped |
 | [1282](1282-servers-that-are-heard-seldom.md) | N1282: a server that was heard less often than every 4 s never counted |
