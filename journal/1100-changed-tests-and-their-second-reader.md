@@ -244,3 +244,5 @@ That reader changed two more.
 |---|---|
 | the audit's story `rot` | It orders a scrub before it flips the bits. Without that, the data [could still be in the journal](1210-losses-that-were-found-one-by-one.md#the-second-fix), so that there was no rot to find, and earlier damage could count as this rot. The flips and both claims are unchanged. |
 | `a_commit_during_failed_reads_keeps_its_spilled_piece` | Its body is unchanged, and it must now pass. |
+
+A third reader accepted both. The added scrub comes before the fault, and the claim can now be met only by this rot.
