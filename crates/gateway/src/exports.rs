@@ -17,7 +17,7 @@ use std::time::Instant;
 
 use stonework_client::disk::{Attachment, Error};
 use stonework_control::{self as control, AttachmentId, OpenAttachment};
-use stonework_map::Access;
+use stonework_map::{Access, VolumeId};
 
 use crate::budget::{Account, Budget};
 use crate::disconnects::{Claims, Path};
@@ -58,7 +58,8 @@ impl Export {
 
 pub(crate) enum Lookup {
     Open(Arc<Export>),
-    /// The volume is attached and not yet open, or the manager has yet to say what is attached.
+    /// The volume is attached and not yet open, or the manager has yet to say what is attached, or
+    /// which volume has the name.
     Opening,
     /// There is no such export. The text is for the client's user.
     Missing(String),
@@ -67,6 +68,7 @@ pub(crate) enum Lookup {
 /// An attachment, and its export once it is open.
 struct Entry {
     id: AttachmentId,
+    volume: VolumeId,
     name: String,
     export: Option<Arc<Export>>,
     /// The attachment is not to be opened, for lack of memory.
@@ -135,6 +137,7 @@ impl Exports {
         let entry = |listed: &control::Attachment, is_refused| {
             let entry = Entry {
                 id: listed.id,
+                volume: listed.volume,
                 name: listed.name.clone(),
                 export: export_of(listed.id),
                 is_refused,
@@ -149,7 +152,7 @@ impl Exports {
     /// Offers an attachment that has just been opened. It replaces whichever attachment was listed
     /// for the same volume, which may be an older one.
     pub fn insert(&self, opened: &OpenAttachment, attachment: Attachment) -> Arc<Export> {
-        let id = opened.attachment;
+        let (id, volume) = (opened.attachment, opened.credentials.volume.id);
         let name = opened.name.clone();
         let account = Account::new(self.budget.clone());
         let block_bytes = opened.credentials.volume.block_len();
@@ -164,11 +167,12 @@ impl Exports {
 
         let mut table = self.table();
         let table = table.get_or_insert_default();
-        table.retain(|_, entry| entry.name != name);
+        table.retain(|_, entry| entry.volume != volume);
         table.insert(
             key_of(&opened.capability.export_name()),
             Entry {
                 id,
+                volume,
                 name,
                 export: Some(export.clone()),
                 is_refused: false,
@@ -234,9 +238,13 @@ impl Exports {
         let Some(table) = &*table else {
             return Lookup::Opening;
         };
-        let entry = table
-            .get(&key)
-            .or_else(|| volume.and_then(|name| table.values().find(|it| it.name == *name)));
+        let mut named = (volume.into_iter())
+            .flat_map(|name| table.values().filter(move |entry| entry.name == *name));
+        let entry = table.get(&key).or_else(|| named.next());
+        // After a restore two volumes may have one name, and the client may mean either.
+        if !table.contains_key(&key) && named.next().is_some() {
+            return Lookup::Opening;
+        }
 
         match entry
             .filter(|entry| only.is_none_or(|only| entry.id == only))

@@ -6,7 +6,7 @@ use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use socket2::{Domain, SockRef, Type};
+use socket2::{Domain, SockFilter, SockRef, Type};
 use stonework_client::disk::{Attachment, Data, Error, Reply, Request};
 use stonework_control::{AttachmentId, Capability, OpenAttachment};
 use stonework_map::*;
@@ -70,7 +70,10 @@ impl Gateway {
     }
 
     fn with_path(access: Access, path: Path) -> Self {
-        let budget = Budget::new(16 << 20, 32 << 20);
+        Self::with_budget(access, path, Budget::new(16 << 20, 32 << 20))
+    }
+
+    fn with_budget(access: Access, path: Path, budget: Arc<Budget>) -> Self {
         let exports = Arc::new(Exports::new(budget.clone(), path, vec!["v".into()]));
         let (attachment, credentials) = (AttachmentId(1), credentials(access, FIRST));
         let opened = OpenAttachment {
@@ -474,4 +477,50 @@ fn a_silent_clients_write_is_unwanted_only_while_another_connection_still_waits(
     }
     drop(leaving);
     assert!(write[0].ticket.is_unwanted());
+}
+
+/// N1260. The successor was let in while the host still answered, and overlaps none of its writes.
+#[test]
+#[should_panic(expected = "a dead host's writes leave its successor one at a time")]
+fn a_dead_hosts_stalled_writes_do_not_limit_its_successor() {
+    let budget = Budget::new(256 << 20, 32 << 20);
+    let gateway = Gateway::with_budget(Access::Exclusive, Path::Direct, budget);
+    let let_in = |guest: &mut Guest, others: &mut [Guest], offset| {
+        let mut started = guest.write(offset);
+        while started.is_empty() {
+            others.iter_mut().for_each(|it| drop(it.turn()));
+            started = guest.turn();
+        }
+        started
+    };
+    let (mut old, mut stalled) = (Vec::new(), Vec::new());
+    for first in (0..MAX_WRITES as u64).step_by(1024) {
+        let mut guest = gateway.connect_by_tcp(1 << 20);
+        let writes = (first..first + 1024).flat_map(|it| let_in(&mut guest, &mut old, it * 512));
+        stalled.push(writes.collect::<Vec<_>>());
+        old.push(guest);
+    }
+    let mut new = gateway.connect();
+    let _first = let_in(&mut new, &mut old, 1 << 29);
+
+    let drop_all = [SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)];
+    for guest in &old {
+        guest.client.attach_filter(&drop_all).unwrap();
+    }
+    let mut second = new.write((1 << 29) + 4096);
+    for _ in 0..6 {
+        for (guest, writes) in old.iter_mut().zip(&mut stalled) {
+            guest.skipped += Duration::from_secs(10);
+            guest.turn();
+            if writes.first().is_some_and(|it| it.ticket.is_unwanted()) {
+                guest.finish(std::mem::take(writes), Err(Error::Full));
+            }
+        }
+        new.skipped += Duration::from_secs(10);
+        second.extend(new.turn());
+    }
+    assert!(
+        !second.is_empty(),
+        "a dead host's writes leave its successor one at a time"
+    );
 }
