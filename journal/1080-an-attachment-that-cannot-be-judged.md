@@ -13,5 +13,8 @@ all that are ready, so a manager that is recovering gets the same proofs as befo
 
 **Cost.** Up to three more requests and two new connections in each round, for as long as an attachment cannot be judged.
 
-**Still open.** If the manager lists another volume of the same name for that gateway, the gateway waits as before. It finds its exports by name, so opening the one would end the other, whose guest may be running. The wait ends when
-one of the lost servers is back, or the other volume is detached. Test: the same script, with `namesake`.
+**A namesake.** At first the gateway still waited if the manager listed another volume of the same name for it. It told its exports apart by name, so opening the one would have ended the other, whose guest may be running.
+It now tells them apart by their volumes' ids, and serves both. Each guest reaches its own by its attachment's secret address.
+
+The cost falls on `named_volumes`. A client that asks for a name which two attachments have waits, since it may mean either. That ends when one of the lost servers is back, or the other volume is detached.
+The same script with `namesake`, and `serve_two_namesakes.py`, failed before this fix.

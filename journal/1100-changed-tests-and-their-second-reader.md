@@ -202,3 +202,13 @@ That reader then moved the first half of `even_after_a_torn_frame_has_erased_it`
 
 A reader who had not written it accepted these. `a_running_store_that_keeps_finding_losses_looks_for_the_rest_at_once` is now expected to fail, with the same workload and limit, and accepts only that failure. Three tests of the undone pass
 were deleted, and no promise rested on them.
+
+## The changes for N1201, N1145 and N1080
+
+These have had no second reader yet.
+
+| test | change |
+|---|---|
+| `nor_does_one_that_has_passed_a_client_that_could_not_be_probed` | Its body is unchanged, and it must now pass. |
+| `a_write_is_unwanted_though_its_host_has_died_with_no_byte_left_for_a_probe` | It must now pass. Its fake socket has gained keep-alives, which the host answers for 30 s and then ignores. The overlapping read now stays waiting, since a request that was dropped is no waiter after N1201's fix. It also asserts that the write is not unwanted before the host's death, and that the read never passes. |
+| `restore_without_a_volumes_servers.py namesake` | The script is unchanged, and it must now pass. |

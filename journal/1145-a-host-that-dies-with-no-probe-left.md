@@ -1,15 +1,23 @@
 # 1145. N1145: a host that dies with no byte left for a probe is not taken for gone
 
-**Open.** It is what is left of [N1140](1140-a-departed-write-that-waits-for-room.md). It costs time, and no data.
+**Fixed.** It was what was left of [N1140](1140-a-departed-write-that-waits-for-room.md). It cost time, and no data.
 
 **How it showed.** It was found by reading. On full disks, with `wait_for_room_seconds = 3600`, a TCP client sent a write of new blocks. Nine connections then each read another block, and the client's socket was made to drop every packet.
 A new connection's read of the write's bytes had no answer after 30 s. Without those nine connections, it was answered after 11 s.
 
 **Cause.** A probe is one byte of the next reply, and replies have only six or seven bytes in common. Once those are used up, nothing is sent, so nothing can go unanswered.
 
-**How long it lasts,** by reading. Until the write gets room, its `wait_for_room_seconds` are over, or TCP's keep-alive ends the connection, which takes about 12 minutes with Linux's defaults. Only requests that overlap the write wait.
+The wait lasted until the write got room, its `wait_for_room_seconds` were over, or TCP's keep-alive ended the connection after about 12 minutes.
 
-**Test.** `a_write_is_unwanted_though_its_host_has_died_with_no_byte_left_for_a_probe` is expected to fail. Its socket is a fake, and so has no keep-alive.
+**Fix.** An idle TCP connection gets a keep-alive every 6 s. While a probe has no byte, its host counts as silent once it has left a keep-alive unanswered for 10 s, which is 16 s after its last packet. The kernel tells that time.
+Silence only makes a write unwanted, and that write keeps its claim until it has ended. An answered keep-alive proves nothing, and lets no request pass. So the rule behind P45 is as it was.
+
+The kernel ends a connection only after 127 unanswered keep-alives, or about 13 minutes. So a short cut of the network ends no more connections than before, and nothing has to be switched with each wait for room.
+
+**What it costs.** Two small packets every 6 s for each idle TCP connection, where it was every 60 s. The host's `tcp_keepalive_intvl` and `tcp_keepalive_probes` no longer apply to these connections.
+A session whose probe has no byte yet makes one more system call in each turn. A client that has no byte left now shares N1140's cost: on full disks, while a request waits for its write, it is hung up on if two keep-alives in a row are lost.
+
+**Tests.** `lab/reproducers/dead_host_on_full_disks.py` failed before the fix. It also checks that a live host keeps its write, that nothing lands late, and that an idle connection outlives the cut.
+`a_write_is_unwanted_though_its_host_has_died_with_no_byte_left_for_a_probe` plays the rule with a fake socket.
 
 **Considered, and not built.** The 10 s could run while no byte is left. But then a live client that answers everything would be hung up on, merely because seven connections have come during its write's wait.
-A shorter keep-alive would tell the living from the dead. But it would also end connections after a short cut of the network while the disks have room, unless it were switched on and off with each wait for room.
