@@ -8,7 +8,7 @@
 
 **Fix.** Each barrier is counted at the clients that it waits for, until it is dropped or holds up nothing. A write is unwanted only while its client has such a waiter. Nothing changes in what a barrier holds up.
 
-**What it costs.** A small allocation for each request that meets another connection's write. An arrival that waits for several clients counts at all of them until the last has been seen.
+**What it costs.** A small allocation for each request that meets another connection's write. An arrival that waited for several clients counted at all of them until the last had been seen, which [N1261](1261-a-passing-connection-revived-a-waiter.md)'s fix ended.
 One that has passed a client that could not be probed still counted too, which was [N1201](1201-an-arrival-that-has-passed-still-counts.md).
 
 **Tests.** `a_silent_clients_write_is_unwanted_only_while_another_connection_still_waits` and `a_connection_whose_wait_is_over_makes_no_write_unwanted` failed before the fix. In the case on real processes, the client now keeps its connection.

@@ -12,6 +12,6 @@ The old client then left the next byte unanswered for 10 s. Its write was unwant
 Barriers still count because an arrival may wait for many departed clients. If only the first were counted, their writes would end one client after another, each at its next refusal.
 
 **What it costs.** Eight bytes for each waiting request. If a request overlaps the writes of several dead hosts' connections, none of which has a byte left for a probe, those end one connection after another.
-One inexactness is left of N1144's cost, by reading. An arrival of which no request has passed yet counts again at a client that could not be probed, if a third connection then meets that client's write, even one that leaves.
+This fix left [N1261](1261-a-passing-connection-revived-a-waiter.md).
 
 **Tests.** `nor_does_one_that_has_passed_a_client_that_could_not_be_probed` and `a_request_makes_the_writes_of_all_that_hold_it_up_unwanted_and_of_no_other` failed before the fix.

@@ -411,3 +411,5 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1212](1212-a-pass-without-room-for-the-catalog.md) | N1212: ten losses stopped all writers on a file system without room |
 | [1213](1213-a-scrub-that-reported-no-damage.md) | N1213: a scrub reported no damage on a rotten disk |
 | [1260](1260-a-dead-hosts-writes-limit-its-successor.md) | N1260: a dead host's stalled writes limit its successor to one write at a time |
+| [1261](1261-a-passing-connection-revived-a-waiter.md) | N1261: a connection that came and went made another one a waiter again |
+| [1262](1262-keep-alives-judged-a-client-with-a-byte-left.md) | N1262: lost keep-alives counted against a client that could still be probed |
