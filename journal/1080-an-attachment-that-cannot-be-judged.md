@@ -18,3 +18,11 @@ It now tells them apart by their volumes' ids, and serves both. Each guest reach
 
 The cost falls on `named_volumes`. A client that asks for a name which two attachments have waits, since it may mean either. That ends when one of the lost servers is back, or the other volume is detached.
 The same script with `namesake`, and `serve_two_namesakes.py`, failed before this fix.
+
+After the wait, the client gets whichever volume then has the name, even if it had the other before it connected again. A name has always meant that ([N1153](1153-a-name-turned-to-a-lost-volume.md)), so only a secret address binds a guest to one volume.
+
+**Attacks on the namesake's fix.** These ran on real processes, over TCP and over each attachment's own socket. They found only [N1263](1263-a-name-listed-twice.md).
+
+- The default export waits like the name. Neither secret address opens through the other attachment's socket.
+- Two hundred clients that gave up waiting for the name left no connection behind.
+- The second volume was detached and attached twice, the manager was restarted, and the gateway was paused for 25 s. A write that had stalled on the first volume all that time then landed there, and each guest read its own data.

@@ -205,10 +205,12 @@ were deleted, and no promise rested on them.
 
 ## The changes for N1201, N1145 and N1080
 
-These have had no second reader yet.
+A reader who had not written these fixes read their changes of tests.
 
-| test | change |
+| test | verdict |
 |---|---|
-| `nor_does_one_that_has_passed_a_client_that_could_not_be_probed` | Its body is unchanged, and it must now pass. |
-| `a_write_is_unwanted_though_its_host_has_died_with_no_byte_left_for_a_probe` | It must now pass. Its fake socket has gained keep-alives, which the host answers for 30 s and then ignores. The overlapping read now stays waiting, since a request that was dropped is no waiter after N1201's fix. It also asserts that the write is not unwanted before the host's death, and that the read never passes. |
-| `restore_without_a_volumes_servers.py namesake` | The script is unchanged, and it must now pass. |
+| `nor_does_one_that_has_passed_a_client_that_could_not_be_probed` | Stricter. Its body is unchanged, and it must now pass. |
+| `a_write_is_unwanted_though_its_host_has_died_with_no_byte_left_for_a_probe` | Stricter, and it must now pass. Its fake host answers keep-alives for 30 s and then ignores them; the old fake could not tell a dead host from a live one. The overlapping read now stays waiting, since a dropped request is no waiter after N1201's fix. It fails if keep-alives are ignored, if a live host counts as silent, and if the read passes. |
+| `restore_without_a_volumes_servers.py namesake` | Stricter. The script is unchanged, and it must now pass. |
+| the fixture `Gateway::with_path`, in `fence_tests.rs` | As strict. Its body moved into `with_budget`, and every earlier test gets the same budget as before. |
+| the fixture `FakeSocket`, in `disconnects.rs` | As strict. Its host answers keep-alives unless a test says otherwise, so no earlier test passes through the new rule. |

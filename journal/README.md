@@ -413,3 +413,4 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1260](1260-a-dead-hosts-writes-limit-its-successor.md) | N1260: a dead host's stalled writes limit its successor to one write at a time |
 | [1261](1261-a-passing-connection-revived-a-waiter.md) | N1261: a connection that came and went made another one a waiter again |
 | [1262](1262-keep-alives-judged-a-client-with-a-byte-left.md) | N1262: lost keep-alives counted against a client that could still be probed |
+| [1263](1263-a-name-listed-twice.md) | N1263: a gateway listed a name twice |

@@ -223,7 +223,8 @@ impl Exports {
             .as_ref()?
             .values()
             .filter(|entry| named.contains(&entry.name) && entry.is_usable());
-        Some(listed.map(|entry| entry.name.clone()).collect())
+        let names: BTreeSet<_> = listed.map(|entry| entry.name.clone()).collect();
+        Some(names.into_iter().collect())
     }
 
     /// Looks an export up for a client, which may have come by the socket of `only` one attachment.

@@ -524,3 +524,26 @@ fn a_dead_hosts_stalled_writes_do_not_limit_its_successor() {
         "a dead host's writes leave its successor one at a time"
     );
 }
+
+/// N1263.
+#[test]
+fn a_name_that_two_volumes_have_is_listed_once() {
+    let exports = &Gateway::new(Access::Exclusive).context.exports;
+    let list = [1, 2].map(|number| {
+        let (id, volume) = (AttachmentId(number), VolumeId(number));
+        stonework_control::Attachment {
+            id,
+            volume,
+            name: "v".into(),
+            capability: Capability::derive(&NodeKey::from_seed([9; 32]), volume, id),
+            access: Access::Exclusive,
+            is_standby: false,
+            revision: 1,
+            is_closed: true,
+            collection: 0,
+            is_unopened: false,
+        }
+    });
+    exports.replace(&list, |_| None);
+    assert_eq!(exports.names(None).unwrap(), ["v"]);
+}
