@@ -26,3 +26,4 @@ After the wait, the client gets whichever volume then has the name, even if it h
 - The default export waits like the name. Neither secret address opens through the other attachment's socket.
 - Two hundred clients that gave up waiting for the name left no connection behind.
 - The second volume was detached and attached twice, the manager was restarted, and the gateway was paused for 25 s. A write that had stalled on the first volume all that time then landed there, and each guest read its own data.
+- The steward fenced the second volume, and the gateway opened it again. The first volume's guest kept its connection.
