@@ -214,3 +214,7 @@ A reader who had not written these fixes read their changes of tests.
 | `restore_without_a_volumes_servers.py namesake` | Stricter. The script is unchanged, and it must now pass. |
 | the fixture `Gateway::with_path`, in `fence_tests.rs` | As strict. Its body moved into `with_budget`, and every earlier test gets the same budget as before. |
 | the fixture `FakeSocket`, in `disconnects.rs` | As strict. Its host answers keep-alives unless a test says otherwise, so no earlier test passes through the new rule. |
+
+## The change for N1264
+
+The fixture `FakeSocket`, in `disconnects.rs`, now counts the keep-alives that are asked for. No test's body has changed.

@@ -9,21 +9,18 @@ A new connection's read of the write's bytes had no answer after 30 s. Without t
 
 The wait lasted until the write got room, its `wait_for_room_seconds` were over, or TCP's keep-alive ended the connection after about 12 minutes.
 
-**Fix.** An idle TCP connection gets a keep-alive every 6 s. While a probe has no byte, its host counts as silent once it has left a keep-alive unanswered for 10 s, which is 16 s after its last packet. The kernel tells that time.
+**Fix.** While a probe has no byte, a request waits for that client, and its write is being refused for lack of room, the gateway asks its kernel for a keep-alive every 6 s. The host counts as silent once it has left one unanswered for 10 s,
+which is 16 s after its last packet, and no sooner after the first was asked for. The kernel tells that time.
 Silence only makes a write unwanted, and that write keeps its claim until it has ended. An answered keep-alive proves nothing, and lets no request pass. So the rule behind P45 is as it was.
 
-The kernel ends a connection only after 127 unanswered keep-alives, or about 13 minutes. So a cut of the network of less than 90 s ends no more connections than before, and nothing has to be switched with each wait for room.
+At first every idle connection got a keep-alive every 6 s, which brought [N1264](1264-keep-alives-ended-a-connection-in-a-cut.md).
 
-**What it costs.** Two small packets every 6 s for each idle TCP connection, where it was every 60 s. The host's `tcp_keepalive_intvl` and `tcp_keepalive_probes` no longer apply to these connections.
-A session whose probe has no byte yet makes one more system call in each turn. A client that has no byte left now shares N1140's cost: on full disks, while a request waits for its write, it is hung up on if two keep-alives in a row are lost.
-
-Linux counts unanswered keep-alives and probes of a closed window together, and allows 15 of the latter (`tcp_retries2`). So after a cut of 90 s, a connection ends at once if a reply then cannot be sent, as when the client's window
-is closed. Before, it outlived such a cut. This was played with bare sockets at a sixth of the times. The client must connect again, and loses no acknowledged write.
+**What it costs.** A client that has no byte left now shares N1140's cost: on full disks, while a request waits for its write, it is hung up on if two keep-alives in a row are lost. N1264 has the rest.
 
 **Tests.** `lab/reproducers/dead_host_on_full_disks.py` failed before the fix. It also checks that a live host keeps its write, that nothing lands late, and that an idle connection outlives the cut.
 `a_write_is_unwanted_though_its_host_has_died_with_no_byte_left_for_a_probe` plays the rule with a fake socket.
 
-**Attacks that found nothing.** These ran on real processes and full disks, while a read waited for the write of a client with no byte left. The client used TLS, or took no reply, or sent writes until the gateway read no more, or sent keep-alives of its own,
+**Attacks that found nothing.** These ran before N1264's fix, on real processes and full disks, while a read waited for the write of a client with no byte left. The client used TLS, or took no reply, or sent writes until the gateway read no more, or sent keep-alives of its own,
 or lost every packet for 5.5 s at a time. The gateway was also paused for 18 s. No client was hung up on. Then each host died, each read ended, and no write landed late. [N1262](1262-keep-alives-judged-a-client-with-a-byte-left.md) was found by reading.
 
 **Considered, and not built.** The 10 s could run while no byte is left. But then a live client that answers everything would be hung up on, merely because seven connections have come during its write's wait.

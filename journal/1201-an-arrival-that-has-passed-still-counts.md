@@ -9,7 +9,7 @@ The old client then left the next byte unanswered for 10 s. Its write was unwant
 
 **Fix.** A request that is held up counts at the client of the first write that holds it up. A barrier counts only until a request has passed it, and not at a client that could not be probed. Nothing changes in what a barrier holds up.
 
-Barriers still count because an arrival may wait for many departed clients. If only the first were counted, their writes would end one client after another, each at its next refusal.
+An arrival's barrier still counts, because it may wait for many departed clients. If only the first were counted, their writes would end one client after another, each at its next refusal.
 
 **What it costs.** Eight bytes for each waiting request. If a request overlaps the writes of several dead hosts' connections, none of which has a byte left for a probe, those end one connection after another.
 This fix left [N1261](1261-a-passing-connection-revived-a-waiter.md).

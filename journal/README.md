@@ -414,3 +414,5 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1261](1261-a-passing-connection-revived-a-waiter.md) | N1261: a connection that came and went made another one a waiter again |
 | [1262](1262-keep-alives-judged-a-client-with-a-byte-left.md) | N1262: lost keep-alives counted against a client that could still be probed |
 | [1263](1263-a-name-listed-twice.md) | N1263: a gateway listed a name twice |
+| [1264](1264-keep-alives-ended-a-connection-in-a-cut.md) | N1264: frequent keep-alives ended connections in a passing cut |
+| [1265](1265-a-write-that-waited-for-another-client.md) | N1265: a write that waited for one client made another's write unwanted |
