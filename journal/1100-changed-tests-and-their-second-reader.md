@@ -246,3 +246,19 @@ That reader changed two more.
 | `a_commit_during_failed_reads_keeps_its_spilled_piece` | Its body is unchanged, and it must now pass. |
 
 A third reader accepted both. The added scrub comes before the fault, and the claim can now be met only by this rot.
+
+## The changes for N1201, N1145 and N1080
+
+A reader who had not written these fixes read their changes of tests.
+
+| test | verdict |
+|---|---|
+| `nor_does_one_that_has_passed_a_client_that_could_not_be_probed` | Stricter. Its body is unchanged, and it must now pass. |
+| `a_write_is_unwanted_though_its_host_has_died_with_no_byte_left_for_a_probe` | Stricter, and it must now pass. Its fake host answers keep-alives for 30 s and then ignores them; the old fake could not tell a dead host from a live one. The overlapping read now stays waiting, since a dropped request is no waiter after N1201's fix. It fails if keep-alives are ignored, if a live host counts as silent, and if the read passes. |
+| `restore_without_a_volumes_servers.py namesake` | Stricter. The script is unchanged, and it must now pass. |
+| the fixture `Gateway::with_path`, in `fence_tests.rs` | As strict. Its body moved into `with_budget`, and every earlier test gets the same budget as before. |
+| the fixture `FakeSocket`, in `disconnects.rs` | As strict. Its host answers keep-alives unless a test says otherwise, so no earlier test passes through the new rule. |
+
+## The change for N1264
+
+The fixture `FakeSocket`, in `disconnects.rs`, now counts the keep-alives that are asked for. No test's body has changed.

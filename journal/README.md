@@ -415,6 +415,12 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1242](1242-in-sync-during-retries.md) | N1242: a server was in sync while its disk failed every read |
 | [1243](1243-a-scrub-that-replaces-another.md) | N1243: a scrub that replaces another drops its findings |
 | [1244](1244-a-commit-waited-for-each-piece.md) | N1244: a commit waited for the same bad page once for each piece |
+| [1260](1260-a-dead-hosts-writes-limit-its-successor.md) | N1260: a dead host's stalled writes limit its successor to one write at a time |
+| [1261](1261-a-passing-connection-revived-a-waiter.md) | N1261: a connection that came and went made another one a waiter again |
+| [1262](1262-keep-alives-judged-a-client-with-a-byte-left.md) | N1262: lost keep-alives counted against a client that could still be probed |
+| [1263](1263-a-name-listed-twice.md) | N1263: a gateway listed a name twice |
+| [1264](1264-keep-alives-ended-a-connection-in-a-cut.md) | N1264: frequent keep-alives ended connections in a passing cut |
+| [1265](1265-a-write-that-waited-for-another-client.md) | N1265: a write that waited for one client made another's write unwanted |
 | [1280](1280-a-saved-page-that-could-not-be-read.md) | N1280: a start that could not read a saved page gave it up |
 | [1281](1281-a-closer-that-misses-a-drop.md) | N1281: a closer does not learn from the members that dead sources are dropped |
 | [1282](1282-servers-that-are-heard-seldom.md) | N1282: a server that was heard less often than every 4 s never counted |
