@@ -3,13 +3,14 @@
 
 N1040: the gateway calls before the servers have shown the deletion. The new volume must get its name back.
 
-N1041, with `late`: the old volume's servers were away, so its deletion is lost, and the gateway first calls after `resume`. The old volume must lose its name (N1051).
-The admin gives it that name again, and the gateway must serve both volumes.
+N1041, with `late`: the old volume's servers are away, so its name is not free (N1051). A manager on a back-up from before the old volume makes the other `v`, and is lost in turn.
+The gateway first calls after `resume`. The old volume must lose its name. The admin gives it that name again, and the gateway must serve both volumes.
 """
 
 from rig import *
 
 SERVERS = [f"s{index}" for index in range(6)]
+NEW_SERVERS = [f"s{index}" for index in range(6, 12)]
 IS_LATE = sys.argv[1:] == ["late"]
 
 
@@ -24,11 +25,18 @@ def count_up():
     return sum(it["up"] for it in json.loads(c.sh("server", "list", "--json")))
 
 
+def back_up(name):
+    c.sh("manager", "backup", f"{c.d}/{name}", "--config", c.config("manager"))
+
+
+def restore(name):
+    c.kill("manager")
+    shutil.rmtree(f"{c.d}/mgr")
+    c.sh("manager", "restore", f"{c.d}/{name}", "--config", c.config("manager"))
+    c.start("manager")
+
+
 with Cluster() as c:
-    # The back-up then has every group that a small volume on these servers may get.
-    c.sh("volume", "create", "wide", "--size", "64G")
-    c.volume("v", "16M")
-    old = json.loads(c.sh("volume", "show", "v", "--json"))["id"]
     if IS_LATE:
         for server in SERVERS:
             c.kill(server)
@@ -36,8 +44,27 @@ with Cluster() as c:
         for index in range(6, 12):
             c._add_server(index, None)
         c.wait(lambda: count_up() == 6)
-    c.sh("manager", "backup", f"{c.d}/backup", "--config", c.config("manager"))
-    c.sh("volume", "delete", "v", "--force", "--wait", 0 if IS_LATE else 60)
+        back_up("first")
+        for server in SERVERS:
+            c.start(server)
+        for server in NEW_SERVERS:
+            c.kill(server)
+        c.wait(lambda: [it["name"] for it in json.loads(c.sh("server", "list", "--json")) if it["up"]] == SERVERS)
+    # The back-up then has every group that a small volume on these servers may get.
+    c.sh("volume", "create", "wide", "--size", "64G")
+    c.volume("v", "16M")
+    old = json.loads(c.sh("volume", "show", "v", "--json"))["id"]
+    back_up("backup")
+    for server in SERVERS * IS_LATE:
+        c.kill(server)
+    c.sh("volume", "delete", "v", "--force", "--wait", 0)
+    if IS_LATE:
+        assert "not free yet" in c.sh("volume", "create", "v", "--size", "16M", check=False), "N1051: a name is used again before its deletion is confirmed"
+        restore("first")
+        for server in NEW_SERVERS:
+            c.start(server)
+        c.wait(lambda: "makes changes again" in c.sh("manager", "resume", "--force", "--manager-key", f"{c.d}/manager.key", check=False))
+        c.wait(lambda: count_up() == 6)
     c.sh("volume", "create", "v", "--size", "16M")
     uri = c.attach("v", 0, "--wait", 60)
     Nbd(uri).write(0, b"A" * 4096)
@@ -48,11 +75,9 @@ with Cluster() as c:
 
     slow = ["g0"] if IS_LATE else SERVERS
     c.pause(*slow)
-    c.kill("manager")
-    shutil.rmtree(f"{c.d}/mgr")
-    c.sh("manager", "restore", f"{c.d}/backup", "--config", c.config("manager"))
-    for name in ["manager", *SERVERS * IS_LATE]:
-        c.start(name)
+    restore("backup")
+    for server in SERVERS * IS_LATE:
+        c.start(server)
     c.wait(lambda: c.sh("volume", "list", "--json", check=False).startswith("["))
     if not IS_LATE:
         c.wait(show_new)

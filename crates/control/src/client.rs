@@ -287,6 +287,21 @@ impl ManagerClient {
         self.call(&Request::Once(stamp, request), Duration::ZERO)
     }
 
+    /// Makes a change that gives a volume a name. If another volume has just lost that name, its
+    /// servers need a moment to confirm that.
+    fn give_name(&mut self, request: AdminRequest) -> Result<Reply, Error> {
+        let (request, started) = (Request::Once(self.stamp()?, request), Instant::now());
+        loop {
+            match self.call(&request, Duration::ZERO) {
+                Err(error)
+                    if error.refusal() == Some(RefusalKind::Unconfirmed)
+                        && started.elapsed() < self.timeout => {}
+                result => return result,
+            }
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    }
+
     fn stamp(&mut self) -> Result<Stamp, Error> {
         self.last_change = rand::random();
         Ok(Stamp {
@@ -482,7 +497,7 @@ impl ManagerClient {
 impl ManagerClient {
     /// Creates a volume, which takes no space until it is written.
     pub fn create_volume(&mut self, spec: VolumeSpec) -> Result<VolumeView, Error> {
-        reply!(self.admin(AdminRequest::CreateVolume(spec)), Volume)
+        reply!(self.give_name(AdminRequest::CreateVolume(spec)), Volume)
     }
 
     /// Creates a volume, with preferences for the choice of its groups.
@@ -492,7 +507,7 @@ impl ManagerClient {
         placement: Placement,
     ) -> Result<VolumeView, Error> {
         reply!(
-            self.admin(AdminRequest::PlaceVolume(spec, placement)),
+            self.give_name(AdminRequest::PlaceVolume(spec, placement)),
             Volume
         )
     }
@@ -826,7 +841,7 @@ impl ManagerClient {
 
     /// For admins: names a volume, a node or a server that a recovery found without a name.
     pub fn rename(&mut self, old: &str, new: &str, domain: Option<&str>) -> Result<(), Error> {
-        self.admin(AdminRequest::Rename {
+        self.give_name(AdminRequest::Rename {
             old: old.into(),
             new: new.into(),
             domain: domain.map(Into::into),

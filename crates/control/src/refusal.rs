@@ -41,7 +41,8 @@ pub enum RefusalKind {
     Removed,
     /// A client may still take the server that is to be removed for a member. Ask again.
     OldRecords,
-    /// The change is made, but too few servers have it on their disks. Ask again.
+    /// The change is made, or the one that frees a name is, but too few servers have it on their
+    /// disks. Ask again.
     Unconfirmed,
 }
 

@@ -18,6 +18,7 @@ mod liveness;
 mod long_polls;
 mod manager;
 mod names;
+mod naming;
 mod planner;
 mod recovery;
 mod registry;

@@ -13,7 +13,7 @@ use crate::audit::audit;
 use crate::liveness::Liveness;
 use crate::planner::Planner;
 use crate::registry::{Registry, members};
-use crate::{confirmation, names};
+use crate::{confirmation, names, naming};
 
 pub(crate) fn create(
     registry: &mut Registry,
@@ -40,6 +40,7 @@ pub(crate) fn create(
             .hint("choose another name, or delete that volume"));
     }
     planner.check_overcommit(registry, liveness, code, size_bytes)?;
+    naming::free(registry, liveness, &name, None)?;
 
     let nearby = placement
         .near

@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use stonework_control::message::AdminRequest;
-use stonework_control::{RefusalKind, SignedOpenAttachment};
+use stonework_control::message::{AdminRequest, Response};
+use stonework_control::{RefusalKind, SignedOpenAttachment, SignedRecord};
 use stonework_map::{Access, Group, Signed, Volume, VolumeId};
 
 use super::recovery::{
@@ -151,17 +151,16 @@ fn a_lost_manager_deletes_nothing() {
     }
 }
 
-/// The old `v` is on the first six servers, which stay away, and the new one is on the others.
+/// The old `v` is deleted while its servers are away, and so is the new one, whose servers are not.
 #[test]
 fn a_deletion_is_not_confirmed_while_an_older_volume_of_that_name_can_come_back() {
-    let mut world = World::with_volume(6);
-    let old = world.volume().id;
-    (6..12).for_each(|index| world.add_server(&format!("rack-{index}")));
-    pause_all_but(&mut world, 6..12);
+    let (mut world, [old, new], _) = use_name_again(|_| {}, create_v);
+    pause_servers(&mut world, false);
+    resume(&mut world, false).unwrap();
+    world.run(5 * SECOND);
+    pause_all_but(&mut world, NEW_SERVERS);
     world.run(10 * SECOND);
-    delete_by_force(&mut world);
-    world.create("v", "4+2", GIB).unwrap();
-    let new = world.volume().id;
+    delete_unnamed(&mut world, old);
     delete_by_force(&mut world);
     world.run(5 * SECOND);
     assert_eq!(count_discarding(&world, new), 6);
@@ -397,23 +396,20 @@ fn a_group_stays_up_to_date_when_its_members_leave() {
     world.attach("a", Access::Exclusive, false).unwrap();
 }
 
-/// N1040: the admin has deleted `v`, and has made another, which `a` holds. The first one's deletion
-/// is unconfirmed, or the host's proof comes before the servers' records.
+/// N1040: the admin has deleted `v`, and has made another, which `a` holds. The host's proof comes
+/// before the servers' records, or after them.
 #[test]
 fn a_restore_gives_a_name_to_the_last_volume_that_had_it() {
-    for is_confirmed in [false, true] {
+    for is_host_first in [false, true] {
         let mut world = World::with_volume(6);
         let (old, copy) = (world.volume().id, world.copy_rows());
-        let syncs_only_through = (!is_confirmed).then_some(0);
-        (world.servers.iter_mut()).for_each(|it| it.syncs_only_through = syncs_only_through);
         delete_by_force(&mut world);
         world.create("v", "4+2", 4 * GIB).unwrap();
         let opened = world.attach_and_open("a", Access::Exclusive);
         world.run(3 * SECOND);
 
-        (world.servers.iter_mut()).for_each(|it| it.syncs_only_through = None);
         world.restart_manager_on(copy);
-        if !is_confirmed {
+        if !is_host_first {
             world.run(3 * SECOND);
         }
         let groups = world.servers[0].signed_groups();
@@ -424,46 +420,58 @@ fn a_restore_gives_a_name_to_the_last_volume_that_had_it() {
         let registry = world.manager.registry();
         let owner = registry.volume_names().get("v");
         assert_eq!(owner, Some(&opened.volume.claim().id));
-        assert_eq!(registry.is_deleted(old), is_confirmed);
-        assert_eq!(registry.volume_names().len(), 2 - usize::from(is_confirmed));
+        assert!(registry.is_deleted(old));
+        assert_eq!(registry.volume_names().len(), 1);
     }
 }
 
-/// The admin deletes a new `v`, and gives its name to an older volume. A recovery gives the deletion up.
+/// The admin gives the name with `rename`, and the volume that `a` holds under it turns up only then.
 #[test]
 fn an_old_grant_takes_no_name_that_the_admin_has_given_since() {
-    let mut world = World::new(6);
-    let older = forget(&mut world, |world| {
-        world.create("v", "4+2", GIB).unwrap();
-        world.volume().id
-    });
-    world.run(5 * SECOND);
-    world.create("v", "4+2", GIB).unwrap();
-    let opened = world.attach_and_open("a", Access::Exclusive);
-    world.run(3 * SECOND);
-    pause_servers(&mut world, true);
-    world.run(2 * SECOND);
-    delete_by_force(&mut world);
-    rename_to_v(&mut world, older);
-
-    let copy = world.copy_rows();
-    world.create("w", "4+2", GIB).unwrap();
+    let mut opened = None;
+    let open = |world: &mut World| opened = Some(world.attach_and_open("a", Access::Exclusive));
+    let (mut world, [_, new], _) = use_name_again(open, rename_another_to_v);
     pause_servers(&mut world, false);
-    (world.servers.iter_mut()).for_each(|it| it.syncs_only_through = Some(0));
     world.run(3 * SECOND);
-    world.restart_manager_on(copy);
-    world.run(3 * SECOND);
-    prove_attachment(&mut world, "a", &opened).unwrap();
-    assert_eq!(world.volume().id, older);
+    prove_attachment(&mut world, "a", &opened.unwrap()).unwrap();
+    assert_eq!(world.volume().id, new);
+}
+
+fn rename(world: &mut World, id: VolumeId, name: &str) -> Response {
+    world.give_name(AdminRequest::Rename {
+        old: format!("recovered-volume-{id}"),
+        new: name.into(),
+        domain: None,
+    })
 }
 
 fn rename_to_v(world: &mut World, id: VolumeId) {
-    let rename = AdminRequest::Rename {
-        old: format!("recovered-volume-{id}"),
-        new: "v".into(),
-        domain: None,
-    };
-    world.admin(rename).unwrap();
+    rename(world, id, "v").unwrap();
+}
+
+fn delete_unnamed(world: &mut World, id: VolumeId) {
+    let (name, force) = (format!("recovered-volume-{id}"), true);
+    let delete = AdminRequest::DeleteVolume { name, force };
+    world.admin(delete).unwrap();
+}
+
+/// Makes a volume, whose name the manager then loses.
+fn create_unnamed(world: &mut World, name: &str) -> VolumeId {
+    let id = forget(world, |world| {
+        world.create(name, "4+2", GIB).unwrap();
+        world.manager.registry().find_volume(name).unwrap()
+    });
+    world.run(5 * SECOND);
+    id
+}
+
+pub fn create_v(world: &mut World) {
+    world.create("v", "4+2", GIB).unwrap();
+}
+
+fn rename_another_to_v(world: &mut World) {
+    let id = create_unnamed(world, "w");
+    rename_to_v(world, id);
 }
 
 /// N1042: a gateway opens its volumes by the names in its list, which it reads only if the digest is new.
@@ -523,13 +531,11 @@ fn neither_of_two_joiners_confirms_a_deletion_after_a_recovery() {
 fn a_restore_gives_a_name_to_its_last_volume_though_the_host_calls_late() {
     let mut world = World::with_volume(6);
     let (old, copy) = (world.volume().id, world.copy_rows());
-    (world.servers.iter_mut()).for_each(|it| it.syncs_only_through = Some(0));
     delete_by_force(&mut world);
     world.create("v", "4+2", 4 * GIB).unwrap();
     let opened = world.attach_and_open("a", Access::Exclusive);
     world.run(3 * SECOND);
 
-    (world.servers.iter_mut()).for_each(|it| it.syncs_only_through = None);
     world.restart_manager_on(copy);
     resume(&mut world, false).unwrap();
     world.run(5 * SECOND);
@@ -545,27 +551,51 @@ fn meaning_of_v(world: &World) -> Option<VolumeId> {
     world.manager.registry().find_volume("v").ok()
 }
 
-/// Deletes `v`, whose servers then stay away, and makes another on six new ones. Returns the two, and
-/// copies of the state from before the deletion and from after it.
-fn use_name_again(world: &mut World) -> ([VolumeId; 2], [Rows; 2]) {
+pub const NEW_SERVERS: Range<usize> = 0..6;
+pub const OLD_SERVERS: Range<usize> = 6..12;
+
+/// One manager makes `v` on servers that it has just added, and `use_old` is played. Another starts on
+/// a copy from before that, beside the first servers alone, and names another volume `v` with `name_new`.
+///
+/// Returns the two volumes, and two copies of the first manager's state. In the second, the admin has
+/// deleted the old volume, which no server has heard of.
+fn use_name_again(
+    use_old: impl FnOnce(&mut World),
+    name_new: impl FnOnce(&mut World),
+) -> (World, [VolumeId; 2], [Rows; 2]) {
+    let mut world = World::new(6);
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    let first = world.copy_rows();
+    OLD_SERVERS.for_each(|index| world.add_server(&format!("rack-{index}")));
+    world.run(10 * SECOND);
+    create_v(&mut world);
     let old = world.volume().id;
-    (6..12).for_each(|index| world.add_server(&format!("rack-{index}")));
-    pause_all_but(world, 6..12);
+    world.run(5 * SECOND);
+    use_old(&mut world);
+    // A start on one of the copies is then in a higher term than a start on the first.
+    world.restart_manager(SECOND);
     world.run(10 * SECOND);
     let before = world.copy_rows();
-    delete_by_force(world);
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    delete_by_force(&mut world);
     let after = world.copy_rows();
-    world.create("v", "4+2", GIB).unwrap();
+
+    world.restart_manager_on(first);
+    pause_all_but(&mut world, NEW_SERVERS);
+    world.run(10 * SECOND);
+    name_new(&mut world);
     world.run(3 * SECOND);
-    ([old, world.volume().id], [before, after])
+    let new = world.volume().id;
+    (world, [old, new], [before, after])
 }
 
 /// N1051: nobody holds the new volume, which may itself be deleted. The back-up may have the deletion.
 #[test]
 fn a_name_that_was_used_again_never_returns_to_the_older_volume() {
     for (copy, is_deleted) in (0..3).flat_map(|it| [(it, false), (it, true)]) {
-        let mut world = World::with_volume(6);
-        let ([old, new], copies) = use_name_again(&mut world);
+        let (mut world, [old, new], copies) = use_name_again(|_| {}, create_v);
         if is_deleted {
             delete_by_force(&mut world);
             world.run(5 * SECOND);
@@ -596,11 +626,10 @@ fn a_record_that_comes_late_takes_a_name_only_from_an_earlier_volume() {
         .into_iter()
         .flat_map(|it| [(it, false), (it, true)])
     {
-        let mut world = World::with_volume(6);
-        let (_, [copy, _]) = use_name_again(&mut world);
+        let (mut world, [old, _], [copy, _]) = use_name_again(|_| {}, create_v);
         let opened = world.attach_and_open("a", Access::Exclusive);
         world.run(3 * SECOND);
-        pause_all_but(&mut world, 0..6);
+        pause_all_but(&mut world, OLD_SERVERS);
         world.restart_manager_on(copy);
         resume(&mut world, true).unwrap();
         world.run(10 * SECOND);
@@ -618,32 +647,45 @@ fn a_record_that_comes_late_takes_a_name_only_from_an_earlier_volume() {
         pause_servers(&mut world, false);
         world.run(5 * SECOND);
         assert_eq!(meaning_of_v(&world), third);
+        if !is_made_anew {
+            resume(&mut world, false).unwrap();
+            world.run(5 * SECOND);
+            delete_unnamed(&mut world, old);
+            world.run(5 * SECOND);
+        }
         prove_attachment(&mut world, "a", &opened).unwrap();
         assert_eq!(world.volume().id, third.unwrap_or(opened.volume.claim().id));
     }
 }
 
-/// N1051: the name goes from a newer volume to an older one, by `rename`, and the manager loses that.
+/// N1051: the name goes to another volume by `rename`, and the manager loses that.
 #[test]
 fn a_name_does_not_return_to_the_volume_that_had_it_before_a_rename() {
-    let mut world = World::new(6);
-    let older = forget(&mut world, |world| {
-        world.create("w", "4+2", GIB).unwrap();
-        world.manager.registry().find_volume("w").unwrap()
-    });
-    world.run(5 * SECOND);
-    world.create("v", "4+2", GIB).unwrap();
-    let opened = world.attach_and_open("a", Access::Exclusive);
-    world.run(3 * SECOND);
-    let copy = world.copy_rows();
-    (world.servers.iter_mut()).for_each(|it| it.syncs_only_through = Some(0));
-    delete_by_force(&mut world);
-    rename_to_v(&mut world, older);
-    world.run(3 * SECOND);
-
+    let mut opened = None;
+    let open = |world: &mut World| opened = Some(world.attach_and_open("a", Access::Exclusive));
+    let (mut world, _, [copy, _]) = use_name_again(open, rename_another_to_v);
     world.restart_manager_on(copy);
+    pause_servers(&mut world, false);
     world.run(3 * SECOND);
-    prove_attachment(&mut world, "a", &opened).unwrap();
+    prove_attachment(&mut world, "a", &opened.unwrap()).unwrap();
+    assert_eq!(meaning_of_v(&world), None);
+}
+
+/// The newer volume turns up while the older one is being deleted, and a recovery gives the deletion up.
+#[test]
+fn a_deletion_that_is_given_up_does_not_bring_back_a_name_that_was_used_again() {
+    let (mut world, old, _) = lose_the_new_v(|_| {}, create_v);
+    world.restart_manager(SECOND);
+    pause_servers(&mut world, true);
+    resume(&mut world, true).unwrap();
+    delete_by_force(&mut world);
+    pause_all_but(&mut world, NEW_SERVERS);
+    world.run(5 * SECOND);
+
+    world.restart_manager(SECOND);
+    pause_servers(&mut world, true);
+    resume(&mut world, true).unwrap();
+    assert!(!world.manager.registry().is_deleted(old));
     assert_eq!(meaning_of_v(&world), None);
 }
 
@@ -699,27 +741,146 @@ fn a_rename_waits_for_servers_that_are_about_to_report() {
     }
 }
 
-/// Uses the name again for a volume that `a` holds, and starts the manager on an older copy without that
+/// Uses the name again for a volume that `a` holds, and starts the manager on the other copy without that
 /// volume's servers. Returns the old volume, and what `a` has opened.
-fn lose_the_new_v(world: &mut World) -> (VolumeId, SignedOpenAttachment) {
-    let ([old, _], [copy, _]) = use_name_again(world);
+pub fn lose_the_new_v(
+    use_old: impl FnOnce(&mut World),
+    name_new: impl FnOnce(&mut World),
+) -> (World, VolumeId, SignedOpenAttachment) {
+    let (mut world, [old, _], [copy, _]) = use_name_again(use_old, name_new);
     let opened = world.attach_and_open("a", Access::Exclusive);
     world.run(3 * SECOND);
-    pause_all_but(world, 0..6);
+    pause_all_but(&mut world, OLD_SERVERS);
     world.restart_manager_on(copy);
     world.run(10 * SECOND);
-    (old, opened)
+    (world, old, opened)
 }
 
-/// N1051, what is left of it.
+/// N1051: the admin takes the name from `v` while its servers are away, and wants it for a volume on
+/// six others. The manager then starts on an older copy, beside the old volume's servers alone.
+///
+/// `take_name` gets the old volume, which a recovery has left without its name if `is_unnamed`.
+fn pass_name_on(is_unnamed: bool, take_name: impl Fn(&mut World, VolumeId)) {
+    for (is_by_rename, is_restarted) in [(false, false), (true, false), (false, true)] {
+        let mut world = World::new(12);
+        pause_all_but(&mut world, 6..12);
+        world.run(10 * SECOND);
+        let other = create_unnamed(&mut world, "other");
+        pause_all_but(&mut world, 0..6);
+        world.run(10 * SECOND);
+        let first = world.copy_rows();
+        create_v(&mut world);
+        pause_servers(&mut world, false);
+        world.run(5 * SECOND);
+        let (old, copy) = (world.volume().id, world.copy_rows());
+        if is_unnamed {
+            world.restart_manager_on(first);
+            resume(&mut world, false).unwrap();
+            world.run(5 * SECOND);
+        }
+        let give_name = |world: &mut World| match is_by_rename {
+            true => rename(world, other, "v"),
+            false => world.create("v", "4+2", GIB),
+        };
+
+        pause_all_but(&mut world, 6..12);
+        world.run(10 * SECOND);
+        take_name(&mut world, old);
+        if is_restarted {
+            world.restart_manager(SECOND);
+            pause_servers(&mut world, false);
+            world.servers[..6]
+                .iter_mut()
+                .for_each(|it| it.syncs_only_through = Some(0));
+            world.run(5 * SECOND);
+        }
+        let refusal = give_name(&mut world).expect_err("the name was given too early");
+        assert_eq!(refusal.kind, RefusalKind::Unconfirmed);
+        (world.servers.iter_mut()).for_each(|it| it.syncs_only_through = None);
+        pause_servers(&mut world, false);
+        world.run(5 * SECOND);
+        give_name(&mut world).unwrap();
+
+        pause_all_but(&mut world, 0..6);
+        world.restart_manager_on(copy);
+        world.run(10 * SECOND);
+        assert!(
+            meaning_of_v(&world) != Some(old),
+            "the name means the volume that the admin had taken it from"
+        );
+    }
+}
+
 #[test]
-#[should_panic(expected = "the name means the volume that the admin had deleted")]
 fn a_name_does_not_mean_the_older_volume_while_the_newer_ones_servers_are_away() {
-    let mut world = World::with_volume(6);
-    let (old, _) = lose_the_new_v(&mut world);
+    pass_name_on(false, |world, _| delete_by_force(world));
+}
+
+#[test]
+fn nor_if_the_older_volume_was_renamed() {
+    pass_name_on(true, |world, old| drop(rename(world, old, "w").unwrap()));
+}
+
+#[test]
+fn nor_if_a_recovery_had_left_the_older_volume_without_its_name() {
+    pass_name_on(true, |_, _| {});
+}
+
+/// A volume's record cannot show its new name yet, and another that had that name turns up.
+#[test]
+fn a_grant_takes_no_name_from_a_volume_that_is_giving_up_its_last() {
+    let (mut world, _, opened) = lose_the_new_v(|_| {}, create_v);
+    delete_by_force(&mut world);
+    world.run(5 * SECOND);
+    let id = create_unnamed(&mut world, "w");
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    rename_to_v(&mut world, id);
+
+    pause_all_but(&mut world, NEW_SERVERS);
+    world.run(5 * SECOND);
+    prove_attachment(&mut world, "a", &opened).unwrap();
+    assert_eq!(meaning_of_v(&world), Some(id));
+    pause_servers(&mut world, false);
+    world.run(5 * SECOND);
+    assert!(world.volume().naming.is_of("v"));
+}
+
+/// The record of a volume whose groups are unknown is all that tells of its name.
+#[test]
+fn a_name_is_not_free_while_an_orphan_has_it() {
+    let mut world = World::new(6);
+    let copy = world.copy_rows();
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    create_v(&mut world);
+    let record = world.manager.registry().volumes[&world.volume().id]
+        .record
+        .clone();
+    world.restart_manager_on(copy);
+    pause_servers(&mut world, false);
+    world
+        .manager
+        .learn_from_records(&[SignedRecord::Volume(record)]);
+    resume(&mut world, true).unwrap();
+    let refusal = world.create("v", "4+2", GIB).unwrap_err();
+    assert_eq!(refusal.kind, RefusalKind::Unconfirmed);
+}
+
+/// N1221: two managers give one name, on copies that have no server in common. Each hears every server
+/// that it knows, so neither can tell that there is another.
+#[test]
+#[should_panic(expected = "the name means the volume that had it first")]
+fn a_name_means_its_last_volume_though_two_copies_share_no_server() {
+    let remove_first_servers = |world: &mut World| {
+        NEW_SERVERS.for_each(|index| drop(world.remove(index, true).unwrap()));
+        world.run(10 * SECOND);
+    };
+    let (mut world, old, _) = lose_the_new_v(remove_first_servers, create_v);
+    assert!(world.views().iter().all(|it| it.up));
     assert!(
         meaning_of_v(&world) != Some(old),
-        "the name means the volume that the admin had deleted"
+        "the name means the volume that had it first"
     );
 }
 
@@ -728,11 +889,12 @@ fn a_name_does_not_mean_the_older_volume_while_the_newer_ones_servers_are_away()
 #[test]
 fn a_name_stays_with_the_volume_that_was_attached_by_it_since() {
     for is_in_back_up in [false, true] {
-        let mut world = World::with_volume(6);
-        if is_in_back_up {
-            world.attach("b", Access::Exclusive, false).unwrap();
-        }
-        let (old, opened) = lose_the_new_v(&mut world);
+        let attach = |world: &mut World| {
+            if is_in_back_up {
+                world.attach("b", Access::Exclusive, false).unwrap();
+            }
+        };
+        let (mut world, old, opened) = lose_the_new_v(attach, create_v);
         world.attach_and_open("b", Access::Exclusive);
         world.run(3 * SECOND);
 
@@ -743,27 +905,17 @@ fn a_name_stays_with_the_volume_that_was_attached_by_it_since() {
     }
 }
 
-/// The manager that uses the name again was forced on, so its term is far ahead of the next one's,
+fn create_v_in_a_high_term(world: &mut World) {
+    create_unnamed(world, "w");
+    create_v(world);
+}
+
+/// The manager that uses the name again has recovered, so its term is far ahead of the next one's,
 /// which starts on an older copy. `b` then gets the old volume as `v`, before the new one turns up.
 fn meet_a_naming_of_a_higher_term(is_restarted: bool) {
-    let mut world = World::with_volume(6);
-    (6..12).for_each(|index| world.add_server(&format!("rack-{index}")));
-    pause_all_but(&mut world, 6..12);
-    world.run(10 * SECOND);
-    let (old, copy) = (world.volume().id, world.copy_rows());
-    world.restart_manager(SECOND);
-    world.run(10 * SECOND);
-    resume(&mut world, true).unwrap();
-    world.run(5 * SECOND);
-    delete_by_force(&mut world);
-    world.create("v", "4+2", GIB).unwrap();
-    let opened = world.attach_and_open("a", Access::Exclusive);
-    let new = world.volume().id;
-    world.run(3 * SECOND);
-
-    pause_all_but(&mut world, 0..6);
-    world.restart_manager_on(copy);
-    world.run(10 * SECOND);
+    let (mut world, old, opened) = lose_the_new_v(|_| {}, create_v_in_a_high_term);
+    let new = opened.volume.claim().id;
+    assert!(opened.volume.claim().naming.revision > world.manager.registry().meta.term);
     world.attach_and_open("b", Access::Exclusive);
     assert_eq!(meaning_of_v(&world), Some(old));
     world.run(3 * SECOND);
@@ -792,18 +944,29 @@ fn a_name_in_use_does_not_turn_to_a_lost_volume_of_a_higher_term() {
     meet_a_naming_of_a_higher_term(false);
 }
 
-/// N1155, what is left of it.
+/// N1155: the manager no longer knows which namings are its own.
 #[test]
-#[should_panic(expected = "the name has turned to the lost volume")]
 fn a_name_in_use_does_not_turn_to_a_lost_volume_after_a_restart() {
     meet_a_naming_of_a_higher_term(true);
+}
+
+/// N1155: nor does the name come back once the admin has used it and has deleted its volume.
+#[test]
+fn a_name_whose_volume_is_deleted_does_not_turn_to_a_lost_volume() {
+    let (mut world, _, opened) = lose_the_new_v(|_| {}, create_v_in_a_high_term);
+    world.attach_and_open("b", Access::Exclusive);
+    delete_by_force(&mut world);
+    world.run(5 * SECOND);
+    pause_servers(&mut world, false);
+    world.run(5 * SECOND);
+    prove_attachment(&mut world, "a", &opened).unwrap();
+    assert_eq!(meaning_of_v(&world), None);
 }
 
 /// N1153: to attach the older volume by its id says nothing about the name that it has lost.
 #[test]
 fn an_attachment_under_no_name_takes_none() {
-    let mut world = World::with_volume(6);
-    let (old, opened) = lose_the_new_v(&mut world);
+    let (mut world, old, opened) = lose_the_new_v(|_| {}, create_v);
     pause_servers(&mut world, false);
     resume(&mut world, false).unwrap();
     let attach = AdminRequest::Attach {
@@ -813,6 +976,8 @@ fn an_attachment_under_no_name_takes_none() {
         force: false,
     };
     world.admin(attach).unwrap();
+    delete_unnamed(&mut world, old);
+    world.run(5 * SECOND);
     prove_attachment(&mut world, "a", &opened).unwrap();
     assert_eq!(meaning_of_v(&world), Some(opened.volume.claim().id));
 }

@@ -9,7 +9,7 @@ use stonework_control::{
 };
 use stonework_map::{Access, Group, GroupId, NodeKey, ServerId, Signed, Volume, VolumeId};
 
-use super::deletions::sign_deletion_for;
+use super::deletions::{NEW_SERVERS, OLD_SERVERS, create_v, lose_the_new_v, sign_deletion_for};
 use super::world::{GIB, GRACE, HOLDER_GRACE, SECOND, World, key, manager_key, new_rows};
 use crate::registry::TERM_SPAN;
 
@@ -911,15 +911,22 @@ fn a_deletion_that_stuck_servers_have_only_in_memory_discards_nothing() {
 
 #[test]
 fn a_volume_that_another_history_has_kept_does_not_take_the_name_of_its_successor() {
-    let mut world = World::with_volume(6);
-    let (unheard, successor) = forget_unnoticed(&mut world, |world| {
-        delete(world);
-        world.create("v", "4+2", GIB).unwrap();
-        (world.copy_rows(), world.volume().id)
-    });
+    let (mut world, _, opened) = lose_the_new_v(|_| {}, create_v);
+    let (copy, successor) = (world.copy_rows(), opened.volume.claim().id);
+    sign_deletion_for(&mut world, 0..0);
+    pause_all_but(&mut world, NEW_SERVERS);
+    world.run(5 * SECOND);
+    prove_attachment(&mut world, "a", &opened).unwrap();
+    assert_eq!(world.volume().id, successor);
+    let unheard = world.copy_rows();
+
+    world.restart_manager_on(copy);
+    pause_all_but(&mut world, OLD_SERVERS);
+    resume(&mut world, false).unwrap();
     grow(&mut world);
 
     world.restart_manager_on(unheard);
+    pause_servers(&mut world, false);
     resume(&mut world, false).unwrap();
     assert_eq!(world.volume().id, successor);
     assert_eq!(world.manager.registry().volume_names().len(), 2);

@@ -1,0 +1,66 @@
+//! Passing a name from one volume to another.
+//!
+//! **Problem.** A manager on an old copy takes a name for the volume that had it then. It need not
+//! hear the servers of the volume that has the name now, and may not even know them. But it does hear
+//! the old volume's servers before it lets anybody use that one.
+//!
+//! **Rule.** A name is free only once the record that took it from its last volume is
+//! [confirmed](crate::confirmation). That record is a deletion, or one whose naming is *given up*.
+//! Such a naming still has the hash of the old name, so any manager that has the record knows which
+//! name is waiting. The volume's next name gets into its record only after the confirmation.
+
+use stonework_control::{Refusal, RefusalKind};
+use stonework_map::VolumeId;
+
+use crate::liveness::Liveness;
+use crate::registry::Registry;
+use crate::{confirmation, staleness};
+
+/// Refuses unless the name may go to a new volume, or to `taker`. No volume is called so, but one that
+/// a recovery has left without a name may have it in its record. That volume begins to give it up.
+pub(crate) fn free(
+    registry: &mut Registry,
+    liveness: &Liveness,
+    name: &str,
+    taker: Option<VolumeId>,
+) -> Result<(), Refusal> {
+    let holders: Vec<_> = (registry.namesakes(name))
+        .filter(|it| Some(it.id) != taker)
+        .filter(|it| match registry.volumes.contains_key(&it.id) {
+            true => !registry.is_deleted(it.id),
+            false => !it.is_discarded(),
+        })
+        .map(|it| it.id)
+        .collect();
+    if holders.is_empty() && !confirmation::has_unconfirmed_deletion(registry, liveness, name) {
+        return Ok(());
+    }
+
+    // If only some gave the name up, a late grant could give it to one of the others.
+    if holders.iter().all(|&id| may_revise(registry, liveness, id)) {
+        holders.into_iter().for_each(|id| registry.give_up_name(id));
+    }
+    let message = format!(
+        "the name {name} is not free yet: too few servers have confirmed that its last volume is \
+         deleted or has lost it"
+    );
+    Err(Refusal::new(RefusalKind::Unconfirmed, message)
+        .hint("bring that volume's servers back, or choose another name"))
+}
+
+/// Signs the present name of each volume whose servers have confirmed that it gives up the last.
+pub(crate) fn advance(registry: &mut Registry, liveness: &Liveness) {
+    for id in registry.giving_up_names().clone() {
+        if may_revise(registry, liveness, id) && confirmation::is_confirmed(registry, liveness, id)
+        {
+            registry.sign_name(id, registry.volumes[&id].name.clone());
+        }
+    }
+}
+
+/// A live record must not outrank a deletion that the state lacks.
+fn may_revise(registry: &Registry, liveness: &Liveness, id: VolumeId) -> bool {
+    registry.volumes.contains_key(&id)
+        && confirmation::awaited_revision(registry, id).is_some()
+        && staleness::check_volume(registry, liveness, id).is_ok()
+}
