@@ -79,7 +79,9 @@ with Cluster() as c:
     for server in SERVERS * IS_LATE:
         c.start(server)
     c.wait(lambda: c.sh("volume", "list", "--json", check=False).startswith("["))
-    if not IS_LATE:
+    if IS_LATE:
+        c.wait(lambda: str(new) in c.sh("volume", "list", "--json"))
+    else:
         c.wait(show_new)
         c.resume(*slow)
     c.wait(lambda: "makes changes again" in c.sh("manager", "resume", check=False))
