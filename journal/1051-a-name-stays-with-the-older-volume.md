@@ -1,6 +1,6 @@
 # 1051. N1051: after a restore, a name stayed with a volume that the admin had deleted
 
-**Open in part.** It is what was left of [N1040](1040-a-restore-gave-a-name-to-the-older-volume.md).
+[1220](1220-a-name-waits-for-its-last-volume.md) has since fixed what this entry calls open, by the attempt at its end. This bug is what was left of [N1040](1040-a-restore-gave-a-name-to-the-older-volume.md).
 
 **How it showed.** After a back-up the admin deletes `v`, which too few servers confirm, and makes another `v`. The manager is restored, and no host proves the new volume before `resume`. `v` then meant the old volume, with its old data.
 The new one was whole, and was called `recovered-volume-ID`. A host that was given `v` got the old data.
@@ -24,13 +24,13 @@ The name then means nothing until a grant proves it for the newer volume, or the
 **Cost.** A volume's record has 16 more bytes, in messages, on the servers' disks and in the manager's database. The versions of those formats had already risen since `a51b7dc`, and do not rise again. A volume can no longer be renamed during a recovery,
 or while too few of its servers have reported. A volume that is in use loses its name if a later naming turns up late, though its hosts keep it. That is not so once the admin has attached it again ([N1153](1153-a-name-turned-to-a-lost-volume.md)).
 
-**Still open.** While nobody has shown the manager a record of the new volume, the manager cannot know of it, as of any other change. That is so if no server had heard of the volume, if `resume` was forced without its servers, or if the back-up knows none of them and they are away.
+**What was left.** While nobody has shown the manager a record of the new volume, the manager cannot know of it, as of any other change. That is so if no server had heard of the volume, if `resume` was forced without its servers, or if the back-up knows none of them and they are away.
 The name means the old volume until such a record is shown, as it does after any deletion that was never confirmed.
-`a_name_does_not_mean_the_older_volume_while_the_newer_ones_servers_are_away` is expected to fail.
+`a_name_does_not_mean_the_older_volume_while_the_newer_ones_servers_are_away` was expected to fail.
 
 A record has only its volume's last naming. So if the admin has since given the newer volume another name, a second restore can leave the first name with the older volume. No other volume has that name then.
 
-**An attempt: keep a name taken until its deletion is confirmed.** It was built, and is not in the code. `create` and a volume's `rename` called `has_unconfirmed_deletion` for the name, and refused with
+**An attempt: keep a name taken until its deletion is confirmed.** It was built, and at first left out. `create` and a volume's `rename` called `has_unconfirmed_deletion` for the name, and refused with
 "too few servers have confirmed the deletion of the last volume named v" and the hint "bring them back, or choose another name". That is about ten lines.
 
 - It does end the wrong answer of the expected failure. The second `create` is refused while the old servers are away, and works once they have confirmed. After a start on the old copy, `v` then does not mean the old volume.

@@ -202,3 +202,19 @@ That reader then moved the first half of `even_after_a_torn_frame_has_erased_it`
 
 A reader who had not written it accepted these. `a_running_store_that_keeps_finding_losses_looks_for_the_rest_at_once` is now expected to fail, with the same workload and limit, and accepts only that failure. Three tests of the undone pass
 were deleted, and no promise rested on them.
+
+## The changes of 1220
+
+Nobody else has read these yet. [The fix](1220-a-name-waits-for-its-last-volume.md) forbids the way in which these tests got two volumes of one name. `use_name_again` now gets them from two managers, of which the second never knew the old volume.
+
+| test | change |
+|---|---|
+| `World::create`, `rename_to_v`, and the search's `create` and `rename` | They ask again while the name is not free, as the command does. Six tests in `grants::`, `late_requests::` and `recovery::` pass through that wait with their bodies unchanged. The schedules of `REUSES_NAMES` differ from the first wait on. |
+| `a_name_does_not_mean_the_older_volume_while_the_newer_ones_servers_are_away` | It must now pass. The early `create` must be refused, and the last assertion is the same after a later one. |
+| `a_name_in_use_does_not_turn_to_a_lost_volume_of_a_higher_term` and `a_name_in_use_does_not_turn_to_a_lost_volume_after_a_restart` | The new set-up, and the same assertions. The second must now pass. |
+| `a_name_that_was_used_again_never_returns_to_the_older_volume`, `a_name_stays_with_the_volume_that_was_attached_by_it_since`, `a_name_does_not_return_to_the_volume_that_had_it_before_a_rename`, `an_old_grant_takes_no_name_that_the_admin_has_given_since`, `a_deletion_is_not_confirmed_while_an_older_volume_of_that_name_can_come_back`, `a_volume_that_another_history_has_kept_does_not_take_the_name_of_its_successor`, `the_search_lets_a_name_stay_with_a_volume_that_was_attached_by_it` | A set-up with two managers, and the same assertions. |
+| `a_restore_gives_a_name_to_the_last_volume_that_had_it`, `a_restore_gives_a_name_to_its_last_volume_though_the_host_calls_late` | The old volume's deletion is now confirmed in every case. They no longer demand that a grant restores the name beside a live namesake, which the fix forbids. |
+| `a_record_that_comes_late_takes_a_name_only_from_an_earlier_volume`, `an_attachment_under_no_name_takes_none` | The new set-up. For the same reason the admin deletes the old volume before the last proof. The assertions are the same. |
+| the check of names in `hostile_schedules` | It already excused a later volume that was renamed. It now also excuses one whose record has given the name up, as in seed 1015 of `MODE=611`. A new check demands that every namesake of a new volume is deleted on the disks of 2f+1 correct members. |
+| the check "an epoch fell" in `hostile_schedules` | A lost record's sources no longer count among the m servers that give it effect. Seed 2038 of `MODE=995` failed before this change and passed after it, before the schedules changed. `the_search_lets_a_move_be_undone_that_too_few_members_hold` pins a seed that shows it now. |
+| `name_used_again.py` | It deletes with `--wait 0`, so the `create` must wait by itself. With `late`, that `create` must be refused, and a manager on an earlier back-up makes the second volume. The demands at its end are the same. |

@@ -1,0 +1,16 @@
+# 1221. N1221: two managers that know nothing of each other give one name
+
+**Open.** It is what [1220](1220-a-name-waits-for-its-last-volume.md) leaves of N1051.
+
+**How it shows.** In a test of the manager. After a first back-up, the admin replaces all servers by new ones, makes `v` on those, and makes a second back-up. A manager starts on the first back-up, beside the first servers, and the admin makes another `v`.
+A manager then starts on the second back-up, beside the new servers. `v` means the volume that had the name first, until a server or a host shows the other's record. Nobody has deleted either, and both are whole.
+The name then means nothing, or stays with the volume that was attached by it. It does not turn to the other.
+
+The same follows if the first copy knows the other servers, and they are away. It also follows if no server had heard of the first naming, or had kept it, when the second was made.
+
+**Why there is no fix.** The second manager hears every server that it knows. All that it sees is as if its predecessor had died just after the first back-up, and there it must let the admin make `v`. The third manager also hears every server that it knows.
+All that it sees is as after a plain restart, and there `v` must mean its volume. No node is heard by both, so no record and no rule can tell either of them.
+
+A manager could give no name while any server that it knows is away. That would narrow the case and not end it, and one dead server would stop every `create`. It was not built.
+
+**Test.** `a_name_means_its_last_volume_though_two_copies_share_no_server` is expected to fail.
