@@ -154,7 +154,7 @@ A reader who had written neither fix read these.
 | the pinned bytes of records and rows | As strict. Each new field has a value of its own in them, and the signatures' domains have changed. |
 
 **A combination that CI does not play.** With `MODE=995`, which adds the new mode to `HANDS_ROUND`, seed 2038 of 700 fails with "an epoch fell". Four servers hold a lost move, but two of them are sources of its record, and only two are its members.
-So that move has had no effect, and may be undone. The check's excuse counts every server that holds the record. It was left as it is.
+So that move has had no effect, and may be undone. The check's excuse counts every server that holds the record. It was changed [later](#the-changes-of-1220).
 
 ## The changes of N1152 to N1154
 
@@ -216,5 +216,5 @@ Nobody else has read these yet. [The fix](1220-a-name-waits-for-its-last-volume.
 | `a_restore_gives_a_name_to_the_last_volume_that_had_it`, `a_restore_gives_a_name_to_its_last_volume_though_the_host_calls_late` | The old volume's deletion is now confirmed in every case. They no longer demand that a grant restores the name beside a live namesake, which the fix forbids. |
 | `a_record_that_comes_late_takes_a_name_only_from_an_earlier_volume`, `an_attachment_under_no_name_takes_none` | The new set-up. For the same reason the admin deletes the old volume before the last proof. The assertions are the same. |
 | the check of names in `hostile_schedules` | It already excused a later volume that was renamed. It now also excuses one whose record has given the name up, as in seed 1015 of `MODE=611`. A new check demands that every namesake of a new volume is deleted on the disks of 2f+1 correct members. |
-| the check "an epoch fell" in `hostile_schedules` | A lost record's sources no longer count among the m servers that give it effect. Seed 2038 of `MODE=995` failed before this change and passed after it, before the schedules changed. `the_search_lets_a_move_be_undone_that_too_few_members_hold` pins a seed that shows it now. |
+| the check "an epoch fell" in `hostile_schedules` | A lost record's sources no longer count among the m servers that give it effect. Seed 2038 of `MODE=995` failed before this change and passed after it, before the schedules changed. `the_search_lets_a_move_be_undone_that_too_few_members_hold` plays that seed, and builds its case by hand, since none of 10,200 seeds now meets it. A second test shows that the check still fails if m members hold the record. |
 | `name_used_again.py` | It deletes with `--wait 0`, so the `create` must wait by itself. With `late`, that `create` must be refused, and a manager on an earlier back-up makes the second volume. The demands at its end are the same. |
