@@ -7,7 +7,9 @@
 //! **Rule.** A name is free only once the record that took it from its last volume is
 //! [confirmed](crate::confirmation). That record is a deletion, or one whose naming is *given up*.
 //! Such a naming still has the hash of the old name, so any manager that has the record knows which
-//! name is waiting. The volume's next name gets into its record only after the confirmation.
+//! name is waiting. The volume can have another name only after the confirmation.
+//!
+//! **Invariant.** A volume's name is in its record, unless that name is `recovered-volume-ID`.
 
 use stonework_control::{Refusal, RefusalKind};
 use stonework_map::VolumeId;
@@ -48,12 +50,35 @@ pub(crate) fn free(
         .hint("bring that volume's servers back, or choose another name"))
 }
 
-/// Signs the present name of each volume whose servers have confirmed that it gives up the last.
+/// Names a volume that a recovery has left without a name. If its record has another, it begins to give
+/// that up, and the caller must ask again.
+pub(crate) fn rename(
+    registry: &mut Registry,
+    liveness: &Liveness,
+    id: VolumeId,
+    name: String,
+) -> Result<(), Refusal> {
+    free(registry, liveness, &name, Some(id))?;
+    let (naming, old) = (registry.volume(id).naming, &registry.volumes[&id].name);
+    if naming.is_of(&name) || naming.is_of(old) {
+        registry.rename_volume(id, name);
+        return Ok(());
+    }
+
+    let message = format!(
+        "{old} is not renamed yet: too few servers have confirmed that it gives up its last name"
+    );
+    registry.give_up_name(id);
+    Err(Refusal::new(RefusalKind::Unconfirmed, message)
+        .hint("see `stonework status`, and run the command again; or give it its last name"))
+}
+
+/// Takes the old name out of the record of each volume whose servers have confirmed that it gives that up.
 pub(crate) fn advance(registry: &mut Registry, liveness: &Liveness) {
     for id in registry.giving_up_names().clone() {
         if may_revise(registry, liveness, id) && confirmation::is_confirmed(registry, liveness, id)
         {
-            registry.sign_name(id, registry.volumes[&id].name.clone());
+            registry.rename_volume(id, registry.volumes[&id].name.clone());
         }
     }
 }

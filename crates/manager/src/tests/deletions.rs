@@ -719,7 +719,7 @@ fn a_volume_is_renamed_only_when_its_record_may_be_signed() {
 
     pause_servers(&mut world, false);
     world.run(5 * SECOND);
-    world.admin(rename()).unwrap();
+    world.give_name(rename()).unwrap();
 }
 
 /// N1152: the manual has `rename` follow `resume`, whose term the servers have yet to hear of. So it is
@@ -818,7 +818,10 @@ fn a_name_does_not_mean_the_older_volume_while_the_newer_ones_servers_are_away()
 
 #[test]
 fn nor_if_the_older_volume_was_renamed() {
-    pass_name_on(true, |world, old| drop(rename(world, old, "w").unwrap()));
+    pass_name_on(true, |world, old| {
+        let refusal = rename(world, old, "w").unwrap_err();
+        assert_eq!(refusal.kind, RefusalKind::Unconfirmed);
+    });
 }
 
 #[test]
@@ -826,24 +829,82 @@ fn nor_if_a_recovery_had_left_the_older_volume_without_its_name() {
     pass_name_on(true, |_, _| {});
 }
 
-/// A volume's record cannot show its new name yet, and another that had that name turns up.
+/// N1222: the servers sync nothing after the `rename`, and the manager is lost with it.
 #[test]
-fn a_grant_takes_no_name_from_a_volume_that_is_giving_up_its_last() {
-    let (mut world, _, opened) = lose_the_new_v(|_| {}, create_v);
-    delete_by_force(&mut world);
-    world.run(5 * SECOND);
+fn a_grant_restores_a_name_that_a_rename_has_just_given() {
+    let mut world = World::new(6);
     let id = create_unnamed(&mut world, "w");
-    pause_servers(&mut world, true);
-    world.run(2 * SECOND);
+    let copy = world.copy_rows();
     rename_to_v(&mut world, id);
+    (world.servers.iter_mut()).for_each(|it| it.syncs_only_through = Some(0));
+    let opened = world.attach_and_open("a", Access::Exclusive);
+    world.run(3 * SECOND);
 
-    pause_all_but(&mut world, NEW_SERVERS);
-    world.run(5 * SECOND);
+    world.restart_manager_on(copy);
+    world.run(3 * SECOND);
     prove_attachment(&mut world, "a", &opened).unwrap();
     assert_eq!(meaning_of_v(&world), Some(id));
+}
+
+/// N1222: the copy is from such a moment, and a manager that knew nothing of it has given the name since.
+#[test]
+fn a_later_volume_takes_a_name_that_a_rename_had_just_given() {
+    let rename_another = |world: &mut World| {
+        delete_by_force(world);
+        world.run(5 * SECOND);
+        rename_another_to_v(world);
+        (world.servers.iter_mut()).for_each(|it| it.syncs_only_through = Some(0));
+    };
+    let create_later = |world: &mut World| {
+        (world.servers.iter_mut()).for_each(|it| it.syncs_only_through = None);
+        create_unnamed(world, "x");
+        create_v_in_a_high_term(world);
+    };
+    let (mut world, [_, new], [copy, _]) = use_name_again(rename_another, create_later);
+    let opened = world.attach_and_open("a", Access::Exclusive);
+    world.run(3 * SECOND);
+
+    world.restart_manager_on(copy);
     pause_servers(&mut world, false);
     world.run(5 * SECOND);
-    assert!(world.volume().naming.is_of("v"));
+    prove_attachment(&mut world, "a", &opened).unwrap();
+    assert!(world.manager.registry().volumes.contains_key(&new));
+    assert_eq!(meaning_of_v(&world), None);
+}
+
+#[test]
+fn two_volumes_swap_their_names_beside_a_dead_server() {
+    let mut world = World::new(6);
+    let [v, w] = forget(&mut world, |world| {
+        ["v", "w"].map(|name| {
+            world.create(name, "4+2", GIB).unwrap();
+            world.manager.registry().find_volume(name).unwrap()
+        })
+    });
+    pause_all_but(&mut world, 0..5);
+    world.run(10 * SECOND);
+    rename(&mut world, v, "w").unwrap();
+    world.restart_manager(SECOND);
+    rename_to_v(&mut world, w);
+    for (name, id) in [("v", w), ("w", v)] {
+        let registry = world.manager.registry();
+        assert_eq!(registry.find_volume(name).ok(), Some(id));
+        assert!(registry.is_last_named(registry.volume(id), name));
+    }
+}
+
+/// The deletion has to make room before the stores can sync it.
+#[test]
+fn a_name_is_used_again_on_stuck_stores_beside_a_dead_server() {
+    let mut world = World::with_volume(6);
+    world.run(3 * SECOND);
+    world.add_server("rack-6");
+    pause_all_but(&mut world, 1..7);
+    for server in &mut world.servers {
+        (server.syncs_only_through, server.saves_deletions) = (Some(0), true);
+    }
+    delete_by_force(&mut world);
+    create_v(&mut world);
 }
 
 /// The record of a volume whose groups are unknown is all that tells of its name.
