@@ -205,7 +205,7 @@ were deleted, and no promise rested on them.
 
 ## The changes of 1220
 
-Nobody else has read these yet. [The fix](1220-a-name-waits-for-its-last-volume.md) forbids the way in which these tests got two volumes of one name. `use_name_again` now gets them from two managers, of which the second never knew the old volume.
+[The fix](1220-a-name-waits-for-its-last-volume.md) forbids the way in which these tests got two volumes of one name. `use_name_again` now gets them from two managers, of which the second never knew the old volume.
 
 | test | change |
 |---|---|
@@ -218,3 +218,20 @@ Nobody else has read these yet. [The fix](1220-a-name-waits-for-its-last-volume.
 | the check of names in `hostile_schedules` | It already excused a later volume that was renamed. It now also excuses one whose record has given the name up, as in seed 1015 of `MODE=611`. A new check demands that every namesake of a new volume is deleted on the disks of 2f+1 correct members. |
 | the check "an epoch fell" in `hostile_schedules` | A lost record's sources no longer count among the m servers that give it effect. Seed 2038 of `MODE=995` failed before this change and passed after it, before the schedules changed. `the_search_lets_a_move_be_undone_that_too_few_members_hold` plays that seed, and builds its case by hand, since none of 10,200 seeds now meets it. A second test shows that the check still fails if m members hold the record. |
 | `name_used_again.py` | It deletes with `--wait 0`, so the `create` must wait by itself. With `late`, that `create` must be refused, and a manager on an earlier back-up makes the second volume. The demands at its end are the same. |
+
+A reader who had not written them gave these verdicts.
+
+| test | verdict |
+|---|---|
+| the helpers that ask again, the tests with a new set-up and the same assertions, and `name_used_again.py` | As strict. Their old set-ups need a `create` that is now refused, and a test demands that refusal. |
+| the two tests of restores, and the two in which the admin deletes the old volume first | They demand less: no grant restores a name beside a live namesake. That is the second rule itself, without which `a_name_in_use_does_not_turn_to_a_lost_volume_after_a_restart` fails. The name then means nothing, which is no wrong answer. The README now says so under N1221. Accepted. |
+| the check of names | It was looser than it had to be. The new excuse now holds only while the manager may not sign, and so attaches nothing. 3,250 schedules that use names again pass so. |
+| the check "an epoch fell" | The old check was wrong, as an earlier reader had found: a source that is no member is in no quorum of the lost epoch. The limit is still m, and a test pins each side of it. Accepted. |
+
+That reader made these changes for [N1222](1222-a-rename-that-was-half-done.md), which nobody else has read yet.
+
+| test | change |
+|---|---|
+| `a_volume_is_renamed_only_when_its_record_may_be_signed` | Its last `rename` asks again, as the command does. The two refusals are the same. |
+| `nor_if_the_older_volume_was_renamed` | The `rename` beside absent servers must now be refused. The rest is the same. |
+| `a_grant_takes_no_name_from_a_volume_that_is_giving_up_its_last` | Deleted, since no volume has a name while it gives up its last. |

@@ -412,3 +412,4 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1213](1213-a-scrub-that-reported-no-damage.md) | N1213: a scrub reported no damage on a rotten disk |
 | [1220](1220-a-name-waits-for-its-last-volume.md) | N1051 and N1155, the rest: a name waits for its last volume |
 | [1221](1221-two-managers-give-one-name.md) | N1221: two managers that know nothing of each other give one name |
+| [1222](1222-a-rename-that-was-half-done.md) | N1222: a rename that was half done |
