@@ -7,7 +7,7 @@
 //! **Rule.** If the dirty records fit their slots, they are written *in place*. The pages that they
 //! share with other slots are read first, unless the cache has those slots. Otherwise the cell
 //! *moves*: it is written whole, in its smallest shape, to a new allocation. It also moves when one
-//! of its [`Counters`] has run out, or the store has gone back since the cell last moved.
+//! of its [`Counters`] has run out, and at its first write after each start.
 //!
 //! **Invariants.** A slot is overwritten only with a record that is durable in the journal, so a
 //! replay repairs a torn write. A neighbour's bytes are rewritten exactly as they were, and only
@@ -483,14 +483,20 @@ fn nearest_slots(resident: &ResidentCell, ready: u32, shape: CellShape) -> u32 {
 }
 
 /// Decodes `slots`, none of which is dirty, from the cell's `old` bytes or from its trim. A block
-/// that fails its check is reported as lost.
+/// that fails its check is reported as lost, unless the cache has it.
 fn clean_slots(
     state: &mut State,
     identity: &CellIdentity,
     slots: u32,
     old: &[u8],
 ) -> Vec<CleanSlot> {
-    let contents = |slot: u8| match identity.cell.location {
+    let cached = |slot: u8| {
+        let resident = state.memory.cell(identity.key)?;
+        let (_, entry) = resident.entries(resident.known(1 << slot, true)).next()?;
+        let Contents { record, piece } = entry.contents();
+        Some((slot, *record, piece.map(Box::from)))
+    };
+    let mut on_disk = |slot: u8| match identity.cell.location {
         CellLocation::Trimmed(trim) if trim.blocks >> slot & 1 == 1 => Some((
             slot,
             trim.record(&mut state.secret_hashes),
@@ -503,6 +509,7 @@ fn clean_slots(
         }
         _ => None,
     };
+    let contents = |slot| on_disk(slot).or_else(|| cached(slot));
     let clean: Vec<_> = set_bits(slots).filter_map(contents).collect();
 
     let lost = clean

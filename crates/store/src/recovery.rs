@@ -29,7 +29,6 @@ use crate::capacity::BALLAST;
 use crate::catalog::{self, Catalog};
 use crate::double_write::{self, DoubleWrite, SavedPages};
 use crate::format::frame::{Entry, FrameLink, Header, Region, parse_entries};
-use crate::format::stamp::Stamp;
 use crate::format::{FrameNumber, PieceKey, Span, checkpoint};
 use crate::io::{Buffer, Disk, Durability, File, PAGE_BYTES, is_out_of_space, read_salvaging};
 use crate::journal::{self, Journal, Replayed};
@@ -42,17 +41,11 @@ use crate::table::Table;
 
 const READ_BYTES: usize = 4 << 20;
 
-/// An empty file that exists from a start that finds a gap until the next checkpoint. A torn first
-/// frame can erase the gap without saying that the store went back.
-pub(crate) const GAP: &str = "gap";
-
 pub(crate) struct Recovered {
     pub state: State,
     pub catalog: Catalog,
     /// Whether slots may have been lost that only a scrub will find.
     pub needs_scrub: bool,
-    /// Whether the first checkpoint must remove [`GAP`].
-    pub has_marked_gap: bool,
 }
 
 pub(crate) fn recover(mut disk: Disk, tuning: &Tuning) -> io::Result<Recovered> {
@@ -88,11 +81,10 @@ pub(crate) fn recover(mut disk: Disk, tuning: &Tuning) -> io::Result<Recovered> 
         ..
     } = replay;
     table.released.clear();
+    table.handle_start();
 
     let (allocator, is_cut_short) = Allocator::open(&disk, table.allocations())?;
-    let end = replayed.tail + replayed.regions.len() as u64;
-    let mut stamps = Stamps::open(catalog.last().nonce, end, &allocator, &mut table)?;
-    let stamps_ahead = stamps.take_ahead();
+    let stamps = Stamps::open(catalog.last().nonce, &allocator, &mut table)?;
     if stamps.has_old_files() {
         catalog.renew();
     }
@@ -100,10 +92,6 @@ pub(crate) fn recover(mut disk: Disk, tuning: &Tuning) -> io::Result<Recovered> 
     if has_lost_slots {
         scrub::mark(&*disk.files, scrub::DAMAGED)?;
     }
-    if has_gap {
-        scrub::mark(&*disk.files, GAP)?;
-    }
-    let has_marked_gap = disk.files.list()?.iter().any(|name| name == GAP);
     let mut state = State::new(
         disk,
         Journal::new(file, replayed)?,
@@ -117,15 +105,6 @@ pub(crate) fn recover(mut disk: Disk, tuning: &Tuning) -> io::Result<Recovered> 
         saved_pages.distrust();
     }
     saved_pages.restore(&state)?;
-
-    // These entries come first, so no frame of the new history is durable without them.
-    if has_gap || has_marked_gap || !stamps_ahead.is_empty() {
-        tracing::warn!("the journal has lost writes, so each cell will move at its next write");
-        state.log(&Entry::WentBack, None);
-    }
-    for Stamp { pages, number, .. } in stamps_ahead {
-        state.log(&Entry::Stamp { pages, number }, None);
-    }
 
     // A missing piece matters only if its version is still the committed one.
     for PieceKey { block, version } in missing_pieces {
@@ -148,7 +127,6 @@ pub(crate) fn recover(mut disk: Disk, tuning: &Tuning) -> io::Result<Recovered> 
         state,
         catalog,
         needs_scrub,
-        has_marked_gap,
     })
 }
 
@@ -162,7 +140,6 @@ fn create(disk: &Disk, tuning: &Tuning) -> io::Result<Catalog> {
         double_write::FILE_NAME,
         BALLAST,
         scrub::DAMAGED,
-        GAP,
     ];
     for name in disk
         .files

@@ -8,10 +8,6 @@
 //! summaries. The member then reads their records and compares those, as on any old disk. Nothing
 //! is erased, so a false alarm costs only time.
 //!
-//! A stamp also says how far the journal was durable. Only durable records are written in place, and
-//! no crash takes a durable frame. So a journal that ends before that point has gone back, and the
-//! file may have slots that the table knows nothing of.
-//!
 //! **Invariants.** The table names only a stamp that has been synced, and the next one goes to the
 //! other page, so no power cut makes a file look old. An old file gets no new stamp until a
 //! checkpoint has saved the loss of the summaries, so no crash makes it look current. A cell that
@@ -23,7 +19,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use crate::allocator::Allocator;
-use crate::format::FrameNumber;
 use crate::format::stamp::{STAMPS_BYTES, Stamp};
 use crate::io::{Buffer, File, PAGE_BYTES, is_out_of_space, read_salvaging};
 use crate::table::Table;
@@ -38,21 +33,11 @@ pub(crate) struct Stamps {
     old: BTreeSet<u16>,
     /// The files that need a new stamp even if no cell is written.
     due: BTreeSet<u16>,
-    /// The stamps by which the start has seen that the journal went back.
-    ahead: Vec<Stamp>,
-    /// The frame that records this.
-    went_back_in: Option<FrameNumber>,
 }
 
 impl Stamps {
-    /// Reads the stamps, and drops the summaries that they put in doubt. The replay has ended
-    /// before the frame `end`.
-    pub fn open(
-        nonce: u64,
-        end: FrameNumber,
-        allocator: &Allocator,
-        table: &mut Table,
-    ) -> io::Result<Self> {
+    /// Reads the stamps, and drops the summaries that they put in doubt.
+    pub fn open(nonce: u64, allocator: &Allocator, table: &mut Table) -> io::Result<Self> {
         let mut stamps = Self {
             nonce,
             ..Self::default()
@@ -60,12 +45,7 @@ impl Stamps {
         for (pages, file) in allocator.files() {
             // A killed process may have left a stamp unsynced, and the next one replaces the other.
             file.sync()?;
-            let last = read_last(&**file, nonce, pages);
-            let highest = last.map_or(0, |stamp| stamp.number);
-            if highest > table.stamp(pages) {
-                stamps.ahead.extend(last.filter(|stamp| stamp.frame > end));
-                stamps.went_back_in = (!stamps.ahead.is_empty()).then_some(end);
-            }
+            let highest = read_highest(&**file, nonce, pages).unwrap_or(0);
             stamps.highest.insert(pages, highest);
             if highest < table.stamp(pages) && table.drop_summaries_in(pages) {
                 tracing::warn!("cells-{pages} is older than the catalog, or its stamp is damaged");
@@ -73,12 +53,6 @@ impl Stamps {
             }
         }
         Ok(stamps)
-    }
-
-    /// The stamps that show that the journal has gone back. The first new frame must say so, and name
-    /// them, so that they alarm no later start.
-    pub fn take_ahead(&mut self) -> Vec<Stamp> {
-        std::mem::take(&mut self.ahead)
     }
 
     pub fn has_old_files(&self) -> bool {
@@ -112,18 +86,9 @@ impl Stamps {
     pub fn take_next(
         &mut self,
         written: impl Iterator<Item = u16>,
-        durable_frames: FrameNumber,
         allocator: &Allocator,
         table: &Table,
     ) -> Vec<Arc<Stamping>> {
-        // Until the journal durably says that it went back, a new stamp must tell that too.
-        let is_unrecorded = self.went_back_in.is_some_and(|it| it >= durable_frames);
-        let frame = if is_unrecorded {
-            FrameNumber::MAX
-        } else {
-            durable_frames
-        };
-
         let mut wanted = std::mem::take(&mut self.due);
         wanted.extend(written);
         let files = allocator.files();
@@ -134,7 +99,7 @@ impl Stamps {
                 nonce: self.nonce,
                 pages,
                 number: known.max(table.stamp(pages)) + 1,
-                frame,
+                frame: 0,
             };
             Arc::new(Stamping {
                 file: file.clone(),
@@ -182,17 +147,13 @@ impl Stamping {
     }
 }
 
-fn read_highest(file: &dyn File, nonce: u64, pages: u16) -> Option<u64> {
-    read_last(file, nonce, pages).map(|stamp| stamp.number)
-}
-
 /// A page that cannot be read has no stamp.
-fn read_last(file: &dyn File, nonce: u64, pages: u16) -> Option<Stamp> {
+fn read_highest(file: &dyn File, nonce: u64, pages: u16) -> Option<u64> {
     let mut bytes = Buffer::zeroed(STAMPS_BYTES);
     _ = read_salvaging(file, &mut bytes, 0, |_| {});
     let stamps = bytes.chunks(PAGE_BYTES).filter_map(Stamp::parse);
     let own = stamps.filter(|stamp| (stamp.nonce, stamp.pages) == (nonce, pages));
-    own.max_by_key(|stamp| stamp.number)
+    own.map(|stamp| stamp.number).max()
 }
 
 /// Fails if an old copy has come while the store runs, so that a start deals with it. Rot leaves no

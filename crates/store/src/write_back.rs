@@ -527,9 +527,7 @@ impl WriteBack {
 
         let jobs = self.syncing.iter().map(|&number| &self.jobs[number]);
         let with_cells = jobs.clone().filter_map(Job::file_with_cell);
-        let durable = state.journal.durable_frames();
-        self.stamping =
-            (state.stamps).take_next(with_cells, durable, &state.allocator, &state.table);
+        self.stamping = (state.stamps).take_next(with_cells, &state.allocator, &state.table);
         if self.syncing.is_empty() && self.stamping.is_empty() {
             return;
         }

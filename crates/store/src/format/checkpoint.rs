@@ -67,6 +67,7 @@ pub(crate) enum Delta {
         salt: u32,
         max_rank: Rank,
         summary: Option<Summary>,
+        /// Unused, since every cell must move after a start.
         must_move: u32,
         indices: u32,
         cells: Vec<Cell>,
@@ -78,7 +79,7 @@ pub(crate) enum Delta {
         pages: u16,
         number: u64,
     },
-    /// All cells must move, except where a later delta says otherwise.
+    /// Unused, like the journal's entry of this name.
     WentBack,
 }
 

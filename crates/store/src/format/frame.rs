@@ -123,9 +123,7 @@ pub(crate) enum Entry {
         pages: u16,
         number: u64,
     },
-    /// A start has found that the journal lost durable frames. Their records may have reached their
-    /// slots, under counters that later records would take again. So each cell that exists must move
-    /// at its next write.
+    /// Unused. Earlier builds wrote it where they had cells move, as every start now does.
     WentBack,
 }
 

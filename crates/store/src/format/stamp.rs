@@ -21,7 +21,7 @@ pub(crate) struct Stamp {
     /// The file is `cells-PAGES`.
     pub pages: u16,
     pub number: u64,
-    /// The first frame that was not durable. A journal that ends before it has lost frames.
+    /// Unused. Earlier builds named the first frame that was not durable.
     pub frame: FrameNumber,
 }
 

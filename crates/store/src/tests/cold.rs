@@ -25,7 +25,16 @@ fn cold(cache_bytes: u64) -> Rig {
 
 #[test]
 fn a_cold_fragment_takes_one_read_and_so_does_a_cold_run_after_ageing() {
-    let mut rig = cold(8 << 10);
+    assert_reads_after_ageing(cold(8 << 10).as_if_never_stopped(), 1032);
+}
+
+/// The price of N1165's fix: the cells have moved, so a run takes up to one read for each.
+#[test]
+fn after_a_start_ageing_parts_a_run_only_between_its_cells() {
+    assert_reads_after_ageing(cold(8 << 10), 1000 + 32 * 8);
+}
+
+fn assert_reads_after_ageing(mut rig: Rig, max_reads: u64) {
     let mut random = ChaCha8Rng::seed_from_u64(0);
     rig.write_all(
         (0..BLOCKS).map(|_| random.random_range(0..BLOCKS)),
@@ -42,7 +51,7 @@ fn a_cold_fragment_takes_one_read_and_so_does_a_cold_run_after_ageing() {
         assert!((first..first + usize::from(count)).all(|number| rig.holds(number, &data(1))));
     }
     let after = rig.store.usage();
-    assert!(after.reads - before.reads <= 1032 && after.waiting_reads == before.waiting_reads);
+    assert!(after.reads - before.reads <= max_reads && after.waiting_reads == before.waiting_reads);
 }
 
 #[test]

@@ -1,10 +1,13 @@
-//! N1161: the journal and the catalog go back, while the files of cells keep what they have forgotten.
+//! N1161 and N1165: the journal and the catalog go back, while the files of cells keep what they have forgotten.
 
 use std::ops::Range;
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use stonework_protocol::storage::{Lost, Storage};
 
 use super::fake::{FakeFiles, State};
+use super::harsh::for_each_seed;
 use super::{Rig, block, data, sized, trim};
 use crate::allocator::FILE_PREFIX;
 use crate::format::CellKey;
@@ -12,7 +15,6 @@ use crate::format::stamp::STAMPS_BYTES;
 use crate::io::PAGE_BYTES;
 use crate::journal::FILE_NAME as JOURNAL;
 use crate::options::{Options, Tuning};
-use crate::recovery::GAP;
 
 const CELLS: &str = "cells-9";
 
@@ -35,10 +37,10 @@ fn two_cells() -> State {
     files.state().clone()
 }
 
-/// Writes block 1 back three times on a copy of the disk, and returns its file after each.
+/// Writes block 1 in place three times on a copy of the disk, and returns its file after each.
 fn forgotten_files(disk: &State) -> Vec<Vec<u8>> {
     let files = FakeFiles::with(disk.clone());
-    let mut rig = Rig::open(&files);
+    let mut rig = Rig::open(&files).as_if_never_stopped();
     let write = |timestamp| {
         rig.write_all([1], &data(timestamp));
         write_back(&mut rig);
@@ -68,7 +70,7 @@ fn assert_no_forgotten_slot_passes(files: &FakeFiles, forgotten: &[Vec<u8>]) {
     }
 }
 
-/// The start has a cell to write back, so it replaces the stamp that gave the journal away.
+/// The start has a cell to write back, so it replaces the stamp that is ahead of the journal.
 #[test]
 fn no_crash_after_that_start_makes_the_store_forget_that_it_went_back() {
     let disk = two_cells();
@@ -97,7 +99,7 @@ fn no_crash_after_that_start_makes_the_store_forget_that_it_went_back() {
 }
 
 #[test]
-fn nor_does_a_checkpoint_or_a_new_catalog_and_each_cell_moves_only_once() {
+fn nor_does_a_checkpoint_or_a_new_catalog_and_each_cell_moves_only_once_for_a_start() {
     let disk = two_cells();
     let forgotten = forgotten_files(&disk);
     for scrubbing in [false, true] {
@@ -112,8 +114,10 @@ fn nor_does_a_checkpoint_or_a_new_catalog_and_each_cell_moves_only_once() {
         assert_no_forgotten_slot_passes(&files, &forgotten);
 
         let mut rig = Rig::open(&files);
-        let before = [1, 40].map(|number| placement(&rig, number));
         rig.write_all([1, 40], &data(10));
+        write_back(&mut rig);
+        let before = [1, 40].map(|number| placement(&rig, number));
+        rig.write_all([1, 40], &data(11));
         write_back(&mut rig);
         assert_eq!([1, 40].map(|number| placement(&rig, number)), before);
     }
@@ -176,15 +180,10 @@ fn even_after_a_torn_frame_has_erased_it() {
     let (files, forgotten) = with_a_gap();
     let torn = after_a_torn_frame(&files);
     assert_no_forgotten_slot_passes(&torn, &forgotten);
-
-    // The cell has moved, and no later start asks for that again.
-    let table = &Rig::open(&torn).store.state.table;
-    assert!(!table.must_move(CellKey::of(block(1)).0));
 }
 
-/// N1165. The start goes on without the file that stands for the gap.
+/// N1165.
 #[test]
-#[should_panic(expected = "the store gives a forgotten version: Ok(3)")]
 fn even_if_the_file_system_has_refused_an_empty_file() {
     let (files, forgotten) = with_a_gap();
     files.state().refuses_new_files = true;
@@ -193,11 +192,10 @@ fn even_if_the_file_system_has_refused_an_empty_file() {
     assert_no_forgotten_slot_passes(&torn, &forgotten);
 }
 
-/// The crashes come before, during and after the checkpoint that removes the file `gap`.
+/// The crashes come before, during and after the first checkpoint.
 #[test]
 fn no_crash_loses_a_write_after_a_gap_or_makes_the_store_forget_the_gap() {
     let (before, forgotten) = with_a_gap();
-    let mut has_outlived_the_file = false;
     for changes in 0..120 {
         let files = FakeFiles::with(before.state().clone());
         files.state().garbles = true;
@@ -211,20 +209,16 @@ fn no_crash_loses_a_write_after_a_gap_or_makes_the_store_forget_the_gap() {
             files.state().restore_power();
         }
         files.state().changes_left = u64::MAX;
-        has_outlived_the_file |= !files.state().names().contains(&GAP.into());
 
         assert_no_forgotten_slot_passes(&files, &forgotten);
-        assert!(!files.state().names().contains(&GAP.into()));
         let mut rig = Rig::open(&files);
         assert!(rig.holds(40, &data(2)) && rig.holds(41, &data(7)));
         assert!((2..40).chain(42..64).all(|it| rig.holds(it, &data(1))));
     }
-    assert!(has_outlived_the_file);
 }
 
 /// N1165. The stamps go back with all else, so no start could tell.
 #[test]
-#[should_panic(expected = "the store gives a forgotten version: Ok(3)")]
 fn no_forgotten_slot_passes_after_the_whole_disk_has_gone_back() {
     let disk = two_cells();
     let forgotten = forgotten_files(&disk);
@@ -233,13 +227,87 @@ fn no_forgotten_slot_passes_after_the_whole_disk_has_gone_back() {
 
 /// N1165. A crash has come between the write of the slot and that of its stamp.
 #[test]
-#[should_panic(expected = "the store gives a forgotten version: Ok(3)")]
 fn nor_if_the_forgotten_write_never_got_its_stamp() {
     let files = FakeFiles::with(two_cells());
     Rig::open(&files).close();
     let forgotten = forgotten_files(&files.state().clone());
     files.state().file(CELLS)[STAMPS_BYTES..].copy_from_slice(&forgotten[0][STAMPS_BYTES..]);
     assert_no_forgotten_slot_passes(&files, &forgotten);
+}
+
+/// N1165. The disk goes back to any moment of any history, again and again. A block that has been
+/// written since then meets the slots of all those moments.
+#[test]
+fn no_slot_of_any_history_passes_for_a_later_write() {
+    for_each_seed(0..5, |seed| {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut past = vec![two_cells()];
+        let mut timestamp = 2;
+        for _ in 0..12 {
+            let files = FakeFiles::with(past[random.random_range(0..past.len())].clone());
+            if random.random() {
+                files.state().restore_power();
+            }
+            let mut rig = Rig::open(&files);
+            let mut latest = [None; 3];
+            for _ in 0..random.random_range(1..12) {
+                let number = random.random_range(0..latest.len());
+                timestamp += 1;
+                latest[number] = Some(data(timestamp));
+                rig.write_all([number], &data(timestamp));
+                (0..random.random_range(0..120)).for_each(|_| rig.turn(50).unwrap());
+                past.push(files.state().clone());
+            }
+            rig.close();
+
+            for old in &mut past {
+                let copy = FakeFiles::with(files.state().clone());
+                let mut rig = Rig::open(&copy);
+                copy.state().file(CELLS).clone_from(old.file(CELLS));
+                for (number, latest) in latest.iter().enumerate() {
+                    let found = rig.store.record(block(number)).ok();
+                    let is_right = (found.zip(*latest)).is_none_or(|(it, new)| it.committed == new);
+                    assert!(is_right, "the store gives a forgotten version");
+                }
+            }
+        }
+    });
+}
+
+/// After a start, another program fills the file system, and each cell is overwritten once.
+fn overwrites_end_after_a_start(capacity_mib: u64, piece_bytes: usize) {
+    let files = FakeFiles::new(0);
+    files.state().capacity_bytes = capacity_mib << 20;
+    let open = || Rig::try_open(&files, &Options::default(), Tuning::USUAL, 0).unwrap();
+    let count = (8 << 20) / piece_bytes / 32 * 32;
+    let mut rig = open();
+    rig.write_all(0..count, &sized(1, piece_bytes));
+    rig.close();
+
+    let mut rig = open();
+    let used_bytes = files.state().used_bytes();
+    files.state().capacity_bytes = used_bytes;
+    for number in (0..count).step_by(32) {
+        rig.write(number, &sized(2, piece_bytes));
+        rig.run_until(20, |store| !store.is_congested());
+    }
+    write_back(&mut rig);
+    let expected = |number| sized(if number % 32 == 0 { 2 } else { 1 }, piece_bytes);
+    assert!((0..count).all(|number| rig.holds(number, &expected(number))));
+}
+
+#[test]
+fn the_ballast_has_room_for_the_moves_after_a_start() {
+    for (capacity_mib, piece_bytes) in [(64, 1089), (128, 1089), (128, 16449)] {
+        overwrites_end_after_a_start(capacity_mib, piece_bytes);
+    }
+}
+
+/// N1162, which N1165's fix has brought forward to the first overwrite.
+#[test]
+#[should_panic(expected = "the store is stuck")]
+fn so_has_one_that_is_smaller_than_a_cell() {
+    overwrites_end_after_a_start(64, 16449);
 }
 
 /// Most blocks of every cell are lost. They are repaired in two passes, and new blocks take
@@ -277,7 +345,7 @@ fn repairs_end(capacity_mib: u64, piece_bytes: usize, is_squeezed: bool) {
     let blocks = |slots: Range<usize>| (0..count).filter(move |it| slots.contains(&(it % 32)));
 
     let later = FakeFiles::with(files.state().clone());
-    let mut rig = open(&later);
+    let mut rig = open(&later).as_if_never_stopped();
     rig.write_all(blocks(0..30), &sized(2, piece_bytes));
     rig.close();
     let names = later.state().names();
@@ -339,11 +407,11 @@ fn no_forgotten_slot_passes_for_a_record_that_the_journal_has_lost() {
 }
 
 #[test]
-fn rot_in_a_stamp_or_a_failed_sync_makes_no_cell_move() {
+fn rot_in_a_stamp_or_a_failed_sync_loses_no_write() {
     for rotten in [0..0, 0..1, 1..2, 0..2] {
         for (fails_sync, cuts_power) in [(false, false), (true, false), (true, true)] {
             let files = FakeFiles::with(two_cells());
-            let mut rig = Rig::open(&files);
+            let mut rig = Rig::open(&files).as_if_never_stopped();
             rig.write_all([1], &data(3));
             write_back(&mut rig);
             rig.write_all([1], &data(4));
@@ -360,7 +428,6 @@ fn rot_in_a_stamp_or_a_failed_sync_makes_no_cell_move() {
                 files.state().file(CELLS)[page * PAGE_BYTES + 29] ^= 1;
             }
             let mut rig = Rig::open(&files);
-            assert!(!rig.store.state.table.must_move(CellKey::of(block(1)).0));
             assert!(rig.holds(1, &data(4)));
         }
     }
@@ -383,7 +450,7 @@ fn overwrites_and_trims_end_on_a_full_store_that_has_gone_back_and_leave_no_spac
         let full_bytes = files.state().allocated_bytes();
 
         let later = FakeFiles::with(files.state().clone());
-        let mut rig = open(&later);
+        let mut rig = open(&later).as_if_never_stopped();
         rig.write_all([0], &sized(2, piece_bytes));
         rig.close();
         let names = later.state().names();
