@@ -202,3 +202,19 @@ That reader then moved the first half of `even_after_a_torn_frame_has_erased_it`
 
 A reader who had not written it accepted these. `a_running_store_that_keeps_finding_losses_looks_for_the_rest_at_once` is now expected to fail, with the same workload and limit, and accepts only that failure. Three tests of the undone pass
 were deleted, and no promise rested on them.
+
+## The changes for N1165
+
+[That fix](1230-every-cell-moves-after-a-start.md) moves each cell at its first write after a start. Some tests reopen a store only to set up a write in place. They now call `as_if_never_stopped` on that store, and never on the one whose start is under test.
+
+| test | change |
+|---|---|
+| the three expected failures of N1165 | They must now pass. |
+| `forgotten_files`, `repairs_end` and `overwrites_and_trims_end_on_a_full_store_that_has_gone_back_and_leave_no_space_behind` in `went_back.rs`; `nor_a_slot_of_a_write_that_the_store_has_forgotten` | The history that is later forgotten calls it, so its writes are in place as before. |
+| `a_move_for_a_counter_loses_nothing_and_leaves_no_slot_that_passes_later`, `nor_one_whose_frame_comes_again_in_another_history` | They call it, so the counter still runs out, and the page is still saved. |
+| `a_cold_fragment_takes_one_read_and_so_does_a_cold_run_after_ageing` | It calls it, and keeps its limit. Without the call it fails, which is a cost of the fix. A new test has the limit that holds after a start. |
+| the two searches for an exact prefix, in `harsh.rs` | They demanded that no cell must move after a start, and now demand that all must. |
+| `nor_does_a_checkpoint_or_a_new_catalog_and_each_cell_moves_only_once`, now with `_for_a_start` | The placements must stay from the first write after the start on, and no longer from the start on. |
+| `rot_in_a_stamp_or_a_failed_sync_makes_no_cell_move`, now `rot_in_a_stamp_or_a_failed_sync_loses_no_write` | It calls it, and no longer demands that no cell must move. |
+| `even_after_a_torn_frame_has_erased_it` | It no longer demands that a later start moves no cell. |
+| `no_crash_loses_a_write_after_a_gap_or_makes_the_store_forget_the_gap` | Its two checks of the file `gap` went with that file. |

@@ -1,6 +1,6 @@
 # 1160. N1160 and N1161: a slot's counter came round
 
-N1160 is what [the stamps](1061-an-old-file-of-cells.md) left of N1061, and is fixed. N1161 is what this fix left. It has since been [fixed in part](1165-a-store-that-has-gone-back.md).
+N1160 is what [the stamps](1061-an-old-file-of-cells.md) left of N1061, and is fixed. N1161 is what this fix left. It has since been [fixed in part](1165-a-store-that-has-gone-back.md), and then [wholly](1230-every-cell-moves-after-a-start.md).
 
 **How it showed.** On the fake disk, a whole file of cells went back under a running store, or a range of it went back without its stamps. A slot that was a multiple of three write-backs old passed its check.
 The server gave that version, and said that it was in sync.

@@ -1,6 +1,6 @@
 # 1165. N1161 and N1165: a store that has gone back takes a counter again
 
-N1161 is fixed wherever the disk shows that the store has gone back. N1165 is the rest, and is open.
+N1161 is fixed wherever the disk shows that the store has gone back. N1165 is the rest. It has since been [fixed](1230-every-cell-moves-after-a-start.md) by a rule that replaces the one below.
 
 **How it showed.** On the fake disk, the journal and the catalog went back, and the file of cells did not. A block was written again, and the disk dropped that write. The store then gave the version that it had forgotten.
 

@@ -1,6 +1,6 @@
 # 1167. N1167: a torn frame erased the gap that showed that a store had gone back
 
-N1167 is fixed. It was a hole in [N1161's fix](1165-a-store-that-has-gone-back.md).
+N1167 is fixed. It was a hole in [N1161's fix](1165-a-store-that-has-gone-back.md). [N1165's fix](1230-every-cell-moves-after-a-start.md) has since made the file `gap` needless.
 
 **How it showed.** On the fake disk, only a gap in the journal showed that the store had gone back. The first new frame lost its first page, as in a power cut, and its other pages overwrote the frame beyond the gap.
 The next start found nothing wrong, so no cell had to move, and a forgotten slot passed for a later write.
