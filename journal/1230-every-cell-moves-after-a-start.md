@@ -40,7 +40,7 @@ and 4,000 to 8,192 cells of 64 KiB blocks. Each ran twice with the moves and twi
 Some of those writes shared a move, or were still in the journal. At worst each one reads and writes a whole cell, which is 36 KiB or 516 KiB. A cluster was not measured.
 
 - The cost is paid once for each cell and start. On a large disk with evenly scattered writes, it lasts until about the whole disk has been rewritten. Reads, new cells and overwrites of whole cells transfer no more bytes.
-- Cells leave their neighbours, so a long read can take one transfer for each cell. After the writes above, reading everything in runs took a fifth to two thirds more CPU time.
+- Cells leave their neighbours, so a long read can take one transfer for each cell. After the writes above, reading everything in runs took a quarter to three fifths more CPU time.
 - Overwrites after a start need room for a move. A full store has that in its reserve, and a disk of 128 MiB or more in its ballast. On a smaller disk with large blocks, whose file system another program has filled,
   [N1162](1162-a-ballast-that-is-too-small.md) now stops the first overwrite instead of the fourteenth. `so_has_one_that_is_smaller_than_a_cell` is expected to fail.
 - A disk that drops the write of a move, or a journal that loses one, can cost all blocks of that cell, and moves are now more frequent. The member catches up on them.
@@ -59,3 +59,5 @@ Some of those writes shared a move, or were still in the journal. At worst each 
 [Other tests had to change](1100-changed-tests-and-their-second-reader.md#the-changes-for-n1165).
 
 With the fix, 140 other seeds of that search passed, and of each search in `harsh.rs`, `hot_cells.rs` and `full.rs`.
+
+A start that puts no saved page back fails the same eleven tests of crashes as before, so those still reach the writes in place.
