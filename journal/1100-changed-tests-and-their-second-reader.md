@@ -205,7 +205,7 @@ were deleted, and no promise rested on them.
 
 ## The changes for N1165
 
-[That fix](1230-every-cell-moves-after-a-start.md) moves each cell at its first write after a start. Some tests reopen a store only to set up a write in place. They now call `as_if_never_stopped` on that store, and never on the one whose start is under test.
+[That fix](1230-every-cell-moves-after-a-start.md) moves each cell at its first write after a start. Some tests reopen a store only to set up a write in place. They now call `forgetting_its_start` on that store, and never on the one whose start is under test.
 
 | test | change |
 |---|---|

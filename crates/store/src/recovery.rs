@@ -41,6 +41,9 @@ use crate::table::Table;
 
 const READ_BYTES: usize = 4 << 20;
 
+/// An empty file that earlier builds may have left. It means nothing any more.
+pub(crate) const GAP: &str = "gap";
+
 pub(crate) struct Recovered {
     pub state: State,
     pub catalog: Catalog,
@@ -140,6 +143,7 @@ fn create(disk: &Disk, tuning: &Tuning) -> io::Result<Catalog> {
         double_write::FILE_NAME,
         BALLAST,
         scrub::DAMAGED,
+        GAP,
     ];
     for name in disk
         .files

@@ -25,7 +25,7 @@ fn cold(cache_bytes: u64) -> Rig {
 
 #[test]
 fn a_cold_fragment_takes_one_read_and_so_does_a_cold_run_after_ageing() {
-    assert_reads_after_ageing(cold(8 << 10).as_if_never_stopped(), 1032);
+    assert_reads_after_ageing(cold(8 << 10).forgetting_its_start(), 1032);
 }
 
 /// The price of N1165's fix: the cells have moved, so a run takes up to one read for each.

@@ -572,7 +572,7 @@ fn nor_one_whose_frame_comes_again_in_another_history() {
             rig.sync();
         }
     };
-    let mut rig = open().as_if_never_stopped();
+    let mut rig = open().forgetting_its_start();
     notices(&mut rig);
     write_back(&mut rig, 1..2, &data(2));
     drop(rig);

@@ -121,7 +121,7 @@ fn nor_a_slot_of_a_write_that_the_store_has_forgotten() {
     let (files, rig, _) = after(0, 0);
     rig.close();
     let earlier = FakeFiles::with(files.state().clone());
-    let mut rig = Rig::open(&files).as_if_never_stopped();
+    let mut rig = Rig::open(&files).forgetting_its_start();
     rig.write_all([1], &data(3));
     rig.close();
     let forgotten = files.state().file(CELLS).clone();
@@ -210,7 +210,7 @@ fn a_move_for_a_counter_loses_nothing_and_leaves_no_slot_that_passes_later() {
     for (turns, changes) in (0..24).flat_map(|turns| (0..14).map(move |changes| (turns, changes))) {
         let files = FakeFiles::with(before.state().clone());
         files.state().garbles = true;
-        let mut rig = Rig::open(&files).as_if_never_stopped();
+        let mut rig = Rig::open(&files).forgetting_its_start();
         rig.write_all([1], &data(20));
         settle(&mut rig);
         rig.write_all([1], &data(21));

@@ -40,7 +40,7 @@ fn two_cells() -> State {
 /// Writes block 1 in place three times on a copy of the disk, and returns its file after each.
 fn forgotten_files(disk: &State) -> Vec<Vec<u8>> {
     let files = FakeFiles::with(disk.clone());
-    let mut rig = Rig::open(&files).as_if_never_stopped();
+    let mut rig = Rig::open(&files).forgetting_its_start();
     let write = |timestamp| {
         rig.write_all([1], &data(timestamp));
         write_back(&mut rig);
@@ -345,7 +345,7 @@ fn repairs_end(capacity_mib: u64, piece_bytes: usize, is_squeezed: bool) {
     let blocks = |slots: Range<usize>| (0..count).filter(move |it| slots.contains(&(it % 32)));
 
     let later = FakeFiles::with(files.state().clone());
-    let mut rig = open(&later).as_if_never_stopped();
+    let mut rig = open(&later).forgetting_its_start();
     rig.write_all(blocks(0..30), &sized(2, piece_bytes));
     rig.close();
     let names = later.state().names();
@@ -411,7 +411,7 @@ fn rot_in_a_stamp_or_a_failed_sync_loses_no_write() {
     for rotten in [0..0, 0..1, 1..2, 0..2] {
         for (fails_sync, cuts_power) in [(false, false), (true, false), (true, true)] {
             let files = FakeFiles::with(two_cells());
-            let mut rig = Rig::open(&files).as_if_never_stopped();
+            let mut rig = Rig::open(&files).forgetting_its_start();
             rig.write_all([1], &data(3));
             write_back(&mut rig);
             rig.write_all([1], &data(4));
@@ -450,7 +450,7 @@ fn overwrites_and_trims_end_on_a_full_store_that_has_gone_back_and_leave_no_spac
         let full_bytes = files.state().allocated_bytes();
 
         let later = FakeFiles::with(files.state().clone());
-        let mut rig = open(&later).as_if_never_stopped();
+        let mut rig = open(&later).forgetting_its_start();
         rig.write_all([0], &sized(2, piece_bytes));
         rig.close();
         let names = later.state().names();
