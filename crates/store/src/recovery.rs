@@ -84,7 +84,7 @@ pub(crate) fn recover(mut disk: Disk, tuning: &Tuning) -> io::Result<Recovered> 
         ..
     } = replay;
     table.released.clear();
-    table.handle_start();
+    table.handle_start(memory.dirty_slots());
 
     let (allocator, is_cut_short) = Allocator::open(&disk, table.allocations())?;
     let stamps = Stamps::open(catalog.last().nonce, &allocator, &mut table)?;
