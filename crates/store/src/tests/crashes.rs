@@ -507,7 +507,7 @@ fn outlives_lost_frames(lost: Range<usize>, keep_pages: impl Fn(&FakeFiles) -> R
             page.fill(0);
         }
     }
-    let mut rig = keep_pages(&files);
+    let mut rig = keep_pages(&files).forgetting_its_start();
 
     // A write of the whole cell saves no page.
     (3..6).for_each(|timestamp| write_back(&mut rig, 0..32, &data(timestamp)));
@@ -579,7 +579,7 @@ fn nor_one_whose_frame_comes_again_in_another_history() {
 
     *files.state().file("journal") = journal;
     files.state().next_write = Some(("double-write", Err(ErrorKind::StorageFull)));
-    let mut rig = open();
+    let mut rig = open().forgetting_its_start();
     (3..6).for_each(|timestamp| write_back(&mut rig, 0..32, &data(timestamp)));
     notices(&mut rig);
     rig.write_all([1], &data(5));

@@ -59,7 +59,7 @@ fn strike(files: &FakeFiles, random: &mut ChaCha8Rng, drops_writes: bool) {
     }
 }
 
-/// No write changes a cell's shape, so every move is for a counter.
+/// No write changes a cell's shape, so every move but a cell's first after a start is for a counter.
 fn outlives_faults(seed: u64, drops_writes: bool) {
     let random = &mut ChaCha8Rng::seed_from_u64(seed);
     let files = FakeFiles::new(seed);
@@ -82,6 +82,9 @@ fn outlives_faults(seed: u64, drops_writes: bool) {
         let mut is_up = true;
         while is_up && history.len() < 500 {
             let before = placements(&rig);
+            let must_move =
+                |cell| (rig.store.state.table).must_move(CellKey::of(block(cell * 32)).0);
+            let moved_cells: Vec<_> = (0..before.len()).filter(|&cell| !must_move(cell)).collect();
             let number = HOT[random.random_range(0..HOT.len())];
             if !rig.store.is_congested() {
                 timestamp += 1;
@@ -97,7 +100,8 @@ fn outlives_faults(seed: u64, drops_writes: bool) {
             rig.store.read_ahead(run, true, 0);
             strike(&files, random, drops_writes);
             is_up = (0..random.random_range(0..12)).all(|_| rig.turn(250).is_ok());
-            moves += usize::from(placements(&rig) != before);
+            let after = placements(&rig);
+            moves += usize::from(moved_cells.iter().any(|&cell| after[cell] != before[cell]));
 
             let is_right = rig.holds(first, &version(latest[first]));
             assert!(

@@ -125,7 +125,7 @@ fn all_rot_is_found_by_a_scrub_or_a_read_and_costs_only_what_it_touched() {
         {
             let files = FakeFiles::with(original.clone());
             let case = format!("{rot:?} {name} {running} {scrubbing}");
-            let mut rig = Rig::open(&files);
+            let mut rig = Rig::open(&files).forgetting_its_start();
             let disk = rig.store.disk();
             assert!(missing_blocks(&mut rig).is_empty());
             rot.strike(&files, &name, &mut random);
