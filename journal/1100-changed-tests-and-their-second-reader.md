@@ -218,3 +218,15 @@ were deleted, and no promise rested on them.
 | `rot_in_a_stamp_or_a_failed_sync_makes_no_cell_move`, now `rot_in_a_stamp_or_a_failed_sync_loses_no_write` | It calls it, and no longer demands that no cell must move. |
 | `even_after_a_torn_frame_has_erased_it` | It no longer demands that a later start moves no cell. |
 | `no_crash_loses_a_write_after_a_gap_or_makes_the_store_forget_the_gap` | Its two checks of the file `gap` went with that file. |
+
+A reader who had not written these accepted all but one. What the tests no longer demand is that a start moves no cell, which the fix gives up on purpose, and that the file `gap` exists. The cold run keeps its limit of 1,032 reads
+for a store that has not restarted, and the new limit is exactly one more read for each cell. The tests of forgotten slots fail without the moves.
+
+The exception is `nor_one_whose_frame_comes_again_in_another_history`. It needed the call twice, and with one it passed even without the rule that it tests. So did three tests that had not been changed.
+That reader made these changes for [N1232](1232-tests-that-the-moves-had-emptied.md), which have had no second reader:
+
+| test | change |
+|---|---|
+| that one, and the three that use `outlives_lost_frames` | The store that writes the later history calls `forgetting_its_start`. |
+| `outlives_faults` | The moves after a start do not count towards its ten. |
+| `all_rot_is_found_by_a_scrub_or_a_read_and_costs_only_what_it_touched` | The first store calls it, so a running store repairs in place as before. |

@@ -47,10 +47,9 @@ Some of those writes shared a move, or were still in the journal. At worst each 
 
 ## What it does not cover
 
-- Two placements or checksums of 32 bits can agree by chance.
-- A record that a start has replayed keeps its counter until its cell has moved. If the journal then loses that record, a forgotten slot can pass for it, as [before](1166-a-forgotten-slot-passes-before-the-move.md). That slot has what the server
-  committed after the record, and hides no later write.
-- A process that goes back together with its disk, as in a snapshot of a running virtual machine, has no start.
+- Two placements or checksums of 32 bits can agree by chance. That is as likely as rot that passes a checksum, and the server is then one of the f faults.
+- A record that a start had replayed kept its counter until its cell had moved. That has since been [fixed](1231-a-replayed-record-shared-a-counter.md).
+- A process that goes back together with its disk, as in a snapshot of a running virtual machine, has no start. No kill, pause or restart does that, and no store could tell. Such a server is one of the f faults, as the README's limits say.
 
 ## The tests
 

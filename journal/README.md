@@ -411,3 +411,5 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1212](1212-a-pass-without-room-for-the-catalog.md) | N1212: ten losses stopped all writers on a file system without room |
 | [1213](1213-a-scrub-that-reported-no-damage.md) | N1213: a scrub reported no damage on a rotten disk |
 | [1230](1230-every-cell-moves-after-a-start.md) | N1165: every cell moves at its first write after a start |
+| [1231](1231-a-replayed-record-shared-a-counter.md) | N1231: a forgotten slot passed for a replayed record |
+| [1232](1232-tests-that-the-moves-had-emptied.md) | N1232: the moves after a start had emptied some tests |
