@@ -21,4 +21,6 @@ so its demand for more than ten of those could no longer fail.
 
 Tests also still fail if a counter does not step, if a later record does not outdate a saved page, or if a record of a cell that must move does not take the counter 15.
 
+The usual seeds of `outlives_faults` now have 21 to 71 moves for counters, the same in each run. Two of 80 other runs had too few, and found nothing else.
+
 **What is left.** No test of crashes, rot or old cells fails if a start trusts the saved pages after a gap. None did without the moves either, since the marks rule the same pages out in those tests.
