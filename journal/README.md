@@ -413,6 +413,9 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1220](1220-a-name-waits-for-its-last-volume.md) | N1051 and N1155, the rest: a name waits for its last volume |
 | [1221](1221-two-managers-give-one-name.md) | N1221: two managers that know nothing of each other give one name |
 | [1222](1222-a-rename-that-was-half-done.md) | N1222: a rename that was half done |
+| [1230](1230-every-cell-moves-after-a-start.md) | N1165: every cell moves at its first write after a start |
+| [1231](1231-a-replayed-record-shared-a-counter.md) | N1231: a forgotten slot passed for a replayed record |
+| [1232](1232-tests-that-the-moves-had-emptied.md) | N1232: the moves after a start had emptied some tests |
 | [1240](1240-a-passing-read-error.md) | N1240: a passing read error cost a scrub the whole disk |
 | [1241](1241-damage-that-was-found-before-the-order.md) | N1241: a scrub did not report damage that was found before the order |
 | [1242](1242-in-sync-during-retries.md) | N1242: a server was in sync while its disk failed every read |
