@@ -36,4 +36,5 @@ While a fetch is postponed, the loop waits for one read of a page each second.
 - `a_commit_during_failed_reads_keeps_its_spilled_piece`
 - `a_piece_that_its_commit_could_not_read_outlives_a_restart`
 
-`a_scrub_ends_even_if_the_disk_never_reads_again` guards the last limit. The fix brought [N1242](1242-in-sync-during-retries.md) and [N1244](1244-a-commit-waited-for-each-piece.md), which are fixed too. No read error was played with real processes.
+`a_scrub_ends_even_if_the_disk_never_reads_again` guards the last limit. The fix brought [N1242](1242-in-sync-during-retries.md) and [N1244](1244-a-commit-waited-for-each-piece.md), which are fixed too, as are [N1245](1245-a-piece-that-was-stranded-for-nothing.md), [N1246](1246-a-stranded-piece-and-a-quarantine.md)
+and [N1247](1247-stranded-pieces-on-a-full-disk.md). No read error was played with real processes.

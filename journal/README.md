@@ -416,3 +416,6 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1242](1242-in-sync-during-retries.md) | N1242: a server was in sync while its disk failed every read |
 | [1243](1243-a-scrub-that-replaces-another.md) | N1243: a scrub that replaces another drops its findings |
 | [1244](1244-a-commit-waited-for-each-piece.md) | N1244: a commit waited for the same bad page once for each piece |
+| [1245](1245-a-piece-that-was-stranded-for-nothing.md) | N1245: a start kept a piece that nobody would remove |
+| [1246](1246-a-stranded-piece-and-a-quarantine.md) | N1246: a quarantine removed a stranded piece |
+| [1247](1247-stranded-pieces-on-a-full-disk.md) | N1247: stranded pieces held up their own rebuild |

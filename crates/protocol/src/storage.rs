@@ -230,6 +230,8 @@ pub trait Storage {
     /// Only an overwrite retires an abandoned version. So a new holder is not charged for what the
     /// last one left, or it could never close its generation. The lowest generation stands for all
     /// of the volume's writers together.
+    ///
+    /// A rebuild waits for this too, so a store says no while one would free the space.
     fn is_overdrawn(&mut self, _volume: VolumeId, _generation: Generation) -> bool {
         false
     }

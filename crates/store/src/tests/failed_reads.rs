@@ -277,6 +277,7 @@ impl Member {
     /// `durable` is the last change of the life before that must have survived.
     fn start(&mut self, rig: &mut Rig, durable: Sequence) {
         let before = std::mem::take(self);
+        let mut owed = before.owed;
         for number in numbers() {
             let all = before.records.get(&number).map_or(&[][..], Vec::as_slice);
             let certain = all.partition_point(|(sequence, _)| *sequence <= durable);
@@ -288,6 +289,10 @@ impl Member {
                     record.committed
                 }
                 Err(_) => {
+                    owed.remove(&(
+                        number,
+                        all.last().map_or(Version::UNWRITTEN, |it| it.1.version),
+                    ));
                     rig.store.set_record(block(number), &Revealed::UNWRITTEN);
                     Revealed::UNWRITTEN
                 }
@@ -303,10 +308,9 @@ impl Member {
             }
         }
         if durable == Sequence::MAX {
-            self.owed = before.owed;
+            self.owed = owed;
         }
         self.poll_damage(rig, true);
-        rig.sync();
     }
 
     /// Waits for the retries on a disk that reads again, and checks what the store has kept.
@@ -339,6 +343,7 @@ impl Member {
 fn cure(files: &FakeFiles) {
     let mut state = files.state();
     (state.fails_all_reads, state.unreadable) = (false, None);
+    state.capacity_bytes = 1 << 40;
 }
 
 fn fail_reads(files: &FakeFiles, random: &mut ChaCha8Rng) {
@@ -362,6 +367,7 @@ fn run(seed: u64, errors_pass: bool) {
     let mut rig = open(&files, random).unwrap();
     let mut member = Member::default();
     member.start(&mut rig, 0);
+    rig.sync();
     let mut timestamp = 0;
 
     for _ in 0..12 {
@@ -373,6 +379,10 @@ fn run(seed: u64, errors_pass: bool) {
             let has_errors = random.random_ratio(2, 3);
             if has_errors {
                 fail_reads(&files, random);
+            }
+            if random.random_ratio(1, 4) {
+                let used_bytes = files.state().used_bytes();
+                files.state().capacity_bytes = used_bytes;
             }
             for _ in 0..random.random_range(1..40) {
                 timestamp += 1;
@@ -409,8 +419,16 @@ fn run(seed: u64, errors_pass: bool) {
             files.state().restore_power();
         }
         files.state().changes_left = u64::MAX;
-        rig = open(&files, random).unwrap();
+        if random.random_ratio(1, 3) {
+            fail_reads(&files, random);
+        }
+        rig = open(&files, random).unwrap_or_else(|_| {
+            cure(&files);
+            open(&files, random).unwrap()
+        });
         member.start(&mut rig, durable);
+        cure(&files);
+        rig.sync();
         member.check(&mut rig, errors_pass);
     }
 
