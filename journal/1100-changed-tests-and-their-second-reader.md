@@ -226,6 +226,7 @@ A reader who had not written them accepted both. Each new condition is the exact
 |---|---|
 | `hostile_schedules` | It has one more mode, `DELAYS_REPORTS`, for [N1284](1284-a-report-that-was-given-up.md). The old modes draw the same random numbers and have the same checks. |
 
+
 ## The changes for N1200, N1210 and N1240
 
 | test | change |
@@ -296,6 +297,7 @@ That reader made these changes for [N1222](1222-a-rename-that-was-half-done.md),
 | `nor_if_the_older_volume_was_renamed` | The `rename` beside absent servers must now be refused. The rest is the same. |
 | `a_grant_takes_no_name_from_a_volume_that_is_giving_up_its_last` | Deleted, since no volume has a name while it gives up its last. |
 
+
 ## The changes for N1165
 
 [That fix](1230-every-cell-moves-after-a-start.md) moves each cell at its first write after a start. Some tests reopen a store only to set up a write in place. They now call `forgetting_its_start` on that store, and never on the one whose start is under test.
@@ -323,3 +325,4 @@ That reader made these changes for [N1232](1232-tests-that-the-moves-had-emptied
 | that one, and the three that use `outlives_lost_frames` | The store that writes the later history calls `forgetting_its_start`. |
 | `outlives_faults` | The moves after a start do not count towards its ten. |
 | `all_rot_is_found_by_a_scrub_or_a_read_and_costs_only_what_it_touched` | The first store calls it, so a running store repairs in place as before. |
+
