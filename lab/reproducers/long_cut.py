@@ -14,7 +14,7 @@ DROP_ALL = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RET, 0, 0, 0))
 
 def has_its_replies(connection, unread):
     try:
-        # This packet ends the back-off of the gateway's kernel, or finds that it has forgotten the connection.
+        # This packet tells the gateway's kernel of the window, or finds that it has forgotten the connection.
         connection.s.sendall(Nbd.head(READ, 0, 4096, 3))
         lengths = {1: unread, 2: M, 3: 4096}
         while lengths:
@@ -29,7 +29,8 @@ def has_its_replies(connection, unread):
 with Cluster(tcp=True) as c:
     uri, data = c.volume("guest", "1G"), os.urandom(M)
     assert Nbd(uri).write(0, data) == 0
-    connections = {unread: Nbd(uri) for unread in range(32 << 10, 160 << 10, 8 << 10)}
+    # If the cut catches a packet on its way, TCP may send that again only two minutes after the cut.
+    connections = {unread: Nbd(uri, timeout=180) for unread in range(32 << 10, 160 << 10, 8 << 10)}
     for unread, connection in connections.items():
         connection.s.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
         connection.s.sendall(Nbd.head(READ, 0, unread, 1))
