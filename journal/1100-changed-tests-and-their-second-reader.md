@@ -218,3 +218,12 @@ A reader who had not written these fixes read their changes of tests.
 ## The change for N1264
 
 The fixture `FakeSocket`, in `disconnects.rs`, now counts the keep-alives that are asked for. No test's body has changed.
+
+A reader who had not written it found the fixture as strict: no answer of the fake socket depends on the count. But the fix had made two earlier tests weaker, since keep-alives now count only after 16 s of refusals.
+That reader changed those two and the new reproducer. These changes have no verdict yet.
+
+| test | change |
+|---|---|
+| `a_write_is_unwanted_though_its_host_has_died_with_no_byte_left_for_a_probe` | Its host answers for 40 s, where it was 30 s. It had ceased to fail if a live host counts as silent, and so had every other unit test. It fails on that again. |
+| `a_client_that_can_be_probed_is_not_judged_by_its_keepalives` | It makes its check in four turns, 10 s apart, where it was one. It had ceased to fail without N1262's fix, and does so again. |
+| `long_cut.py` | It waits 180 s for a reply, where it was 60 s. If the cut catches a reply on its way, as it can on a busy machine, TCP sends that again about 100 s after the cut. A copy that forced this failed with 60 s and passed with 180 s. A lost connection is reset at once, so the script still fails without N1264's fix. |
