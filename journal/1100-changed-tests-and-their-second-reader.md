@@ -326,3 +326,12 @@ That reader made these changes for [N1232](1232-tests-that-the-moves-had-emptied
 | `outlives_faults` | The moves after a start do not count towards its ten. |
 | `all_rot_is_found_by_a_scrub_or_a_read_and_costs_only_what_it_touched` | The first store calls it, so a running store repairs in place as before. |
 
+
+A reader who had not written it found the fixture as strict: no answer of the fake socket depends on the count. But the fix had made two earlier tests weaker, since keep-alives now count only after 16 s of refusals.
+That reader changed those two and the new reproducer. A third reader accepted the changes. The first two are stricter. The third lengthens a wait in a new script, for a delay that is TCP's own, and what the script asserts is the connection's survival.
+
+| test | change |
+|---|---|
+| `a_write_is_unwanted_though_its_host_has_died_with_no_byte_left_for_a_probe` | Its host answers for 40 s, where it was 30 s. It had ceased to fail if a live host counts as silent, and so had every other unit test. It fails on that again. |
+| `a_client_that_can_be_probed_is_not_judged_by_its_keepalives` | It makes its check in four turns, 10 s apart, where it was one. It had ceased to fail without N1262's fix, and does so again. |
+| `long_cut.py` | It waits 180 s for a reply, where it was 60 s. If the cut catches a reply on its way, as it can on a busy machine, TCP sends that again about 100 s after the cut. A copy that forced this failed with 60 s and passed with 180 s. A lost connection is reset at once, so the script still fails without N1264's fix. |
