@@ -97,7 +97,8 @@ pub struct HeartbeatReport {
     pub usage: Usage,
     /// About how much data the server holds for each group.
     pub shard_bytes: Vec<(GroupId, u64)>,
-    /// The server's state in each group that it is a member of.
+    /// The server's state in each group that it is a member of, and in each in which it is a source
+    /// whose handover is overdue.
     pub groups: Vec<GroupStatus>,
     /// The server's counts of versions, rebuilt pieces and damage.
     pub counters: Counters,

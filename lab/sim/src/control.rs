@@ -459,6 +459,9 @@ impl World {
                 .iter()
                 .for_each(|status| self.check_in_sync_member(server, status));
         }
+        if let Some(member) = self.server(server).member() {
+            report.groups.extend(member.overdue_sources());
+        }
         self.send_heartbeat(connection, Step::Report(Box::new(report)));
     }
 

@@ -43,6 +43,11 @@ impl Image {
             })
     }
 
+    /// The blocks that have a record, in order.
+    pub fn recorded_blocks(&self) -> impl Iterator<Item = BlockId> {
+        self.records.keys().copied()
+    }
+
     /// Every version of the block that a Fetch would find.
     pub fn versions(&self, block: BlockId) -> impl Iterator<Item = Version> {
         let pieces = self

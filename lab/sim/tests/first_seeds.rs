@@ -63,24 +63,21 @@ fn a_lost_block_is_overwritten_at_8_4_in_seed_3702061848() {
     replay("8+4", 3_702_061_848);
 }
 
-/// N1190: the source sends no list, and stays active because no server is down.
+/// N1190: the source sends no list, and must become dormant though no server is down.
 #[test]
-#[should_panic(expected = "seed 3700224328: a call of host 15 never ended")]
 fn a_volume_is_opened_beside_an_overdue_source_and_a_liar_in_seed_3700224328() {
     replay("4+2", 3_700_224_328);
 }
 
 /// N1190 without an old disk at the source: it was replaced before it had made its handover.
 #[test]
-#[should_panic(expected = "seed 3700369855: a call of host 3 never ended")]
 fn a_volume_is_opened_beside_an_overdue_source_and_a_liar_in_seed_3700369855() {
     replay("4+2", 3_700_369_855);
 }
 
-/// N1191: two faults destroy a trim between the blocks that the simulator watches, so nobody
-/// overwrites it. Its repairs use up the run's events while a status waits for two members to catch up.
+/// N1191: two faults destroy a trim between the blocks of the plan. A status waits until a new holder
+/// has overwritten those.
 #[test]
-#[should_panic(expected = "seed 3700246457: messages or timers went on without end")]
 fn a_status_ends_beside_a_lost_trim_in_seed_3700246457() {
     replay("4+2", 3_700_246_457);
 }

@@ -691,7 +691,15 @@ fn open_after_a_source_has_taken_a_shard(is_leaver_slow: bool) {
 
     group.lose(|it| it.kind == Kind::ListPending && it.server.0 == 2);
     let holder = group.attach(Access::Exclusive);
-    group.wait(60 * SECOND);
+    group.wait(5 * SECOND);
+    // The story plays the manager, which acts on the source's word once five members are in sync.
+    if group.is_overdue_source(5) {
+        assert!(is_leaver_slow);
+        assert!([0, 1, 6, 3, 4].iter().all(|&it| group.lacks_nothing(it)));
+        group.make_sources_dormant();
+        group.renew_credentials(holder);
+    }
+    group.wait(55 * SECOND);
     let has_closed = group.has_closed_generation(holder);
     assert!(has_closed, "the close has waited a minute");
 }
@@ -703,9 +711,50 @@ fn a_volume_is_opened_beside_a_liar_after_a_source_has_taken_a_shard() {
 
 /// N1190 within the bound: server 5 becomes overdue as it becomes a source.
 #[test]
-#[should_panic(expected = "the close has waited a minute")]
 fn also_if_the_leaver_had_not_made_its_handover() {
     open_after_a_source_has_taken_a_shard(true);
+}
+
+/// The same two moves, made by the real manager. The liar reports to it, and is silent to all others.
+fn open_under_the_real_manager(is_leaver_slow: bool) {
+    let mut group = Group::with_real_manager("4+2");
+    let old = group.write();
+    group.wait(SECOND);
+    let [liar, leaver] = [2, 5].map(|it| group.record().members[it].endpoint.server);
+    let sources =
+        |group: &Group| Vec::from_iter(group.record().sources.iter().map(|it| it.endpoint.server));
+
+    group.lose(move |it| is_leaver_slow && it.requester.node == Node::Server(leaver));
+    group.set_draining(liar.0, true);
+    group.wait(10 * SECOND);
+    assert_eq!(sources(&group).contains(&liar), is_leaver_slow);
+
+    group.silence(liar.0);
+    group.set_draining(liar.0, false);
+    group.set_draining(leaver.0, true);
+    group.wait(10 * SECOND);
+    assert_eq!(sources(&group), [leaver]);
+    group.heal();
+    group.silence(liar.0);
+
+    let holder = group.attach(Access::Exclusive);
+    group.wait(60 * SECOND);
+    let has_closed = group.has_closed_generation(holder);
+    assert!(has_closed, "the close has waited a minute");
+    assert_eq!(group.read_as(holder), old);
+    assert_eq!(sources(&group), [leaver]);
+    assert_eq!(group.record().active_sources() == 0, is_leaver_slow);
+}
+
+#[test]
+fn the_manager_makes_an_overdue_source_dormant() {
+    open_under_the_real_manager(true);
+}
+
+/// To make this one dormant would risk N972.
+#[test]
+fn it_leaves_a_source_active_that_sends_its_lists() {
+    open_under_the_real_manager(false);
 }
 
 /// The price of N1010, N1113. No server is down, so the sources do not become dormant.
