@@ -15,6 +15,35 @@ use crate::rng::SimRng;
 type Slot = Result<Revealed, Lost>;
 type PieceKey = (BlockId, Version);
 
+/// It may lie beyond its extent's end, where every disk has it unwritten.
+pub fn next_block(block: BlockId) -> BlockId {
+    BlockId {
+        index: block.index + 1,
+        ..block
+    }
+}
+
+/// Adds the first block of each run of equal values, and the block after its last. The entries are in
+/// the order of their blocks.
+fn add_ends_of_runs<T: PartialEq>(
+    entries: impl Iterator<Item = (BlockId, T)>,
+    ends: &mut BTreeSet<BlockId>,
+) {
+    // The runs that may yet go on, each with the block after its last.
+    let mut runs: Vec<(BlockId, T)> = Vec::new();
+    for entry in entries {
+        let block = entry.0;
+        if let Some((end, _)) = runs.iter_mut().find(|run| **run == entry) {
+            *end = next_block(block);
+        } else {
+            let ended = runs.extract_if(.., |(end, _)| *end < block);
+            ends.extend(ended.map(|(end, _)| end).chain([block]));
+            runs.push((next_block(block), entry.1));
+        }
+    }
+    ends.extend(runs.into_iter().map(|(end, _)| end));
+}
+
 /// What a disk holds at one moment.
 #[derive(Clone, Default)]
 pub struct Image {
@@ -43,9 +72,14 @@ impl Image {
             })
     }
 
-    /// The blocks that have a record, in order.
-    pub fn recorded_blocks(&self) -> impl Iterator<Item = BlockId> {
-        self.records.keys().copied()
+    /// Adds each block whose committed version or pieces may differ from those of the block before it.
+    pub fn add_boundaries(&self, boundaries: &mut BTreeSet<BlockId>) {
+        let records = self.records.iter();
+        let records = records.map(|(&block, slot)| (block, slot.ok().map(|it| it.version)));
+        let pieces = (self.pieces.keys()).map(|&(block, version)| (block, Some(version)));
+
+        add_ends_of_runs(records, boundaries);
+        add_ends_of_runs(pieces, boundaries);
     }
 
     /// Every version of the block that a Fetch would find.
