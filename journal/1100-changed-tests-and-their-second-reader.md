@@ -202,3 +202,14 @@ That reader then moved the first half of `even_after_a_torn_frame_has_erased_it`
 
 A reader who had not written it accepted these. `a_running_store_that_keeps_finding_losses_looks_for_the_rest_at_once` is now expected to fail, with the same workload and limit, and accepts only that failure. Three tests of the undone pass
 were deleted, and no promise rested on them.
+
+## The changes for N1190 and N1191
+
+These await a second reader.
+
+| test | change |
+|---|---|
+| `also_if_the_leaver_had_not_made_its_handover`, and its twin with a quick leaver | It must now pass. After 5 s of its 60, it makes the source dormant and renews the holder's records, but only if the source says that it is overdue. The twin asserts that it does not. The new `the_manager_makes_an_overdue_source_dormant` has the real manager, and does nothing by hand. |
+| the two seeds of N1190, and the seed of N1191 | They must now pass. Their bodies are unchanged. |
+| the simulator's `check_disks` | It judges every block that a server has committed, and not only those of the plan. So it finds more losses within the bound. It also excuses more beyond it: a stall until such a block is overwritten, and, as for any destroyed block, accusations of having invented a version for the rest of that run. |
+| the simulator's reports, `Group::attach`, and the manager's `world.rs` | A report has the entries of overdue sources, as a real server's has. The rest is off unless a test asks for it. |
