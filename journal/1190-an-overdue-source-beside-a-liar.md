@@ -38,7 +38,7 @@ A liar had one more way to keep the source active, which is [N1250](1250-a-liar-
 `also_if_the_leaver_had_not_made_its_handover` has no manager. It now makes the source dormant by hand, but only if the source says that it is overdue. The manager has `a_source_that_is_up_becomes_dormant_only_if_it_is_overdue` and
 `an_overdue_source_stays_active_until_m_plus_f_members_are_in_sync`.
 
-Both seeds now pass, in `first_seeds.rs`. The trace of each is the same as before, line for line, up to the record that makes the source dormant.
+Both seeds now pass, in `first_seeds.rs`. The trace of each is the same as before, line for line, up to the record that makes the source dormant. Of 20,300 fresh seeds, at all four codes, none failed.
 
 **Cost.** A move with an overdue source and one lagging member now risks [N972](0972-a-dormant-source-that-is-up.md), though no server is down. All sources of that group become dormant together. The close still waits until m+f members are in sync.
 

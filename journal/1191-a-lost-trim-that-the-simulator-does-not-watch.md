@@ -20,7 +20,7 @@ It differs from [N1120](1120-an-old-disk-from-before-a-move-stops-a-close.md) an
 After every sync it now judges every block that a server has committed. A loss within the bound fails the run in any of them. A block that was destroyed beyond the bound is excused until a new holder has overwritten it, and that must work.
 This widens an excuse, so it is listed for [a second reader](1100-changed-tests-and-their-second-reader.md).
 
-To judge each block by itself made 600 seeds take 1.7 times the CPU time. So a block is passed over if the one before it is sound, and no disk tells the two apart. That takes about 1.2 times, on a busy machine. Both ways gave the same digest for those seeds, and for this one.
+To judge each block by itself made 600 seeds take 1.7 times the CPU time. So a block is passed over if the one before it is sound, and no disk tells the two apart. That took about 1.2 times, on a busy machine. Both ways gave the same digest for those seeds, and for this one.
 
 **Tests.** `a_status_ends_beside_a_lost_trim_in_seed_3700246457`, in `first_seeds.rs`, now passes. With N1190's fix alone it still failed. `a_loss_within_the_bound_is_found_in_a_block_that_the_plan_does_not_name` tests the check itself.
 

@@ -72,6 +72,11 @@ impl Image {
             })
     }
 
+    /// The blocks that have a record.
+    pub fn recorded_blocks(&self) -> impl Iterator<Item = BlockId> {
+        self.records.keys().copied()
+    }
+
     /// Adds each block whose committed version or pieces may differ from those of the block before it.
     pub fn add_boundaries(&self, boundaries: &mut BTreeSet<BlockId>) {
         let records = self.records.iter();
