@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use rig::{CURSOR, Caller, Rig, TIMEOUT, VOLUME, fenced, grant_of, key, manager_key};
 use stonework_control::{Cursor, ManagerCommands, RevisionProof, Revocation, SignedRecord};
-use stonework_map::{Epoch, ExtentId, Group, GroupId, Signed};
+use stonework_map::{Epoch, ExtentId, Group, GroupId, ServerId, Signed};
+use stonework_protocol::member::GroupStatus;
 use stonework_protocol::wire::{
     AuthRecords, MAX_MESSAGE_BYTES, Refusal, RequestBody, ResponseBody,
 };
@@ -229,6 +230,41 @@ fn a_data_directory_that_vanishes_is_an_empty_disk() {
     assert_eq!((first.cursor, first.groups.len()), (Cursor::default(), 0));
     reports.wait_for(|report| report.groups.len() == 1);
     rig.client(&key(1));
+}
+
+/// What the server reports of its group, once it has missed the move of a peer and has then been
+/// replaced itself.
+fn states_of_a_source(is_peer_dropped: bool) -> Vec<GroupStatus> {
+    let mut rig = Rig::start(|_| {});
+    rig.client(&key(1));
+
+    let mut group = rig.group().claim().clone();
+    for position in [1u8, 0] {
+        group.revision += 1;
+        group.epoch.0 += 1;
+        let shard = &mut group.members[usize::from(position)];
+        group.sources.push(shard.clone());
+        shard.endpoint.server = ServerId(10 + u32::from(position));
+        shard.endpoint.key = key(110 + position).public();
+        shard.since = group.epoch;
+    }
+    if is_peer_dropped {
+        group.sources.remove(0);
+    }
+
+    let reports = rig.start_manager(ManagerCommands {
+        groups: vec![Signed::new(group, &manager_key())],
+        ..ManagerCommands::default()
+    });
+    reports.wait_for(|report| report.cursor == CURSOR).groups
+}
+
+/// N1190.
+#[test]
+fn a_source_reports_a_state_only_if_its_handover_is_overdue() {
+    let overdue = GroupStatus::of_overdue_source(GroupId(1), Epoch(3));
+    assert_eq!(states_of_a_source(true), [overdue]);
+    assert_eq!(states_of_a_source(false), []);
 }
 
 /// What a manager says after a restart: its term is later than all of the rig's records.

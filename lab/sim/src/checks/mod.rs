@@ -214,13 +214,21 @@ impl World {
         self.marks.note_if(is_liar, Mark::LiarAccused);
         self.checker.accusations.insert(accusation);
         // Only a lie or a loss of data explains these two. A version that more than f faults have
-        // destroyed cannot be told from an invented one.
+        // destroyed cannot be told from an invented one. Outside the plan, that excuses only the
+        // servers that have committed it.
         let is_contradiction = match accusation.misbehaviour {
             Misbehaviour::Forgot => !matches!(
                 accusation.suspect,
                 Suspect::Server(server) if self.faults.ever_forgetful.contains(&server)
             ),
-            Misbehaviour::Invented => self.faults.ever_destroyed.is_empty(),
+            Misbehaviour::Invented => {
+                let is_destroyed = |block| self.faults.ever_destroyed.contains(block);
+                !self.plan.blocks.iter().any(is_destroyed)
+                    && !matches!(
+                        accusation.suspect,
+                        Suspect::Server(server) if self.faults.keepers_of_destroyed.contains(&server)
+                    )
+            }
             _ => false,
         };
         if !is_liar && (accusation.misbehaviour.is_certain() || is_contradiction) {
