@@ -205,11 +205,14 @@ were deleted, and no promise rested on them.
 
 ## The changes for N1190 and N1191
 
-These await a second reader.
+A reader who had not written them read these.
 
-| test | change |
+| test | verdict |
 |---|---|
-| `also_if_the_leaver_had_not_made_its_handover`, and its twin with a quick leaver | It must now pass. After 5 s of its 60, it makes the source dormant and renews the holder's records, but only if the source says that it is overdue. The twin asserts that it does not. The new `the_manager_makes_an_overdue_source_dormant` has the real manager, and does nothing by hand. |
-| the two seeds of N1190, and the seed of N1191 | They must now pass. Their bodies are unchanged. |
-| the simulator's `check_disks` | It judges every block that a server has committed, and not only those of the plan. So it finds more losses within the bound. It also excuses more beyond it: a stall until such a block is overwritten, and, as for any destroyed block, accusations of having invented a version for the rest of that run. |
-| the simulator's reports, `Group::attach`, and the manager's `world.rs` | A report has the entries of overdue sources, as a real server's has. The rest is off unless a test asks for it. |
+| `also_if_the_leaver_had_not_made_its_handover`, and its twin with a quick leaver | As strict. It must now pass, within the same minute. After 5 s it plays the manager: it makes the source dormant and renews the holder's records, but only if the source says that it is overdue and five members lack nothing. The twin asserts that the source does not say so. That alone would not test the manager, but the new `the_manager_makes_an_overdue_source_dormant` does nothing by hand, and catches the mutant. |
+| the two seeds of N1190 | Stricter. Their bodies are unchanged, and they must now pass. |
+| the seed of N1191 | Its body is unchanged, and it must now pass. It passes through the wider excuse below, and not through a change of the product. The stall is beyond the bound, and the overwrite must end it. |
+| the simulator's `check_disks` | Accepted, with one excuse narrowed. It judges every block that a server has committed, so it finds more losses within the bound. Beyond the bound it excuses a stall until such a block is overwritten, and the part that stalled must then pass. Such a block also excused every accusation of having invented a version, for the rest of the run, which was needlessly wide. |
+| the simulator's reports, `Group::attach`, and the manager's `world.rs` | As strict. A report has the entries of overdue sources, as a real server's has. The rest is off unless a test asks for it. |
+
+That reader then changed `check_accusation`. A destroyed block outside the plan now excuses only an accusation of a server that had the destroyed version committed. For the plan's blocks the excuse is as it was. Nobody else has read that.

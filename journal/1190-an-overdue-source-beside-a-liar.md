@@ -32,11 +32,11 @@ in the present epoch. An earlier manager passes over the entries of all but memb
 
 **Why it is safe.** The rules of members and closers are unchanged, and the source still sends no list. The manager signs only a record that it would have signed if that source had lost its link. A liar that claims to be overdue gains nothing for the same reason.
 
-A liar had one more way to keep the source active, which is [N1250](1250-a-liar-that-never-confirms-a-moves-end.md).
+A liar had one more way to keep the source active, which is [N1250](1250-a-liar-that-never-confirms-a-moves-end.md). The fix itself brought [N1251](1251-an-overdue-source-that-took-a-shard.md).
 
 **Tests.** `the_manager_makes_an_overdue_source_dormant`, in `hidden_writes::`, plays the two drains under the real manager, and catches the mutant `overdue_sources_keep_quiet`. Its twin shows that a source which sends lists stays active.
 `also_if_the_leaver_had_not_made_its_handover` has no manager. It now makes the source dormant by hand, but only if the source says that it is overdue. The manager has `a_source_that_is_up_becomes_dormant_only_if_it_is_overdue` and
-`an_overdue_source_stays_active_until_m_plus_f_members_are_in_sync`.
+`an_overdue_source_stays_active_until_m_plus_f_members_are_in_sync`. The server has `a_source_reports_a_state_only_if_its_handover_is_overdue`.
 
 Both seeds now pass, in `first_seeds.rs`. The trace of each is the same as before, line for line, up to the record that makes the source dormant. Of 20,300 fresh seeds, at all four codes, none failed.
 

@@ -411,3 +411,4 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1212](1212-a-pass-without-room-for-the-catalog.md) | N1212: ten losses stopped all writers on a file system without room |
 | [1213](1213-a-scrub-that-reported-no-damage.md) | N1213: a scrub reported no damage on a rotten disk |
 | [1250](1250-a-liar-that-never-confirms-a-moves-end.md) | N1250: a liar that never confirmed the end of a move kept its sources active |
+| [1251](1251-an-overdue-source-that-took-a-shard.md) | N1251: an overdue source that had taken a shard counted as a member that is down |
