@@ -335,3 +335,19 @@ That reader changed those two and the new reproducer. A third reader accepted th
 | `a_write_is_unwanted_though_its_host_has_died_with_no_byte_left_for_a_probe` | Its host answers for 40 s, where it was 30 s. It had ceased to fail if a live host counts as silent, and so had every other unit test. It fails on that again. |
 | `a_client_that_can_be_probed_is_not_judged_by_its_keepalives` | It makes its check in four turns, 10 s apart, where it was one. It had ceased to fail without N1262's fix, and does so again. |
 | `long_cut.py` | It waits 180 s for a reply, where it was 60 s. If the cut catches a reply on its way, as it can on a busy machine, TCP sends that again about 100 s after the cut. A copy that forced this failed with 60 s and passed with 180 s. A lost connection is reset at once, so the script still fails without N1264's fix. |
+
+## The changes for N1190 and N1191
+
+A reader who had not written them read these.
+
+| test | verdict |
+|---|---|
+| `also_if_the_leaver_had_not_made_its_handover`, and its twin with a quick leaver | As strict. It must now pass, within the same minute. After 5 s it plays the manager: it makes the source dormant and renews the holder's records, but only if the source says that it is overdue and five members lack nothing. The twin asserts that the source does not say so. That alone would not test the manager, but the new `the_manager_makes_an_overdue_source_dormant` does nothing by hand, and catches the mutant. |
+| the two seeds of N1190 | Stricter. Their bodies are unchanged, and they must now pass. |
+| the seed of N1191 | Its body is unchanged, and it must now pass. It passes through the wider excuse below, and not through a change of the product. The stall is beyond the bound, and the overwrite must end it. |
+| the simulator's `check_disks` | Accepted, with one excuse narrowed. It judges every block that a server has committed, so it finds more losses within the bound. Beyond the bound it excuses a stall until such a block is overwritten, and the part that stalled must then pass. Such a block also excused every accusation of having invented a version, for the rest of the run, which was needlessly wide. |
+| the simulator's reports, `Group::attach`, and the manager's `world.rs` | As strict. A report has the entries of overdue sources, as a real server's has. The rest is off unless a test asks for it. |
+
+That reader then changed `check_accusation`. A destroyed block outside the plan now excuses only an accusation of a server that had the destroyed version committed. For the plan's blocks the excuse is as it was. Nobody else has read that.
+
+A third reader accepted the narrower `check_accusation`. For the plan's blocks it excuses what it did before. Beyond them it excuses only a server that has kept a version which more than f faults destroyed.

@@ -424,6 +424,8 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1245](1245-a-piece-that-was-stranded-for-nothing.md) | N1245: a start kept a piece that nobody would remove |
 | [1246](1246-a-stranded-piece-and-a-quarantine.md) | N1246: a quarantine removed a stranded piece |
 | [1247](1247-stranded-pieces-on-a-full-disk.md) | N1247: stranded pieces held up their own rebuild |
+| [1250](1250-a-liar-that-never-confirms-a-moves-end.md) | N1250: a liar that never confirmed the end of a move kept its sources active |
+| [1251](1251-an-overdue-source-that-took-a-shard.md) | N1251: an overdue source that had taken a shard counted as a member that is down |
 | [1260](1260-a-dead-hosts-writes-limit-its-successor.md) | N1260: a dead host's stalled writes limit its successor to one write at a time |
 | [1261](1261-a-passing-connection-revived-a-waiter.md) | N1261: a connection that came and went made another one a waiter again |
 | [1262](1262-keep-alives-judged-a-client-with-a-byte-left.md) | N1262: lost keep-alives counted against a client that could still be probed |
