@@ -9,4 +9,4 @@ the few round trips of a negotiation does that at every attempt, so a guest that
 
 **Test.** `lab/reproducers/connection_flood.py`, also with `tcp`, fails without the fix and passes with it.
 
-**Cost.** Each eviction looks at every source that is negotiating. Nothing tells a guest from a flood that shares its source, or that has about as many addresses as the gateway has free connections.
+**Cost.** Each eviction looks at every source that is negotiating. Nothing tells a guest from a flood that shares its source, or that has about as many addresses as the gateway has free connections ([N1321](1321-a-flood-that-looks-like-the-guest.md)).

@@ -225,3 +225,14 @@ A reader who had not written them accepted both. Each new condition is the exact
 | test | change |
 |---|---|
 | `hostile_schedules` | It has one more mode, `DELAYS_REPORTS`, for [N1284](1284-a-report-that-was-given-up.md). The old modes draw the same random numbers and have the same checks. |
+
+A reader who had not written it found it as strict. Without the mode's bit no number is drawn and no report is held, so each new branch does what the old code did. The new mode has every check of the old ones.
+It does not notice if N1284's fix is taken out, and three seeds outside the default range fail in it ([the entry](1284-a-report-that-was-given-up.md)).
+
+## Floods that look like the guest
+
+This has had no second reader yet.
+
+| test | change |
+|---|---|
+| `connection_flood.py` | It has the new options `same` and `wide`, for [N1321](1321-a-flood-that-looks-like-the-guest.md). The old cases have the same addresses and steps. An error reply to the guest's write now fails an assertion, and no longer counts as the defect. |

@@ -417,3 +417,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1284](1284-a-report-that-was-given-up.md) | N1284: a recovery ended on reports that their servers had given up |
 | [1300](1300-slow-links-take-a-gateways-memory.md) | N1300: servers that read slowly take a gateway past `memory_bytes` |
 | [1301](1301-a-revoked-admin-reads-the-lists.md) | N1301: on an old copy, a revoked admin reads the lists until a server reports |
+| [1320](1320-no-member-of-an-old-record-is-left.md) | N1320: a client waits for the manager if no member of its record is left |
+| [1321](1321-a-flood-that-looks-like-the-guest.md) | N1321: a flood of NBD connections from the guest's own address, or from very many |
+| [1322](1322-a-lone-commit-beside-dormant-sources.md) | N1322: a member stays out of sync on a version that needs a dormant source |
+| [1323](1323-a-dead-holders-garbage-at-f-members.md) | N1323: a dead holder's garbage at f members or fewer is never collected |

@@ -26,7 +26,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 /// The oldest connection is dropped for a new one, so connections that send nothing keep nobody
-/// out.
+/// out. A steady flood of them can.
 const MAX_CONNECTIONS: usize = 32;
 const MAX_HEAD_BYTES: usize = 32 << 10;
 /// A connection carries one request, and has this long for it.

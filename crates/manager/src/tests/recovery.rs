@@ -637,6 +637,77 @@ fn nor_on_reports_that_have_waited_for_a_paused_manager() {
     resume_after_reports_that_were_given_up(Duration::ZERO);
 }
 
+/// Whether `resume` succeeds, if one server's report takes `delay`, gets no response, and the admin
+/// asks `wait` after its arrival. The other servers report all the time.
+fn resumes_after_a_late_report(delay: Duration, wait: Duration) -> bool {
+    let mut world = World::with_volume(6);
+    let copy = world.copy_rows();
+    world.create("w", "4+2", GIB).unwrap();
+    world.run(3 * SECOND);
+    world.restart_manager_on(copy);
+    world.run(3 * SECOND);
+    world.servers[0].paused = true;
+    while world.servers[0].waiting {
+        world.run(Duration::from_nanos(1));
+    }
+    let (link, report) = (world.servers[0].link.unwrap(), world.report_of(0));
+    world.run(delay);
+    (world.manager).handle_request(link, key("s0"), report, world.now);
+    world.run(wait);
+    world.admin(AdminRequest::Resume { force: false }).is_ok()
+}
+
+#[test]
+fn resume_counts_a_server_only_until_it_would_give_its_call_up() {
+    for delay in (0..15).map(|it| it * SECOND / 2) {
+        for wait in (0..8).map(|it| it * SECOND / 2) {
+            let has_resumed = resumes_after_a_late_report(delay, wait);
+            assert_eq!(has_resumed, delay + wait < 6 * SECOND, "{delay:?} {wait:?}");
+        }
+    }
+}
+
+/// Each server's link is reset, and the recovering manager does not hear of that. It resumes without
+/// the record that the servers have taken since.
+#[test]
+fn a_manager_that_has_resumed_on_links_that_were_reset_signs_nothing_without_the_servers() {
+    let mut world = World::with_volume(6);
+    let copy = world.copy_rows();
+    world.create("w", "4+2", GIB).unwrap();
+    world.run(3 * SECOND);
+    let first = world.swap_manager(None);
+    world.restart_manager_on(copy);
+    world.run(3 * SECOND);
+    let reset_at = world.now;
+
+    let second = world.swap_manager(Some(first));
+    world.run(3 * SECOND);
+    grow(&mut world);
+    for index in 0..8 {
+        world.create(&format!("newer-{index}"), "4+2", GIB).unwrap();
+    }
+    world.run(3 * SECOND);
+    world.swap_manager(Some(second));
+    pause_servers(&mut world, true);
+    // Real servers need only a moment for all that.
+    world.now = reset_at + SECOND;
+    world.admin(AdminRequest::Resume { force: false }).unwrap();
+    assert_eq!(world.volume().size_bytes, 4 * GIB);
+    let attach = |world: &mut World| world.attach("a", Access::Exclusive, false).is_ok();
+    for _ in 0..20 {
+        assert!(!attach(&mut world));
+        world.run(SECOND);
+    }
+
+    pause_servers(&mut world, false);
+    let is_attached = (0..100).any(|_| {
+        world.run(SECOND / 10);
+        attach(&mut world)
+    });
+    assert!(is_attached);
+    assert_eq!(world.volume().size_bytes, 8 * GIB);
+}
+
 #[test]
 fn a_revoked_node_that_is_given_its_name_back_stays_revoked() {
     let mut world = World::with_volume(6);

@@ -300,6 +300,41 @@ fn a_block_is_read_whose_dead_write_two_members_can_never_finish() {
     assert!(has_ended, "the read waits until the block is written");
 }
 
+/// A known issue, N1322. Only server 0 has committed the write, and it is down while three other holders
+/// become dormant sources. Server 1 hides the write from a close. After that nobody is down or lies.
+#[test]
+#[should_panic(expected = "the member stays out of sync until the block is written")]
+fn a_member_gets_in_sync_though_its_lone_commit_needs_dormant_sources() {
+    let mut group = Group::with_spares("4+2", 3);
+    group.write();
+    group.wait(SECOND);
+    let version = write_to_all_but_5(&mut group);
+    group.lying_commit(&version, 0);
+    group.silence(0);
+    imitate(&mut group, 1, 5);
+    for (position, joiner) in [(2, 6), (3, 7), (4, 8)] {
+        group.begin_further_move(position, joiner);
+        group.wait(3 * SECOND);
+        assert!(group.lacks_nothing(joiner));
+    }
+    group.make_sources_dormant();
+    cut_hosts_off(&mut group, &[2, 3, 4]);
+    let holder = group.attach(Access::Exclusive);
+    group.wait(SECOND);
+    assert!(group.has_closed_generation(holder));
+
+    group.reform(1);
+    group.heal();
+    group.wait(600 * SECOND);
+    let was_in_sync = group.is_in_sync(0);
+    group.write_as(holder).unwrap();
+    group.wait_until_in_sync();
+    assert!(
+        was_in_sync,
+        "the member stays out of sync until the block is written"
+    );
+}
+
 /// Servers 0 to 2 have committed the write, and the servers cannot compare. Server 3 hides it from a close
 /// that does not hear server 4, and stops lying. Server 2 then reports the old value, as 3 to 5 do.
 fn read_after_a_half_committed_write(restarts: bool) {
