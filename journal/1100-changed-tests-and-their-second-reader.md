@@ -154,7 +154,7 @@ A reader who had written neither fix read these.
 | the pinned bytes of records and rows | As strict. Each new field has a value of its own in them, and the signatures' domains have changed. |
 
 **A combination that CI does not play.** With `MODE=995`, which adds the new mode to `HANDS_ROUND`, seed 2038 of 700 fails with "an epoch fell". Four servers hold a lost move, but two of them are sources of its record, and only two are its members.
-So that move has had no effect, and may be undone. The check's excuse counts every server that holds the record. It was left as it is.
+So that move has had no effect, and may be undone. The check's excuse counts every server that holds the record. It was changed [later](#the-changes-of-1220).
 
 ## The changes of N1152 to N1154
 
@@ -236,3 +236,73 @@ This has had no second reader yet.
 | test | change |
 |---|---|
 | `connection_flood.py` | It has the new options `same` and `wide`, for [N1321](1321-a-flood-that-looks-like-the-guest.md). The old cases have the same addresses and steps. An error reply to the guest's write now fails an assertion, and no longer counts as the defect. |
+
+## The changes for N1200, N1210 and N1240
+
+| test | change |
+|---|---|
+| `Rig::scrub`, which many of the store's tests call | Its clock stood still. Once the disk has failed a read, the clock now moves, since a retry waits for it. |
+| `a_damaged_store_starts_without_the_file_that_names_its_format`, `a_running_store_that_keeps_finding_losses_looks_for_the_rest_at_once` and `losses_end_soon_on_a_file_system_that_another_program_has_filled` | Their bodies are unchanged, and they must now pass. |
+| the three tests that went with N1210's first fix | They are back with the same bodies. `the_pass_for_losses_begins_once_the_file_system_has_room` is now named `one_pass_finds_all_losses_on_a_file_system_that_was_full_for_a_while`. |
+
+A reader who had not written these accepted them. The clock of `Rig::scrub` still stands in every test without a read error, and the others assert what they did before. The three tests that must now pass lost only their
+`should_panic`, and the three that are back match those at `16006cf`. Since the pass now begins without room too, `a_store_that_is_full_by_its_own_sums_has_room_for_that_pass` shows only that it ends there.
+Of the checks that read a scrub's count, N1241 makes those that expect none stricter. Those that expect some could now pass on earlier damage. In `full_and_forgetful` the server has just started, so it has none. The other is changed below.
+
+That reader changed two more.
+
+| test | change |
+|---|---|
+| the audit's story `rot` | It orders a scrub before it flips the bits. Without that, the data [could still be in the journal](1210-losses-that-were-found-one-by-one.md#the-second-fix), so that there was no rot to find, and earlier damage could count as this rot. The flips and both claims are unchanged. |
+| `a_commit_during_failed_reads_keeps_its_spilled_piece` | Its body is unchanged, and it must now pass. |
+
+A third reader accepted both. The added scrub comes before the fault, and the claim can now be met only by this rot.
+
+## The changes for N1201, N1145 and N1080
+
+A reader who had not written these fixes read their changes of tests.
+
+| test | verdict |
+|---|---|
+| `nor_does_one_that_has_passed_a_client_that_could_not_be_probed` | Stricter. Its body is unchanged, and it must now pass. |
+| `a_write_is_unwanted_though_its_host_has_died_with_no_byte_left_for_a_probe` | Stricter, and it must now pass. Its fake host answers keep-alives for 30 s and then ignores them; the old fake could not tell a dead host from a live one. The overlapping read now stays waiting, since a dropped request is no waiter after N1201's fix. It fails if keep-alives are ignored, if a live host counts as silent, and if the read passes. |
+| `restore_without_a_volumes_servers.py namesake` | Stricter. The script is unchanged, and it must now pass. |
+| the fixture `Gateway::with_path`, in `fence_tests.rs` | As strict. Its body moved into `with_budget`, and every earlier test gets the same budget as before. |
+| the fixture `FakeSocket`, in `disconnects.rs` | As strict. Its host answers keep-alives unless a test says otherwise, so no earlier test passes through the new rule. |
+
+## The change for N1264
+
+The fixture `FakeSocket`, in `disconnects.rs`, now counts the keep-alives that are asked for. No test's body has changed.
+
+## The changes of 1220
+
+[The fix](1220-a-name-waits-for-its-last-volume.md) forbids the way in which these tests got two volumes of one name. `use_name_again` now gets them from two managers, of which the second never knew the old volume.
+
+| test | change |
+|---|---|
+| `World::create`, `rename_to_v`, and the search's `create` and `rename` | They ask again while the name is not free, as the command does. Six tests in `grants::`, `late_requests::` and `recovery::` pass through that wait with their bodies unchanged. The schedules of `REUSES_NAMES` differ from the first wait on. |
+| `a_name_does_not_mean_the_older_volume_while_the_newer_ones_servers_are_away` | It must now pass. The early `create` must be refused, and the last assertion is the same after a later one. |
+| `a_name_in_use_does_not_turn_to_a_lost_volume_of_a_higher_term` and `a_name_in_use_does_not_turn_to_a_lost_volume_after_a_restart` | The new set-up, and the same assertions. The second must now pass. |
+| `a_name_that_was_used_again_never_returns_to_the_older_volume`, `a_name_stays_with_the_volume_that_was_attached_by_it_since`, `a_name_does_not_return_to_the_volume_that_had_it_before_a_rename`, `an_old_grant_takes_no_name_that_the_admin_has_given_since`, `a_deletion_is_not_confirmed_while_an_older_volume_of_that_name_can_come_back`, `a_volume_that_another_history_has_kept_does_not_take_the_name_of_its_successor`, `the_search_lets_a_name_stay_with_a_volume_that_was_attached_by_it` | A set-up with two managers, and the same assertions. |
+| `a_restore_gives_a_name_to_the_last_volume_that_had_it`, `a_restore_gives_a_name_to_its_last_volume_though_the_host_calls_late` | The old volume's deletion is now confirmed in every case. They no longer demand that a grant restores the name beside a live namesake, which the fix forbids. |
+| `a_record_that_comes_late_takes_a_name_only_from_an_earlier_volume`, `an_attachment_under_no_name_takes_none` | The new set-up. For the same reason the admin deletes the old volume before the last proof. The assertions are the same. |
+| the check of names in `hostile_schedules` | It already excused a later volume that was renamed. It now also excuses one whose record has given the name up, as in seed 1015 of `MODE=611`. A new check demands that every namesake of a new volume is deleted on the disks of 2f+1 correct members. |
+| the check "an epoch fell" in `hostile_schedules` | A lost record's sources no longer count among the m servers that give it effect. Seed 2038 of `MODE=995` failed before this change and passed after it, before the schedules changed. `the_search_lets_a_move_be_undone_that_too_few_members_hold` plays that seed, and builds its case by hand, since none of 10,200 seeds now meets it. A second test shows that the check still fails if m members hold the record. |
+| `name_used_again.py` | It deletes with `--wait 0`, so the `create` must wait by itself. With `late`, that `create` must be refused, and a manager on an earlier back-up makes the second volume. The demands at its end are the same. |
+
+A reader who had not written them gave these verdicts.
+
+| test | verdict |
+|---|---|
+| the helpers that ask again, the tests with a new set-up and the same assertions, and `name_used_again.py` | As strict. Their old set-ups need a `create` that is now refused, and a test demands that refusal. |
+| the two tests of restores, and the two in which the admin deletes the old volume first | They demand less: no grant restores a name beside a live namesake. That is the second rule itself, without which `a_name_in_use_does_not_turn_to_a_lost_volume_after_a_restart` fails. The name then means nothing, which is no wrong answer. The README now says so under N1221. Accepted. |
+| the check of names | It was looser than it had to be. The new excuse now holds only while the manager may not sign, and so attaches nothing. 3,250 schedules that use names again pass so. |
+| the check "an epoch fell" | The old check was wrong, as an earlier reader had found: a source that is no member is in no quorum of the lost epoch. The limit is still m, and a test pins each side of it. Accepted. |
+
+That reader made these changes for [N1222](1222-a-rename-that-was-half-done.md), which nobody else has read yet.
+
+| test | change |
+|---|---|
+| `a_volume_is_renamed_only_when_its_record_may_be_signed` | Its last `rename` asks again, as the command does. The two refusals are the same. |
+| `nor_if_the_older_volume_was_renamed` | The `rename` beside absent servers must now be refused. The rest is the same. |
+| `a_grant_takes_no_name_from_a_volume_that_is_giving_up_its_last` | Deleted, since no volume has a name while it gives up its last. |

@@ -1,11 +1,13 @@
 //! Each kind of rot in each file, while the store runs and while it is stopped.
 
 use std::collections::BTreeSet;
+use std::ops::Bound::Unbounded;
 use std::ops::Range;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use stonework_map::BlockId;
 use stonework_protocol::Revealed;
 use stonework_protocol::storage::{Damage, Lost, Storage, Summary};
 
@@ -190,7 +192,6 @@ fn a_store_whose_file_is_cut_short_suspects_damage_until_it_has_reported_every_l
 
 /// N1210. Each loss costs the member an incarnation, so it is not in sync while they keep coming.
 #[test]
-#[should_panic(expected = "the losses keep coming")]
 fn a_running_store_that_keeps_finding_losses_looks_for_the_rest_at_once() {
     let files = filled();
     let mut rig = Rig::open(&files);
@@ -257,6 +258,237 @@ fn a_disk_that_fails_all_reads_for_a_moment_loses_only_what_was_asked_for() {
     assert!(rig.has_piece(8000, &data(2).version));
 }
 
+/// N1240. The reads fail for five minutes, from each point of the pass on.
+#[test]
+fn a_scrub_during_which_all_reads_fail_for_a_while_loses_nothing() {
+    let files = FakeFiles::new(0);
+    let mut rig = cold_with_spilled_piece(&files);
+    for turns in 0.. {
+        let passes = rig.store.scrub_now();
+        (0..turns).for_each(|_| rig.turn(0).unwrap());
+        if rig.store.scrub_progress().passes == passes {
+            break;
+        }
+        files.state().fails_all_reads = true;
+        (0..1200).for_each(|_| rig.turn(250).unwrap());
+        files.state().fails_all_reads = false;
+        rig.run_until(10, |store| store.scrub_progress().passes == passes);
+
+        assert_eq!(rig.damaged_blocks().len(), 0);
+        assert!(rig.has_piece(8000, &data(2).version));
+    }
+}
+
+/// N1240.
+#[test]
+fn a_read_error_that_passes_costs_a_scrub_nothing_and_one_that_stays_costs_its_page() {
+    for (name, lost) in [(CELLS, 4), ("cells-1", 1)] {
+        for (turns, cost) in [(300, 0), (1000, lost)] {
+            let files = FakeFiles::new(0);
+            let mut rig = cold_with_spilled_piece(&files);
+            files.state().unreadable = Some((name.into(), STAMPS_BYTES / PAGE_BYTES));
+            rig.store.scrub_now();
+            (0..turns).for_each(|_| rig.turn(10).unwrap());
+            files.state().unreadable = None;
+            rig.rest();
+
+            assert_eq!(rig.damaged_blocks().len(), cost, "{name}");
+            assert_eq!(rig.store.scrub_progress().passes, 1);
+        }
+    }
+}
+
+#[test]
+fn a_scrub_ends_even_if_the_disk_never_reads_again() {
+    let files = filled();
+    let mut rig = Rig::open(&files);
+    files.state().fails_all_reads = true;
+    rig.store.scrub_now();
+    rig.run_until(250, |store| !store.scrub_progress().running);
+    assert_eq!(rig.damaged_blocks().len(), BLOCKS);
+}
+
+/// N1240.
+#[test]
+fn a_read_of_a_spilled_piece_removes_it_only_if_the_error_stays() {
+    for (reads_ahead, stays) in [(false, false), (false, true), (true, false), (true, true)] {
+        let files = FakeFiles::new(0);
+        let mut rig = cold_with_spilled_piece(&files);
+        files.state().unreadable = Some(("cells-1".into(), STAMPS_BYTES / PAGE_BYTES));
+        let version = data(2).version;
+        if reads_ahead {
+            let BlockId { extent, index } = block(8000);
+            assert!(!(rig.store).read_versions_ahead(extent, &[(index, version)], 0));
+            while rig.store.poll_read_ahead().is_none() {
+                rig.turn(0).unwrap();
+            }
+        }
+        assert!(!rig.has_piece(8000, &version));
+        assert!(stays || rig.store.poll_damage().is_none());
+        assert!(!rig.store.is_asleep(), "nothing would try the read again");
+
+        if !stays {
+            files.state().unreadable = None;
+        }
+        rig.rest();
+        let damage = stays.then_some(Damage::Piece(block(8000), version));
+        assert_eq!(rig.store.poll_damage(), damage);
+        assert_eq!(rig.has_piece(8000, &version), !stays);
+        assert!(rig.store.is_asleep());
+    }
+}
+
+/// Commits the spilled version of block 8000 while the disk fails all reads. Block 8001 has a
+/// spilled piece beside it.
+fn committed_during_failed_reads() -> Rig {
+    let files = FakeFiles::new(0);
+    let mut rig = Rig::open(&files);
+    (8000..8002).for_each(|number| rig.prepare(number, &data(2)));
+    rig.rest();
+    files.state().fails_all_reads = true;
+    rig.store.set_record(block(8000), &data(2));
+    files.state().fails_all_reads = false;
+    rig.rest();
+    rig
+}
+
+#[test]
+fn a_commit_that_cannot_read_its_spilled_piece_reports_that_one_alone() {
+    let mut rig = committed_during_failed_reads();
+    assert_eq!(rig.damaged_blocks(), BTreeSet::from([8000]));
+    assert_eq!(rig.store.noncurrent_pieces().len(), 1);
+    assert!(rig.has_piece(8001, &data(2).version));
+}
+
+/// N1240.
+#[test]
+fn a_commit_during_failed_reads_keeps_its_spilled_piece() {
+    let mut rig = committed_during_failed_reads();
+    assert!(rig.holds(8000, &data(2)), "the piece is gone");
+}
+
+/// N1244. A bad page can take seconds to fail, and the whole server waits meanwhile.
+#[test]
+fn the_commit_of_a_run_waits_for_a_bad_page_only_once() {
+    let files = FakeFiles::new(0);
+    let mut rig = Rig::open(&files);
+    (0..3).for_each(|number| rig.prepare(number, &data(2)));
+    rig.rest();
+    files.state().fails_all_reads = true;
+    let before = rig.store.usage().waiting_reads;
+    (0..3).for_each(|number| rig.store.set_record(block(number), &data(2)));
+    assert_eq!(rig.store.usage().waiting_reads - before, 1);
+}
+
+/// The member removes each noncurrent piece that is not pending.
+#[test]
+fn a_piece_that_its_commit_could_not_read_outlives_a_restart() {
+    let files = FakeFiles::new(0);
+    let mut rig = cold_with_spilled_piece(&files);
+    files.state().unreadable = Some(("cells-1".into(), STAMPS_BYTES / PAGE_BYTES));
+    rig.store.set_record(block(8000), &data(2));
+    files.state().unreadable = None;
+    rig.close();
+
+    let mut rig = Rig::open(&files);
+    let record = rig.store.record(block(8000)).unwrap();
+    assert_eq!((record.committed, record.held), (data(2), false));
+    assert!(rig.store.noncurrent_pieces().is_empty());
+    assert!(rig.has_piece(8000, &data(2).version));
+
+    (rig.store).overwrite_record(block(8000), &data(3), &data(2).version);
+    assert_eq!(rig.store.state.table.spilled_from(Unbounded).count(), 0);
+}
+
+/// The member has been told that the piece is gone, so it would never remove it.
+#[test]
+fn a_piece_that_its_commit_could_not_read_goes_when_its_block_changes() {
+    let changes: [fn(&mut Rig); 4] = [
+        |rig| rig.prepare(8000, &data(2)),
+        |rig| rig.store.set_record(block(8000), &data(2)),
+        |rig| (rig.store).overwrite_record(block(8000), &data(3), &data(2).version),
+        |rig| rig.store.remove_extent(block(8000).extent),
+    ];
+    for (number, change) in changes.into_iter().enumerate() {
+        let mut rig = committed_during_failed_reads();
+        assert!(!rig.store.record(block(8000)).unwrap().held);
+        change(&mut rig);
+        rig.rest();
+
+        let is_held = rig.store.record(block(8000)).unwrap().held;
+        let has_piece = rig.has_piece(8000, &data(2).version);
+        assert_eq!((is_held, has_piece), (number < 2, number < 2), "{number}");
+        assert_eq!(rig.store.state.table.spilled_from(Unbounded).count(), 1);
+    }
+}
+
+#[test]
+fn a_piece_that_stays_unreadable_after_its_commit_is_removed_and_reported_once() {
+    let files = FakeFiles::new(0);
+    let mut rig = cold_with_spilled_piece(&files);
+    files.state().unreadable = Some(("cells-1".into(), STAMPS_BYTES / PAGE_BYTES));
+    rig.store.set_record(block(8000), &data(2));
+    rig.rest();
+
+    let damage: Vec<_> = std::iter::from_fn(|| rig.store.poll_damage()).collect();
+    assert_eq!(damage, [Damage::Piece(block(8000), data(2).version)]);
+    assert_eq!(rig.store.state.table.spilled_from(Unbounded).count(), 0);
+    assert!(rig.store.is_asleep());
+}
+
+/// N1242. The member would say that it is in sync, and the manager might drop its sources.
+#[test]
+fn a_store_suspects_damage_for_as_long_as_it_retries_a_read() {
+    let failing_reads: [fn(&mut Rig); 2] = [
+        |rig| {
+            rig.store.scrub_now();
+            rig.run_until(0, |store| store.usage().read_errors > 0);
+        },
+        |rig| assert!(!rig.has_piece(8000, &data(2).version)),
+    ];
+    for fail_a_read in failing_reads {
+        let files = FakeFiles::new(0);
+        let mut rig = cold_with_spilled_piece(&files);
+        files.state().fails_all_reads = true;
+        fail_a_read(&mut rig);
+        for _ in 0..6000 {
+            assert!(rig.store.suspects_damage(), "the store admits no doubt");
+            rig.turn(10).unwrap();
+        }
+        files.state().fails_all_reads = false;
+        rig.rest();
+        assert!(!rig.store.suspects_damage() && rig.store.poll_damage().is_none());
+    }
+}
+
+#[test]
+fn what_is_deleted_or_overwritten_during_a_retry_is_not_lost() {
+    for is_full in [false, true] {
+        let files = FakeFiles::new(0);
+        let mut rig = cold_with_spilled_piece(&files);
+        files.state().fails_all_reads = true;
+        assert!(!rig.has_piece(8000, &data(2).version));
+        let passes = rig.store.scrub_now();
+        (0..300).for_each(|_| rig.turn(10).unwrap());
+        if is_full {
+            let used_bytes = files.state().used_bytes();
+            files.state().capacity_bytes = used_bytes;
+        }
+
+        rig.store.remove_piece(block(8000), &data(2).version);
+        (0..2).for_each(|index| rig.store.remove_extent(extent(index)));
+        rig.rest();
+        rig.write_all(0..512, &data(3));
+        rig.rest();
+        files.state().fails_all_reads = false;
+        rig.run_until(10, |store| store.scrub_progress().passes == passes);
+
+        assert_eq!(rig.store.poll_damage(), None);
+        assert!((0..512).all(|number| rig.holds(number, &data(3))));
+        assert!((2048..8192).all(|number| rig.holds(number, &data(1))));
+    }
+}
+
 /// Whether losses still turn up after a guest has read 30 cells, one in each second.
 fn finds_losses_one_by_one(rig: &mut Rig) -> bool {
     for cell in 0..=30 {
@@ -267,13 +499,23 @@ fn finds_losses_one_by_one(rig: &mut Rig) -> bool {
     !rig.damaged_blocks().is_empty()
 }
 
-/// N1210.
+/// What is left of N1210.
 #[test]
 #[should_panic(expected = "the losses keep coming")]
 fn losses_end_soon_on_a_disk_that_fails_reads_for_good() {
     let files = FakeFiles::new(0);
     let mut rig = cold_with_spilled_piece(&files);
     files.state().fails_all_reads = true;
+    assert!(!finds_losses_one_by_one(&mut rig), "the losses keep coming");
+}
+
+/// N1210. Failed reads count as losses like any other.
+#[test]
+fn losses_end_soon_on_a_disk_that_also_has_a_bad_page() {
+    let files = FakeFiles::new(0);
+    let mut rig = cold_with_spilled_piece(&files);
+    files.state().file(CELLS)[STAMPS_BYTES..].fill(0);
+    files.state().unreadable = Some((CELLS.into(), STAMPS_BYTES / PAGE_BYTES));
     assert!(!finds_losses_one_by_one(&mut rig), "the losses keep coming");
 }
 
@@ -289,10 +531,55 @@ fn zeroed_and_squeezed(files: &FakeFiles) -> Rig {
 
 /// N1210.
 #[test]
-#[should_panic(expected = "the losses keep coming")]
 fn losses_end_soon_on_a_file_system_that_another_program_has_filled() {
     let mut rig = zeroed_and_squeezed(&FakeFiles::new(0));
     assert!(!finds_losses_one_by_one(&mut rig), "the losses keep coming");
+}
+
+#[test]
+fn one_pass_finds_all_losses_on_a_file_system_that_was_full_for_a_while() {
+    let files = FakeFiles::new(0);
+    let mut rig = zeroed_and_squeezed(&files);
+    (0..10).for_each(|cell| _ = rig.fetch(cell * 32, 1));
+    rig.rest();
+    files.state().capacity_bytes = 1 << 30;
+    rig.rest();
+    assert_eq!(rig.damaged_blocks().len(), 8192);
+    assert_eq!(rig.store.scrub_progress().passes, 1);
+}
+
+#[test]
+fn a_store_that_is_full_by_its_own_sums_has_room_for_that_pass() {
+    let files = FakeFiles::new(0);
+    files.state().capacity_bytes = 64 << 20;
+    let open = || Rig::try_open(&files, &Options::default(), Tuning::USUAL, 0).unwrap();
+    let mut rig = open();
+    let mut end = 0;
+    while rig.has_room_for(end, 32) {
+        rig.write_all(end..end + 32, &data(1));
+        end += 32;
+    }
+    rig.close();
+    let mut rig = open();
+    rig.rest();
+
+    files.state().file(CELLS)[STAMPS_BYTES..].fill(0);
+    assert!(!finds_losses_one_by_one(&mut rig));
+    assert_eq!(rig.store.scrub_progress().passes, 1);
+}
+
+#[test]
+fn losses_that_nobody_repairs_start_only_one_pass() {
+    let files = filled();
+    let mut rig = Rig::open(&files);
+    files.state().file(CELLS).fill(0);
+    for _ in 0..5 {
+        (0..BLOCKS).for_each(|number| _ = rig.fetch(number, 1));
+        rig.write(7, &latest(7));
+        rig.rest();
+    }
+    let progress = rig.store.scrub_progress();
+    assert!(!progress.running && progress.passes == 1);
 }
 
 #[test]
