@@ -27,4 +27,5 @@ that two old members, a dormant source and the joiner hold. [That is allowed](03
 (`resume_counts_a_server_only_until_it_would_give_its_call_up`, which fails without the fix). `DELAYS_REPORTS` does not guard the fix: 200 seeds of mode 1507 had the same outcome without it.
 
 Of 2,500 more seeds of that mode, 1149 and 30033 failed with "the members never get the manager's records". In both, a restore has lost the new key of a member, so that member is never heard, and the admin forces `resume`.
-A volume's record is then held back. By reading, that is [N741](0741-a-joiner-undid-a-confirmed-deletion.md)'s wait, in which new members do not count among the m, and the schedule's admin never joins that server again. Nobody has played that remedy on these seeds.
+A volume's record is then held back. By reading, that is [N1324](1324-two-joiners-after-a-forced-resume.md)'s wait, in which new members do not count among the m, and the schedule's admin never joins that server again. Nobody has played that remedy on these seeds.
+The same mode without delays passed 3,600 more seeds.

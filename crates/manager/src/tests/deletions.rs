@@ -539,6 +539,37 @@ fn a_gateway_hears_that_a_volume_is_renamed() {
     assert_ne!(world.attachments("a", Vec::new()).digest, seen);
 }
 
+/// A known issue, N1324. Two servers are replaced while a third holds up the end of those moves. That
+/// one then dies, and the other five members are up and in sync.
+#[test]
+#[should_panic(expected = "the volume waits for the dead member")]
+fn a_volume_is_attached_after_a_forced_resume_beside_two_joiners_and_a_dead_member() {
+    let mut world = World::new(6);
+    world.manager.settings_mut().shards_per_server = 1;
+    world.create("v", "4+2", GIB).unwrap();
+    world.run(5 * SECOND);
+    let copy = world.copy_rows();
+    world.servers[3].stuck = true;
+    for leaver in [4, 5] {
+        world.kill(leaver);
+        world.add_server(&format!("rack-{leaver}"));
+        world.remove(leaver, true).unwrap();
+        world.run(10 * SECOND);
+    }
+    assert!((world.manager.registry().all_groups()).all(|it| it.sources.len() == 2));
+
+    world.servers[3].paused = true;
+    world.restart_manager_on(copy);
+    resume(&mut world, true).unwrap();
+    world.run(2 * GRACE);
+    let has_waited = world.attach("a", Access::Exclusive, false).is_err();
+
+    (world.servers[3].paused, world.servers[3].stuck) = (false, false);
+    world.run(5 * SECOND);
+    world.attach_and_open("a", Access::Exclusive);
+    assert!(!has_waited, "the volume waits for the dead member");
+}
+
 /// N1048: two members are replaced at once, and neither successor catches up. The fourth of those that
 /// stay syncs nothing. With the two sources and a liar, it makes m that lack the deletion.
 #[test]
