@@ -306,3 +306,31 @@ That reader made these changes for [N1222](1222-a-rename-that-was-half-done.md),
 | `a_volume_is_renamed_only_when_its_record_may_be_signed` | Its last `rename` asks again, as the command does. The two refusals are the same. |
 | `nor_if_the_older_volume_was_renamed` | The `rename` beside absent servers must now be refused. The rest is the same. |
 | `a_grant_takes_no_name_from_a_volume_that_is_giving_up_its_last` | Deleted, since no volume has a name while it gives up its last. |
+
+## The changes for N1165
+
+[That fix](1230-every-cell-moves-after-a-start.md) moves each cell at its first write after a start. Some tests reopen a store only to set up a write in place. They now call `forgetting_its_start` on that store, and never on the one whose start is under test.
+
+| test | change |
+|---|---|
+| the three expected failures of N1165 | They must now pass. |
+| `forgotten_files`, `repairs_end` and `overwrites_and_trims_end_on_a_full_store_that_has_gone_back_and_leave_no_space_behind` in `went_back.rs`; `nor_a_slot_of_a_write_that_the_store_has_forgotten` | The history that is later forgotten calls it, so its writes are in place as before. |
+| `a_move_for_a_counter_loses_nothing_and_leaves_no_slot_that_passes_later`, `nor_one_whose_frame_comes_again_in_another_history` | They call it, so the counter still runs out, and the page is still saved. |
+| `a_cold_fragment_takes_one_read_and_so_does_a_cold_run_after_ageing` | It calls it, and keeps its limit. Without the call it fails, which is a cost of the fix. A new test has the limit that holds after a start. |
+| the two searches for an exact prefix, in `harsh.rs` | They demanded that no cell must move after a start, and now demand that all must. |
+| `nor_does_a_checkpoint_or_a_new_catalog_and_each_cell_moves_only_once`, now with `_for_a_start` | The placements must stay from the first write after the start on, and no longer from the start on. |
+| `rot_in_a_stamp_or_a_failed_sync_makes_no_cell_move`, now `rot_in_a_stamp_or_a_failed_sync_loses_no_write` | It calls it, and no longer demands that no cell must move. |
+| `even_after_a_torn_frame_has_erased_it` | It no longer demands that a later start moves no cell. |
+| `no_crash_loses_a_write_after_a_gap_or_makes_the_store_forget_the_gap` | Its two checks of the file `gap` went with that file. |
+
+A reader who had not written these accepted all but one. What the tests no longer demand is that a start moves no cell, which the fix gives up on purpose, and that the file `gap` exists. The cold run keeps its limit of 1,032 reads
+for a store that has not restarted, and the new limit is exactly one more read for each cell. The tests of forgotten slots fail without the moves.
+
+The exception is `nor_one_whose_frame_comes_again_in_another_history`. It needed the call twice, and with one it passed even without the rule that it tests. So did three tests that had not been changed.
+That reader made these changes for [N1232](1232-tests-that-the-moves-had-emptied.md), which have had no second reader:
+
+| test | change |
+|---|---|
+| that one, and the three that use `outlives_lost_frames` | The store that writes the later history calls `forgetting_its_start`. |
+| `outlives_faults` | The moves after a start do not count towards its ten. |
+| `all_rot_is_found_by_a_scrub_or_a_read_and_costs_only_what_it_touched` | The first store calls it, so a running store repairs in place as before. |
