@@ -227,6 +227,17 @@ A reader who had not written them accepted both. Each new condition is the exact
 | `hostile_schedules` | It has one more mode, `DELAYS_REPORTS`, for [N1284](1284-a-report-that-was-given-up.md). The old modes draw the same random numbers and have the same checks. |
 
 
+A reader who had not written it found it as strict. Without the mode's bit no number is drawn and no report is held, so each new branch does what the old code did. The new mode has every check of the old ones.
+It does not notice if N1284's fix is taken out, and three seeds outside the default range fail in it ([the entry](1284-a-report-that-was-given-up.md)).
+
+## Floods that look like the guest
+
+A reader who had not written it found it stricter.
+
+| test | change |
+|---|---|
+| `connection_flood.py` | It has the new options `same` and `wide`, for [N1321](1321-a-flood-that-looks-like-the-guest.md). The old cases have the same addresses and steps. An error reply to the guest's write now fails an assertion, and no longer counts as the defect. |
+
 ## The changes for N1200, N1210 and N1240
 
 | test | change |
@@ -348,6 +359,6 @@ A reader who had not written them read these.
 | the simulator's `check_disks` | Accepted, with one excuse narrowed. It judges every block that a server has committed, so it finds more losses within the bound. Beyond the bound it excuses a stall until such a block is overwritten, and the part that stalled must then pass. Such a block also excused every accusation of having invented a version, for the rest of the run, which was needlessly wide. |
 | the simulator's reports, `Group::attach`, and the manager's `world.rs` | As strict. A report has the entries of overdue sources, as a real server's has. The rest is off unless a test asks for it. |
 
-That reader then changed `check_accusation`. A destroyed block outside the plan now excuses only an accusation of a server that had the destroyed version committed. For the plan's blocks the excuse is as it was. Nobody else has read that.
+That reader then changed `check_accusation`. A destroyed block outside the plan now excuses only an accusation of a server that had the destroyed version committed. For the plan's blocks the excuse is as it was.
 
 A third reader accepted the narrower `check_accusation`. For the plan's blocks it excuses what it did before. Beyond them it excuses only a server that has kept a version which more than f faults destroyed.
