@@ -412,3 +412,5 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1213](1213-a-scrub-that-reported-no-damage.md) | N1213: a scrub reported no damage on a rotten disk |
 | [1220](1220-a-name-waits-for-its-last-volume.md) | N1051 and N1155, the rest: a name waits for its last volume |
 | [1221](1221-two-managers-give-one-name.md) | N1221: two managers that know nothing of each other give one name |
+| [1300](1300-slow-links-take-a-gateways-memory.md) | N1300: servers that read slowly take a gateway past `memory_bytes` |
+| [1301](1301-a-revoked-admin-reads-the-lists.md) | N1301: on an old copy, a revoked admin reads the lists until a server reports |
