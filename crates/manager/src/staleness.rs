@@ -28,7 +28,7 @@ use stonework_map::{Group, PublicKey, ServerId, VolumeId};
 
 use crate::liveness::Liveness;
 use crate::names::UNNAMED_VOLUME;
-use crate::registry::{Registry, members};
+use crate::registry::{Intent, Registry, members};
 
 /// A record has taken effect only once m+f members hold it. Of those, m-1 are correct members of
 /// the epoch before, and any m members include one of them.
@@ -159,7 +159,8 @@ pub(crate) fn check_admin(
         | Request::Once(_, AdminRequest::Resume { force: false }) => None,
         // A manager that was forced on serves the nodes, and so knows their secret addresses.
         Request::Admin(request) | Request::Once(_, request) => {
-            (request.is_change() || vouched.is_some()).then_some(*caller)
+            let has_effect = request.is_change() || matches!(request, AdminRequest::StartScrub);
+            (has_effect || vouched.is_some()).then_some(*caller)
         }
         Request::Join { name, secret } => (registry.tokens.get(name))
             .filter(|token| token.hash == secret.hash())
@@ -187,6 +188,24 @@ fn check_may_make_admin(registry: &Registry, liveness: &Liveness) -> Result<(), 
     }
     Err(not_known_up_to_date("most groups")
         .hint("bring them back first, or add the key to `admins` in the manager's file"))
+}
+
+/// A new volume may get new groups, whose members may never have heard of a revocation. Those groups
+/// would count in [`knows_revocations`] all the same. So after `resume --force` one of the old groups
+/// must be heard first, which has every confirmed revocation, unless the absent servers are given up.
+fn check_may_make_groups(registry: &Registry, liveness: &Liveness) -> Result<(), Refusal> {
+    let may_return = |&server: &ServerId| {
+        registry.servers[&server].intent != Intent::Abandon
+            && registry.shards_of(server).next().is_some()
+    };
+    let is_known = |group| knows_confirmed(registry, liveness, group, 0);
+    if !registry.unheard.keys().any(may_return) || registry.all_groups().any(is_known) {
+        return Ok(());
+    }
+    Err(not_known_up_to_date("any group").hint(
+        "bring them back first; if they are gone for good, run `stonework server remove --force` \
+         for each",
+    ))
 }
 
 fn makes_admin(registry: &Registry, request: &AdminRequest) -> bool {
@@ -255,7 +274,7 @@ pub(crate) fn check_server(
 }
 
 /// Applies [`check_volume`] to the volume that the request would revise, if there is one, and
-/// [`check_may_make_admin`] if the request would make one.
+/// [`check_may_make_admin`] or [`check_may_make_groups`] if the request could make those.
 pub(crate) fn check_request(
     registry: &Registry,
     liveness: &Liveness,
@@ -267,6 +286,7 @@ pub(crate) fn check_request(
         Request::Admin(request) | Request::Once(_, request) => match request {
             ResizeVolume { name, .. } | LimitVolume { name, .. } | Rename { old: name, .. } => name,
             Attach { volume, .. } | AttachStandby { volume, .. } | Detach { volume, .. } => volume,
+            CreateVolume(_) | PlaceVolume(..) => return check_may_make_groups(registry, liveness),
             _ if makes_admin(registry, request) => return check_may_make_admin(registry, liveness),
             _ => return Ok(()),
         },

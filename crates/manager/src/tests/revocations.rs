@@ -390,6 +390,60 @@ fn a_revoked_admin_lists_no_volumes_on_an_old_copy() {
     assert!(response.is_err(), "a revoked admin has listed the volumes");
 }
 
+#[test]
+fn a_revoked_admin_orders_no_scrub_on_an_old_copy() {
+    let mut world = forget_a_thief(World::with_volume(6));
+    let response = world.call("thief", Request::Admin(AdminRequest::StartScrub));
+    assert!(response.is_err(), "a revoked admin has ordered a scrub");
+}
+
+/// The true admin forces the manager on, and adds servers that know of no revocation.
+fn force_on_with_new_servers(world: World, count: usize) -> World {
+    let mut world = forget_a_thief(world);
+    resume(&mut world, true).unwrap();
+    (0..count).for_each(|index| drop(world.add_server(&format!("new-{index}"))));
+    world.run(5 * SECOND);
+    world
+}
+
+/// N1311: the new servers' groups would be most of all groups.
+#[test]
+fn new_groups_do_not_help_a_revoked_admin() {
+    let mut world = force_on_with_new_servers(World::with_volume(6), 12);
+    let made: Vec<_> = (0..8)
+        .map(|number| world.create(&format!("w{number}"), "4+2", 64 * GIB))
+        .collect();
+    world.run(5 * SECOND);
+    let response = world.call("thief", add_a_server());
+    assert!(response.is_err(), "a revoked admin has added a server");
+    assert!(made.iter().all(Result::is_err));
+
+    pause_servers(&mut world, false);
+    world.run(5 * SECOND);
+    assert!(is_refused(&world, "thief"));
+    world.create("w", "4+2", GIB).unwrap();
+}
+
+#[test]
+fn a_cluster_goes_on_with_new_servers_once_the_absent_ones_are_removed() {
+    let mut world = force_on_with_new_servers(World::with_volume(6), 6);
+    for index in 0..6 {
+        world.create("w", "4+2", GIB).unwrap_err();
+        let (name, force) = (format!("s{index}"), true);
+        (world.admin(AdminRequest::RemoveServer { name, force })).unwrap();
+    }
+    world.create("w", "4+2", GIB).unwrap();
+}
+
+/// What is left of N1311, a known issue. A state without groups counts servers.
+#[test]
+#[should_panic(expected = "a revoked admin has added a server")]
+fn new_servers_do_not_help_a_revoked_admin_on_a_copy_from_before_the_first_volume() {
+    let mut world = force_on_with_new_servers(World::new(6), 7);
+    let response = world.call("thief", add_a_server());
+    assert!(response.is_err(), "a revoked admin has added a server");
+}
+
 /// N741: the fourth server confirms the revocation, and is replaced by one that lacks it. The first
 /// lies, and the last two were never told.
 #[test]
