@@ -218,6 +218,7 @@ Nobody else has read these yet. [The fix](1220-a-name-waits-for-its-last-volume.
 | the check of names in `hostile_schedules` | It already excused a later volume that was renamed. It now also excuses one whose record has given the name up, as in seed 1015 of `MODE=611`. A new check demands that every namesake of a new volume is deleted on the disks of 2f+1 correct members. |
 | the check "an epoch fell" in `hostile_schedules` | A lost record's sources no longer count among the m servers that give it effect. Seed 2038 of `MODE=995` failed before this change and passed after it, before the schedules changed. `the_search_lets_a_move_be_undone_that_too_few_members_hold` plays that seed, and builds its case by hand, since none of 10,200 seeds now meets it. A second test shows that the check still fails if m members hold the record. |
 | `name_used_again.py` | It deletes with `--wait 0`, so the `create` must wait by itself. With `late`, that `create` must be refused, and a manager on an earlier back-up makes the second volume. The demands at its end are the same. |
+
 ## Two expected failures that accepted too much
 
 These have had no second reader yet.
@@ -226,3 +227,13 @@ These have had no second reader yet.
 |---|---|
 | `reconnect_behind_proxy.py` | It took any other first four bytes for the departed client's write. It now reads the whole block, which must be one of the two writes. |
 | `restart_beside_2f_dead.py` | It took a read that got an error for one that hung. Such an error now fails it. |
+
+## The changes of 1310
+
+Nobody else has read these yet. [The journal](1310-the-search-with-a-careless-admin.md) has the reasons and the controls.
+
+| test | what has changed |
+|---|---|
+| the check "a confirmed revocation is undone" in `hostile_schedules` | In modes with `FORCES` it excuses a manager that was forced on and has heard no group. A new check, in all modes, demands that a revoked key gets no new grant. |
+| the check "an epoch fell" in `hostile_schedules` | Only a lost record's members count among the m servers that give it effect. Until now every holder but its sources did, also one that had left the group. |
+| `undo_a_move`, which two tests use | It adds a ninth server, which the record does not name. |

@@ -414,3 +414,5 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1221](1221-two-managers-give-one-name.md) | N1221: two managers that know nothing of each other give one name |
 | [1300](1300-slow-links-take-a-gateways-memory.md) | N1300: servers that read slowly take a gateway past `memory_bytes` |
 | [1301](1301-a-revoked-admin-reads-the-lists.md) | N1301: on an old copy, a revoked admin reads the lists until a server reports |
+| [1310](1310-the-search-with-a-careless-admin.md) | The manager's search with a careless admin |
+| [1311](1311-new-groups-helped-a-revoked-admin.md) | N1311: new groups helped a revoked admin |
