@@ -7,7 +7,7 @@ Thinking about the first has found a true bug, [N1311](1311-new-groups-helped-a-
 Its own key vouches for the admin, who forces it on. No server has shown it the revocation, so the key is registered, and no manager could know better. That key gets no new grant, since an opening waits for one of
 the volume's groups, and any group that is heard shows the revocation.
 
-The check now excuses just that state: the mode has `FORCES`, some server is unheard, and no group is known. A new check has no excuse, and demands that a key gets no new grant once its revocation is confirmed.
+The check now excuses just that state: the mode has `FORCES`, some server is unheard, and no group is known. A new check has no excuse, and demands that a key gets no new grant once its revocation is confirmed. Its control is `the_search_lets_no_revoked_key_get_a_grant`.
 `the_search_lets_a_forced_manager_lack_a_revocation_until_it_hears_a_group` builds the state with m-1 members, and plays the three seeds. `the_search_lets_no_manager_lack_a_revocation_that_has_heard_a_group` shows that the check fails with m.
 
 **"An epoch fell"**, in seed 1911039 of mode 911. Three members held a lost move, and so did a server that had left the group earlier. The check counted four, and took the move for one that may have had effect. It now counts only
