@@ -401,7 +401,7 @@ fn a_revoked_admin_orders_no_scrub_on_an_old_copy() {
 fn force_on_with_new_servers(world: World, count: usize) -> World {
     let mut world = forget_a_thief(world);
     resume(&mut world, true).unwrap();
-    (0..count).for_each(|index| drop(world.add_server(&format!("new-{index}"))));
+    (0..count).for_each(|index| world.add_server(&format!("new-{index}")));
     world.run(5 * SECOND);
     world
 }
