@@ -234,6 +234,6 @@ Nobody else has read these yet. [The journal](1310-the-search-with-a-careless-ad
 
 | test | what has changed |
 |---|---|
-| the check "a confirmed revocation is undone" in `hostile_schedules` | In modes with `FORCES` it excuses a manager that was forced on and has heard no group. A new check, in all modes, demands that a revoked key gets no new grant. |
+| the check "a confirmed revocation is undone" in `hostile_schedules` | In modes with `FORCES` it excuses a manager that was forced on and has heard no group. A new check, in all modes, demands that a revoked key gets no new grant, but for a reader's or a sharer's from such a manager. |
 | the check "an epoch fell" in `hostile_schedules` | Only a lost record's members count among the m servers that give it effect. Until now every holder but its sources did, also one that had left the group. |
 | `undo_a_move`, which two tests use | It adds a ninth server, which the record does not name. |
