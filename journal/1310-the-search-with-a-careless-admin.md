@@ -1,6 +1,6 @@
 # 1310. The manager's search with a careless admin
 
-CI played five modes of `hostile_schedules`, and in none did the admin use `--force` against the manager's warning. All 216 sensible modes were then played. Two checks failed, and both demanded too much.
+CI played five modes of `hostile_schedules`, and in none did the admin use `--force` against the manager's warning. All 240 sensible modes were then played. Two checks failed, and both demanded too much.
 Thinking about the first has found a true bug, [N1311](1311-new-groups-helped-a-revoked-admin.md), which the search cannot meet, since it has only one admin.
 
 **"A confirmed revocation is undone"**, in seeds 2619, 2827 and 2890 of mode 1007, and in about one run of a thousand with `FORCES`. The manager is on a copy from before the revocation, and has heard no group.
