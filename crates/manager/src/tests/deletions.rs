@@ -8,8 +8,8 @@ use stonework_control::{RefusalKind, SignedOpenAttachment, SignedRecord};
 use stonework_map::{Access, Group, Signed, Volume, VolumeId};
 
 use super::recovery::{
-    count_discarding, delete_by_force, forget, pause_all_but, pause_servers, prove_attachment,
-    resume,
+    count_discarding, delete_by_force, forget, is_recovering, pause_all_but, pause_servers,
+    prove_attachment, resume,
 };
 use super::schedules::Rows;
 use super::world::{GIB, GRACE, SECOND, World};
@@ -914,6 +914,62 @@ fn a_later_volume_takes_a_name_that_a_rename_had_just_given() {
     prove_attachment(&mut world, "a", &opened).unwrap();
     assert!(world.manager.registry().volumes.contains_key(&new));
     assert_eq!(meaning_of_v(&world), None);
+}
+
+/// The admin asks only once, and the servers may or may not sync the record that gives `w` up. The
+/// manager goes on, or starts on a copy from before or after that. Whichever name the volume gets
+/// then, a grant restores it, and the other name is free.
+#[test]
+fn a_rename_that_the_admin_gives_up_blocks_neither_name() {
+    for is_synced in [false, true] {
+        for copy in [None, Some(0), Some(1), Some(2)] {
+            for [name, other] in [["v", "w"], ["w", "v"]] {
+                give_up_a_rename(is_synced, copy, name, other);
+            }
+        }
+    }
+}
+
+fn give_up_a_rename(is_synced: bool, copy: Option<usize>, name: &str, other: &str) {
+    let restore = |world: &mut World, copy: Rows| {
+        world.restart_manager_on(copy);
+        world.run(3 * SECOND);
+        if is_recovering(world) {
+            resume(world, false).unwrap();
+        }
+        world.run(5 * SECOND);
+    };
+    let mut world = World::new(6);
+    let empty = world.copy_rows();
+    let id = create_unnamed(&mut world, "w");
+    let before = world.copy_rows();
+    (world.servers.iter_mut()).for_each(|it| it.syncs_only_through = (!is_synced).then_some(0));
+    let refusal = world.admin(AdminRequest::Rename {
+        old: format!("recovered-volume-{id}"),
+        new: "v".into(),
+        domain: None,
+    });
+    assert_eq!(refusal.unwrap_err().kind, RefusalKind::Unconfirmed);
+    let copies = [empty.clone(), before, world.copy_rows()];
+    world.run(20 * SECOND);
+    (world.servers.iter_mut()).for_each(|it| it.syncs_only_through = None);
+    if let Some(index) = copy {
+        restore(&mut world, copies[index].clone());
+    }
+    let meaning = |world: &World, name| world.manager.registry().find_volume(name).ok();
+    assert_eq!([name, other].map(|it| meaning(&world, it)), [None; 2]);
+
+    rename(&mut world, id, name).unwrap();
+    world.create(other, "4+2", GIB).unwrap();
+    let (v, w) = (meaning(&world, "v"), meaning(&world, "w"));
+    let opened = world.attach_and_open("a", Access::Exclusive);
+    world.run(3 * SECOND);
+    for copy in copies {
+        restore(&mut world, copy);
+        prove_attachment(&mut world, "a", &opened).unwrap();
+        assert_eq!(meaning(&world, "v"), v);
+        assert!([None, w].contains(&meaning(&world, "w")));
+    }
 }
 
 #[test]

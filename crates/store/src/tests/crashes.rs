@@ -13,9 +13,9 @@ use super::fake::FakeFiles;
 use super::harsh::for_each_seed;
 use super::{Rig, TINY, Tuning, block, data, piece, sized, trim};
 use crate::Options;
-use crate::format::checkpoint;
 use crate::format::frame::{self, FrameLink, Region};
 use crate::format::stamp::STAMPS_BYTES;
+use crate::format::{FrameNumber, checkpoint};
 use crate::io::{Durability, Files, PAGE_BYTES};
 use crate::state::State;
 use crate::tests::model::{Change, Model, blocks};
@@ -595,6 +595,41 @@ fn nor_one_whose_frame_comes_again_in_another_history() {
     }
 }
 
+/// The journal loses frames from after a page was saved, with the records that outdate that page. The
+/// frame that the page follows is still there, so its mark does not tell.
+#[test]
+fn nor_one_that_only_the_frames_in_a_gap_had_outdated() {
+    let before = FakeFiles::new(0);
+    let mut rig = Rig::try_open(&before, &Options::default(), Tuning::USUAL, 0).unwrap();
+    rig.write_all(0..32, &data(1));
+    rig.rest();
+    let first = rig.store.state.journal.end();
+    write_back(&mut rig, 1..2, &data(2));
+    write_back(&mut rig, 0..32, &data(3));
+    let end = rig.store.state.journal.end();
+    for _ in 0..4 {
+        rig.store.set_metadata(b"notice", None);
+        rig.sync();
+    }
+    drop(rig);
+
+    for lost in first..end {
+        let files = FakeFiles::with(before.state().clone());
+        lose_frames(&files, lost..lost + 3);
+        let mut rig = Rig::open(&files);
+        assert!(rig.store.suspects_damage());
+        assert!(!rig.holds(0, &data(1)), "an overwritten version is back");
+    }
+}
+
+fn lose_frames(files: &FakeFiles, lost: Range<FrameNumber>) {
+    for page in files.state().file("journal").chunks_mut(PAGE_BYTES) {
+        if frame::Header::parse(page).is_some_and(|it| lost.contains(&it.number)) {
+            page.fill(0);
+        }
+    }
+}
+
 /// N851: the start that meets the refusal may fail, but must not give the saved pages up.
 #[test]
 fn a_garbled_page_is_mended_though_a_start_finds_no_room_to_put_it_back() {
@@ -710,6 +745,48 @@ fn no_block_is_lost_if_the_start_that_misses_a_page_goes_on_until_the_next_power
             files.state().restore_power();
         };
         assert_eq!(cut_under_runs_and(seed, true, 64 << 10, start), 0);
+    });
+}
+
+/// After a gap no saved page counts, so one that cannot be read is no reason to wait.
+#[test]
+fn a_store_with_a_gap_starts_with_a_rotten_slot_and_an_unreadable_saved_page() {
+    let files = FakeFiles::new(0);
+    let mut rig = Rig::try_open(&files, &Options::default(), Tuning::USUAL, 0).unwrap();
+    rig.write_all(0..32, &data(1));
+    rig.rest();
+    rig.write_all([1], &data(2));
+    let first = rig.store.state.journal.end();
+    for _ in 0..6 {
+        rig.store.set_metadata(b"notice", None);
+        rig.sync();
+    }
+    drop(rig);
+
+    lose_frames(&files, first + 1..first + 4);
+    files.state().file("cells-9")[STAMPS_BYTES] ^= 1;
+    let mut rig = start_without_page(&files, 0).unwrap();
+    assert!(rig.store.suspects_damage() && rig.holds(1, &data(2)));
+}
+
+/// A start runs the counters of its replayed records out, and a new catalog
+/// saves them at once. The next start must still tell a garbled neighbour from a good one.
+#[test]
+fn saved_counters_that_a_start_has_run_out_hide_no_garbled_page_and_feign_none() {
+    for_each_seed(0..20, |seed| {
+        let garbles = seed % 2 == 0;
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let starts = |files: &FakeFiles| {
+            let mut rig = Rig::try_open(files, &Options::default(), TINY, random.random()).unwrap();
+            rig.store.catalog.renew();
+            files.state().changes_left = random.random_range(0..60);
+            (0..100).try_for_each(|_| rig.turn(1)).ok();
+            drop(rig);
+            files.state().restore_power();
+            let started = start_without_page(files, random.random_range(0..3));
+            assert!(garbles || started.is_ok());
+        };
+        assert_eq!(cut_under_runs_and(seed, garbles, 64 << 10, starts), 0);
     });
 }
 

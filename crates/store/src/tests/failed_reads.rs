@@ -7,13 +7,13 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use stonework_map::{BlockId, Generation};
-use stonework_protocol::storage::{Damage, Sequence, Storage};
+use stonework_protocol::storage::{Damage, PendingRequest, PendingRoom, Sequence, Storage};
 use stonework_protocol::{Revealed, Run, Version};
 
 use super::fake::FakeFiles;
 use super::harsh::{for_each_seed, open};
 use super::model::extent;
-use super::{Rig, TINY, block, data, sized, trim};
+use super::{PIECE_BYTES, Rig, TINY, block, data, sized, trim};
 use crate::Options;
 use crate::io::PAGE_BYTES;
 
@@ -118,6 +118,55 @@ fn stranded_pieces_do_not_take_the_room_for_their_own_rebuild() {
     rig.rest();
     assert!((0..count).all(|number| rig.holds(number, &data(2))));
     assert_eq!(spilled_count(&rig), 0);
+}
+
+/// One piece stays stranded, so the allowance holds up no rebuild. The others bring pieces that are
+/// twice as long as their slots, and pass the checks that a member makes.
+#[test]
+fn a_stranded_piece_does_not_let_its_volume_overfill_the_disk() {
+    let files = FakeFiles::new(0);
+    files.state().capacity_bytes = 16 << 20;
+    let mut rig = Rig::try_open(&files, &Options::default(), TINY, 0).unwrap();
+    let mut count = 0;
+    while rig.has_room_for(count, 32) {
+        rig.write_all(count..count + 32, &data(1));
+        count += 32;
+    }
+    rig.prepare(0, &data(2));
+    rig.rest();
+    files.state().fails_all_reads = true;
+    (rig.store).overwrite_record(block(0), &data(2), &data(1).version);
+    files.state().fails_all_reads = false;
+
+    let (long, volume) = (sized(2, 2 * PIECE_BYTES), extent(0).volume);
+    let mut rebuilt = Vec::new();
+    for number in (32..count).step_by(32) {
+        let run = Run {
+            first: block(number),
+            count: 1,
+        };
+        assert!(rig.admits(run));
+        if rig.store.has_room_to_grow(run, 2 * PIECE_BYTES) {
+            rig.write_all([number], &long);
+            rebuilt.push(number);
+        }
+    }
+    rig.rest();
+    assert!(rig.store.state.has_stranded(volume) && rig.store.state.free_bytes() > 0);
+    assert!((1..count / 64).contains(&rebuilt.len()));
+    let request = PendingRequest {
+        volume,
+        generation: Generation(1),
+        versions: 1,
+        piece_bytes: PIECE_BYTES,
+        is_under_way: true,
+    };
+    assert!(rig.store.room_for_pending(request) == PendingRoom::Overdrawn);
+
+    rig.prepare(0, &data(2));
+    rig.close();
+    let mut rig = Rig::open(&files);
+    assert!(rig.holds(0, &data(2)) && rebuilt.iter().all(|&number| rig.holds(number, &long)));
 }
 
 /// What a member knows of its store.
