@@ -972,6 +972,25 @@ fn give_up_a_rename(is_synced: bool, copy: Option<usize>, name: &str, other: &st
     }
 }
 
+/// The copy is from when the volume still had its name.
+#[test]
+fn a_volume_loses_the_name_that_a_lost_manager_had_it_give_up() {
+    for is_synced in [false, true] {
+        let mut world = World::new(6);
+        let (id, copy) = forget(&mut world, |world| {
+            create_v(world);
+            (world.volume().id, world.copy_rows())
+        });
+        world.run(5 * SECOND);
+        (world.servers.iter_mut()).for_each(|it| it.syncs_only_through = (!is_synced).then_some(0));
+        assert_eq!(rename(&mut world, id, "w").is_ok(), is_synced);
+
+        world.restart_manager_on(copy);
+        world.run(5 * SECOND);
+        assert_eq!(meaning_of_v(&world), None);
+    }
+}
+
 #[test]
 fn two_volumes_swap_their_names_beside_a_dead_server() {
     let mut world = World::new(6);
