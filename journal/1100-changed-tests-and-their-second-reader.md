@@ -289,13 +289,16 @@ A reader who had not written them gave these verdicts.
 | the check of names | It was looser than it had to be. The new excuse now holds only while the manager may not sign, and so attaches nothing. 3,250 schedules that use names again pass so. |
 | the check "an epoch fell" | The old check was wrong, as an earlier reader had found: a source that is no member is in no quorum of the lost epoch. The limit is still m, and a test pins each side of it. Accepted. |
 
-That reader made these changes for [N1222](1222-a-rename-that-was-half-done.md), which nobody else has read yet.
+That reader made these changes for [N1222](1222-a-rename-that-was-half-done.md).
 
 | test | change |
 |---|---|
 | `a_volume_is_renamed_only_when_its_record_may_be_signed` | Its last `rename` asks again, as the command does. The two refusals are the same. |
 | `nor_if_the_older_volume_was_renamed` | The `rename` beside absent servers must now be refused. The rest is the same. |
 | `a_grant_takes_no_name_from_a_volume_that_is_giving_up_its_last` | Deleted, since no volume has a name while it gives up its last. |
+
+A reader who had not written these accepted them. The first keeps both refusals and must still succeed. The second demands more, and fails if a `rename` succeeds at once. The deleted test needs a state that is now refused,
+but nothing checked that no other path leads there. `hostile_schedules` now does: each name must be in its volume's record, and not given up. That check only adds a demand, and fails if a `rename` succeeds at once.
 
 
 ## The changes for N1165
@@ -318,11 +321,14 @@ A reader who had not written these accepted all but one. What the tests no longe
 for a store that has not restarted, and the new limit is exactly one more read for each cell. The tests of forgotten slots fail without the moves.
 
 The exception is `nor_one_whose_frame_comes_again_in_another_history`. It needed the call twice, and with one it passed even without the rule that it tests. So did three tests that had not been changed.
-That reader made these changes for [N1232](1232-tests-that-the-moves-had-emptied.md), which have had no second reader:
+That reader made these changes for [N1232](1232-tests-that-the-moves-had-emptied.md):
 
 | test | change |
 |---|---|
 | that one, and the three that use `outlives_lost_frames` | The store that writes the later history calls `forgetting_its_start`. |
 | `outlives_faults` | The moves after a start do not count towards its ten. |
 | `all_rot_is_found_by_a_scrub_or_a_read_and_costs_only_what_it_touched` | The first store calls it, so a running store repairs in place as before. |
+
+A reader who had not written these accepted them. No assertion, limit or seed has changed. All four tests of saved pages fail when a start ignores the marks, and the start that they test does not call `forgetting_its_start`.
+`outlives_faults` counts fewer moves against the same limit, which is stricter. The test of rot still repairs with moves in the two cases of three that restart the store. N1231 changed no existing test.
 

@@ -19,3 +19,7 @@ After a `rename` that has failed so, no grant restores the last name, but a `ren
 **Why no version is raised.** No byte has moved, and only a manager reads a naming. No earlier build has signed one with the revision 0, so this build reads all older data as it was meant.
 An earlier build takes a naming that is given up for the first of its name. Any other volume that it knows by that name then outranks it. If it knows none, it may give the name back to that volume, which is N1051 as that build has it anyway.
 Its state then has a named volume whose naming is given up. This build signs that name anew, unless a later naming has taken it.
+
+**An attempt to break it** found nothing. An admin who gives a `rename` up blocks neither name, whether or not the servers have synced its first record, and whichever copy the manager then starts on
+(`a_rename_that_the_admin_gives_up_blocks_neither_name`). A copy in which the volume still has its last name loses that name (`a_volume_loses_the_name_that_a_lost_manager_had_it_give_up`).
+`hostile_schedules` now checks that each name is in its volume's record, and 1,200 further schedules that use names again passed.

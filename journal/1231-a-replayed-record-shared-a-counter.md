@@ -14,6 +14,9 @@ and the files are merely an old disk.
 
 **The test.** `no_forgotten_slot_passes_for_a_replayed_record` fails without the fix.
 
+**An attempt to break it** found nothing. [N1280's check](1280-a-saved-page-that-could-not-be-read.md) reads only clean slots, and this fix changes only the counters of dirty ones.
+In `saved_counters_that_a_start_has_run_out_hide_no_garbled_page_and_feign_none` a start renews its catalog, the power fails, and the next start misses a saved page. In 420 seeds no block was lost, and no start failed unless the disk garbles.
+
 ## Attempts that found nothing
 
 These were meant to break the moves after a start. The first three stay as tests, in `after_a_start.rs`.

@@ -23,4 +23,5 @@ Tests also still fail if a counter does not step, if a later record does not out
 
 The usual seeds of `outlives_faults` now have 21 to 71 moves for counters, the same in each run. Two of 80 other runs had too few, and found nothing else.
 
-**What is left.** No test of crashes, rot or old cells fails if a start trusts the saved pages after a gap. None did without the moves either, since the marks rule the same pages out in those tests.
+**The saved pages after a gap.** No test failed if a start trusted those, with or without the moves, since the marks ruled the same pages out. They do not if the gap comes after the frame that a page follows.
+`nor_one_that_only_the_frames_in_a_gap_had_outdated` now has that case, and without the rule an overwritten version comes back. `a_store_with_a_gap_starts_with_a_rotten_slot_and_an_unreadable_saved_page` fails if such a start waits for a page that it would not use.

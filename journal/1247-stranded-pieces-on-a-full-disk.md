@@ -12,3 +12,6 @@ asks before each rebuild. The member would have stayed out of sync, and refused 
 **Its cost.** Meanwhile the volume's other missing pieces are rebuilt too, in spite of its allowance.
 
 **The test.** `stranded_pieces_do_not_take_the_room_for_their_own_rebuild` failed without the fix.
+
+**An attempt to break it** found no way to overfill the disk. Each rebuilt piece must still pass the bound on the growth of cells, and a piece for a Vouch is pending, so it is still charged to the allowance.
+`a_stranded_piece_does_not_let_its_volume_overfill_the_disk` keeps one piece stranded on a full disk, and rebuilds pieces of twice the length until that bound refuses them. It does not run a real member.
