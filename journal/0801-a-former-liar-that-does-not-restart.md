@@ -28,7 +28,7 @@ The mutants are `reads_pass_over_older_writes`, which is the old rule, `one_liar
 **A first version had only the count of 2f+1.** Seed 0 of the hostile search then stalled. A lying holder could leave a write pending everywhere, open the volume again, and report its close without the rewrite. Readers of that block would have
 waited until it was detached. The count of 4f+1 cures that (`nor_does_a_holder_that_skips_its_rewrites`).
 
-**What is left** is [N1110](1110-a-half-committed-write-outlasts-two-moves.md), after the sources are dropped.
+**What was left** is [N1110](1110-a-half-committed-write-outlasts-two-moves.md), after the sources are dropped.
 
 ## What it costs
 

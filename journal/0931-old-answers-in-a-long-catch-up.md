@@ -47,3 +47,13 @@ caught up: `a_dead_server_is_replaced_beside_a_silent_member_and_an_unfinished_w
 beside a silent server. Two liars that each lie twice still made the read miss the write. And the last read of `nor_at_joining_members_that_have_yet_to_learn_the_fence` never ended, for a reason that was not found.
 
 The two were not run together. By the argument above, three liars that each lie twice would get round both.
+
+## Why no fix is left
+
+What is left is [N892](0892-liars-in-turn-during-one-call.md), with the joining member as the reader. Its round of pages or listings is a call: one request, which it repeats until it has enough answers.
+
+Take two runs of any protocol. In the first the source is dead, the block was never written, and all peers are correct. The successor must come to report "unwritten", or after enough replacements no read would end. In the second the block was written.
+Each peer lies just while it answers the successor, by saying what it said in the first run. The successor sees the same in both, however many rounds it asks, so a last round of confirmation changes nothing.
+
+Nor does a time limit on that round. A fixed limit keeps a member from ever catching up whose correct peers are slower. One that grows can be made to grow, by delaying answers, until the liars have time to take turns.
+A survey does not help either, since it only serves closes.

@@ -22,6 +22,6 @@ N970's `liars_become_no_sources` then survived its story, which is kept. A new t
 
 With at most one server unheard nothing changes, unless the record is full. Nor does anything at 4+2 and 8+2, and at 16+4 only beside eight or more active sources. Nothing was timed.
 
-**What is left.** Three liars that take turns during the same recoveries can hide three commits ([N1112](1112-three-liars-that-confirm-in-turn.md)). That is more than f liars during one catching up, against which no rule helps ([N931](0931-old-answers-in-a-long-catch-up.md)).
+**What was left.** Three liars that take turns during the same recoveries can hide three commits ([N1112](1112-three-liars-that-confirm-in-turn.md)).
 
 **Considered, and not built.** A restarted member could list its placeholder, or stay unconfirmed while it has one. But a lying writer can send B to the other holders only after each recovery, and the two liars then commit it on the withdrawn tags. The member never hears of B.

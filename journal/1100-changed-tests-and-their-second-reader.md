@@ -202,3 +202,15 @@ That reader then moved the first half of `even_after_a_torn_frame_has_erased_it`
 
 A reader who had not written it accepted these. `a_running_store_that_keeps_finding_losses_looks_for_the_rest_at_once` is now expected to fail, with the same workload and limit, and accepts only that failure. Three tests of the undone pass
 were deleted, and no promise rested on them.
+
+## The fix of N1110 and N1112
+
+Nobody else has read these yet.
+
+| test | change, and why |
+|---|---|
+| `a_half_committed_write_does_not_come_back_after_two_moves_have_ended`, `nor_do_three_commits_that_were_hidden_in_turn` | They are no longer expected to fail. In the first, the close now lists the block, so the story waits for the lists and holds up the holder's reads until the moves have ended. |
+| the other stories of `half_committed::` that call `escape`, `read_after_a_half_committed_write` and `hide_two_commits_in_turn` | They run without surveys, with the same steps and checks. A survey would list the write that they need a close to miss. |
+| `one_lister_is_enough`, `a_version_that_is_pulled_and_committed_between_two_members_lists_is_found_by_the_second_round`, `a_commit_that_a_former_liar_has_hidden_brings_no_dead_write_back`, `nor_if_the_closer_has_not_heard_that_the_other_holders_were_dropped`, `a_half_committed_write_does_not_escape_a_close_after_two_moves`, `nor_with_every_member_heard_if_the_liar_is_later_correct` | They run both with surveys and without. With surveys alone, their mutants survived. |
+| `nor_one_that_the_successor_gets_after_the_close` | It waits a second for the lists, and no longer a tenth, since two members wait for peers that they cannot reach. |
+| six seeds in `first_seeds.rs` that are expected to fail | They run without surveys, which changed their schedules so that they passed. |

@@ -1,13 +1,22 @@
 # 1112. N1112: at 8+4, three liars that confirm restarts in turn hide three commits
 
-**Open.** It is what was left of [N1010](1010-two-liars-that-confirm-in-turn.md). `nor_do_three_commits_that_were_hidden_in_turn` is expected to fail.
+It is what was left of [N1010](1010-two-liars-that-confirm-in-turn.md).
 
 **How it showed.** In N1010's story, with servers 0 to 2 as those that have committed the dead write B. During each of four recoveries from an old disk, each of the three lies in turn while the other two are cut off. All are then correct again.
 A close does not hear server 3, and 4 and 5 hide B. The holder reads the old value, and two later liars finish B. Seven servers lie in all, and at most two are faulty at any moment.
 
 **Cause.** The closer allows for at most f doubtful servers. So B has eight pieces: three at members that have committed it and do not list it, one unheard, two hidden and two at later liars.
 
-## Three cures that were built
+## The fix
+
+1. A member lists every version that it has committed and m+f members have not reached, and finds those after the fence ([N1110's survey](1110-a-half-committed-write-outlasts-two-moves.md#the-fix)). That is the third cure below, with the wait that it lacked.
+2. A source makes no survey. With only the first rule, the story still gave the wrong answer if the three former liars had been replaced. So the closer counts every source that it hears and that is not dormant as doubtful, and no longer at most f.
+
+**Tests.** `nor_do_three_commits_that_were_hidden_in_turn` was expected to fail, and passes. `nor_if_those_three_liars_have_become_sources` plays the second rule, whose mutant is `only_f_sources_hide_a_commit`.
+
+**Cost.** That of the survey, and [N1271](1270-what-surveys-cost.md#n1271-three-sources-and-one-liar-at-84).
+
+## Three earlier cures
 
 None was kept. Each ran against all of the simulator's stories and attacks, and against 1,550 seeds: 0 to 999 and 3600200000 to 3600200499 at 8+4, and 0 to 49 at 16+4. Under each, the only seed that failed was that of
 [N1130](1130-a-lost-block-keeps-members-doubtful.md), which fails without them too. Each also ran against a *slow* form of the story, in which the three former liars get no listings from their peers until the holder has read.

@@ -24,4 +24,4 @@ with a tick of 5 ms. So the limit of 3 million events comes after 20 s, before t
 The seeds' schedules may change with the protocol. The simulator excuses nothing new.
 
 **Considered, and not built.** A member could list the blocks whose resyncs have not ended, and count as having compared all the rest. The closer would then rewrite those blocks. But that changes what a comparison and a handover
-promise to a close, and a mistake there brings a dead write back. To list lone commits and change nothing else does not help this seed ([N1112](1112-three-liars-that-confirm-in-turn.md#three-cures-that-were-built)).
+promise to a close, and a mistake there brings a dead write back. To list lone commits and change nothing else does not help this seed ([N1112](1112-three-liars-that-confirm-in-turn.md#three-earlier-cures)).

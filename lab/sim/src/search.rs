@@ -54,9 +54,19 @@ pub struct Summary {
 
 /// Runs one seed. A trace goes to standard output, and changes nothing.
 pub fn simulate(code: Code, seed: u64, is_traced: bool) -> Outcome {
+    run(code, seed, is_traced, true)
+}
+
+/// Runs a seed with members that survey no volume, which keeps the schedule that it had before they did.
+pub fn simulate_without_surveys(code: Code, seed: u64) -> Outcome {
+    run(code, seed, false, false)
+}
+
+fn run(code: Code, seed: u64, is_traced: bool, surveys: bool) -> Outcome {
     let played = catch_unwind(AssertUnwindSafe(|| {
         let mut rng = SimRng::new(seed);
         let mut plan = Plan::draw(code, seed >= FIRST_STUBBORN_SEED, &mut rng);
+        plan.settings.surveys = surveys;
         match seed {
             FIRST_STUBBORN_SEED.. => {}
             FIRST_REKEYING_SEED.. => plan.key_changes = 0.1,

@@ -28,24 +28,32 @@ fn replay(code: &str, seed: u64) {
     }
 }
 
+/// Surveys have changed the schedules of the seeds that show known issues.
+fn replay_without_surveys(code: &str, seed: u64) {
+    let outcome = stonework_lab_sim::simulate_without_surveys(code.parse().unwrap(), seed);
+    if let Some(violation) = outcome.violation {
+        panic!("seed {seed}: {violation}");
+    }
+}
+
 /// This seed and the next show N1120, whose story is in `beyond_the_bound.rs`.
 #[test]
 #[should_panic(expected = "seed 600007151: a call of host 7 never ended")]
 fn a_lost_block_is_overwritten_in_seed_600007151() {
-    replay("4+2", 600_007_151);
+    replay_without_surveys("4+2", 600_007_151);
 }
 
 #[test]
 #[should_panic(expected = "seed 600009246: a call of host 25 never ended")]
 fn a_lost_block_is_overwritten_in_seed_600009246() {
-    replay("4+2", 600_009_246);
+    replay_without_surveys("4+2", 600_009_246);
 }
 
 /// N1130: the lost block keeps members doubtful, so the close waits for two silent liars.
 #[test]
 #[should_panic(expected = "seed 3600200049: a call of host 11 never ended")]
 fn a_lost_block_is_overwritten_at_8_4_in_seed_3600200049() {
-    replay("8+4", 3_600_200_049);
+    replay_without_surveys("8+4", 3_600_200_049);
 }
 
 /// N1130 without a move: the members have restarted instead. Their repairs of the lost block use up
@@ -60,14 +68,14 @@ fn a_lost_block_is_overwritten_at_8_4_in_seed_702040485() {
 #[test]
 #[should_panic(expected = "seed 3702061848: a call of host 11 never ended")]
 fn a_lost_block_is_overwritten_at_8_4_in_seed_3702061848() {
-    replay("8+4", 3_702_061_848);
+    replay_without_surveys("8+4", 3_702_061_848);
 }
 
 /// N1190: the source sends no list, and stays active because no server is down.
 #[test]
 #[should_panic(expected = "seed 3700224328: a call of host 15 never ended")]
 fn a_volume_is_opened_beside_an_overdue_source_and_a_liar_in_seed_3700224328() {
-    replay("4+2", 3_700_224_328);
+    replay_without_surveys("4+2", 3_700_224_328);
 }
 
 /// N1190 without an old disk at the source: it was replaced before it had made its handover.
@@ -82,5 +90,5 @@ fn a_volume_is_opened_beside_an_overdue_source_and_a_liar_in_seed_3700369855() {
 #[test]
 #[should_panic(expected = "seed 3700246457: messages or timers went on without end")]
 fn a_status_ends_beside_a_lost_trim_in_seed_3700246457() {
-    replay("4+2", 3_700_246_457);
+    replay_without_surveys("4+2", 3_700_246_457);
 }

@@ -29,6 +29,9 @@ pub struct Settings {
     pub rebuild_bytes_per_second: Option<u64>,
     /// The most grants that are remembered. A client whose grant was forgotten shows it again.
     pub remembered_grants: usize,
+    /// Whether a volume is surveyed before its close. No server's configuration can turn this off.
+    /// Some stories do, to test the older rules that a survey would hide.
+    pub surveys: bool,
 }
 
 impl Default for Settings {
@@ -44,6 +47,7 @@ impl Default for Settings {
             rest_per_block: Duration::from_micros(192),
             rebuild_bytes_per_second: Some(64 << 20),
             remembered_grants: 1 << 17,
+            surveys: true,
         }
     }
 }

@@ -73,7 +73,7 @@ fn play(is_block_written: bool, is_piece_given_late: bool) {
     group.lose(|it| it.kind == Kind::Read && (1..=2).contains(&it.server.0));
     let holder = group.attach(Access::Exclusive);
     if is_piece_given_late {
-        group.wait(SECOND / 10);
+        group.wait(SECOND);
         assert!(group.has_all_lists(holder));
         group.try_to_ask(&liar, 6, group.vouch(&version));
         group.wait(SECOND);

@@ -1,16 +1,16 @@
 //! A close leaves a dead write alone if the members that it hears have all committed it. A read must
 //! then find it, even if one server has lied to the close and another lies now (N801). The first story
-//! of that bug is in `hidden_writes`.
+//! of that bug is in `hidden_writes`. A survey now lists such a write (N1110), so those stories run without.
 
 use std::ops::Range;
 
-use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind, Node, Value};
+use stonework_lab_sim::story::{Access, Envelope, Flaws, Group, Host, Kind, Node, Value};
 use stonework_map::Generation;
 use stonework_protocol::wire::{RequestBody, ResponseBody};
 use stonework_protocol::{Positions, Rank, RunVersion, Secret, Version};
 
 use crate::SECOND;
-use crate::hidden_writes::{imitate, plant};
+use crate::hidden_writes::{imitate, plant, plant_in};
 use crate::takeover::{hiding, read_or_heal, try_to_surface};
 
 fn cut_hosts_off(group: &mut Group, servers: Range<u32>) {
@@ -81,7 +81,7 @@ fn must_read_the_write(group: &mut Group, host: Host, old: Value) {
 }
 
 fn read_after(code: &str, holders: Range<u8>, close: fn(&mut Group) -> Host) {
-    let (mut group, old, version) = plant(code, holders);
+    let (mut group, old, version) = plant_in(Group::without_surveys(code, 3), holders);
     let host = escape(&mut group, &version, close);
     must_read_the_write(&mut group, host, old);
 }
@@ -141,15 +141,14 @@ fn leave_a_newer_write(group: &mut Group) {
 
 #[test]
 fn a_newer_unfinished_write_does_not_hide_it() {
-    let (mut group, old, version) = plant("4+2", 0..5);
+    let (mut group, old, version) = plant_in(Group::without_surveys("4+2", 3), 0..5);
     let holder = escape(&mut group, &version, take_over);
     leave_a_newer_write(&mut group);
     must_read_the_write(&mut group, holder, old);
 }
 
 /// A dead write at servers 0 to 4, in a block that was unwritten.
-fn plant_in_a_hole() -> (Group, Value, RunVersion) {
-    let mut group = Group::with_spares("4+2", 2);
+fn plant_in_a_hole(mut group: Group) -> (Group, Value, RunVersion) {
     group.await_wrong_read();
     let old = group.read();
     let flaws = Flaws {
@@ -164,8 +163,8 @@ fn plant_in_a_hole() -> (Group, Value, RunVersion) {
 fn read_after_a_move(has_room: bool, before: fn(&mut Group)) {
     // A placeholder needs new room only in a block without a record.
     let (mut group, old, version) = match has_room {
-        true => plant("4+2", 0..5),
-        false => plant_in_a_hole(),
+        true => plant_in(Group::without_surveys("4+2", 3), 0..5),
+        false => plant_in_a_hole(Group::without_surveys("4+2", 2)),
     };
     let script = hiding(&mut group, 2, &version);
     let holder = escape(&mut group, &version, take_over);
@@ -200,7 +199,7 @@ fn nor_does_a_successor_without_room() {
 
 #[test]
 fn its_block_is_no_hole_if_it_was_unwritten() {
-    let (mut group, _, version) = plant_in_a_hole();
+    let (mut group, _, version) = plant_in_a_hole(Group::without_surveys("4+2", 2));
     let holder = escape(&mut group, &version, take_over);
     assert!(!group.is_hole_for(holder));
 }
@@ -306,19 +305,25 @@ fn nor_beside_three_successors_and_a_dead_member() {
     read_beside_successors(3, 5..6);
 }
 
-/// A known issue, N1110. After the close, servers 0 and 1 die, and both their moves end while server 2 hides
-/// its commit. That liar has had server 5 rebuild the write, which so keeps four pieces.
+/// N1110. After the lists, servers 0 and 1 die, and both their moves end while server 2 hides its commit. That
+/// liar has had server 5 rebuild the write, which so keeps four pieces. Until then the holder can read nothing.
 #[test]
-#[should_panic(expected = "the block has changed")]
 fn a_half_committed_write_does_not_come_back_after_two_moves_have_ended() {
-    let (mut group, old, version) = plant_in_a_hole();
+    let (mut group, old, version) = plant_in_a_hole(Group::with_spares("4+2", 2));
     let script = hiding(&mut group, 2, &version);
-    let holder = escape(&mut group, &version, take_over);
+    let holder = escape(&mut group, &version, |group| {
+        group.lose(is_a_hosts_read);
+        let holder = group.attach(Access::Exclusive);
+        group.wait(SECOND);
+        assert!(group.has_all_lists(holder));
+        holder
+    });
     let liar = group.compromise(2);
     group.try_to_ask(&liar, 5, group.vouch(&version));
     group.wait(SECOND / 2);
 
     group.heal();
+    group.lose(is_a_hosts_read);
     (0..2).for_each(|server| group.silence(server));
     imitate(&mut group, 2, 5);
     for (position, joiner) in [(0, 6), (1, 7)] {
@@ -330,8 +335,34 @@ fn a_half_committed_write_does_not_come_back_after_two_moves_have_ended() {
     group.wait(SECOND);
     assert!(group.record().sources.is_empty());
 
+    group.heal();
+    (0..2).for_each(|server| group.silence(server));
     group.play(2, script);
     assert_eq!(group.read_as(holder), old);
     try_to_surface(&mut group, &liar, &version, &[3, 4, 5, 6, 7]);
     assert_eq!(group.read_as(holder), old, "the block has changed");
+}
+
+fn is_a_hosts_read(it: &Envelope) -> bool {
+    matches!(it.requester.node, Node::Host(_)) && it.kind == Kind::Read
+}
+
+/// Server 3 hides the write from a close that does not hear server 4, and tells its peers that it has committed it.
+#[test]
+fn a_liar_that_claims_the_fourth_commit_keeps_no_write_off_the_lists() {
+    let (mut group, _, version) = plant("4+2", 0..5);
+    let mut hide = hiding(&mut group, 3, &version);
+    group.lose(|it| it.kind == Kind::ListDigests || is_a_hosts_read(it));
+    group.lose(|it| it.kind == Kind::ListPending && it.server.0 == 4);
+    (0..3).for_each(|server| _ = group.lying_commit(&version, server));
+    let (notice, extent) = (Default::default(), group.block().extent);
+    let liar = group.compromise(3);
+    let listing = group.ask(&liar, 0, RequestBody::ListVersions { notice, extent });
+    group.play(3, move |request| match request.body {
+        RequestBody::ListVersions { .. } => vec![(request.id, listing.clone())],
+        _ => hide(request),
+    });
+    let holder = group.attach(Access::Exclusive);
+    group.wait(SECOND);
+    assert!(group.has_all_lists(holder) && !group.has_closed_generation(holder));
 }

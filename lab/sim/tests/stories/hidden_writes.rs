@@ -17,7 +17,13 @@ pub(crate) fn plant(
     code: &str,
     holders: impl IntoIterator<Item = u8>,
 ) -> (Group, Value, RunVersion) {
-    let mut group = Group::with_spares(code, 3);
+    plant_in(Group::with_spares(code, 3), holders)
+}
+
+pub(crate) fn plant_in(
+    mut group: Group,
+    holders: impl IntoIterator<Item = u8>,
+) -> (Group, Value, RunVersion) {
     let old = group.write();
     group.wait(SECOND);
     let everyone = Positions::all(group.record().code.width());
@@ -303,7 +309,7 @@ fn a_block_is_read_whose_dead_write_two_members_can_never_finish() {
 /// Servers 0 to 2 have committed the write, and the servers cannot compare. Server 3 hides it from a close
 /// that does not hear server 4, and stops lying. Server 2 then reports the old value, as 3 to 5 do.
 fn read_after_a_half_committed_write(restarts: bool) {
-    let (mut group, _, version) = plant("4+2", 0..5);
+    let (mut group, _, version) = plant_in(Group::without_surveys("4+2", 3), 0..5);
     let [first, second] = [3, 2].map(|liar| hiding(&mut group, liar, &version));
     group.lose(|it| matches!(it.kind, Kind::ListDigests | Kind::ListVersions));
     (0..3).for_each(|server| _ = group.lying_commit(&version, server));
@@ -417,8 +423,10 @@ fn a_restart_at_8_4_is_unconfirmed_beside_one_silent_source() {
 /// Correct again, it cannot finish the write.
 #[test]
 fn a_commit_that_a_former_liar_has_hidden_brings_no_dead_write_back() {
-    let (group, old, version) = plant("4+2", 0..5);
-    hide_a_commit(group, old, version);
+    for group in Group::both_ways("4+2", 3) {
+        let (group, old, version) = plant_in(group, 0..5);
+        hide_a_commit(group, old, version);
+    }
 }
 
 /// The same where the old value has the dead write's rank, so that no member keeps a placeholder.
@@ -515,7 +523,13 @@ fn tell_of_the_moves_end(group: &mut Group, server: u32) {
 /// The liar stops just as both moves end. Only the sources hear that they are dropped.
 #[test]
 fn nor_if_the_closer_has_not_heard_that_the_other_holders_were_dropped() {
-    let (mut group, old, version) = plant("4+2", 0..5);
+    Group::both_ways("4+2", 3)
+        .into_iter()
+        .for_each(close_under_the_old_record);
+}
+
+fn close_under_the_old_record(group: Group) {
+    let (mut group, old, version) = plant_in(group, 0..5);
     group.lying_commit(&version, 0);
     imitate(&mut group, 0, 5);
     group.shard(1, 6);
@@ -591,8 +605,7 @@ fn a_member_that_restarts_after_a_move_lists_before_it_has_compared_everything()
 
 /// At 8+4, the first `liars` servers have committed the write. They take turns at lying and at being cut off, and
 /// so confirm the restarts of servers 6 to 9, which lose the write one after another.
-fn confirm_restarts_in_turn(liars: u32) -> (Group, Value, RunVersion) {
-    let mut group = Group::new("8+4");
+fn confirm_restarts_in_turn(mut group: Group, liars: u32) -> (Group, Value, RunVersion) {
     group.await_wrong_read();
     let old = group.write();
     group.wait(SECOND);
@@ -623,7 +636,7 @@ fn confirm_restarts_in_turn(liars: u32) -> (Group, Value, RunVersion) {
 
 /// N1010.
 fn hide_two_commits_in_turn(are_replaced: bool) {
-    let (mut group, old, version) = confirm_restarts_in_turn(2);
+    let (mut group, old, version) = confirm_restarts_in_turn(Group::without_surveys("8+4", 2), 2);
     if are_replaced {
         group.heal();
         (0..2).for_each(|server| group.silence(server));
@@ -655,11 +668,18 @@ fn nor_if_those_two_liars_have_become_sources() {
     hide_two_commits_in_turn(true);
 }
 
-/// A known issue, N1112. The same with three such servers, and a close that does not hear server 3.
-#[test]
-#[should_panic(expected = "the block has changed")]
-fn nor_do_three_commits_that_were_hidden_in_turn() {
-    let (mut group, old, version) = confirm_restarts_in_turn(3);
+/// N1112. The same with three such servers, and a close that does not hear server 3.
+fn hide_three_commits_in_turn(are_replaced: bool) {
+    let (mut group, old, version) = confirm_restarts_in_turn(Group::with_spares("8+4", 3), 3);
+    if are_replaced {
+        group.heal();
+        (0..3).for_each(|server| group.silence(server));
+        for position in 0..3 {
+            group.begin_further_move(position, 12 + u32::from(position));
+            group.wait(5 * SECOND);
+        }
+        group.allow_stranded_commit();
+    }
     group.heal();
     group.wait(10 * SECOND);
 
@@ -670,6 +690,16 @@ fn nor_do_three_commits_that_were_hidden_in_turn() {
 
     surface(&mut group, &[4, 5], &[6, 7], &version);
     must_still_read(&mut group, holder, old);
+}
+
+#[test]
+fn nor_do_three_commits_that_were_hidden_in_turn() {
+    hide_three_commits_in_turn(false);
+}
+
+#[test]
+fn nor_if_those_three_liars_have_become_sources() {
+    hide_three_commits_in_turn(true);
 }
 
 /// Server 2 is replaced, and takes server 5's shard once the members that stay have passed a sync

@@ -1,0 +1,21 @@
+# 1270. N1270 and N1271: two stalls that are the price of N1110 and N1112
+
+**Both are open.** No answer is wrong. Their tests are in `surveys::`, and are expected to fail.
+
+## N1270: a block that a full member has missed, beside a dead member
+
+**How it showed.** In a story at 4+2, written against [the survey](1110-a-half-committed-write-outlasts-two-moves.md#the-fix). Server 0 has no room for a block's record, the other five commit the block, and one of them dies. The next holder's read of
+the block waits: `a_block_that_a_full_member_has_missed_is_read_beside_a_dead_one`. Without surveys it ends (`it_is_without_surveys`).
+
+**Cause.** Only four members confirm the version, so they list the block, and its rewrite needs five with room. They cannot tell this from a run in which one of the four lies and the write is half committed.
+By reading, if a member has more than 4,096 such blocks of one volume, it sends no list, and the volume is not opened for writing.
+
+**How long it lasts,** by reading. Until the full member has room, or the dead one is back or replaced. Writes that need room wait for just as long. No cure was tried.
+
+## N1271: three sources and one liar at 8+4
+
+**How it showed.** In a story at 8+4. Three moves have not ended, no source is dormant, and one member sends no list. The close waits: `a_volume_is_opened_at_8_4_beside_three_sources_and_a_member_that_sends_no_list`.
+By counting, it also waits beside four such sources if everybody answers.
+
+**Cause.** The closer now counts every such source as one that may hide a commit ([N1112](1112-three-liars-that-confirm-in-turn.md#the-fix)). It is [N1113](1113-two-sources-and-two-liars-stop-a-close.md) with one more source and one liar less, and ends in the same ways.
+A source that made surveys too would cure both. That was not tried, since members answer no request of a source.

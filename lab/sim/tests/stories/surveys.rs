@@ -1,0 +1,102 @@
+//! What a survey finds in a large volume, and what it costs. The attacks that it stops are in `half_committed` and
+//! `hidden_writes`.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use stonework_lab_sim::story::{Access, Flaws, Group, Kind, Node};
+use stonework_protocol::wire::{PAGE_ENTRIES, ResponseBody};
+
+use crate::SECOND;
+
+const EXTENTS: usize = 2 * PAGE_ENTRIES + 1;
+
+fn large_volume() -> Group {
+    let mut group = Group::with_extents("4+2", EXTENTS as u32);
+    let writer = group.attach(Access::Shared);
+    for extent in 0..EXTENTS {
+        group.begin_write_in(writer, extent);
+        group.end(writer).unwrap();
+    }
+    group.crash(writer);
+    group.wait(5 * SECOND);
+    group
+}
+
+#[test]
+fn a_survey_beside_a_dead_member_needs_no_listing_of_an_extent_that_agrees() {
+    let mut group = large_volume();
+    group.silence(5);
+    let listings = Rc::new(Cell::new(0));
+    let seen = listings.clone();
+    group.lose(move |it| {
+        seen.set(seen.get() + usize::from(it.kind == Kind::ListVersions));
+        false
+    });
+    let holder = group.attach(Access::Exclusive);
+    group.wait(5 * SECOND);
+    assert!(group.has_closed_generation(holder));
+    assert_eq!(listings.get(), 0);
+}
+
+/// The closer hears only members that have committed the write or never had it, and can read nothing.
+#[test]
+fn a_survey_finds_a_half_committed_write_on_its_last_page() {
+    let mut group = large_volume();
+    let flaws = Flaws {
+        skipped: [5].into_iter().collect(),
+        ..Flaws::default()
+    };
+    let version = group.lying_write_in(EXTENTS as u32 - 1, group.rank_in(1), flaws);
+    for server in 0..4 {
+        let answer = group.lying_commit(&version, server);
+        assert!(
+            matches!(answer, ResponseBody::Committed { .. }),
+            "{answer:?}"
+        );
+    }
+    group.silence(4);
+    group.lose(|it| matches!(it.requester.node, Node::Host(_)) && it.kind == Kind::Read);
+    let holder = group.attach(Access::Exclusive);
+    group.wait(5 * SECOND);
+    assert!(group.has_all_lists(holder));
+    assert!(!group.has_closed_generation(holder));
+}
+
+/// Server 0 has had no room for the block, and server 5 is dead. The other four agree.
+fn read_beside_a_dead_member_and_a_full_one(mut group: Group) {
+    group.overfill(0);
+    let value = group.write();
+    group.silence(5);
+    let holder = group.attach(Access::Exclusive);
+    group.begin_read(holder);
+    group.wait(60 * SECOND);
+    assert!(!group.is_waiting(holder), "the read has waited a minute");
+    assert_eq!(group.end_read(holder), value);
+}
+
+/// A known issue, N1270.
+#[test]
+#[should_panic(expected = "the read has waited a minute")]
+fn a_block_that_a_full_member_has_missed_is_read_beside_a_dead_one() {
+    read_beside_a_dead_member_and_a_full_one(Group::new("4+2"));
+}
+
+#[test]
+fn it_is_without_surveys() {
+    read_beside_a_dead_member_and_a_full_one(Group::without_surveys("4+2", 0));
+}
+
+/// A known issue, N1271. No server is down, so the sources do not become dormant.
+#[test]
+#[should_panic(expected = "the close has waited a minute")]
+fn a_volume_is_opened_at_8_4_beside_three_sources_and_a_member_that_sends_no_list() {
+    let mut group = Group::new("8+4");
+    group.write();
+    (0..3).for_each(|position| group.shard(position, 12 + u32::from(position)));
+    group.lose(|it| it.kind == Kind::ListPending && it.server.0 == 3);
+    let holder = group.attach(Access::Exclusive);
+    group.wait(60 * SECOND);
+    let has_closed = group.has_closed_generation(holder);
+    assert!(has_closed, "the close has waited a minute");
+}
