@@ -30,7 +30,8 @@ use crate::wire::{
 };
 use crate::{IncarnationNotice, Positions, Time, Version};
 
-/// Marks a survey's requests for digests, so that they do not displace those of anti-entropy.
+/// Marks a survey's requests for digests, so that they displace no others, and its repeated requests
+/// for a listing, so that a peer which is behind learns that a close waits for it.
 pub(super) const STEP: u32 = 1;
 /// How many extents of one volume are compared at a time.
 const MAX_RUNNING: usize = 8;
@@ -81,6 +82,15 @@ impl Page {
         }
     }
 
+    /// The few peers, if any, for which the page has waited long enough.
+    fn silent(&self, code: Code) -> Positions {
+        if self.ticks >= PATIENCE_TICKS && self.awaited.len() <= code.faults() {
+            self.awaited
+        } else {
+            Positions::default()
+        }
+    }
+
     fn handle_digests(&mut self, code: Code, peer: Position, entries: &[DigestEntry]) {
         self.awaited.remove(peer);
         for entry in entries.iter().take(PAGE_ENTRIES) {
@@ -105,6 +115,14 @@ struct Comparison {
     unsettled: Vec<(u16, Version, Positions)>,
 }
 
+impl Comparison {
+    /// The peers that have yet to reach some of the versions.
+    fn lacking(&self, membership: &Membership) -> Positions {
+        let lacks = |&peer: &Position| self.unsettled.iter().any(|(.., it)| !it.contains(peer));
+        membership.others().iter().filter(lacks).collect()
+    }
+}
+
 struct Survey {
     generation: Generation,
     asked_at: Time,
@@ -124,9 +142,11 @@ impl Survey {
     }
 
     /// Ends each comparison that has nothing left, or has waited enough and has little left.
-    fn end_comparisons(&mut self) {
+    fn end_comparisons(&mut self, code: Code) {
+        let silent = self.page.silent(code);
+        mutant!(surveys_wait_for_each_extent => let silent = Positions::default());
         self.running.retain(|extent, it| {
-            let may_list = (it.awaited.is_empty() || it.ticks >= PATIENCE_TICKS)
+            let may_list = ((it.awaited - silent).is_empty() || it.ticks >= PATIENCE_TICKS)
                 && self.unsettled.len() + it.unsettled.len() <= MAX_UNSETTLED;
             if may_list {
                 let blocks = it.unsettled.iter().map(|&(index, ..)| extent.block(index));
@@ -174,7 +194,7 @@ impl Survey {
         notice: IncarnationNotice,
         volume: VolumeId,
     ) -> bool {
-        self.end_comparisons();
+        self.end_comparisons(membership.code());
         while self.running.len() < MAX_RUNNING
             && let Some(&extent) = self.page.extents.keys().next()
             && (self.page.awaited.len() <= membership.code().faults()
@@ -303,7 +323,11 @@ impl Surveys {
             comparison.ticks = comparison.ticks.saturating_add(1);
             if comparison.ticks.is_multiple_of(PATIENCE_TICKS) {
                 let request = RequestBody::ListVersions { notice, extent };
-                membership.broadcast(context, membership.others(), comparison.task, &request);
+                let (task, step) = (comparison.task, STEP);
+                for peer in comparison.lacking(membership).iter() {
+                    let (server, id) = (membership.server(peer), RequestId { task, step });
+                    membership.send_with_id(context, server, id, request.clone());
+                }
             }
         }
         self.work(context, membership, notice);

@@ -5,6 +5,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use stonework_lab_sim::story::{Access, Flaws, Group, Kind, Node};
+use stonework_protocol::member::Settings;
 use stonework_protocol::wire::{PAGE_ENTRIES, ResponseBody};
 
 use crate::SECOND;
@@ -23,16 +24,21 @@ fn large_volume() -> Group {
     group
 }
 
-#[test]
-fn a_survey_beside_a_dead_member_needs_no_listing_of_an_extent_that_agrees() {
-    let mut group = large_volume();
-    group.silence(5);
+fn count_listings(group: &mut Group) -> Rc<Cell<usize>> {
     let listings = Rc::new(Cell::new(0));
     let seen = listings.clone();
     group.lose(move |it| {
         seen.set(seen.get() + usize::from(it.kind == Kind::ListVersions));
         false
     });
+    listings
+}
+
+#[test]
+fn a_survey_beside_a_dead_member_needs_no_listing_of_an_extent_that_agrees() {
+    let mut group = large_volume();
+    group.silence(5);
+    let listings = count_listings(&mut group);
     let holder = group.attach(Access::Exclusive);
     group.wait(5 * SECOND);
     assert!(group.has_closed_generation(holder));
@@ -99,4 +105,92 @@ fn a_volume_is_opened_at_8_4_beside_three_sources_and_a_member_that_sends_no_lis
     group.wait(60 * SECOND);
     let has_closed = group.has_closed_generation(holder);
     assert!(has_closed, "the close has waited a minute");
+}
+
+/// N1273. A listing reads all of an extent from disk.
+#[test]
+fn volumes_that_are_closed_at_once_need_no_listings() {
+    let mut group = Group::with_volumes("4+2", 8);
+    let holders = group.take_over_all();
+    group.wait(SECOND);
+    for (volume, holder) in holders.into_iter().enumerate() {
+        group.begin_write_in(holder, volume);
+        group.end(holder).unwrap();
+        group.crash(holder);
+    }
+    group.wait(5 * SECOND);
+    (1..=6).for_each(|server| group.put_under_load(server));
+    let listings = count_listings(&mut group);
+    let holders = group.take_over_all();
+    group.wait(5 * SECOND);
+    assert!(holders.iter().all(|&it| group.has_closed_generation(it)));
+    assert_eq!(listings.get(), 0);
+}
+
+/// Server 0 has been cut off while a block of each extent was written. It is back, and server 5 is dead.
+fn behind_and_dead(extents: usize, settings: Settings) -> Group {
+    let mut group = Group::with_extents_and("4+2", extents as u32, settings);
+    let writer = group.attach(Access::Shared);
+    group.silence(0);
+    for extent in 0..extents {
+        group.begin_write_in(writer, extent);
+        group.end(writer).unwrap();
+    }
+    group.wait(5 * SECOND);
+    group.crash(writer);
+    group.heal();
+    group.silence(5);
+    group
+}
+
+fn with_rare_cycles() -> Settings {
+    Settings {
+        anti_entropy_interval: 1600 * SECOND,
+        ..Settings::default()
+    }
+}
+
+/// More blocks than a survey lists.
+const TOO_MANY: usize = 4200;
+
+/// N1274.
+#[test]
+fn a_survey_does_not_wait_for_a_dead_member_in_each_extent() {
+    let mut group = behind_and_dead(EXTENTS, with_rare_cycles());
+    let holder = group.attach(Access::Exclusive);
+    group.wait(10 * SECOND);
+    assert!(group.has_all_lists(holder));
+}
+
+/// N1275.
+#[test]
+fn a_member_for_which_a_close_waits_does_not_wait_for_its_routine_cycle() {
+    let mut group = behind_and_dead(TOO_MANY, with_rare_cycles());
+    let holder = group.attach(Access::Exclusive);
+    group.wait(300 * SECOND);
+    assert!(group.has_all_lists(holder));
+}
+
+fn open_beside_a_dead_member_and_a_slow_one(surveys: bool) {
+    let settings = Settings {
+        surveys,
+        ..Settings::default()
+    };
+    let mut group = behind_and_dead(TOO_MANY, settings);
+    group.set_rebuild_rate(0, 1);
+    let holder = group.attach(Access::Exclusive);
+    group.wait(60 * SECOND);
+    assert!(group.has_all_lists(holder), "the close has waited a minute");
+}
+
+/// A known issue, N1272.
+#[test]
+#[should_panic(expected = "the close has waited a minute")]
+fn a_volume_is_opened_beside_a_dead_member_and_one_that_is_far_behind() {
+    open_beside_a_dead_member_and_a_slow_one(true);
+}
+
+#[test]
+fn that_volume_is_opened_without_surveys() {
+    open_beside_a_dead_member_and_a_slow_one(false);
 }
