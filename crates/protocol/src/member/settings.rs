@@ -32,6 +32,8 @@ pub struct Settings {
     /// Whether a volume is surveyed before its close. No server's configuration can turn this off.
     /// Some stories do, to test the older rules that a survey would hide.
     pub surveys: bool,
+    /// The most committed blocks that one survey lists. The closer rewrites each of them.
+    pub unsettled_blocks: usize,
 }
 
 impl Default for Settings {
@@ -48,6 +50,7 @@ impl Default for Settings {
             rebuild_bytes_per_second: Some(64 << 20),
             remembered_grants: 1 << 17,
             surveys: true,
+            unsettled_blocks: 4096,
         }
     }
 }

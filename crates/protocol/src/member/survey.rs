@@ -37,8 +37,6 @@ pub(super) const STEP: u32 = 1;
 const MAX_RUNNING: usize = 8;
 /// How long a comparison waits for the last peers, and then between its requests.
 const PATIENCE_TICKS: u32 = 3;
-/// The most committed blocks that one survey lists. The closer rewrites each of them.
-const MAX_UNSETTLED: usize = 4096;
 /// A survey for which no closer has asked in this time is forgotten.
 const LIFETIME: Duration = Duration::from_secs(60);
 
@@ -142,12 +140,12 @@ impl Survey {
     }
 
     /// Ends each comparison that has nothing left, or has waited enough and has little left.
-    fn end_comparisons(&mut self, code: Code) {
+    fn end_comparisons(&mut self, code: Code, max_unsettled: usize) {
         let silent = self.page.silent(code);
         mutant!(surveys_wait_for_each_extent => let silent = Positions::default());
         self.running.retain(|extent, it| {
             let may_list = ((it.awaited - silent).is_empty() || it.ticks >= PATIENCE_TICKS)
-                && self.unsettled.len() + it.unsettled.len() <= MAX_UNSETTLED;
+                && self.unsettled.len() + it.unsettled.len() <= max_unsettled;
             if may_list {
                 let blocks = it.unsettled.iter().map(|&(index, ..)| extent.block(index));
                 self.unsettled.extend(blocks);
@@ -194,7 +192,7 @@ impl Survey {
         notice: IncarnationNotice,
         volume: VolumeId,
     ) -> bool {
-        self.end_comparisons(membership.code());
+        self.end_comparisons(membership.code(), context.settings.unsettled_blocks);
         while self.running.len() < MAX_RUNNING
             && let Some(&extent) = self.page.extents.keys().next()
             && (self.page.awaited.len() <= membership.code().faults()

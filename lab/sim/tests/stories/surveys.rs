@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use stonework_lab_sim::story::{Access, Flaws, Group, Kind, Node};
 use stonework_protocol::member::Settings;
-use stonework_protocol::wire::{PAGE_ENTRIES, ResponseBody};
+use stonework_protocol::wire::{PAGE_ENTRIES, RequestBody, ResponseBody};
 
 use crate::SECOND;
 
@@ -150,8 +150,11 @@ fn with_rare_cycles() -> Settings {
     }
 }
 
-/// More blocks than a survey lists.
-const TOO_MANY: usize = 4200;
+/// The same, with more such blocks than a survey lists.
+fn far_behind_and_dead(mut settings: Settings) -> Group {
+    settings.unsettled_blocks = 16;
+    behind_and_dead(100, settings)
+}
 
 /// N1274.
 #[test]
@@ -165,7 +168,7 @@ fn a_survey_does_not_wait_for_a_dead_member_in_each_extent() {
 /// N1275.
 #[test]
 fn a_member_for_which_a_close_waits_does_not_wait_for_its_routine_cycle() {
-    let mut group = behind_and_dead(TOO_MANY, with_rare_cycles());
+    let mut group = far_behind_and_dead(with_rare_cycles());
     let holder = group.attach(Access::Exclusive);
     group.wait(300 * SECOND);
     assert!(group.has_all_lists(holder));
@@ -176,7 +179,7 @@ fn open_beside_a_dead_member_and_a_slow_one(surveys: bool) {
         surveys,
         ..Settings::default()
     };
-    let mut group = behind_and_dead(TOO_MANY, settings);
+    let mut group = far_behind_and_dead(settings);
     group.set_rebuild_rate(0, 1);
     let holder = group.attach(Access::Exclusive);
     group.wait(60 * SECOND);
@@ -193,4 +196,64 @@ fn a_volume_is_opened_beside_a_dead_member_and_one_that_is_far_behind() {
 #[test]
 fn that_volume_is_opened_without_surveys() {
     open_beside_a_dead_member_and_a_slow_one(false);
+}
+
+/// Each liar at once denies every extent, again and again, and sends nothing else. One correct member is late.
+#[test]
+fn liars_that_agree_to_nothing_stop_no_survey() {
+    for (code, liars) in [("4+2", &[1][..]), ("8+4", &[1, 2])] {
+        let settings = Settings {
+            unsettled_blocks: 4,
+            ..Settings::default()
+        };
+        let mut group = Group::with_extents_and(code, 40, settings);
+        let writer = group.attach(Access::Shared);
+        for extent in 0..40 {
+            group.begin_write_in(writer, extent);
+            group.end(writer).unwrap();
+        }
+        group.crash(writer);
+        group.wait(5 * SECOND);
+        let denial = ResponseBody::Digests {
+            entries: Vec::new(),
+            inherited: Vec::new(),
+            has_joined: true,
+            is_caught_up: true,
+        };
+        group.play_each(liars, move |_, request| match request.body {
+            RequestBody::ListDigests { .. } | RequestBody::ListVersions { .. } => {
+                vec![(request.id, denial.clone()); 3]
+            }
+            _ => Vec::new(),
+        });
+        group.delay(SECOND, |it| it.server.0 == 0);
+        let holder = group.attach(Access::Exclusive);
+        group.wait(60 * SECOND);
+        assert!(group.has_closed_generation(holder), "at {code}");
+    }
+}
+
+#[test]
+fn a_holder_that_keeps_asking_for_lists_gets_one_survey() {
+    let mut group = Group::new("4+2");
+    group.write();
+    let first = group.attach(Access::Exclusive);
+    group.wait(SECOND);
+    group.crash(first);
+    let pages = Rc::new(Cell::new(0));
+    let seen = pages.clone();
+    group.lose(move |it| {
+        seen.set(seen.get() + usize::from(it.kind == Kind::ListDigests));
+        false
+    });
+    let holder = group.ephemeral(Access::Exclusive);
+    for _ in 0..100 {
+        let request = RequestBody::ListPending {
+            volume: group.block().extent.volume,
+            group_revision: group.record().revision,
+        };
+        let answer = group.ask(&holder, 0, request);
+        assert!(matches!(answer, ResponseBody::Pending { .. }), "{answer:?}");
+    }
+    assert_eq!(pages.get(), 0);
 }
