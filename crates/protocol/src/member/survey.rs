@@ -37,6 +37,8 @@ pub(super) const STEP: u32 = 1;
 const MAX_RUNNING: usize = 8;
 /// How long a comparison waits for the last peers, and then between its requests.
 const PATIENCE_TICKS: u32 = 3;
+/// How often a comparison repeats a request that has no response. More would make a slow peer slower.
+const RETRANSMIT_TICKS: u32 = 10 * PATIENCE_TICKS;
 /// A survey for which no closer has asked in this time is forgotten.
 const LIFETIME: Duration = Duration::from_secs(60);
 
@@ -322,7 +324,14 @@ impl Surveys {
             if comparison.ticks.is_multiple_of(PATIENCE_TICKS) {
                 let request = RequestBody::ListVersions { notice, extent };
                 let (task, step) = (comparison.task, STEP);
-                for peer in comparison.lacking(membership).iter() {
+                let mut peers = comparison.lacking(membership);
+                if !comparison.ticks.is_multiple_of(RETRANSMIT_TICKS)
+                    && !mutant!(surveys_flood_slow_peers)
+                {
+                    peers = peers - comparison.awaited;
+                }
+                comparison.awaited = comparison.awaited | peers;
+                for peer in peers.iter() {
                     let (server, id) = (membership.server(peer), RequestId { task, step });
                     membership.send_with_id(context, server, id, request.clone());
                 }

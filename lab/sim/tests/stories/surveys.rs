@@ -174,6 +174,24 @@ fn a_member_for_which_a_close_waits_does_not_wait_for_its_routine_cycle() {
     assert!(group.has_all_lists(holder));
 }
 
+/// N1275. Four members compare eight extents each, and ask every three seconds.
+#[test]
+fn a_survey_that_waits_asks_a_silent_peer_only_now_and_then() {
+    let mut group = far_behind_and_dead(with_rare_cycles());
+    group.heal();
+    let requests = Rc::new(Cell::new(0));
+    let seen = requests.clone();
+    group.lose(move |it| {
+        seen.set(seen.get() + usize::from(it.kind == Kind::ListVersions && it.server.0 == 5));
+        it.server.0 == 5
+    });
+    group.attach(Access::Exclusive);
+    group.wait(3 * SECOND);
+    requests.set(0);
+    group.wait(9 * SECOND);
+    assert!((1..=4 * 8 * 3).contains(&requests.get()), "{requests:?}");
+}
+
 fn open_beside_a_dead_member_and_a_slow_one(surveys: bool) {
     let settings = Settings {
         surveys,
