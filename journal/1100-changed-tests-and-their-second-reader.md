@@ -224,4 +224,5 @@ Nobody else has read these yet.
 | the other stories of `half_committed::` that call `escape`, `read_after_a_half_committed_write` and `hide_two_commits_in_turn` | They run without surveys, with the same steps and checks. A survey would list the write that they need a close to miss. |
 | `one_lister_is_enough`, `a_version_that_is_pulled_and_committed_between_two_members_lists_is_found_by_the_second_round`, `a_commit_that_a_former_liar_has_hidden_brings_no_dead_write_back`, `nor_if_the_closer_has_not_heard_that_the_other_holders_were_dropped`, `a_half_committed_write_does_not_escape_a_close_after_two_moves`, `nor_with_every_member_heard_if_the_liar_is_later_correct` | They run both with surveys and without. With surveys alone, their mutants survived. |
 | `nor_one_that_the_successor_gets_after_the_close` | It waits a second for the lists, and no longer a tenth, since two members wait for peers that they cannot reach. |
+| `a_survey_beside_a_dead_member_needs_no_listing_of_an_extent_that_agrees` | Its counter of listings has moved into a function, unchanged. |
 | six seeds in `first_seeds.rs` that are expected to fail | They run without surveys, which changed their schedules so that they passed. |

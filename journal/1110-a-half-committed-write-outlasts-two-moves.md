@@ -28,7 +28,8 @@ waits for no repair, so a commit that nobody can finish stops no close. It only 
 Of 20,200 fresh seeds over all codes, one failed: 3810000649 at 4+2. By its trace it is [N1191](1191-a-lost-trim-that-the-simulator-does-not-watch.md), a trim that faults beyond the bound have left with two holders. An earlier form without digests
 failed one of 20,200 others, with the marks of N1130. Neither gave a wrong answer.
 
-**Cost.** Nothing was timed.
+**Cost.** On a busy machine, the first write after a gateway's restart ended after 0.4 s and no longer 0.1 s for a full volume of 1 GiB, and after 2 s and no longer 0.1 s for one of 8 PiB with 20,000 extents in use. After all servers
+had been killed, the latter took 10 s and no longer 2 s. [N1272](1272-a-close-waits-for-a-member-that-is-behind.md) has the times beside a member that is behind.
 
 - Every close waits for one round of digests among the members, for each 256 extents that the volume has in the group. Until then the holder serves only early reads.
 - Each extent on which fewer than m+f agree is read from disk, and each member asks all the others for its listing, eight extents at a time and without a throttle. After a power cut that is every extent whose digest was not stored.

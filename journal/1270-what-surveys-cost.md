@@ -6,11 +6,14 @@
 
 **How it showed.** In a story at 4+2, written against [the survey](1110-a-half-committed-write-outlasts-two-moves.md#the-fix). Server 0 has no room for a block's record, the other five commit the block, and one of them dies. The next holder's read of
 the block waits: `a_block_that_a_full_member_has_missed_is_read_beside_a_dead_one`. Without surveys it ends (`it_is_without_surveys`).
+On real processes, `lab/promises/strict.py --only full_and_dead` now breaks P36, which had held since [H8](0148-a-full-server-and-a-dead-one.md).
 
 **Cause.** Only four members confirm the version, so they list the block, and its rewrite needs five with room. They cannot tell this from a run in which one of the four lies and the write is half committed.
 By reading, if a member has more than 4,096 such blocks of one volume, it sends no list, and the volume is not opened for writing.
 
 **How long it lasts,** by reading. Until the full member has room, or the dead one is back or replaced. Writes that need room wait for just as long. No cure was tried.
+An early read is none, since it takes m+1 members with the version. A list could name the committed version for which it has a block, and the closer could skip the rewrite if it reads that version or a higher one. That changes the wire format, and
+leaves the limit of 4,096.
 
 ## N1271: three sources and one liar at 8+4
 

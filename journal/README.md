@@ -412,3 +412,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1213](1213-a-scrub-that-reported-no-damage.md) | N1213: a scrub reported no damage on a rotten disk |
 | [1250](1250-a-liar-that-never-confirms-a-moves-end.md) | N1250: a liar that never confirmed the end of a move kept its sources active |
 | [1270](1270-what-surveys-cost.md) | N1270 and N1271: two stalls that are the price of N1110 and N1112 |
+| [1272](1272-a-close-waits-for-a-member-that-is-behind.md) | N1272: beside f silent members, a close waits for a member that is behind |
+| [1273](1273-surveys-displace-each-other.md) | N1273: the surveys of several volumes displaced each other's pages |
+| [1274](1274-a-survey-waits-in-each-extent.md) | N1274: a survey waited for a dead member in each extent |
+| [1275](1275-a-waiting-survey-floods-its-peers.md) | N1275: a survey that waited flooded its peers, and did not tell the one that was behind |
