@@ -386,3 +386,21 @@ Nobody else has read these yet. [The journal](1310-the-search-with-a-careless-ad
 A reader who had not written these accepted them. No assertion, limit or seed has changed. All four tests of saved pages fail when a start ignores the marks, and the start that they test does not call `forgetting_its_start`.
 `outlives_faults` counts fewer moves against the same limit, which is stricter. The test of rot still repairs with moves in the two cases of three that restart the store. N1231 changed no existing test.
 
+
+| `also_if_the_leaver_had_not_made_its_handover`, and its twin with a quick leaver | It must now pass. After 5 s of its 60, it makes the source dormant and renews the holder's records, but only if the source says that it is overdue. The twin asserts that it does not. The new `the_manager_makes_an_overdue_source_dormant` has the real manager, and does nothing by hand. |
+| the two seeds of N1190, and the seed of N1191 | They must now pass. Their bodies are unchanged. |
+| the simulator's `check_disks` | It judges every block that a server has committed, and not only those of the plan. So it finds more losses within the bound. It also excuses more beyond it: a stall until such a block is overwritten, and, as for any destroyed block, accusations of having invented a version for the rest of that run. |
+| the simulator's reports, `Group::attach`, and the manager's `world.rs` | A report has the entries of overdue sources, as a real server's has. The rest is off unless a test asks for it. |
+
+## The fix of N1110 and N1112
+
+Nobody else has read these yet.
+
+| test | change, and why |
+|---|---|
+| `a_half_committed_write_does_not_come_back_after_two_moves_have_ended`, `nor_do_three_commits_that_were_hidden_in_turn` | They are no longer expected to fail. In the first, the close now lists the block, so the story waits for the lists and holds up the holder's reads until the moves have ended. |
+| the other stories of `half_committed::` that call `escape`, `read_after_a_half_committed_write` and `hide_two_commits_in_turn` | They run without surveys, with the same steps and checks. A survey would list the write that they need a close to miss. |
+| `one_lister_is_enough`, `a_version_that_is_pulled_and_committed_between_two_members_lists_is_found_by_the_second_round`, `a_commit_that_a_former_liar_has_hidden_brings_no_dead_write_back`, `nor_if_the_closer_has_not_heard_that_the_other_holders_were_dropped`, `a_half_committed_write_does_not_escape_a_close_after_two_moves`, `nor_with_every_member_heard_if_the_liar_is_later_correct` | They run both with surveys and without. With surveys alone, their mutants survived. |
+| `nor_one_that_the_successor_gets_after_the_close` | It waits a second for the lists, and no longer a tenth, since two members wait for peers that they cannot reach. |
+| `a_survey_beside_a_dead_member_needs_no_listing_of_an_extent_that_agrees` | Its counter of listings has moved into a function, unchanged. |
+| six seeds in `first_seeds.rs` that are expected to fail | They run without surveys, which changed their schedules so that they passed. |

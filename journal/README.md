@@ -432,6 +432,11 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1263](1263-a-name-listed-twice.md) | N1263: a gateway listed a name twice |
 | [1264](1264-keep-alives-ended-a-connection-in-a-cut.md) | N1264: frequent keep-alives ended connections in a passing cut |
 | [1265](1265-a-write-that-waited-for-another-client.md) | N1265: a write that waited for one client made another's write unwanted |
+| [1270](1270-what-surveys-cost.md) | N1270 and N1271: two stalls that are the price of N1110 and N1112 |
+| [1272](1272-a-close-waits-for-a-member-that-is-behind.md) | N1272: beside f silent members, a close waits for a member that is behind |
+| [1273](1273-surveys-displace-each-other.md) | N1273: the surveys of several volumes displaced each other's pages |
+| [1274](1274-a-survey-waits-in-each-extent.md) | N1274: a survey waited for a dead member in each extent |
+| [1275](1275-a-waiting-survey-floods-its-peers.md) | N1275: a survey that waited flooded its peers, and did not tell the one that was behind |
 | [1280](1280-a-saved-page-that-could-not-be-read.md) | N1280: a start that could not read a saved page gave it up |
 | [1281](1281-a-closer-that-misses-a-drop.md) | N1281: a closer does not learn from the members that dead sources are dropped |
 | [1282](1282-servers-that-are-heard-seldom.md) | N1282: a server that was heard less often than every 4 s never counted |
