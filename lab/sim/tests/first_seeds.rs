@@ -36,6 +36,15 @@ fn replay_without_surveys(code: &str, seed: u64) {
     }
 }
 
+/// The product takes other turns in these seeds. With surveys, N1120 shows in its story, and N1130 in seed 702040485.
+#[test]
+fn the_seeds_that_lose_a_block_without_surveys_break_no_promise_with_them() {
+    replay("4+2", 600_007_151);
+    replay("4+2", 600_009_246);
+    replay("8+4", 3_600_200_049);
+    replay("8+4", 3_702_061_848);
+}
+
 /// This seed and the next show N1120, whose story is in `beyond_the_bound.rs`.
 #[test]
 #[should_panic(expected = "seed 600007151: a call of host 7 never ended")]

@@ -231,6 +231,7 @@ impl Surveys {
         }
         let pending = context.version_table.pending.in_volume(volume.id);
         let pending = pending.filter(|(_, version, _)| !version.is_placeholder());
+        let pending = pending.filter(|_| !mutant!(surveys_forget_what_was_pending));
         let survey = Survey {
             generation,
             asked_at,

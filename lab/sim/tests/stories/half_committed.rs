@@ -1,6 +1,7 @@
 //! A close leaves a dead write alone if the members that it hears have all committed it. A read must
 //! then find it, even if one server has lied to the close and another lies now (N801). The first story
-//! of that bug is in `hidden_writes`. A survey now lists such a write (N1110), so those stories run without.
+//! of that bug is in `hidden_writes`. A survey now lists such a write (N1110), so those stories run both with surveys
+//! and without.
 
 use std::ops::Range;
 
@@ -22,6 +23,17 @@ fn cut_hosts_off(group: &mut Group, servers: Range<u32>) {
 fn take_over(group: &mut Group) -> Host {
     let holder = group.attach(Access::Exclusive);
     group.wait(SECOND / 10);
+    assert!(group.has_closed_generation(holder));
+    holder
+}
+
+/// The same among members that cannot compare. Their surveys wait for the peers, and then list the write.
+pub(crate) fn take_over_unsettled(group: &mut Group) -> Host {
+    if !group.has_surveys() {
+        return take_over(group);
+    }
+    let holder = group.attach(Access::Exclusive);
+    group.wait(2 * SECOND);
     assert!(group.has_closed_generation(holder));
     holder
 }
@@ -81,14 +93,16 @@ fn must_read_the_write(group: &mut Group, host: Host, old: Value) {
 }
 
 fn read_after(code: &str, holders: Range<u8>, close: fn(&mut Group) -> Host) {
-    let (mut group, old, version) = plant_in(Group::without_surveys(code, 3), holders);
-    let host = escape(&mut group, &version, close);
-    must_read_the_write(&mut group, host, old);
+    for group in Group::both_ways(code, 3) {
+        let (mut group, old, version) = plant_in(group, holders.clone());
+        let host = escape(&mut group, &version, close);
+        must_read_the_write(&mut group, host, old);
+    }
 }
 
 #[test]
 fn a_holder_finds_a_half_committed_write_at_8_4() {
-    read_after("8+4", 0..10, take_over);
+    read_after("8+4", 0..10, take_over_unsettled);
 }
 
 #[test]
@@ -110,7 +124,7 @@ fn so_does_a_client_that_may_only_read() {
 #[test]
 fn so_does_a_standby() {
     read_after("4+2", 0..5, |group| {
-        take_over(group);
+        take_over_unsettled(group);
         group.attach_standby()
     });
 }
@@ -141,14 +155,16 @@ fn leave_a_newer_write(group: &mut Group) {
 
 #[test]
 fn a_newer_unfinished_write_does_not_hide_it() {
-    let (mut group, old, version) = plant_in(Group::without_surveys("4+2", 3), 0..5);
-    let holder = escape(&mut group, &version, take_over);
-    leave_a_newer_write(&mut group);
-    must_read_the_write(&mut group, holder, old);
+    for group in Group::both_ways("4+2", 3) {
+        let (mut group, old, version) = plant_in(group, 0..5);
+        let holder = escape(&mut group, &version, take_over_unsettled);
+        leave_a_newer_write(&mut group);
+        must_read_the_write(&mut group, holder, old);
+    }
 }
 
 /// A dead write at servers 0 to 4, in a block that was unwritten.
-fn plant_in_a_hole(mut group: Group) -> (Group, Value, RunVersion) {
+pub(crate) fn plant_in_a_hole(mut group: Group) -> (Group, Value, RunVersion) {
     group.await_wrong_read();
     let old = group.read();
     let flaws = Flaws {
@@ -160,14 +176,14 @@ fn plant_in_a_hole(mut group: Group) -> (Group, Value, RunVersion) {
 }
 
 /// Server 1 is replaced after the close. Its successor hears no server that admits to the commit.
-fn read_after_a_move(has_room: bool, before: fn(&mut Group)) {
+fn read_after_a_move(group: Group, has_room: bool, before: fn(&mut Group)) {
     // A placeholder needs new room only in a block without a record.
     let (mut group, old, version) = match has_room {
-        true => plant_in(Group::without_surveys("4+2", 3), 0..5),
-        false => plant_in_a_hole(Group::without_surveys("4+2", 2)),
+        true => plant_in(group, 0..5),
+        false => plant_in_a_hole(group),
     };
     let script = hiding(&mut group, 2, &version);
-    let holder = escape(&mut group, &version, take_over);
+    let holder = escape(&mut group, &version, take_over_unsettled);
 
     group.heal();
     (0..2).for_each(|server| group.silence(server));
@@ -178,7 +194,10 @@ fn read_after_a_move(has_room: bool, before: fn(&mut Group)) {
     }
     group.begin_move(1, 6);
     group.wait(3 * SECOND);
-    assert!(group.committed(6) == group.committed(5));
+    // With surveys the close has rewritten the block, and the successor may have no room for that.
+    let is_behind = group.has_surveys() && !has_room;
+    assert_eq!(group.committed(6) < group.committed(5), is_behind);
+    assert!(group.committed(6) <= group.committed(5));
     assert!(has_room || group.placeholders(6) == 0);
     group.set_full(6, false);
 
@@ -188,20 +207,27 @@ fn read_after_a_move(has_room: bool, before: fn(&mut Group)) {
 
 #[test]
 fn nor_does_a_move() {
-    read_after_a_move(true, |_| {});
-    read_after_a_move(true, leave_a_newer_write);
+    for before in [|_: &mut Group| {}, leave_a_newer_write] {
+        for group in Group::both_ways("4+2", 3) {
+            read_after_a_move(group, true, before);
+        }
+    }
 }
 
 #[test]
 fn nor_does_a_successor_without_room() {
-    read_after_a_move(false, |_| {});
+    for group in Group::both_ways("4+2", 2) {
+        read_after_a_move(group, false, |_| {});
+    }
 }
 
 #[test]
 fn its_block_is_no_hole_if_it_was_unwritten() {
-    let (mut group, _, version) = plant_in_a_hole(Group::without_surveys("4+2", 2));
-    let holder = escape(&mut group, &version, take_over);
-    assert!(!group.is_hole_for(holder));
+    for group in Group::both_ways("4+2", 2) {
+        let (mut group, _, version) = plant_in_a_hole(group);
+        let holder = escape(&mut group, &version, take_over_unsettled);
+        assert!(!group.is_hole_for(holder));
+    }
 }
 
 /// The `holders` keep a dead write that too few have, since the close does not hear them.
@@ -343,7 +369,7 @@ fn a_half_committed_write_does_not_come_back_after_two_moves_have_ended() {
     assert_eq!(group.read_as(holder), old, "the block has changed");
 }
 
-fn is_a_hosts_read(it: &Envelope) -> bool {
+pub(crate) fn is_a_hosts_read(it: &Envelope) -> bool {
     matches!(it.requester.node, Node::Host(_)) && it.kind == Kind::Read
 }
 

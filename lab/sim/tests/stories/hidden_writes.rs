@@ -10,6 +10,7 @@ use stonework_protocol::wire::{AuthRecords, DigestKey, RequestBody, ResponseBody
 use stonework_protocol::{IncarnationNotice, Positions, RunVersion};
 
 use crate::SECOND;
+use crate::half_committed::take_over_unsettled;
 use crate::takeover::{hide, hiding, read_or_heal, try_to_surface};
 
 /// A group with an old value, and a dead write that only the `holders` have been sent.
@@ -308,18 +309,13 @@ fn a_block_is_read_whose_dead_write_two_members_can_never_finish() {
 
 /// Servers 0 to 2 have committed the write, and the servers cannot compare. Server 3 hides it from a close
 /// that does not hear server 4, and stops lying. Server 2 then reports the old value, as 3 to 5 do.
-fn read_after_a_half_committed_write(restarts: bool) {
-    let (mut group, _, version) = plant_in(Group::without_surveys("4+2", 3), 0..5);
+fn read_after_a_half_committed_write(group: Group, restarts: bool) {
+    let (mut group, _, version) = plant_in(group, 0..5);
     let [first, second] = [3, 2].map(|liar| hiding(&mut group, liar, &version));
     group.lose(|it| matches!(it.kind, Kind::ListDigests | Kind::ListVersions));
     (0..3).for_each(|server| _ = group.lying_commit(&version, server));
     group.lose(|it| it.kind == Kind::ListPending && it.server.0 == 4);
-    let holder = group.play_briefly(3, first, |group| {
-        let holder = group.attach(Access::Exclusive);
-        group.wait(SECOND / 10);
-        assert!(group.has_closed_generation(holder));
-        holder
-    });
+    let holder = group.play_briefly(3, first, take_over_unsettled);
     if restarts {
         group.restart(3);
     }
@@ -335,12 +331,16 @@ fn read_after_a_half_committed_write(restarts: bool) {
 
 #[test]
 fn a_former_liar_that_restarts_finds_the_write_that_three_have_committed() {
-    read_after_a_half_committed_write(true);
+    for group in Group::both_ways("4+2", 3) {
+        read_after_a_half_committed_write(group, true);
+    }
 }
 
 #[test]
 fn so_does_one_that_stops_lying_without_a_restart() {
-    read_after_a_half_committed_write(false);
+    for group in Group::both_ways("4+2", 3) {
+        read_after_a_half_committed_write(group, false);
+    }
 }
 
 /// N970, at 8+4. Servers 0 to 9 hold the write, and the first `committers` have committed it. Server 0 is
@@ -635,8 +635,8 @@ fn confirm_restarts_in_turn(mut group: Group, liars: u32) -> (Group, Value, RunV
 }
 
 /// N1010.
-fn hide_two_commits_in_turn(are_replaced: bool) {
-    let (mut group, old, version) = confirm_restarts_in_turn(Group::without_surveys("8+4", 2), 2);
+fn hide_two_commits_in_turn(group: Group, are_replaced: bool) {
+    let (mut group, old, version) = confirm_restarts_in_turn(group, 2);
     if are_replaced {
         group.heal();
         (0..2).for_each(|server| group.silence(server));
@@ -660,12 +660,16 @@ fn hide_two_commits_in_turn(are_replaced: bool) {
 
 #[test]
 fn nor_do_two_commits_that_were_hidden_in_turn_from_those_who_restarted() {
-    hide_two_commits_in_turn(false);
+    for group in Group::both_ways("8+4", 2) {
+        hide_two_commits_in_turn(group, false);
+    }
 }
 
 #[test]
 fn nor_if_those_two_liars_have_become_sources() {
-    hide_two_commits_in_turn(true);
+    for group in Group::both_ways("8+4", 2) {
+        hide_two_commits_in_turn(group, true);
+    }
 }
 
 /// N1112. The same with three such servers, and a close that does not hear server 3.
