@@ -5,7 +5,9 @@ use stonework_lab_sim::story::{Access, Flaws, Group, Kind};
 use stonework_protocol::{Positions, RunVersion};
 
 use crate::SECOND;
-use crate::takeover::{end_the_move, hide, try_to_surface};
+use crate::half_committed::plant_in_a_hole;
+use crate::hidden_writes::imitate;
+use crate::takeover::{end_the_move, hide, read_or_heal, try_to_surface};
 
 /// Servers 0 to 4 hold a dead write, which 0 and 1 commit before they are cut off. `prelude` has
 /// them replaced by 6 and 7, and takes the write from server 2. Only then does server 4 lie.
@@ -138,4 +140,65 @@ fn nor_if_a_third_source_has_made_room_for_a_thirteenth() {
 
     try_to_surface(&mut group, &liar, &version, &[3, 5, 7, 8, 18]);
     assert_eq!(group.read_as(holder), before, "the block has changed");
+}
+
+/// N1276. Servers 0 to 2 commit the write and are replaced, while server 2 hides its commit. Server 3 lies next. It hides
+/// the write from a close that does not hear server 4, and then has two members rebuild it before the moves end.
+fn commit_at_three_sources(is_one_dormant: bool) {
+    let (mut group, old, version) = plant_in_a_hole(Group::with_spares("4+2", 3));
+    group.lose(|it| matches!(it.kind, Kind::ListDigests | Kind::ListVersions));
+    (0..3).for_each(|server| _ = group.lying_commit(&version, server));
+    group.heal();
+    (0..2).for_each(|server| group.silence(server));
+    imitate(&mut group, 2, 5);
+    replace(&mut group, &[(0, 6)]);
+    if is_one_dormant {
+        group.make_sources_dormant();
+    }
+    replace(&mut group, &[(1, 7), (2, 8)]);
+    group.reform(2);
+    group.heal();
+    (0..3).for_each(|source| group.resend_group(source));
+    group.wait(SECOND);
+
+    let liar = hide(&mut group, 3, &version);
+    group.lose(|it| it.kind == Kind::ListPending && it.server.0 == 4);
+    let holder = group.attach(Access::Exclusive);
+    group.wait(SECOND);
+    for server in [5, 6] {
+        group.try_to_ask(&liar, server, group.vouch(&version));
+        group.wait(SECOND / 2);
+    }
+    group.drop_sources();
+    group.renew_credentials(holder);
+    group.wait(SECOND);
+    assert!(group.record().sources.is_empty());
+
+    assert_eq!(read_or_heal(&mut group, holder), old);
+    try_to_surface(&mut group, &liar, &version, &[4, 5, 6, 7, 8]);
+    assert_eq!(group.read_as(holder), old, "the block has changed");
+}
+
+#[test]
+fn nor_if_three_sources_have_committed_it() {
+    commit_at_three_sources(false);
+}
+
+#[test]
+fn nor_if_one_of_those_three_is_dormant() {
+    commit_at_three_sources(true);
+}
+
+/// A known issue, N1277. No server is down, so the sources do not become dormant.
+#[test]
+#[should_panic(expected = "the close has waited a minute")]
+fn a_volume_is_opened_beside_three_sources_and_a_member_that_sends_no_list() {
+    let mut group = Group::with_spares("4+2", 3);
+    group.write();
+    replace(&mut group, &[(0, 6), (1, 7), (2, 8)]);
+    group.lose(|it| it.kind == Kind::ListPending && it.server.0 == 3);
+    let holder = group.attach(Access::Exclusive);
+    group.wait(60 * SECOND);
+    let has_closed = group.has_closed_generation(holder);
+    assert!(has_closed, "the close has waited a minute");
 }
