@@ -57,3 +57,7 @@ Each peer lies just while it answers the successor, by saying what it said in th
 
 Nor does a time limit on that round. A fixed limit keeps a member from ever catching up whose correct peers are slower. One that grows can be made to grow, by delaying answers, until the liars have time to take turns.
 A survey does not help either, since it only serves closes.
+
+**A second reading** found that this holds, under the premises of N892's proof: the successor learns of the write only from servers, and liars need no known time to take turns. Signed answers do not help, since a liar signs its lie. A survey
+by the successor is one more call. But the proof lets every peer lie, and so does not cover the story, which has two liars. Against just two, cure 1 works, and was built. It only raises the number from two to three, and lets one silent liar
+keep a dead server from ever being replaced. To wait only in the blocks with a pending version comes to the same, since a member that is behind in one block is not in sync. So no cure of the bug is left to try, only that trade.

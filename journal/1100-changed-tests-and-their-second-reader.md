@@ -205,8 +205,6 @@ were deleted, and no promise rested on them.
 
 ## The fix of N1110 and N1112
 
-Nobody else has read these yet.
-
 | test | change, and why |
 |---|---|
 | `a_half_committed_write_does_not_come_back_after_two_moves_have_ended`, `nor_do_three_commits_that_were_hidden_in_turn` | They are no longer expected to fail. In the first, the close now lists the block, so the story waits for the lists and holds up the holder's reads until the moves have ended. |
@@ -214,3 +212,13 @@ Nobody else has read these yet.
 | `one_lister_is_enough`, `a_version_that_is_pulled_and_committed_between_two_members_lists_is_found_by_the_second_round`, `a_commit_that_a_former_liar_has_hidden_brings_no_dead_write_back`, `nor_if_the_closer_has_not_heard_that_the_other_holders_were_dropped`, `a_half_committed_write_does_not_escape_a_close_after_two_moves`, `nor_with_every_member_heard_if_the_liar_is_later_correct` | They run both with surveys and without. With surveys alone, their mutants survived. |
 | `nor_one_that_the_successor_gets_after_the_close` | It waits a second for the lists, and no longer a tenth, since two members wait for peers that they cannot reach. |
 | six seeds in `first_seeds.rs` that are expected to fail | They run without surveys, which changed their schedules so that they passed. |
+
+A reader who had not written them judged these as follows.
+
+- **N1110's story is accepted.** Its checks are the same. Holding up the reads makes it harder, since the rewrite can no longer settle the block before the moves. Without surveys it still fails because the block has changed. N1112's story has the same steps as before.
+- **The stories that ran only without surveys were too loose,** since they no longer tested the product. All now run both ways, with the same checks of what is read. With surveys, the close has two seconds where it had a tenth, since its members
+  cannot compare and the block is rewritten. A successor without room then stays below that rewrite, and the story asserts so. Without surveys nothing has changed. Nobody else has read this change.
+- **The six that run both ways are accepted.**
+- **The wait of a second is accepted.** It is a step of the story and no promise. A survey that reaches no peer takes up to six ticks, and the story still asserts that the lists have come before the piece is given.
+- **The four seeds of N1120 and N1130 showed nothing about the product.** They now also run with surveys, and must pass. N1120 still shows with surveys in `also_if_that_disk_is_from_before_a_move`, and N1130 in seed 702040485.
+  The expected failures of N800, N802, N835, N972, N1111 and N1113 all run with surveys. The two seeds of N1190 and N1191 were not judged.

@@ -23,7 +23,8 @@ Of m+f members, m are correct. So every older version that a correct member has 
 waits for no repair, so a commit that nobody can finish stops no close. It only delays lists and adds to them. No format changes.
 
 **Tests.** `a_half_committed_write_does_not_come_back_after_two_moves_have_ended` was expected to fail, and passes. The holder's reads are now held up until the moves have ended, or its rewrite would settle the block before them.
-`a_liar_that_claims_the_fourth_commit_keeps_no_write_off_the_lists` plays the quorum, and `surveys::` a volume of several pages. The mutants are `lists_need_no_survey` and `surveys_settle_for_m`. The third rule has no story and no mutant.
+`a_liar_that_claims_the_fourth_commit_keeps_no_write_off_the_lists` plays the quorum, and `surveys::` a volume of several pages. The mutants are `lists_need_no_survey` and `surveys_settle_for_m`. The third rule's is `surveys_forget_what_was_pending`.
+`surveys_under_attack::` has commits, restarts, a new epoch, a second closer and false digests during the surveys. With three moves before the close, the wrong answer remained ([N1276](1276-three-sources-that-have-committed.md)).
 
 Of 20,200 fresh seeds over all codes, one failed: 3810000649 at 4+2. By its trace it is [N1191](1191-a-lost-trim-that-the-simulator-does-not-watch.md), a trim that faults beyond the bound have left with two holders. An earlier form without digests
 failed one of 20,200 others, with the marks of N1130. Neither gave a wrong answer.
@@ -35,7 +36,7 @@ failed one of 20,200 others, with the marks of N1130. Neither gave a wrong answe
 - Beside a silent member, the blocks that another has missed are rewritten. Beyond 4,096 of them, the close waits until that member has caught up on the volume. A liar can cause those rewrites while a correct member is three ticks late.
 - [N1270](1270-what-surveys-cost.md): if that other member is full, those blocks cannot be read.
 
-**What may now be needless.** By reading, surveys do the work of N801's rule for reads, and of N1010's doubt about members. Both are kept, and their stories run without surveys, which would hide their mutants. To take them out should cure
+**What may now be needless.** By reading, surveys do the work of N801's rule for reads, and of N1010's doubt about members. Both are kept, and their stories also run without surveys, which would hide their mutants. To take them out should cure
 N802, N1111 and [N1130](1130-a-lost-block-keeps-members-doubtful.md). That was not tried.
 
 ## Attempt: a successor stays one after its move

@@ -21,7 +21,7 @@ with a tick of 5 ms. So the limit of 3 million events comes after 20 s, before t
 **How long it lasts,** by reading. Until one of the two silent members answers.
 
 **Tests.** `a_lost_block_is_overwritten_at_8_4_in_seed_3600200049`, `a_lost_block_is_overwritten_at_8_4_in_seed_3702061848` and `a_lost_block_is_overwritten_at_8_4_in_seed_702040485`, in `first_seeds.rs`, are expected to fail.
-The seeds' schedules may change with the protocol. The simulator excuses nothing new.
+Only the last fails with surveys, so the other two run without. It still passes with the count of doubtful servers taken out. The seeds' schedules may change with the protocol. The simulator excuses nothing new.
 
 **Considered, and not built.** A member could list the blocks whose resyncs have not ended, and count as having compared all the rest. The closer would then rewrite those blocks. But that changes what a comparison and a handover
 promise to a close, and a mistake there brings a dead write back. To list lone commits and change nothing else does not help this seed ([N1112](1112-three-liars-that-confirm-in-turn.md#three-earlier-cures)).

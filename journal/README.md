@@ -411,3 +411,4 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1212](1212-a-pass-without-room-for-the-catalog.md) | N1212: ten losses stopped all writers on a file system without room |
 | [1213](1213-a-scrub-that-reported-no-damage.md) | N1213: a scrub reported no damage on a rotten disk |
 | [1270](1270-what-surveys-cost.md) | N1270 and N1271: two stalls that are the price of N1110 and N1112 |
+| [1276](1276-three-sources-that-have-committed.md) | N1276: a write that three sources have committed escaped a close, and N1277, its price |
