@@ -437,6 +437,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1273](1273-surveys-displace-each-other.md) | N1273: the surveys of several volumes displaced each other's pages |
 | [1274](1274-a-survey-waits-in-each-extent.md) | N1274: a survey waited for a dead member in each extent |
 | [1275](1275-a-waiting-survey-floods-its-peers.md) | N1275: a survey that waited flooded its peers, and did not tell the one that was behind |
+| [1276](1276-three-sources-that-have-committed.md) | N1276: a write that three sources have committed escaped a close, and N1277, its price |
 | [1280](1280-a-saved-page-that-could-not-be-read.md) | N1280: a start that could not read a saved page gave it up |
 | [1281](1281-a-closer-that-misses-a-drop.md) | N1281: a closer does not learn from the members that dead sources are dropped |
 | [1282](1282-servers-that-are-heard-seldom.md) | N1282: a server that was heard less often than every 4 s never counted |
