@@ -165,7 +165,7 @@ A reader who had written none of those fixes read these.
 | `name_used_again.py late` | Stricter, by reading. Its `rename` had been repeated until it printed no error, and must now succeed at once. Nothing else changed. |
 | seed 2038 of `MODE=995` | A false alarm, as said above. The lost record is with servers 3 and 7, which are its members, and with 4 and 8, which are its sources. Even with the liar that is three members, where a read or a write needs at least four. The other four members hold the earlier epoch, and have promised a later term. |
 
-That reader then changed the search's check of names, which nobody else has read yet. It now lets a name stay with a volume whose record has the naming of an attachment, against those volumes alone that were made before that attachment.
+That reader then changed the search's check of names, whose verdict is in the next section. It now lets a name stay with a volume whose record has the naming of an attachment, against those volumes alone that were made before that attachment.
 If that naming is lost, the check is as it was. No random number is drawn differently. `the_search_lets_a_name_stay_with_a_volume_that_was_attached_by_it` plays the case, and fails with the old check.
 
 ## The changes of N1130 and N1155
@@ -226,7 +226,6 @@ A reader who had not written them accepted both. Each new condition is the exact
 |---|---|
 | `hostile_schedules` | It has one more mode, `DELAYS_REPORTS`, for [N1284](1284-a-report-that-was-given-up.md). The old modes draw the same random numbers and have the same checks. |
 
-
 A reader who had not written it found it as strict. Without the mode's bit no number is drawn and no report is held, so each new branch does what the old code did. The new mode has every check of the old ones.
 It does not notice if N1284's fix is taken out, and three seeds outside the default range fail in it ([the entry](1284-a-report-that-was-given-up.md)).
 
@@ -275,6 +274,14 @@ A reader who had not written these fixes read their changes of tests.
 
 The fixture `FakeSocket`, in `disconnects.rs`, now counts the keep-alives that are asked for. No test's body has changed.
 
+A reader who had not written it found the fixture as strict: no answer of the fake socket depends on the count. But the fix had made two earlier tests weaker, since keep-alives now count only after 16 s of refusals.
+That reader changed those two and the new reproducer. A third reader accepted the changes. The first two are stricter. The third lengthens a wait in a new script, for a delay that is TCP's own, and what the script asserts is the connection's survival.
+
+| test | change |
+|---|---|
+| `a_write_is_unwanted_though_its_host_has_died_with_no_byte_left_for_a_probe` | Its host answers for 40 s, where it was 30 s. It had ceased to fail if a live host counts as silent, and so had every other unit test. It fails on that again. |
+| `a_client_that_can_be_probed_is_not_judged_by_its_keepalives` | It makes its check in four turns, 10 s apart, where it was one. It had ceased to fail without N1262's fix, and does so again. |
+| `long_cut.py` | It waits 180 s for a reply, where it was 60 s. If the cut catches a reply on its way, as it can on a busy machine, TCP sends that again about 100 s after the cut. A copy that forced this failed with 60 s and passed with 180 s. A lost connection is reset at once, so the script still fails without N1264's fix. |
 
 ## The changes of 1220
 
@@ -291,9 +298,6 @@ The fixture `FakeSocket`, in `disconnects.rs`, now counts the keep-alives that a
 | the check of names in `hostile_schedules` | It already excused a later volume that was renamed. It now also excuses one whose record has given the name up, as in seed 1015 of `MODE=611`. A new check demands that every namesake of a new volume is deleted on the disks of 2f+1 correct members. |
 | the check "an epoch fell" in `hostile_schedules` | A lost record's sources no longer count among the m servers that give it effect. Seed 2038 of `MODE=995` failed before this change and passed after it, before the schedules changed. `the_search_lets_a_move_be_undone_that_too_few_members_hold` plays that seed, and builds its case by hand, since none of 10,200 seeds now meets it. A second test shows that the check still fails if m members hold the record. |
 | `name_used_again.py` | It deletes with `--wait 0`, so the `create` must wait by itself. With `late`, that `create` must be refused, and a manager on an earlier back-up makes the second volume. The demands at its end are the same. |
-
-
-## Two expected failures that accepted too much
 
 A reader who had not written them gave these verdicts.
 
@@ -314,7 +318,6 @@ That reader made these changes for [N1222](1222-a-rename-that-was-half-done.md).
 
 A reader who had not written these accepted them. The first keeps both refusals and must still succeed. The second demands more, and fails if a `rename` succeeds at once. The deleted test needs a state that is now refused,
 but nothing checked that no other path leads there. `hostile_schedules` now does: each name must be in its volume's record, and not given up. That check only adds a demand, and fails if a `rename` succeeds at once.
-
 
 ## The changes for N1165
 
@@ -344,15 +347,8 @@ That reader made these changes for [N1232](1232-tests-that-the-moves-had-emptied
 | `outlives_faults` | The moves after a start do not count towards its ten. |
 | `all_rot_is_found_by_a_scrub_or_a_read_and_costs_only_what_it_touched` | The first store calls it, so a running store repairs in place as before. |
 
-
-A reader who had not written it found the fixture as strict: no answer of the fake socket depends on the count. But the fix had made two earlier tests weaker, since keep-alives now count only after 16 s of refusals.
-That reader changed those two and the new reproducer. A third reader accepted the changes. The first two are stricter. The third lengthens a wait in a new script, for a delay that is TCP's own, and what the script asserts is the connection's survival.
-
-| test | change |
-|---|---|
-| `a_write_is_unwanted_though_its_host_has_died_with_no_byte_left_for_a_probe` | Its host answers for 40 s, where it was 30 s. It had ceased to fail if a live host counts as silent, and so had every other unit test. It fails on that again. |
-| `a_client_that_can_be_probed_is_not_judged_by_its_keepalives` | It makes its check in four turns, 10 s apart, where it was one. It had ceased to fail without N1262's fix, and does so again. |
-| `long_cut.py` | It waits 180 s for a reply, where it was 60 s. If the cut catches a reply on its way, as it can on a busy machine, TCP sends that again about 100 s after the cut. A copy that forced this failed with 60 s and passed with 180 s. A lost connection is reset at once, so the script still fails without N1264's fix. |
+A reader who had not written these accepted them. No assertion, limit or seed has changed. All four tests of saved pages fail when a start ignores the marks, and the start that they test does not call `forgetting_its_start`.
+`outlives_faults` counts fewer moves against the same limit, which is stricter. The test of rot still repairs with moves in the two cases of three that restart the store. N1231 changed no existing test.
 
 ## The changes for N1190 and N1191
 
@@ -370,9 +366,6 @@ That reader then changed `check_accusation`. A destroyed block outside the plan 
 
 A third reader accepted the narrower `check_accusation`. For the plan's blocks it excuses what it did before. Beyond them it excuses only a server that has kept a version which more than f faults destroyed.
 
-| `reconnect_behind_proxy.py` | It took any other first four bytes for the departed client's write. It now reads the whole block, which must be one of the two writes. |
-| `restart_beside_2f_dead.py` | It took a read that got an error for one that hung. Such an error now fails it. |
-
 ## The changes of 1310
 
 Nobody else has read these yet. [The journal](1310-the-search-with-a-careless-admin.md) has the reasons and the controls.
@@ -382,15 +375,6 @@ Nobody else has read these yet. [The journal](1310-the-search-with-a-careless-ad
 | the check "a confirmed revocation is undone" in `hostile_schedules` | In modes with `FORCES` it excuses a manager that was forced on and has heard no group. A new check, in all modes, demands that a revoked key gets no new grant, but for a reader's or a sharer's from such a manager. |
 | the check "an epoch fell" in `hostile_schedules` | Only a lost record's members count among the m servers that give it effect. Until now every holder but its sources did, also one that had left the group. |
 | `undo_a_move`, which two tests use | It adds a ninth server, which the record does not name. |
-
-A reader who had not written these accepted them. No assertion, limit or seed has changed. All four tests of saved pages fail when a start ignores the marks, and the start that they test does not call `forgetting_its_start`.
-`outlives_faults` counts fewer moves against the same limit, which is stricter. The test of rot still repairs with moves in the two cases of three that restart the store. N1231 changed no existing test.
-
-
-| `also_if_the_leaver_had_not_made_its_handover`, and its twin with a quick leaver | It must now pass. After 5 s of its 60, it makes the source dormant and renews the holder's records, but only if the source says that it is overdue. The twin asserts that it does not. The new `the_manager_makes_an_overdue_source_dormant` has the real manager, and does nothing by hand. |
-| the two seeds of N1190, and the seed of N1191 | They must now pass. Their bodies are unchanged. |
-| the simulator's `check_disks` | It judges every block that a server has committed, and not only those of the plan. So it finds more losses within the bound. It also excuses more beyond it: a stall until such a block is overwritten, and, as for any destroyed block, accusations of having invented a version for the rest of that run. |
-| the simulator's reports, `Group::attach`, and the manager's `world.rs` | A report has the entries of overdue sources, as a real server's has. The rest is off unless a test asks for it. |
 
 ## The fix of N1110 and N1112
 
@@ -407,7 +391,7 @@ A reader who had not written them judged these as follows.
 
 - **N1110's story is accepted.** Its checks are the same. Holding up the reads makes it harder, since the rewrite can no longer settle the block before the moves. Without surveys it still fails because the block has changed. N1112's story has the same steps as before.
 - **The stories that ran only without surveys were too loose,** since they no longer tested the product. All now run both ways, with the same checks of what is read. With surveys, the close has two seconds where it had a tenth, since its members
-  cannot compare and the block is rewritten. A successor without room then stays below that rewrite, and the story asserts so. Without surveys nothing has changed. Nobody else has read this change.
+  cannot compare and the block is rewritten. A successor without room then stays below that rewrite, and the story asserts so. Without surveys nothing has changed. A further reader's verdict is [below](#the-last-changes-for-the-surveys).
 - **The six that run both ways are accepted.**
 - **The wait of a second is accepted.** It is a step of the story and no promise. A survey that reaches no peer takes up to six ticks, and the story still asserts that the lists have come before the piece is given.
 - **The four seeds of N1120 and N1130 showed nothing about the product.** They now also run with surveys, and must pass. N1120 still shows with surveys in `also_if_that_disk_is_from_before_a_move`, and N1130 in seed 702040485.
