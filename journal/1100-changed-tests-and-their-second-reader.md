@@ -368,13 +368,17 @@ A third reader accepted the narrower `check_accusation`. For the plan's blocks i
 
 ## The changes of 1310
 
-Nobody else has read these yet. [The journal](1310-the-search-with-a-careless-admin.md) has the reasons and the controls.
+[The journal](1310-the-search-with-a-careless-admin.md) has the reasons and the controls.
 
 | test | what has changed |
 |---|---|
 | the check "a confirmed revocation is undone" in `hostile_schedules` | In modes with `FORCES` it excuses a manager that was forced on and has heard no group. A new check, in all modes, demands that a revoked key gets no new grant, but for a reader's or a sharer's from such a manager. |
 | the check "an epoch fell" in `hostile_schedules` | Only a lost record's members count among the m servers that give it effect. Until now every holder but its sources did, also one that had left the group. |
 | `undo_a_move`, which two tests use | It adds a ninth server, which the record does not name. |
+
+A reader who had not written these accepted them, by reading. Both checks are looser, since both were wrong. The first excuses only a manager that no group has told of the revocation, and a test pins each side of m members.
+The new check of grants only adds a demand. The second check still has the limit m, and a server that is no member is in no quorum of the lost epoch. No old mode draws another random number.
+The control of the second check has only members under their present keys, so no test shows that a member under an earlier key, or a revoked one, still counts.
 
 ## The fix of N1110 and N1112
 
@@ -401,3 +405,8 @@ A reader who had not written them judged these as follows.
 
 A further reader accepted the stories in `half_committed::` that now run both with surveys and without. Without them they have the old steps and limits. With them the close gets 2 s, since a survey waits for peers that are cut off,
 and the read must give the same answer. That reader also accepted the new check in `hostile_schedules` that each volume's name is in its record, which only adds a demand.
+
+## A mutant that N1276 has widened
+
+`full_records_need_no_handover` now also breaks the rule of [N1276](1276-three-sources-that-have-committed.md), since that rule stops its story too. A reader who had not written it found that looser:
+the story is the same, but nothing now fails if the older rule alone is taken out. The mutant as strict as before would need a story that the new rule does not stop, and none has been written.

@@ -12,7 +12,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | seat; place | shard; a server's replica of a group |
 | newcomer, heir; donor | joining member, or the target of a move; its source. A holder's *heir* is the next holder |
 | whole; standing | in sync; sync state |
-| greeting; survey, comparison; mend; pull | rejoin; anti-entropy; resync; reconstruct |
+| greeting; survey (before 1110), comparison; mend; pull | rejoin; anti-entropy; resync; reconstruct |
 | start number; Void, notice | incarnation; the notice of a new incarnation |
 | stamp; lock; open | timestamp; secret hash; revealed |
 | pursuit; finish | slow read; read repair or commit repair |
