@@ -409,4 +409,4 @@ and the read must give the same answer. That reader also accepted the new check 
 ## A mutant that N1276 has widened
 
 `full_records_need_no_handover` now also breaks the rule of [N1276](1276-three-sources-that-have-committed.md), since that rule stops its story too. A reader who had not written it found that looser:
-the story is the same, but nothing now fails if the older rule alone is taken out. The mutant as strict as before would need a story that the new rule does not stop, and none has been written.
+the story is the same, but no story now shows that the older rule is needed by itself. That would take one which the new rule does not stop.
