@@ -292,9 +292,6 @@ The fixture `FakeSocket`, in `disconnects.rs`, now counts the keep-alives that a
 | the check "an epoch fell" in `hostile_schedules` | A lost record's sources no longer count among the m servers that give it effect. Seed 2038 of `MODE=995` failed before this change and passed after it, before the schedules changed. `the_search_lets_a_move_be_undone_that_too_few_members_hold` plays that seed, and builds its case by hand, since none of 10,200 seeds now meets it. A second test shows that the check still fails if m members hold the record. |
 | `name_used_again.py` | It deletes with `--wait 0`, so the `create` must wait by itself. With `late`, that `create` must be refused, and a manager on an earlier back-up makes the second volume. The demands at its end are the same. |
 
-
-## Two expected failures that accepted too much
-
 A reader who had not written them gave these verdicts.
 
 | test | verdict |
@@ -367,15 +364,23 @@ That reader then changed `check_accusation`. A destroyed block outside the plan 
 
 A third reader accepted the narrower `check_accusation`. For the plan's blocks it excuses what it did before. Beyond them it excuses only a server that has kept a version which more than f faults destroyed.
 
-| `reconnect_behind_proxy.py` | It took any other first four bytes for the departed client's write. It now reads the whole block, which must be one of the two writes. |
-| `restart_beside_2f_dead.py` | It took a read that got an error for one that hung. Such an error now fails it. |
-
 ## The changes of 1310
 
-Nobody else has read these yet. [The journal](1310-the-search-with-a-careless-admin.md) has the reasons and the controls.
+[The journal](1310-the-search-with-a-careless-admin.md) has the reasons and the controls.
 
 | test | what has changed |
 |---|---|
 | the check "a confirmed revocation is undone" in `hostile_schedules` | In modes with `FORCES` it excuses a manager that was forced on and has heard no group. A new check, in all modes, demands that a revoked key gets no new grant, but for a reader's or a sharer's from such a manager. |
 | the check "an epoch fell" in `hostile_schedules` | Only a lost record's members count among the m servers that give it effect. Until now every holder but its sources did, also one that had left the group. |
 | `undo_a_move`, which two tests use | It adds a ninth server, which the record does not name. |
+
+A reader who had not written them gave these verdicts.
+
+| test | verdict |
+|---|---|
+| the check "a confirmed revocation is undone" | The old check was wrong, since a manager that has heard no group cannot know of the revocation. The excuse was needlessly loose, for it also covered a revocation that the manager had been shown. It no longer does. Accepted so. |
+| the new check of grants | Stricter, since there was none. Its excuse is narrowed in the same way. That the servers refuse such a grant has now been [played against real ones](1312-the-first-groups-helped-a-revoked-admin.md), for a reader and for a sharer. |
+| the check "an epoch fell" | The old check was wrong: a server that the record does not name is in no quorum of its epoch. The limit is still m, a member counts under every key that it has had, and a test pins each side. Accepted. |
+| `undo_a_move` | As strict. The two earlier tests name the same holders, and the ninth server is not among them. |
+
+That reader also moved the first lines of `spy`, in `intruders.rs`, into `authorize`. It sends the same requests.

@@ -167,15 +167,28 @@ pub(crate) fn check_admin(
             .map(|token| token.issuer),
         _ => None,
     };
-    let is_in_doubt = admin.is_some_and(|it| registry.is_admin(&it)) && admin != vouched;
+    let is_excepted = admin == vouched && !makes_first_groups(registry, request);
+    let is_in_doubt = admin.is_some_and(|it| registry.is_admin(&it)) && !is_excepted;
     if !is_in_doubt || knows_revocations(registry, liveness) {
         return Ok(());
     }
     let message = "too few servers have reported for the manager to know which admins are revoked";
-    Err(Refusal::new(RefusalKind::Unavailable, message).hint(
+    let hint = if admin == vouched {
+        "start the servers; if they are gone for good, run `stonework server remove --force` for each"
+    } else {
         "start the servers; if most are gone for good, or none has joined yet, run `stonework manager resume --force \
-         --manager-key FILE`",
-    ))
+         --manager-key FILE`"
+    };
+    Err(Refusal::new(RefusalKind::Unavailable, message).hint(hint))
+}
+
+/// From then on [`knows_revocations`] would count those groups, and no longer the absent servers.
+fn makes_first_groups(registry: &Registry, request: &Request) -> bool {
+    use AdminRequest::{CreateVolume, PlaceVolume};
+    let (Request::Admin(request) | Request::Once(_, request)) = request else {
+        return false;
+    };
+    registry.groups.is_empty() && matches!(request, CreateVolume(_) | PlaceVolume(..))
 }
 
 /// The servers may know that the caller's key is revoked, and an admin that it made now would

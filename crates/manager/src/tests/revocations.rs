@@ -435,6 +435,125 @@ fn a_cluster_goes_on_with_new_servers_once_the_absent_ones_are_removed() {
     world.create("w", "4+2", GIB).unwrap();
 }
 
+/// The true admin tries all else that could give the new servers a group, also after a restart.
+#[test]
+fn no_other_request_makes_groups_that_help_a_revoked_admin() {
+    let mut world = force_on_with_new_servers(World::with_volume(6), 12);
+    for _ in 0..2 {
+        let (name, size_bytes, force) = ("v".into(), 4096 * GIB, true);
+        let resize = AdminRequest::ResizeVolume {
+            name,
+            size_bytes,
+            force,
+        };
+        world.admin(resize).unwrap_err();
+        for index in 0..6 {
+            let name = format!("s{index}");
+            let _ = change_key(&mut world, &name, &format!("new-{name}"));
+            let _ = world.drain(index);
+        }
+        (0..5).for_each(|index| _ = world.remove(index, true));
+        world.run(3 * GRACE);
+        world.create("w", "4+2", GIB).unwrap_err();
+        world.call("thief", add_a_server()).unwrap_err();
+
+        world.restart_manager(SECOND);
+        world.run(5 * SECOND);
+        world.call("thief", add_a_server()).unwrap_err();
+        resume(&mut world, true).unwrap();
+    }
+}
+
+#[test]
+fn volumes_and_scrubs_are_not_held_up_by_an_ordinary_restart_or_recovery() {
+    let go_on = |world: &mut World, name| {
+        world.admin(AdminRequest::StartScrub).unwrap();
+        world.create(name, "4+2", GIB).unwrap();
+        world.run(5 * SECOND);
+    };
+    let mut world = World::new(7);
+    world.restart_manager(SECOND);
+    go_on(&mut world, "v");
+
+    let (name, force) = ("v".into(), true);
+    (world.admin(AdminRequest::DeleteVolume { name, force })).unwrap();
+    world.run(10 * SECOND);
+    world.kill(0);
+    world.restart_manager(SECOND);
+    let copy = world.copy_rows();
+    go_on(&mut world, "w");
+
+    world.restart_manager_on(copy);
+    resume(&mut world, true).unwrap();
+    go_on(&mut world, "x");
+    world.restart_manager(SECOND);
+    go_on(&mut world, "y");
+}
+
+/// Seven servers of 13 confirm a revocation. The manager is then forced on, on a copy from before the
+/// first volume, and hears only the six that were never told.
+fn force_on_with_untold_servers() -> World {
+    let mut world = World::new(13);
+    add(&mut world, "thief", Role::Admin);
+    let copy = world.copy_rows();
+    pause_all_but(&mut world, 0..7);
+    world.run(5 * SECOND);
+    revoke(&mut world, "thief");
+    world.run(3 * SECOND);
+    let views = world.manager.views();
+    check_revocation(views.registry, views.liveness, &key("thief")).unwrap();
+
+    pause_all_but(&mut world, 7..13);
+    world.restart_manager_on(copy);
+    resume(&mut world, true).unwrap();
+    assert!(!is_refused(&world, "thief"));
+    world
+}
+
+/// N1312: the groups of those six would be all groups.
+#[test]
+fn the_first_groups_do_not_help_a_revoked_admin() {
+    let mut world = force_on_with_untold_servers();
+    let made = world.create("v", "4+2", GIB);
+    world.run(5 * SECOND);
+    let response = world.call("thief", add_a_server());
+    assert!(response.is_err(), "a revoked admin has added a server");
+    made.unwrap_err();
+
+    pause_all_but(&mut world, 6..13);
+    resume(&mut world, true).unwrap();
+    assert!(is_refused(&world, "thief"));
+    world.create("v", "4+2", GIB).unwrap();
+}
+
+#[test]
+fn a_cluster_gets_its_first_volume_once_the_absent_servers_are_removed() {
+    let mut world = force_on_with_untold_servers();
+    (0..7).for_each(|index| _ = world.remove(index, true).unwrap());
+    world.create("v", "4+2", GIB).unwrap();
+}
+
+/// A known issue, N1313. The copy knows only two servers, which were away during the revocation.
+#[test]
+#[should_panic(expected = "a revoked admin has added a server")]
+fn untold_servers_do_not_help_a_revoked_admin_on_a_copy_from_before_the_first_volume() {
+    let mut world = World::new(2);
+    add(&mut world, "thief", Role::Admin);
+    let copy = world.copy_rows();
+    (2..8).for_each(|index| world.add_server(&format!("rack-{index}")));
+    pause_all_but(&mut world, 2..8);
+    world.run(5 * SECOND);
+    revoke(&mut world, "thief");
+    world.run(3 * SECOND);
+    let views = world.manager.views();
+    check_revocation(views.registry, views.liveness, &key("thief")).unwrap();
+
+    pause_all_but(&mut world, 0..2);
+    world.restart_manager_on(copy);
+    let response = world.call("thief", add_a_server());
+    assert!(response.is_err(), "a revoked admin has added a server");
+}
+
 /// What is left of N1311, a known issue. A state without groups counts servers.
 #[test]
 #[should_panic(expected = "a revoked admin has added a server")]

@@ -11,7 +11,7 @@ use crate::harness::{Load, MIB, Region, Run, TestCluster, connect, eventually, s
 
 const FLAGS: &str = "--code 4+2 --servers 6 --size 64M";
 
-fn manager(cluster: &TestCluster, words: &str) -> Command {
+pub fn manager(cluster: &TestCluster, words: &str) -> Command {
     let mut command = stonework(&format!("manager {words}"));
     command
         .arg(cluster.path("backup"))
@@ -20,7 +20,7 @@ fn manager(cluster: &TestCluster, words: &str) -> Command {
     command
 }
 
-fn lose_the_manager(cluster: &TestCluster) {
+pub fn lose_the_manager(cluster: &TestCluster) {
     cluster.kill("manager").unwrap();
     std::fs::remove_dir_all(cluster.data_dir("manager")).unwrap();
 }

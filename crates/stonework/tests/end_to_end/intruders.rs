@@ -6,15 +6,16 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use stonework_control::load_key;
 use stonework_dev::{Shape, VOLUME};
 use stonework_map::{
-    Credentials, Endpoint, ExtentId, GrantId, Group, NodeKey, ServerId, Signed, VolumeId,
+    Access, Credentials, Endpoint, ExtentId, GrantId, Group, NodeKey, ServerId, Signed, VolumeId,
 };
 use stonework_net::Connection;
 use stonework_protocol::wire::{
     AuthRecords, MAX_MESSAGE_BYTES, Message, PROTOCOL_NAME, Request, RequestBody, ResponseBody,
 };
-use stonework_protocol::wire::{RequestId, Response};
+use stonework_protocol::wire::{Refusal, RequestId, Response};
 use stonework_protocol::{Accusation, Misbehaviour, Run as BlockRun, Suspect};
 
+use crate::backups::{lose_the_manager, manager};
 use crate::harness::{MIB, Region, Run, TIMEOUT, TestCluster, eventually};
 
 fn dial(endpoint: &Endpoint, key: &NodeKey) -> Connection {
@@ -65,28 +66,26 @@ fn tenant(cluster: &TestCluster, name: &str) -> (NodeKey, Credentials) {
     )
 }
 
+/// Presents the credentials to one member of their first group.
+fn authorize(key: &NodeKey, credentials: &Credentials, member: usize) -> (Connection, Response) {
+    let (group, grant) = (&credentials.groups[0], Some(credentials.grant.id));
+    let mut link = dial(&group.members[member].endpoint, key);
+    let records = AuthRecords {
+        group: group.signed().clone(),
+        volume: Some(credentials.volume.signed().clone()),
+        grant: Some(credentials.grant.signed().clone()),
+    };
+    let body = RequestBody::Authorize(Box::new(records));
+    link.send(&frame(0, group, grant, body)).unwrap();
+    let response = receive(&mut link);
+    (link, response)
+}
+
 /// The extents of `victim` for which a refusal is overtaken by the next one, and so must have
 /// waited for the disk.
 fn spy(key: &NodeKey, credentials: &Credentials, member: usize, victim: VolumeId) -> Vec<u32> {
     let (group, grant) = (&credentials.groups[0], Some(credentials.grant.id));
-    let mut link = dial(&group.members[member].endpoint, key);
-    let (volume, signed_grant) = (
-        Some(credentials.volume.signed().clone()),
-        Some(credentials.grant.signed().clone()),
-    );
-    let auth_records = AuthRecords {
-        group: group.signed().clone(),
-        volume,
-        grant: signed_grant,
-    };
-    link.send(&frame(
-        0,
-        group,
-        grant,
-        RequestBody::Authorize(Box::new(auth_records)),
-    ))
-    .unwrap();
-    receive(&mut link);
+    let (mut link, _) = authorize(key, credentials, member);
 
     let read = |task, volume, index, count| {
         let run = BlockRun {
@@ -152,6 +151,58 @@ fn neither_a_revoked_host_nor_a_neighbour_learns_where_a_tenant_has_data() {
     for (member, (key, credentials)) in spies.iter().enumerate() {
         assert_eq!(spy(key, credentials, member, victim), [0; 0]);
     }
+}
+
+/// A manager that is forced on without any server cannot know that the key is revoked.
+fn use_a_grant_from_a_forced_manager(access: Access) {
+    let cluster = TestCluster::up("--code 4+2 --servers 6 --size 64M");
+    cluster.command("volume create v --size 4M").succeeds();
+    let [(stolen, old), (other, _)] = ["stolen", "other"].map(|name| {
+        let host = cluster.add_client(name).unwrap();
+        (cluster.admin().unwrap().attach("v", name, access, false)).unwrap();
+        let opened = host.client().unwrap().open("v").unwrap();
+        (host, opened)
+    });
+    // This moves the fence, so the back-up owes the stolen host a new grant. The opening waits until
+    // the new generation is closed.
+    cluster.command("volume detach v --node other").succeeds();
+    (cluster.admin().unwrap().attach("v", "other", access, false)).unwrap();
+    other.client().unwrap().open("v").unwrap();
+    manager(&cluster, "backup").succeeds();
+    cluster.command("revoke stolen").succeeds();
+    cluster.wait_ok();
+
+    cluster.down().unwrap();
+    lose_the_manager(&cluster);
+    manager(&cluster, "restore").succeeds();
+    cluster.start(&["manager"]).unwrap();
+    let mut force = cluster.command("manager resume --force --wait 0 --manager-key");
+    force.arg(cluster.manager().key_file).succeeds();
+    let renewed = stolen.client().unwrap().refresh(&old).unwrap().credentials;
+    assert!(renewed.grant.id > old.credentials.grant.id);
+
+    // The servers have only their own disks to go by.
+    cluster.kill("manager").unwrap();
+    let servers = cluster.servers();
+    let names: Vec<_> = servers.iter().map(|it| it.name.as_str()).collect();
+    cluster.start(&names).unwrap();
+    let key = load_key(&stolen.key_file).unwrap();
+    let is_refused = |&member: &usize| {
+        let (_, response) = authorize(&key, &renewed, member);
+        matches!(response.body, ResponseBody::Refused(Refusal::Revoked(_)))
+    };
+    // A revocation is confirmed once 3f+1 members have it.
+    assert!((0..6).filter(is_refused).count() >= 4);
+}
+
+#[test]
+fn the_servers_refuse_a_revoked_reader_whose_grant_a_forced_manager_has_renewed() {
+    use_a_grant_from_a_forced_manager(Access::ReadOnly);
+}
+
+#[test]
+fn the_servers_refuse_a_revoked_sharer_whose_grant_a_forced_manager_has_renewed() {
+    use_a_grant_from_a_forced_manager(Access::Shared);
 }
 
 /// Sends forgeries, 32 at a time, and returns how many were answered before the server hung up.
