@@ -539,9 +539,10 @@ fn a_cluster_gets_its_first_volume_once_the_absent_servers_are_removed() {
 fn untold_servers_do_not_help_a_revoked_admin_on_a_copy_from_before_the_first_volume() {
     let mut world = World::new(2);
     add(&mut world, "thief", Role::Admin);
+    pause_servers(&mut world, true);
+    world.run(5 * SECOND);
     let copy = world.copy_rows();
     (2..8).for_each(|index| world.add_server(&format!("rack-{index}")));
-    pause_all_but(&mut world, 2..8);
     world.run(5 * SECOND);
     revoke(&mut world, "thief");
     world.run(3 * SECOND);
