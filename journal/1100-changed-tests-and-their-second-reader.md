@@ -377,6 +377,20 @@ A third reader accepted the narrower `check_accusation`. For the plan's blocks i
 | the check "an epoch fell" in `hostile_schedules` | Only a lost record's members count among the m servers that give it effect. Until now every holder but its sources did, also one that had left the group. |
 | `undo_a_move`, which two tests use | It adds a ninth server, which the record does not name. |
 
+A reader who had not written them gave these verdicts.
+
+| test | verdict |
+|---|---|
+| the check "a confirmed revocation is undone" | The old check was wrong, since a manager that has heard no group cannot know of the revocation. The excuse was needlessly loose, for it also covered a revocation that the manager had been shown. It no longer does. Accepted so. |
+| the new check of grants | Stricter, since there was none. Its excuse is narrowed in the same way. That the servers refuse such a grant has now been [played against real ones](1312-the-first-groups-helped-a-revoked-admin.md), for a reader and for a sharer. |
+| the check "an epoch fell" | The old check was wrong: a server that the record does not name is in no quorum of its epoch. The limit is still m, a member counts under every key that it has had, and a test pins each side. Accepted. |
+| `undo_a_move` | As strict. The two earlier tests name the same holders, and the ninth server is not among them. |
+
+That reader also moved the first lines of `spy`, in `intruders.rs`, into `authorize`. It sends the same requests.
+
+Another reader accepted those changes. Each excuse in `hostile_schedules` is the old one with one more condition, so whatever failed before still fails, and no random draw has changed. The condition reads the manager's own table of revocations,
+so a forced manager that threw one away would be excused until it had heard a group, as it was before. `spy` sends the same frame on the same link, waits for the same response, and has the same checks.
+
 A reader who had not written these accepted them. No assertion, limit or seed has changed. All four tests of saved pages fail when a start ignores the marks, and the start that they test does not call `forgetting_its_start`.
 `outlives_faults` counts fewer moves against the same limit, which is stricter. The test of rot still repairs with moves in the two cases of three that restart the store. N1231 changed no existing test.
 
@@ -411,14 +425,3 @@ A reader who had not written them judged these as follows.
 
 A further reader accepted the stories in `half_committed::` that now run both with surveys and without. Without them they have the old steps and limits. With them the close gets 2 s, since a survey waits for peers that are cut off,
 and the read must give the same answer. That reader also accepted the new check in `hostile_schedules` that each volume's name is in its record, which only adds a demand.
-
-A reader who had not written them gave these verdicts.
-
-| test | verdict |
-|---|---|
-| the check "a confirmed revocation is undone" | The old check was wrong, since a manager that has heard no group cannot know of the revocation. The excuse was needlessly loose, for it also covered a revocation that the manager had been shown. It no longer does. Accepted so. |
-| the new check of grants | Stricter, since there was none. Its excuse is narrowed in the same way. That the servers refuse such a grant has now been [played against real ones](1312-the-first-groups-helped-a-revoked-admin.md), for a reader and for a sharer. |
-| the check "an epoch fell" | The old check was wrong: a server that the record does not name is in no quorum of its epoch. The limit is still m, a member counts under every key that it has had, and a test pins each side. Accepted. |
-| `undo_a_move` | As strict. The two earlier tests name the same holders, and the ninth server is not among them. |
-
-That reader also moved the first lines of `spy`, in `intruders.rs`, into `authorize`. It sends the same requests.

@@ -533,6 +533,37 @@ fn a_cluster_gets_its_first_volume_once_the_absent_servers_are_removed() {
     world.create("v", "4+2", GIB).unwrap();
 }
 
+/// The servers join one by one, and the manager restarts after each. Up to two are then down.
+#[test]
+fn a_new_cluster_gets_its_first_volume_across_restarts_and_beside_dead_servers() {
+    for (dead, is_vouched_for) in (0..3).flat_map(|dead| [(dead, false), (dead, true)]) {
+        let mut world = World::new(1);
+        for index in 1..8 {
+            world.restart_manager(SECOND);
+            world.add_server(&format!("rack-{index}"));
+            world.run(SECOND);
+        }
+        // A server that has never reported is not waited for.
+        world.call("admin", add_a_server()).unwrap();
+        (0..dead).for_each(|index| world.kill(index));
+        world.restart_manager(SECOND);
+        if is_vouched_for {
+            world.vouch_for("admin");
+        }
+        world.create("v", "4+2", GIB).unwrap();
+    }
+}
+
+#[test]
+fn a_manager_that_was_forced_on_before_the_first_server_creates_the_first_volume() {
+    let mut world = World::new(0);
+    world.restart_manager(SECOND);
+    resume(&mut world, true).unwrap();
+    (0..6).for_each(|index| world.add_server(&format!("rack-{index}")));
+    world.run(SECOND);
+    world.create("v", "4+2", GIB).unwrap();
+}
+
 /// A known issue, N1313. The copy knows only two servers, which were away during the revocation.
 #[test]
 #[should_panic(expected = "a revoked admin has added a server")]

@@ -92,6 +92,24 @@ fn a_cluster_is_set_up_by_tokens_and_doing_it_twice_loses_nothing() {
 }
 
 #[test]
+fn a_new_cluster_needs_no_managers_key_after_a_restart_beside_two_dead_servers() {
+    let mut site = Site::with_servers(7);
+    for name in ["s0", "s1", "manager"] {
+        site.kill(name);
+    }
+    site.start("manager");
+    eventually("the manager is back", || site.admin().status().is_ok());
+
+    let token = site.token("server s7 --domain rack-s7");
+    site.join_server(&token, "s7").succeeds();
+    site.start("s7");
+    eventually("the new server is up", || {
+        site.admin().status().unwrap().servers.up == 6
+    });
+    site.command("volume create v --size 4M").succeeds();
+}
+
+#[test]
 fn a_token_lets_one_key_in_for_a_while_and_no_other() {
     let mut site = Site::init();
     let (brief, lasting) = (
