@@ -425,3 +425,7 @@ A reader who had not written them judged these as follows.
 
 A further reader accepted the stories in `half_committed::` that now run both with surveys and without. Without them they have the old steps and limits. With them the close gets 2 s, since a survey waits for peers that are cut off,
 and the read must give the same answer. That reader also accepted the new check in `hostile_schedules` that each volume's name is in its record, which only adds a demand.
+
+## The change of 1314
+
+`new_servers_do_not_help_a_revoked_admin_on_a_copy_from_before_the_first_volume` was expected to fail, and must now pass. Its body is unchanged. Nobody else has read this change.

@@ -14,5 +14,6 @@ More than f members of each group are then lost, and with them the revocations t
 
 **Cost.** After `resume --force`, with fewer than m members of every group heard, `volume create` is refused until one group is back or every unheard member is being removed.
 
-**What is left.** A state without groups counts servers, so the same happens if the true admin adds more servers than are away. Fewer could once get the first groups, which was [N1312](1312-the-first-groups-helped-a-revoked-admin.md).
-`new_servers_do_not_help_a_revoked_admin_on_a_copy_from_before_the_first_volume` is expected to fail. No fix was built. The database would have to tell the servers that were added in doubt from the others, across restarts and further recoveries.
+**What is left.** A state without groups counts servers, so the same happens if the true admin creates the first volume while most servers are heard and none of them shows the revocation, as when it has added more than are away.
+Fewer could once get the first groups, which was [N1312](1312-the-first-groups-helped-a-revoked-admin.md), and new servers once sufficed without a volume, which was [N1314](1314-most-servers-hid-a-revocation.md).
+`a_first_volume_on_new_servers_does_not_help_a_revoked_admin` is expected to fail. No fix was built. The database would have to tell the servers that were added in doubt from the others, across restarts and further recoveries.

@@ -449,6 +449,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1311](1311-new-groups-helped-a-revoked-admin.md) | N1311: new groups helped a revoked admin |
 | [1312](1312-the-first-groups-helped-a-revoked-admin.md) | N1312: the first groups helped a revoked admin |
 | [1313](1313-a-copy-without-groups-trusts-most-servers.md) | N1313: a copy without groups trusts most of its servers |
+| [1314](1314-most-servers-hid-a-revocation.md) | N1314: most servers hid a revocation |
 | [1320](1320-no-member-of-an-old-record-is-left.md) | N1320: a client waits for the manager if no member of its record is left |
 | [1321](1321-a-flood-that-looks-like-the-guest.md) | N1321: a flood of NBD connections from the guest's own address, or from very many |
 | [1322](1322-a-lone-commit-beside-dormant-sources.md) | N1322: a member stays out of sync on a version that needs a dormant source |

@@ -30,6 +30,9 @@ use crate::liveness::Liveness;
 use crate::names::UNNAMED_VOLUME;
 use crate::registry::{Intent, Registry, members};
 
+/// A group's confirmation leaves a revocation with 2f+1 correct servers, which is more than this.
+const MAX_UNHEARD_SERVERS: usize = 2;
+
 /// A record has taken effect only once m+f members hold it. Of those, m-1 are correct members of
 /// the epoch before, and any m members include one of them.
 pub(crate) fn is_known_up_to_date(registry: &Registry, liveness: &Liveness, group: &Group) -> bool {
@@ -120,7 +123,10 @@ fn count_up_to_date(registry: &Registry, liveness: &Liveness) -> usize {
 
 /// Whether the manager has heard of every confirmed revocation: it has heard most groups, or most
 /// servers if the state has no groups.
-fn knows_revocations(registry: &Registry, liveness: &Liveness) -> bool {
+///
+/// Most servers need not include one that shows a revocation, since a liar may have confirmed it, or
+/// a group that the state lacks. So only an admin that `is_vouched_for` may go on without many servers.
+fn knows_revocations(registry: &Registry, liveness: &Liveness, is_vouched_for: bool) -> bool {
     if registry.groups.is_empty() {
         let known = registry
             .servers
@@ -131,7 +137,8 @@ fn knows_revocations(registry: &Registry, liveness: &Liveness) -> bool {
         });
         // Only the first start of a cluster is known to have no past in which servers have joined.
         let is_new = registry.meta.term == 0;
-        return is_new && unheard.is_empty() || heard.len() > unheard.len();
+        let may_go_on = is_vouched_for || unheard.len() <= MAX_UNHEARD_SERVERS;
+        return is_new && unheard.is_empty() || heard.len() > unheard.len() && may_go_on;
     }
     let heard = registry
         .all_groups()
@@ -169,14 +176,14 @@ pub(crate) fn check_admin(
     };
     let is_excepted = admin == vouched && !makes_first_groups(registry, request);
     let is_in_doubt = admin.is_some_and(|it| registry.is_admin(&it)) && !is_excepted;
-    if !is_in_doubt || knows_revocations(registry, liveness) {
+    if !is_in_doubt || knows_revocations(registry, liveness, admin == vouched) {
         return Ok(());
     }
     let message = "too few servers have reported for the manager to know which admins are revoked";
     let hint = if admin == vouched {
         "start the servers; if they are gone for good, run `stonework server remove --force` for each"
     } else {
-        "start the servers; if most are gone for good, or none has joined yet, run `stonework manager resume --force \
+        "start the servers; if they are gone for good, or none has joined yet, run `stonework manager resume --force \
          --manager-key FILE`"
     };
     Err(Refusal::new(RefusalKind::Unavailable, message).hint(hint))

@@ -586,13 +586,60 @@ fn untold_servers_do_not_help_a_revoked_admin_on_a_copy_from_before_the_first_vo
     assert!(response.is_err(), "a revoked admin has added a server");
 }
 
-/// What is left of N1311, a known issue. A state without groups counts servers.
+/// N1314: the new servers would be most of all servers.
 #[test]
-#[should_panic(expected = "a revoked admin has added a server")]
 fn new_servers_do_not_help_a_revoked_admin_on_a_copy_from_before_the_first_volume() {
     let mut world = force_on_with_new_servers(World::new(6), 7);
     let response = world.call("thief", add_a_server());
     assert!(response.is_err(), "a revoked admin has added a server");
+}
+
+/// What is left of N1311, a known issue. The groups of the new servers are all groups.
+#[test]
+#[should_panic(expected = "a revoked admin has added a server")]
+fn a_first_volume_on_new_servers_does_not_help_a_revoked_admin() {
+    let mut world = force_on_with_new_servers(World::new(6), 7);
+    let _ = world.create("v", "4+2", GIB);
+    world.run(5 * SECOND);
+    let response = world.call("thief", add_a_server());
+    assert!(response.is_err(), "a revoked admin has added a server");
+}
+
+/// N1314: four servers of seven confirm a revocation. The manager starts on a copy, and hears the
+/// other three and one that hides it.
+#[test]
+fn a_liar_does_not_help_a_revoked_admin_on_a_copy_from_before_the_first_volume() {
+    let mut world = World::new(7);
+    add(&mut world, "thief", Role::Admin);
+    let copy = world.copy_rows();
+    pause_all_but(&mut world, 0..4);
+    world.run(2 * SECOND);
+    revoke(&mut world, "thief");
+    world.run(3 * SECOND);
+    let views = world.manager.views();
+    check_revocation(views.registry, views.liveness, &key("thief")).unwrap();
+
+    world.kill(3);
+    world.start(3);
+    pause_all_but(&mut world, 3..7);
+    world.restart_manager_on(copy);
+    world.run(5 * SECOND);
+    let response = world.call("thief", add_a_server());
+    assert!(response.is_err(), "a revoked admin has added a server");
+
+    pause_all_but(&mut world, 2..7);
+    world.run(5 * SECOND);
+    assert!(is_refused(&world, "thief"));
+}
+
+#[test]
+fn a_new_cluster_goes_on_beside_three_dead_servers_with_the_managers_key() {
+    let mut world = World::new(9);
+    (0..3).for_each(|index| world.kill(index));
+    world.restart_manager(SECOND);
+    world.create("v", "4+2", GIB).unwrap_err();
+    resume(&mut world, true).unwrap();
+    world.create("v", "4+2", GIB).unwrap();
 }
 
 /// N741: the fourth server confirms the revocation, and is replaced by one that lacks it. The first
