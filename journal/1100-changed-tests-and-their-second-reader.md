@@ -417,3 +417,7 @@ A reader who had not written them judged these as follows.
 
 A further reader accepted the stories in `half_committed::` that now run both with surveys and without. Without them they have the old steps and limits. With them the close gets 2 s, since a survey waits for peers that are cut off,
 and the read must give the same answer. That reader also accepted the new check in `hostile_schedules` that each volume's name is in its record, which only adds a demand.
+
+## N1270
+
+`a_block_that_a_full_member_has_missed_is_read_beside_a_dead_one` is no longer expected to fail. Its steps and checks are the same.

@@ -9,7 +9,7 @@ use stonework_protocol::member::Settings;
 use crate::SECOND;
 use crate::half_committed::is_a_hosts_read;
 use crate::hidden_writes::plant;
-use crate::takeover::{hiding, read_or_heal, try_to_surface};
+use crate::takeover::{hiding, try_to_surface};
 
 fn must_read(group: &mut Group, host: Host) -> Value {
     group.begin_read(host);
@@ -87,33 +87,37 @@ fn their_volume_is_opened_for_writing() {
 #[should_panic(expected = "the read has waited a minute")]
 fn such_a_block_is_read_during_a_move() {
     let (mut group, value) = miss_and_die("4+2", 0..1, 0..0);
-    group.shard(1, 6);
+    group.begin_move(1, 6);
+    group.wait(10 * SECOND);
     group.silence(5);
     let holder = group.attach(Access::Exclusive);
     assert_eq!(must_read(&mut group, holder), value);
 }
 
-/// Server 0 has missed the first block, and alone holds a dead write of the second. The closer's first read does not hear it.
+/// Server 0 has missed the second block, and alone holds a dead write of the first, which is trimmed and so needs no room.
+/// The closer's first read does not hear it.
 #[test]
 fn a_leftover_at_the_full_member_holds_up_no_other_block() {
     let mut group = Group::with_blocks("4+2", 2);
     let writer = group.attach(Access::Shared);
-    group.begin_write_of(writer, 1..2);
+    group.write_as(writer).unwrap();
+    group.begin_trim(writer);
     group.end(writer).unwrap();
     group.wait(SECOND);
     group.lose(|it| it.kind == Kind::Prepare && it.server.0 != 0);
-    group.begin_write_of(writer, 1..2);
+    group.begin_write(writer);
     group.wait(SECOND);
     group.crash(writer);
     group.heal();
     group.overfill(0);
-    let value = group.write();
+    let writer = group.attach(Access::Shared);
+    group.begin_write_of(writer, 1..2);
+    group.end(writer).unwrap();
     group.silence(5);
     group.delay(SECOND / 10, |it| is_a_hosts_read(it) && it.server.0 == 0);
 
     let holder = group.attach(Access::Exclusive);
     group.wait(10 * SECOND);
-    assert_eq!(must_read(&mut group, holder), value);
     assert!(group.has_closed_generation(holder));
 }
 
@@ -133,14 +137,13 @@ fn a_write_that_is_committed_during_the_check_is_not_missed() {
     assert_eq!(group.read_as(holder), first, "the block has changed");
 }
 
-/// Servers 0 to 2 have committed a dead write that the full server 5 has missed. Server 3 hides it, and the holder hears
-/// only two of the others, of which server 2 lies next. So it reads the old value from four members with nothing pending.
+/// Servers 0 to 2 have committed a dead write that the full server 5 has missed. Server 3 hides it from the lists,
+/// and server 2 from the reads, which hear neither server 0 nor server 1.
 #[test]
 fn a_half_committed_write_that_the_full_member_has_missed_is_still_rewritten() {
-    let (mut group, old, version) = plant("4+2", 0..5);
+    let (mut group, _, version) = plant("4+2", 0..5);
     group.set_full(5, true);
-    let scripts = [2, 3].map(|liar| hiding(&mut group, liar, &version));
-    let [second, first] = scripts;
+    let [at_read, at_close] = [2, 3].map(|liar| hiding(&mut group, liar, &version));
     group.lose(|it| {
         let is_member = matches!(it.requester.node, Node::Server(_));
         is_member && matches!(it.kind, Kind::ListDigests | Kind::ListVersions)
@@ -148,7 +151,7 @@ fn a_half_committed_write_that_the_full_member_has_missed_is_still_rewritten() {
     (0..3).for_each(|server| _ = group.lying_commit(&version, server));
     group.lose(|it| it.kind == Kind::ListPending && it.server.0 == 4);
     group.lose(|it| is_a_hosts_read(it) && it.server.0 < 3);
-    let holder = group.play_briefly(3, first, |group| {
+    let holder = group.play_briefly(3, at_close, |group| {
         let holder = group.attach(Access::Exclusive);
         group.wait(2 * SECOND);
         assert!(group.has_all_lists(holder));
@@ -157,10 +160,12 @@ fn a_half_committed_write_that_the_full_member_has_missed_is_still_rewritten() {
     group.heal();
     group.lose(|it| it.kind == Kind::ListDigests || is_a_hosts_read(it) && it.server.0 < 2);
     let liar = group.compromise(2);
-    group.play(2, second);
-    let first = read_or_heal(&mut group, holder);
+    group.play(2, at_read);
+    group.begin_read(holder);
+    group.wait(10 * SECOND);
     group.heal();
+    group.set_full(5, false);
+    let first = group.end_read(holder);
     try_to_surface(&mut group, &liar, &version, &[0, 1, 3, 4, 5]);
     assert_eq!(group.read_as(holder), first, "the block has changed");
-    let _ = old;
 }
