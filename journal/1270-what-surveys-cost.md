@@ -22,8 +22,8 @@ Members, surveys and formats do not change.
 
 Say that the read has returned V. The rewrite has two purposes.
 
-*No higher version B of an older generation may appear.* That is the early read's own count, which uses neither the lists nor the surveys. At one moment, m+1 fenced members hold nothing above V, committed or pending. B's pieces can then be at the f − 1 or f
-members that are not counted, at the sources, at f that have lied to the check and at f that fail later. Those are fewer than m. The count never uses that a member has V itself: one that is below V could adopt V just before its report, and would hold no more
+*No higher version B of an older generation may appear.* That is the early read's own count, which uses neither the lists nor the surveys. At one moment, m+1 fenced members hold nothing above V, committed or pending. B's pieces can then be at the 2f − 1
+members that are not counted, at f that have lied to the check and at f that fail later. Those are fewer than m. Each source takes one more witness. The count never uses that a member has V itself: one that is below V could adopt V just before its report, and would hold no more
 and no less of B for it.
 
 - N643 is the former liar, for which the count allows.
