@@ -35,7 +35,7 @@ and no less of B for it.
 it, has lost data, and is faulty until it has recovered. If it counted as correct, the next liar could undo any acknowledged write, and a rewrite too.
 
 **Tests.** The first story was expected to fail, and passes. `missed_blocks::` has 8+4, the steward, more blocks than a survey lists, a leftover beside a missed block, a commit during the check, and two liars in turn. The mutants are
-`early_read_needs_the_very_version`, `early_read_ignores_commits`, `written_blocks_are_never_doubtful` and `doubtful_runs_fail_as_one`.
+`early_read_needs_the_very_version`, `early_read_ignores_commits`, `written_blocks_are_never_doubtful` and `doubtful_runs_fail_as_one`. On real processes, `full_and_dead` holds P36 again. Its overwrites still wait, as H8 says.
 
 **Cost.** Only for a client that has met a full server. A listed block with few pending versions waits 3 s for its rewrite if its check fails, and its neighbours up to 3 s more for each stretch. A block that passes is not rewritten, so a version that few members
 hold is left to the collection, and the next close may list it again. Nothing was timed.

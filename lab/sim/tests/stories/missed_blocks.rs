@@ -40,9 +40,7 @@ fn the_close_ends_beside_f_full_members_and_f_dead_ones() {
 #[test]
 fn so_does_the_stewards() {
     let (mut group, value) = miss_and_die("4+2", 0..1, 5..6);
-    let steward = group.start_steward();
-    group.wait(10 * SECOND);
-    assert!(group.has_closed_generation(steward));
+    group.close_by_steward();
     let reader = group.attach(Access::ReadOnly);
     assert_eq!(must_read(&mut group, reader), value);
 }
