@@ -135,9 +135,9 @@ impl EarlyRead {
         let mut confirms = true;
         for (offset, (report, read)) in reports.iter().zip(versions).enumerate() {
             let committed = report.committed.version;
-            if committed > read.version && !mutant!(early_read_ignores_commits)
-                || report.pending.is_some() && !mutant!(early_read_ignores_pending)
-            {
+            let is_higher = committed > read.version && !mutant!(early_read_ignores_commits);
+            let has_pending = report.pending.is_some() && !mutant!(early_read_ignores_pending);
+            if is_higher || has_pending {
                 self.disputed.insert(offset);
                 confirms = false;
             }
