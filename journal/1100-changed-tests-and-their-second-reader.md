@@ -428,4 +428,8 @@ and the read must give the same answer. That reader also accepted the new check 
 
 ## The change of 1314
 
-`new_servers_do_not_help_a_revoked_admin_on_a_copy_from_before_the_first_volume` was expected to fail, and must now pass. Its body is unchanged. Nobody else has read this change.
+`new_servers_do_not_help_a_revoked_admin_on_a_copy_from_before_the_first_volume` was expected to fail, and must now pass. Its body is unchanged. A second reader accepted that.
+
+## N1270
+
+`a_block_that_a_full_member_has_missed_is_read_beside_a_dead_one` is no longer expected to fail. Its steps and checks are the same.
