@@ -376,9 +376,19 @@ A third reader accepted the narrower `check_accusation`. For the plan's blocks i
 | the check "an epoch fell" in `hostile_schedules` | Only a lost record's members count among the m servers that give it effect. Until now every holder but its sources did, also one that had left the group. |
 | `undo_a_move`, which two tests use | It adds a ninth server, which the record does not name. |
 
-A reader who had not written these accepted them, by reading. Both checks are looser, since both were wrong. The first excuses only a manager that no group has told of the revocation, and a test pins each side of m members.
-The new check of grants only adds a demand. The second check still has the limit m, and a server that is no member is in no quorum of the lost epoch. No old mode draws another random number.
-The control of the second check has only members under their present keys, so no test shows that a member under an earlier key, or a revoked one, still counts.
+A reader who had not written them gave these verdicts.
+
+| test | verdict |
+|---|---|
+| the check "a confirmed revocation is undone" | The old check was wrong, since a manager that has heard no group cannot know of the revocation. The excuse was needlessly loose, for it also covered a revocation that the manager had been shown. It no longer does. Accepted so. |
+| the new check of grants | Stricter, since there was none. Its excuse is narrowed in the same way. That the servers refuse such a grant has now been [played against real ones](1312-the-first-groups-helped-a-revoked-admin.md), for a reader and for a sharer. |
+| the check "an epoch fell" | The old check was wrong: a server that the record does not name is in no quorum of its epoch. The limit is still m, a member counts under every key that it has had, and a test pins each side. Accepted. |
+| `undo_a_move` | As strict. The two earlier tests name the same holders, and the ninth server is not among them. |
+
+That reader also moved the first lines of `spy`, in `intruders.rs`, into `authorize`. It sends the same requests.
+
+Another reader accepted those changes. Each excuse in `hostile_schedules` is the old one with one more condition, so whatever failed before still fails, and no random draw has changed. The condition reads the manager's own table of revocations,
+so a forced manager that threw one away would be excused until it had heard a group, as it was before. `spy` sends the same frame on the same link, waits for the same response, and has the same checks.
 
 ## The fix of N1110 and N1112
 
@@ -410,3 +420,11 @@ and the read must give the same answer. That reader also accepted the new check 
 
 `full_records_need_no_handover` now also breaks the rule of [N1276](1276-three-sources-that-have-committed.md), since that rule stops its story too. A reader who had not written it found that looser:
 the story is the same, but no story now shows that the older rule is needed by itself. That would take one which the new rule does not stop.
+
+## The change of 1314
+
+`new_servers_do_not_help_a_revoked_admin_on_a_copy_from_before_the_first_volume` was expected to fail, and must now pass. Its body is unchanged. A second reader accepted that.
+
+## N1270
+
+`a_block_that_a_full_member_has_missed_is_read_beside_a_dead_one` is no longer expected to fail. Its steps and checks are the same. A second reader accepted that: it has only lost its `should_panic`.

@@ -447,8 +447,12 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1301](1301-a-revoked-admin-reads-the-lists.md) | N1301: on an old copy, a revoked admin reads the lists until a server reports |
 | [1310](1310-the-search-with-a-careless-admin.md) | The manager's search with a careless admin |
 | [1311](1311-new-groups-helped-a-revoked-admin.md) | N1311: new groups helped a revoked admin |
+| [1312](1312-the-first-groups-helped-a-revoked-admin.md) | N1312: the first groups helped a revoked admin |
+| [1313](1313-a-copy-without-groups-trusts-most-servers.md) | N1313: a copy without groups trusts most of its servers |
+| [1314](1314-most-servers-hid-a-revocation.md) | N1314: most servers hid a revocation |
 | [1320](1320-no-member-of-an-old-record-is-left.md) | N1320: a client waits for the manager if no member of its record is left |
 | [1321](1321-a-flood-that-looks-like-the-guest.md) | N1321: a flood of NBD connections from the guest's own address, or from very many |
 | [1322](1322-a-lone-commit-beside-dormant-sources.md) | N1322: a member stays out of sync on a version that needs a dormant source |
 | [1323](1323-a-dead-holders-garbage-at-f-members.md) | N1323: a dead holder's garbage at f members or fewer is never collected |
 | [1324](1324-two-joiners-after-a-forced-resume.md) | N1324: after a forced `resume`, a volume waits beside two joiners and a dead member |
+| [1330](1330-what-is-left-of-n1270.md) | N1330: what is left of N1270 |
