@@ -417,3 +417,14 @@ A reader who had not written them judged these as follows.
 
 A further reader accepted the stories in `half_committed::` that now run both with surveys and without. Without them they have the old steps and limits. With them the close gets 2 s, since a survey waits for peers that are cut off,
 and the read must give the same answer. That reader also accepted the new check in `hostile_schedules` that each volume's name is in its record, which only adds a demand.
+
+A reader who had written none of it then read what had no verdict.
+
+| test | verdict |
+|---|---|
+| the seeds 3700224328 (N1190) and 3700246457 (N1191), which ran only without surveys | Too loose, since they must now pass and said nothing of the product. All three seeds of those bugs now run both ways, which only adds demands. |
+| `count_listings`, in `surveys::` | As strict. The counter is the same, and the test's limits are unchanged. |
+| `read_after_a_move`, whose successor without room may be behind with surveys | Accepted. Without surveys its two assertions together are the old equality. With them it demands that the successor is behind exactly when it has no room, and the read is checked as before. |
+| `read_after_a_half_committed_write`, which now runs both ways | As strict. Without surveys the close still has a tenth of a second. |
+
+N1191 is beyond the bound and has no test that is expected to fail, so it has moved from the README's known issues to its limits.

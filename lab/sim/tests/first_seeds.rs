@@ -83,6 +83,7 @@ fn a_lost_block_is_overwritten_at_8_4_in_seed_3702061848() {
 /// N1190: the source sends no list, and must become dormant though no server is down.
 #[test]
 fn a_volume_is_opened_beside_an_overdue_source_and_a_liar_in_seed_3700224328() {
+    replay("4+2", 3_700_224_328);
     replay_without_surveys("4+2", 3_700_224_328);
 }
 
@@ -90,11 +91,13 @@ fn a_volume_is_opened_beside_an_overdue_source_and_a_liar_in_seed_3700224328() {
 #[test]
 fn a_volume_is_opened_beside_an_overdue_source_and_a_liar_in_seed_3700369855() {
     replay("4+2", 3_700_369_855);
+    replay_without_surveys("4+2", 3_700_369_855);
 }
 
 /// N1191: two faults destroy a trim between the blocks of the plan. A status waits until a new holder
 /// has overwritten those.
 #[test]
 fn a_status_ends_beside_a_lost_trim_in_seed_3700246457() {
+    replay("4+2", 3_700_246_457);
     replay_without_surveys("4+2", 3_700_246_457);
 }

@@ -202,3 +202,52 @@ fn a_volume_is_opened_beside_three_sources_and_a_member_that_sends_no_list() {
     let has_closed = group.has_closed_generation(holder);
     assert!(has_closed, "the close has waited a minute");
 }
+
+/// The same with any number of commits and moves, dormant sources after any move, and any server unheard.
+fn vary_the_sources(commits: u32, moves: u8, dormant_after: u8, unheard: u32) {
+    let (mut group, _, version) = plant_in_a_hole(Group::with_spares("4+2", 4));
+    group.lose(|it| matches!(it.kind, Kind::ListDigests | Kind::ListVersions));
+    (0..commits).for_each(|server| _ = group.lying_commit(&version, server));
+    group.heal();
+    (0..2).for_each(|server| group.silence(server));
+    imitate(&mut group, 2, 5);
+    for (position, joiner) in [0, 1, 2, 5].into_iter().zip(6..).take(moves.into()) {
+        replace(&mut group, &[(position, joiner)]);
+        if joiner == 5 + u32::from(dormant_after) {
+            group.make_sources_dormant();
+        }
+    }
+    group.reform(2);
+    group.heal();
+    (0..3).for_each(|source| group.resend_group(source));
+    group.wait(SECOND);
+
+    let liar = hide(&mut group, 3, &version);
+    group.lose(move |it| it.kind == Kind::ListPending && it.server.0 == unheard);
+    let holder = group.attach(Access::Exclusive);
+    group.wait(SECOND);
+    let members = Vec::from_iter(group.record().members.iter().map(|it| it.endpoint.server.0));
+    let members = Vec::from_iter(members.into_iter().filter(|&it| it != 3));
+    for server in [members[4], 6] {
+        group.try_to_ask(&liar, server, group.vouch(&version));
+        group.wait(SECOND / 2);
+    }
+    group.drop_sources();
+    group.renew_credentials(holder);
+    group.wait(SECOND);
+
+    let before = read_or_heal(&mut group, holder);
+    try_to_surface(&mut group, &liar, &version, &members);
+    assert_eq!(group.read_as(holder), before, "the block has changed");
+}
+
+#[test]
+fn nor_with_other_sources_or_another_server_unheard() {
+    for (commits, moves) in (1..=3).flat_map(|commits| (2..=4).map(move |it| (commits, it))) {
+        for dormant_after in 0..=moves {
+            for unheard in [0, 2, 4, 5, 6, 9] {
+                vary_the_sources(commits, moves, dormant_after, unheard);
+            }
+        }
+    }
+}

@@ -5,6 +5,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use stonework_lab_sim::story::{Access, Flaws, Group, Kind, Node};
+use stonework_map::ServerId;
 use stonework_protocol::member::Settings;
 use stonework_protocol::wire::{PAGE_ENTRIES, RequestBody, ResponseBody};
 
@@ -274,4 +275,43 @@ fn a_holder_that_keeps_asking_for_lists_gets_one_survey() {
         assert!(matches!(answer, ResponseBody::Pending { .. }), "{answer:?}");
     }
     assert_eq!(pages.get(), 0);
+}
+
+/// Only servers 1 to 4 have the blocks, so a survey that no longer waits for the dead member must list them all.
+#[test]
+fn a_survey_that_does_not_wait_lists_every_block_that_is_not_complete() {
+    let mut group = behind_and_dead(EXTENTS, with_rare_cycles());
+    group.lose(|it| it.requester.node == Node::Server(ServerId(0)));
+    group.fence_sparing(&[]);
+    let holder = group.ephemeral(Access::Exclusive);
+    let request = RequestBody::ListPending {
+        volume: group.block().extent.volume,
+        group_revision: group.record().revision,
+    };
+    group.try_to_ask(&holder, 1, request.clone());
+    group.wait(10 * SECOND);
+    let ResponseBody::Pending { blocks, .. } = group.ask(&holder, 1, request) else {
+        panic!("the survey has not ended");
+    };
+    assert_eq!(blocks.len(), EXTENTS);
+}
+
+/// The surveys wait for server 0. Then each peer in turn restarts, and the requests that it had are lost.
+#[test]
+fn a_survey_that_waits_outlasts_lost_requests_and_restarts() {
+    let mut group = far_behind_and_dead(Settings::default());
+    group.lose(|it| it.kind == Kind::ListVersions && it.server.0 == 0);
+    group.set_rebuild_rate(0, 1);
+    let holder = group.attach(Access::Exclusive);
+    group.wait(5 * SECOND);
+    assert!(!group.has_all_lists(holder));
+    for server in [2, 3, 0] {
+        group.restart(server);
+        group.wait(2 * SECOND);
+    }
+    group.set_rebuild_rate(0, 64 << 20);
+    group.heal();
+    group.silence(5);
+    group.wait(60 * SECOND);
+    assert!(group.has_closed_generation(holder));
 }
