@@ -453,3 +453,4 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1323](1323-a-dead-holders-garbage-at-f-members.md) | N1323: a dead holder's garbage at f members or fewer is never collected |
 | [1324](1324-two-joiners-after-a-forced-resume.md) | N1324: after a forced `resume`, a volume waits beside two joiners and a dead member |
 | [1340](1340-ordinary-drains-piled-up-sources.md) | N1340: ordinary drains piled up sources, and then no volume could be opened |
+| [1341](1341-a-write-and-a-trim-split-a-quota.md) | N1341: a holder's write and its trim split its quota |

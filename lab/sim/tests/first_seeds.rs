@@ -101,3 +101,17 @@ fn a_status_ends_beside_a_lost_trim_in_seed_3700246457() {
     replay("4+2", 3_700_246_457);
     replay_without_surveys("4+2", 3_700_246_457);
 }
+
+/// A known issue, N1341: a holder's write and its trim each use up the room that the other needs.
+#[test]
+#[should_panic(expected = "seed 5200004591: a call of host 6 never ended")]
+fn a_write_and_a_trim_of_one_holder_end_in_seed_5200004591() {
+    replay("4+2", 5_200_004_591);
+}
+
+/// N1120 where the member with the old disk has become a source.
+#[test]
+#[should_panic(expected = "seed 5100006425: a call of host 14 never ended")]
+fn a_lost_block_is_overwritten_in_seed_5100006425() {
+    replay("4+2", 5_100_006_425);
+}
