@@ -83,6 +83,7 @@ fn a_lost_block_is_overwritten_at_8_4_in_seed_3702061848() {
 /// N1190: the source sends no list, and must become dormant though no server is down.
 #[test]
 fn a_volume_is_opened_beside_an_overdue_source_and_a_liar_in_seed_3700224328() {
+    replay("4+2", 3_700_224_328);
     replay_without_surveys("4+2", 3_700_224_328);
 }
 
@@ -90,11 +91,27 @@ fn a_volume_is_opened_beside_an_overdue_source_and_a_liar_in_seed_3700224328() {
 #[test]
 fn a_volume_is_opened_beside_an_overdue_source_and_a_liar_in_seed_3700369855() {
     replay("4+2", 3_700_369_855);
+    replay_without_surveys("4+2", 3_700_369_855);
 }
 
 /// N1191: two faults destroy a trim between the blocks of the plan. A status waits until a new holder
 /// has overwritten those.
 #[test]
 fn a_status_ends_beside_a_lost_trim_in_seed_3700246457() {
+    replay("4+2", 3_700_246_457);
     replay_without_surveys("4+2", 3_700_246_457);
+}
+
+/// A known issue, N1341: a holder's write and its trim each use up the room that the other needs.
+#[test]
+#[should_panic(expected = "seed 5200004591: a call of host 6 never ended")]
+fn a_write_and_a_trim_of_one_holder_end_in_seed_5200004591() {
+    replay("4+2", 5_200_004_591);
+}
+
+/// N1120 where the member with the old disk has become a source.
+#[test]
+#[should_panic(expected = "seed 5100006425: a call of host 14 never ended")]
+fn a_lost_block_is_overwritten_in_seed_5100006425() {
+    replay("4+2", 5_100_006_425);
 }
