@@ -428,3 +428,16 @@ the story is the same, but no story now shows that the older rule is needed by i
 ## N1270
 
 `a_block_that_a_full_member_has_missed_is_read_beside_a_dead_one` is no longer expected to fail. Its steps and checks are the same. A second reader accepted that: it has only lost its `should_panic`.
+
+## What the surveys had left without a verdict
+
+A reader who had written none of it read these.
+
+| test | verdict |
+|---|---|
+| the seeds 3700224328 (N1190) and 3700246457 (N1191), which ran only without surveys | Too loose, since they must now pass and said nothing of the product. All three seeds of those bugs now run both ways, which only adds demands. |
+| `count_listings`, in `surveys::` | As strict. The counter is the same, and the test's limits are unchanged. |
+| `read_after_a_move`, whose successor without room may be behind with surveys | Accepted. Without surveys its two assertions together are the old equality. With them it demands that the successor is behind exactly when it has no room, and the read is checked as before. |
+| `read_after_a_half_committed_write`, which now runs both ways | As strict. Without surveys the close still has a tenth of a second. |
+
+N1191 is beyond the bound and has no test that is expected to fail, so it has moved from the README's known issues to its limits.
