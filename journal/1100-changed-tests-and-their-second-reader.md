@@ -444,3 +444,5 @@ A reader who had written none of it then read what had no verdict.
 | `read_after_a_half_committed_write`, which now runs both ways | As strict. Without surveys the close still has a tenth of a second. |
 
 N1191 is beyond the bound and has no test that is expected to fail, so it has moved from the README's known issues to its limits.
+
+A further reader accepted that the three seeds of N1190 and N1191 run both ways. Each test keeps its old call and seed, and gains one call. None is expected to fail, so a violation in either run fails it.
