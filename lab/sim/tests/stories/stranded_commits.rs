@@ -1,0 +1,125 @@
+//! At 8+4, four servers that have lied in turn can be left with a committed write that nobody can decode. Two more liars
+//! then make the others adopt it (N1331), unless a close has rewritten the block.
+
+use stonework_lab_sim::story::{Access, Flaws, Group, Kind, Value};
+use stonework_protocol::wire::{DigestKey, RequestBody};
+use stonework_protocol::{IncarnationNotice, Positions, Run, RunVersion};
+
+use crate::SECOND;
+use crate::half_committed::is_a_hosts_read;
+use crate::hidden_writes::imitate;
+use crate::takeover::hiding;
+
+/// Servers 0 to 3 commit a dead write. They take turns at lying and at being cut off, and so confirm the restarts of
+/// servers 5 to 9, which lose the write one after another. Its writer is fenced by then, so they keep no placeholders.
+fn strand_four_commits() -> (Group, Value, RunVersion) {
+    let mut group = Group::new("8+4");
+    group.await_wrong_read();
+    let old = group.write();
+    group.wait(SECOND);
+    let copies = [5, 6, 7, 8, 9].map(|server| (server, group.snapshot(server)));
+    let flaws = Flaws {
+        skipped: Positions::from_iter([10, 11]),
+        ..Flaws::default()
+    };
+    let (version, _) = group.lying_write(group.rank_in(1), flaws);
+    (0..4).for_each(|server| _ = group.lying_commit(&version, server));
+    group.allow_stranded_commit();
+    group.lose(|it| matches!(it.kind, Kind::ListDigests | Kind::ListVersions));
+    group.fence_sparing(&[]);
+
+    for (server, copy) in copies {
+        group.swap_disk(server, Some(copy));
+        for liar in 0..4 {
+            group.heal();
+            let others = (0..4).filter(|&server| server != liar);
+            others.for_each(|server| group.silence(server));
+            imitate(&mut group, liar, 11);
+            group.wait(5 * SECOND);
+            group.silence(liar);
+            group.reform(liar);
+        }
+        assert!(group.is_in_sync(server));
+    }
+    group.heal();
+    group.wait(10 * SECOND);
+    (group, old, version)
+}
+
+/// The block is listed. The closer's reads do not hear servers 0 to 2, and servers 3 and 4 deny the write.
+fn close(group: &mut Group, version: &RunVersion) {
+    let (first, with_pieces) = (group.block(), false);
+    let run = Run { first, count: 1 };
+    let reader = group.ephemeral(Access::ReadOnly);
+    let denial = group.ask(&reader, 10, RequestBody::Read { run, with_pieces });
+    let mut hide = hiding(group, 4, version);
+    group.play_each(&[3, 4], move |liar, request| match request.body {
+        RequestBody::Read { .. } if liar == 3 => vec![(request.id, denial.clone())],
+        RequestBody::Fetch { .. } => Vec::new(),
+        _ => hide(request),
+    });
+    group.lose(|it| is_a_hosts_read(it) && it.server.0 < 3);
+    let holder = group.attach(Access::Exclusive);
+    group.wait(20 * SECOND);
+
+    group.heal();
+    group.set_full(11, false);
+    (3..5).for_each(|liar| group.reform(liar));
+    group.wait(10 * SECOND);
+    assert!(group.has_closed_generation(holder));
+}
+
+/// Servers 4 and 5 tell their peers what server 0 would. Then all servers are correct.
+fn claim_and_read(mut group: Group, old: Value) {
+    let (asker, notice) = (group.compromise(4), IncarnationNotice::default());
+    let extent = group.block().extent;
+    let digests = RequestBody::ListDigests {
+        notice,
+        from: DigestKey::default(),
+        is_routine: false,
+    };
+    let listing = group.ask(&asker, 0, RequestBody::ListVersions { notice, extent });
+    let page = group.ask(&asker, 0, digests);
+    let readable = group.committed(11);
+    group.play_each(&[4, 5], move |_, request| match request.body {
+        RequestBody::ListVersions { .. } => vec![(request.id, listing.clone())],
+        RequestBody::ListDigests { .. } => vec![(request.id, page.clone())],
+        _ => Vec::new(),
+    });
+    group.order_sync_check();
+    group.wait(10 * SECOND);
+    (4..6).for_each(|liar| group.reform(liar));
+    group.wait(10 * SECOND);
+
+    let is_given_up = (0..12).all(|server| group.committed(server) > readable);
+    let holder = group.attach(Access::Exclusive);
+    group.begin_read(holder);
+    group.wait(60 * SECOND);
+    let is_lost = is_given_up && group.is_waiting(holder);
+    assert!(!is_lost, "the block is lost");
+    assert_eq!(group.end_read(holder), old);
+}
+
+/// A known issue, N1331.
+#[test]
+#[should_panic(expected = "the block is lost")]
+fn no_member_adopts_a_write_that_four_former_liars_have_stranded() {
+    let (group, old, _) = strand_four_commits();
+    claim_and_read(group, old);
+}
+
+#[test]
+fn none_does_after_a_close() {
+    let (mut group, old, version) = strand_four_commits();
+    close(&mut group, &version);
+    claim_and_read(group, old);
+}
+
+/// The cure for N1270 that was undone left this block to a check, and lost it.
+#[test]
+fn nor_after_a_close_beside_a_full_member() {
+    let (mut group, old, version) = strand_four_commits();
+    group.set_full(11, true);
+    close(&mut group, &version);
+    claim_and_read(group, old);
+}
