@@ -432,4 +432,5 @@ and the read must give the same answer. That reader also accepted the new check 
 
 ## N1270
 
-`a_block_that_a_full_member_has_missed_is_read_beside_a_dead_one` is no longer expected to fail. Its steps and checks are the same.
+`a_block_that_a_full_member_has_missed_is_read_beside_a_dead_one` had to pass while N1270 had a cure. A second reader found its steps and checks the same, and accepted that.
+The cure was then undone, and the test is expected to fail again, exactly as before.

@@ -455,4 +455,4 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1322](1322-a-lone-commit-beside-dormant-sources.md) | N1322: a member stays out of sync on a version that needs a dormant source |
 | [1323](1323-a-dead-holders-garbage-at-f-members.md) | N1323: a dead holder's garbage at f members or fewer is never collected |
 | [1324](1324-two-joiners-after-a-forced-resume.md) | N1324: after a forced `resume`, a volume waits beside two joiners and a dead member |
-| [1330](1330-what-is-left-of-n1270.md) | N1330: what is left of N1270 |
+| [1331](1331-four-stranded-commits-are-adopted.md) | N1331: at 8+4, members adopt a write that four former liars have stranded |

@@ -5,12 +5,11 @@
 //! a dead writer's version B could still appear over what the holder has read. So an *early read*
 //! is an ordinary read, followed by a check that rules B out for just its own blocks.
 //!
-//! The check counts the members that have stored the holder's records, and then report the version
-//! that was read or a lower one, with nothing pending. Such a member is fenced and does not hold B,
-//! and can get B only from m servers that do. So B can never appear if the other members, the
-//! sources, f liars and f later faults are together fewer than m. Without sources, m members are
-//! enough for that only if m > 4f. Otherwise it takes m+1. The read itself has made its version
-//! complete, so a member that has missed that version is as good a witness as any.
+//! The check counts the members that have stored the holder's records, and then report the very
+//! version that was read, with nothing pending. Such a member is fenced and does not hold B, and can
+//! get B only from m servers that do. So B can never appear if the other members, the sources, f
+//! liars and f later faults are together fewer than m. Without sources, m members are enough for
+//! that only if m > 4f. Otherwise it takes m+1.
 //!
 //! That must hold of all those members at one moment, or B could move to a member that has reported
 //! from one that has yet to, and loses it first. So, as in a close, a member counts only if it has
@@ -19,8 +18,8 @@
 //!
 //! A call that cannot show this gives up after a while, and says so.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stonework_map::Position;
@@ -59,7 +58,6 @@ pub(super) struct EarlyRead {
     /// named.
     confirmed: Positions,
     incarnations: Vec<Incarnations>,
-    disputed: BTreeSet<usize>,
 }
 
 impl EarlyRead {
@@ -76,7 +74,6 @@ impl EarlyRead {
             second_step: SECOND_ROUND_STEPS,
             confirmed: Positions::default(),
             incarnations: vec![Incarnations::default(); context.code().width()],
-            disputed: BTreeSet::new(),
         }
     }
 
@@ -121,29 +118,14 @@ impl EarlyRead {
         );
     }
 
-    /// Whether a member has reported something above what was read of the block.
-    pub fn is_disputed(&self, offset: usize) -> bool {
-        self.disputed.contains(&offset)
-    }
-
-    /// Returns whether the reports show nothing above what was read, and notes where they do.
-    fn examine(&mut self, reports: &[BlockReport]) -> bool {
-        let Some((_, versions)) = (self.result.as_ref()).filter(|it| it.1.len() == reports.len())
-        else {
-            return false;
+    fn confirms(&self, reports: &[BlockReport]) -> bool {
+        let is_same = |(report, read): (&BlockReport, &Revealed)| {
+            report.committed.version == read.version
+                && (report.pending.is_none() || mutant!(early_read_ignores_pending))
         };
-        let mut confirms = true;
-        for (offset, (report, read)) in reports.iter().zip(versions).enumerate() {
-            let committed = report.committed.version;
-            let is_higher = committed > read.version && !mutant!(early_read_ignores_commits);
-            let has_pending = report.pending.is_some() && !mutant!(early_read_ignores_pending);
-            if is_higher || has_pending {
-                self.disputed.insert(offset);
-                confirms = false;
-            }
-            mutant!(early_read_needs_the_very_version => confirms &= committed == read.version);
-        }
-        confirms
+        self.result.as_ref().is_some_and(|(_, versions)| {
+            reports.len() == versions.len() && reports.iter().zip(versions).all(is_same)
+        })
     }
 
     fn handle_confirmation(
@@ -217,7 +199,7 @@ impl Operation for EarlyRead {
                 incarnations,
                 reports,
                 ..
-            } if self.examine(&reports) => {
+            } if self.confirms(&reports) => {
                 self.handle_confirmation(context, from, step, incarnations)
             }
             _ => {}

@@ -2,13 +2,11 @@
 //!
 //! **Problem.** A closer cannot wait for the last lists, so a liar's word alone may list a block. If
 //! that block is unwritten, its rewrite needs a record for which full disks have no room. The
-//! block's reads would then wait, and a Prepare that has been sent cannot be taken back. The same
-//! goes for a block that a full member has missed, which the surveys list beside a silent member.
+//! block's reads would then wait, and a Prepare that has been sent cannot be taken back.
 //!
-//! **Rule.** The closer first reads the run. A block for which at most f members report a pending
-//! version is *doubtful*, and gets the check of an [`EarlyRead`]. That need not hear the liar, and if
-//! it succeeds, no older write can appear in the block. All other blocks are rewritten. So is every
-//! written block during a move, since beside a source and f silent members its check would only cost time.
+//! **Rule.** The closer first reads the run. An unwritten block for which at most f members report a
+//! pending version is *doubtful*, and gets the check of an [`EarlyRead`]. That need not hear the liar,
+//! and if it succeeds, no older write can appear in the block. All other blocks are rewritten.
 
 use stonework_map::Position;
 use stonework_mutant::mutant;
@@ -31,8 +29,6 @@ enum Stage {
 pub(super) struct Settle {
     run: Run,
     stage: Stage,
-    /// Whether the run is what a failed check has left undisputed.
-    is_repeated: bool,
     successors: Vec<Box<dyn Operation>>,
 }
 
@@ -45,7 +41,6 @@ impl Settle {
         Self {
             run,
             stage,
-            is_repeated: false,
             successors: Vec::new(),
         }
     }
@@ -97,10 +92,8 @@ impl Operation for Settle {
             Stage::Read(read) => {
                 let versions = read.take_versions();
                 let faults = context.code().faults();
-                let checks_written =
-                    context.group.sources.is_empty() && !mutant!(written_blocks_are_never_doubtful);
                 let is_doubtful = |offset: usize| {
-                    (checks_written || versions[offset].version == Version::UNWRITTEN)
+                    versions[offset].version == Version::UNWRITTEN
                         && read.count_pending(offset) <= faults
                 };
                 for (offsets, is_doubtful) in stretches(versions.len(), is_doubtful) {
@@ -114,25 +107,7 @@ impl Operation for Settle {
             Stage::Check(_)
                 if matches!(result, Ok(Outcome::Read { .. }))
                     || mutant!(doubtful_blocks_are_dropped) => {}
-            // A disputed block must not have its neighbours rewritten, which may find no room.
-            Stage::Check(check) => {
-                let count = usize::from(self.run.count);
-                let is_disputed = |offset| check.as_ref().is_some_and(|it| it.is_disputed(offset));
-                let may_repeat = !self.is_repeated
-                    && (0..count).any(is_disputed)
-                    && !mutant!(doubtful_runs_fail_as_one);
-                for (offsets, is_doubtful) in stretches(count, |it| may_repeat && !is_disputed(it))
-                {
-                    let part = self.run.part(offsets);
-                    self.successors.push(match is_doubtful {
-                        true => Box::new(Self {
-                            is_repeated: true,
-                            ..Self::at(Stage::Check(None), part)
-                        }),
-                        false => rewrite(context, part, true),
-                    });
-                }
-            }
+            Stage::Check(_) => self.successors.push(rewrite(context, self.run, true)),
         }
         Some(Ok(Outcome::Done))
     }
