@@ -21,12 +21,12 @@ The check of an early read also counted a member that reported a lower version w
 That ended the stall, in the story and on real processes, except during a move and beyond 4,096 blocks.
 
 **Why it was undone.** The check shows that no higher version can be *decoded*. The rewrite also keeps such a version from being *adopted*, which takes no pieces. At 8+4 the check can miss five members that have committed one, and two later liars
-make more than the six reports that adoption takes. With one full member, the close then left [N1331](1331-four-stranded-commits-are-adopted.md)'s block as it was, and the block was lost. A liar can say that it is full.
+make seven reports, which are enough for adoption. With one full member, the close then left [N1331](1331-four-stranded-commits-are-adopted.md)'s block as it was, and the block was lost. A liar can say that it is full.
 `nor_after_a_close_beside_a_full_member` fails with the cure, and passes without it.
 
 **What held.** Stories at 4+2, 8+2 and 8+4 gave no other wrong answer. In them, a version that only m − f members had committed outlasted further liars, empty disks and moves, and a dead write that the check had missed did not come back.
 Nor did the other stories or 7,800 seeds give one, when every client was made to believe that it had met a full server. In four of those seeds a call did not end in time, in two of them also without the cure. The causes were not found.
-So the cure may be sound where f is 1, or once N1331 is fixed.
+So the cure may be sound where f is 1.
 
 ## N1271: three sources and one liar at 8+4
 

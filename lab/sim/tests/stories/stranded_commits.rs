@@ -1,8 +1,8 @@
 //! At 8+4, four servers that have lied in turn can be left with a committed write that nobody can decode. Two more liars
-//! then make the others adopt it (N1331), unless a close has rewritten the block.
+//! must not make the others adopt it (N1331).
 
 use stonework_lab_sim::story::{Access, Flaws, Group, Kind, Value};
-use stonework_protocol::wire::{DigestKey, RequestBody};
+use stonework_protocol::wire::{DigestKey, Request, RequestBody};
 use stonework_protocol::{IncarnationNotice, Positions, Run, RunVersion};
 
 use crate::SECOND;
@@ -70,8 +70,8 @@ fn close(group: &mut Group, version: &RunVersion) {
 }
 
 /// Servers 4 and 5 tell their peers what server 0 would. Then all servers are correct.
-fn claim_and_read(mut group: Group, old: Value) {
-    let (asker, notice) = (group.compromise(4), IncarnationNotice::default());
+fn claim_and_read(mut group: Group, old: Value, liars_restart: bool) {
+    let (asker, notice) = (group.compromise(1), IncarnationNotice::default());
     let extent = group.block().extent;
     let digests = RequestBody::ListDigests {
         notice,
@@ -80,15 +80,23 @@ fn claim_and_read(mut group: Group, old: Value) {
     };
     let listing = group.ask(&asker, 0, RequestBody::ListVersions { notice, extent });
     let page = group.ask(&asker, 0, digests);
+    group.reform(1);
+    group.wait(10 * SECOND);
     let readable = group.committed(11);
-    group.play_each(&[4, 5], move |_, request| match request.body {
+    let claim = move |request: &Request| match request.body {
         RequestBody::ListVersions { .. } => vec![(request.id, listing.clone())],
         RequestBody::ListDigests { .. } => vec![(request.id, page.clone())],
         _ => Vec::new(),
+    };
+    group.play_briefly(4, claim.clone(), |group| {
+        group.play_briefly(5, claim, |group| {
+            group.order_sync_check();
+            group.wait(10 * SECOND);
+        })
     });
-    group.order_sync_check();
-    group.wait(10 * SECOND);
-    (4..6).for_each(|liar| group.reform(liar));
+    if liars_restart {
+        (4..6).for_each(|liar| group.restart(liar));
+    }
     group.wait(10 * SECOND);
 
     let is_given_up = (0..12).all(|server| group.committed(server) > readable);
@@ -97,29 +105,36 @@ fn claim_and_read(mut group: Group, old: Value) {
     group.wait(60 * SECOND);
     let is_lost = is_given_up && group.is_waiting(holder);
     assert!(!is_lost, "the block is lost");
+    assert!(!group.is_waiting(holder), "the read has waited a minute");
     assert_eq!(group.end_read(holder), old);
 }
 
-/// A known issue, N1331.
 #[test]
-#[should_panic(expected = "the block is lost")]
 fn no_member_adopts_a_write_that_four_former_liars_have_stranded() {
     let (group, old, _) = strand_four_commits();
-    claim_and_read(group, old);
+    claim_and_read(group, old, false);
+}
+
+/// A known issue, N1332.
+#[test]
+#[should_panic(expected = "the read has waited a minute")]
+fn the_block_is_read_after_the_last_liars_have_restarted() {
+    let (group, old, _) = strand_four_commits();
+    claim_and_read(group, old, true);
 }
 
 #[test]
 fn none_does_after_a_close() {
     let (mut group, old, version) = strand_four_commits();
     close(&mut group, &version);
-    claim_and_read(group, old);
+    claim_and_read(group, old, true);
 }
 
-/// The cure for N1270 that was undone left this block to a check, and lost it.
+/// The cure for N1270 that was undone left this block to a check.
 #[test]
 fn nor_after_a_close_beside_a_full_member() {
     let (mut group, old, version) = strand_four_commits();
     group.set_full(11, true);
     close(&mut group, &version);
-    claim_and_read(group, old);
+    claim_and_read(group, old, true);
 }
