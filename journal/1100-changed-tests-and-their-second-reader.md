@@ -443,3 +443,6 @@ A reader who had written none of it read these.
 N1191 is beyond the bound and has no test that is expected to fail, so it has moved from the README's known issues to its limits.
 
 A further reader accepted that the three seeds of N1190 and N1191 run both ways. Each test keeps its old call and seed, and gains one call. None is expected to fail, so a violation in either run fails it.
+
+`a_block_that_a_full_member_has_missed_is_read_beside_a_dead_one` had to pass while N1270 had a cure. A second reader found its steps and checks the same, and accepted that.
+The cure was then undone, and the test is expected to fail again, exactly as before.
