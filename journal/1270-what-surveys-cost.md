@@ -26,7 +26,10 @@ make seven reports, which are enough for adoption. With one full member, the clo
 
 **What held.** Stories at 4+2, 8+2 and 8+4 gave no other wrong answer. In them, a version that only m − f members had committed outlasted further liars, empty disks and moves, and a dead write that the check had missed did not come back.
 Nor did the other stories or 7,800 seeds give one, when every client was made to believe that it had met a full server. In four of those seeds a call did not end in time, in two of them also without the cure. The causes were not found.
-So the cure may be sound where f is 1.
+
+**Why it was not brought back where f is 1.** There the check can miss two members, one uncounted and one that lies, and a later liar makes the three reports that adoption takes. So the cure is sound only if two members can never have committed a write that nobody can decode.
+By reading, old and empty disks cannot bring that about, since a recovery leaves no room for a liar. But moves that have ended can: [N1333](1333-two-stranded-commits-after-moves.md). That story loses its block without the cure too, since its liar keeps the block off the lists.
+The cure was not run against it, and no story shows a loss at 4+2 that only the cure brings. But it would skip the one rewrite that ends the danger, so the stall stays until N1333 is fixed.
 
 ## N1271: three sources and one liar at 8+4
 

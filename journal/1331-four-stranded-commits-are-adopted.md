@@ -7,7 +7,7 @@ Five other holders restart on old disks, one after another. During each recovery
 Every member then adopted B and gave up the acknowledged version before it.
 
 **Cause.** Adoption took 3f reports and no pieces. Where f is 2, a recovery leaves room for a liar, so liars in turn can strand 2f commits. No more can be stranded that way, since the recovering member needs m of its peers at or below its version.
-Those 2f and f later liars are 3f. By reading, 16+4 was open to it too. Where f is 1, a recovery leaves no room for a liar.
+Those 2f and f later liars are 3f. By reading, 16+4 was open to it too. Where f is 1, a recovery leaves no room for a liar, but a move does ([N1333](1333-two-stranded-commits-after-moves.md)).
 
 **Fix** (`member/resync.rs`). Where f is 2, adoption takes 3f+1 reports. A version with less support is finished by Vouch and Commit, which need its pieces. More than f liars in turn during one catch-up or one comparison can still add up, as in
 [N931](0931-old-answers-in-a-long-catch-up.md).

@@ -1,5 +1,5 @@
 //! At 8+4, four servers that have lied in turn can be left with a committed write that nobody can decode. Two more liars
-//! must not make the others adopt it (N1331).
+//! must not make the others adopt it (N1331). At 4+2, moves can leave two servers so (N1333).
 
 use stonework_lab_sim::story::{Access, Flaws, Group, Kind, Value};
 use stonework_protocol::wire::{DigestKey, Request, RequestBody};
@@ -7,7 +7,7 @@ use stonework_protocol::{IncarnationNotice, Positions, Run, RunVersion};
 
 use crate::SECOND;
 use crate::half_committed::is_a_hosts_read;
-use crate::hidden_writes::imitate;
+use crate::hidden_writes::{imitate, plant};
 use crate::takeover::hiding;
 
 /// Servers 0 to 3 commit a dead write. They take turns at lying and at being cut off, and so confirm the restarts of
@@ -137,4 +137,63 @@ fn nor_after_a_close_beside_a_full_member() {
     group.set_full(11, true);
     close(&mut group, &version);
     claim_and_read(group, old, true);
+}
+
+/// At 4+2, the `committers` have committed a dead write whose holders 2 to 4 are replaced. Server 1 lies meanwhile, and
+/// server 0 is away. They then take turns at telling the manager that they are in sync. Server 1 sends a closer its list,
+/// and is then correct again. Last, server 5 tells its peers what server 0 would.
+fn claim_after_three_moves(committers: &[u32]) {
+    let (mut group, old, version) = plant("4+2", 0..5);
+    for &server in committers {
+        group.lying_commit(&version, server);
+    }
+    group.silence(0);
+    imitate(&mut group, 1, 5);
+    for (position, joiner) in [(2, 6), (3, 7), (4, 8)] {
+        group.begin_further_move(position, joiner);
+        group.wait(3 * SECOND);
+    }
+    group.wait(10 * SECOND);
+    assert!((5..9).all(|server| group.lacks_nothing(server)));
+    group.silence(1);
+    group.reform(1);
+    group.compromise(0);
+    group.allow_stranded_commit();
+    group.drop_sources_on_earlier_reports();
+    group.allow_stranded_commit();
+    group.reform(0);
+
+    group.heal();
+    imitate(&mut group, 1, 5);
+    let holder = group.attach(Access::Exclusive);
+    assert_eq!(group.read_as(holder), old);
+    assert!(group.has_closed_generation(holder));
+    group.reform(1);
+    group.wait(10 * SECOND);
+
+    let readable = group.committed(6);
+    imitate(&mut group, 5, 0);
+    group.order_sync_check();
+    group.wait(10 * SECOND);
+    group.reform(5);
+    group.wait(10 * SECOND);
+
+    let is_given_up = (5..9).all(|server| group.committed(server) > readable);
+    group.begin_read(holder);
+    group.wait(60 * SECOND);
+    let is_lost = is_given_up && group.is_waiting(holder);
+    assert!(!is_lost, "the block is lost");
+    assert_eq!(group.end_read(holder), old);
+}
+
+/// A known issue, N1333.
+#[test]
+#[should_panic(expected = "the block is lost")]
+fn no_member_adopts_a_write_that_two_former_liars_have_kept_through_three_moves() {
+    claim_after_three_moves(&[0, 1]);
+}
+
+#[test]
+fn none_does_if_only_one_of_them_has_committed_it() {
+    claim_after_three_moves(&[0]);
 }
