@@ -1,6 +1,7 @@
 //! A disk in memory that does every bad thing that [`Storage`] allows, and nothing else.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::rc::Rc;
 
 use stonework_map::{BlockId, DiskId, ExtentId};
@@ -11,44 +12,26 @@ use stonework_protocol::storage::{
 use stonework_protocol::{BlockSet, Rank, Revealed, Run, Version};
 
 use crate::rng::SimRng;
+use crate::runs::{Runs, blocks};
 
 type Slot = Result<Revealed, Lost>;
 type PieceKey = (BlockId, Version);
+/// One block's pieces, in the order of their versions.
+type Pieces = Vec<(Version, Rc<[u8]>)>;
 
-/// It may lie beyond its extent's end, where every disk has it unwritten.
-pub fn next_block(block: BlockId) -> BlockId {
-    BlockId {
-        index: block.index + 1,
-        ..block
-    }
-}
-
-/// Adds the first block of each run of equal values, and the block after its last. The entries are in
-/// the order of their blocks.
-fn add_ends_of_runs<T: PartialEq>(
-    entries: impl Iterator<Item = (BlockId, T)>,
-    ends: &mut BTreeSet<BlockId>,
-) {
-    // The runs that may yet go on, each with the block after its last.
-    let mut runs: Vec<(BlockId, T)> = Vec::new();
-    for entry in entries {
-        let block = entry.0;
-        if let Some((end, _)) = runs.iter_mut().find(|run| **run == entry) {
-            *end = next_block(block);
-        } else {
-            let ended = runs.extract_if(.., |(end, _)| *end < block);
-            ends.extend(ended.map(|(end, _)| end).chain([block]));
-            runs.push((next_block(block), entry.1));
-        }
-    }
-    ends.extend(runs.into_iter().map(|(end, _)| end));
+fn each_piece<'a>(
+    runs: impl Iterator<Item = (Range<BlockId>, &'a Pieces)>,
+) -> impl Iterator<Item = (PieceKey, &'a Rc<[u8]>)> {
+    runs.flat_map(|(run, pieces)| {
+        blocks(run).flat_map(move |block| pieces.iter().map(move |it| ((block, it.0), &it.1)))
+    })
 }
 
 /// What a disk holds at one moment.
 #[derive(Clone, Default)]
 pub struct Image {
-    records: BTreeMap<BlockId, Slot>,
-    pieces: BTreeMap<PieceKey, Rc<[u8]>>,
+    records: Runs<Slot>,
+    pieces: Runs<Pieces>,
     summaries: BTreeMap<ExtentId, Summary>,
     metadata: BTreeMap<Rc<[u8]>, Rc<[u8]>>,
 }
@@ -66,7 +49,7 @@ impl Image {
     /// The block's committed version, unless its record is lost.
     pub fn committed(&self, block: BlockId) -> Option<Version> {
         self.records
-            .get(&block)
+            .get(block)
             .map_or(Some(Version::UNWRITTEN), |slot| {
                 slot.ok().map(|revealed| revealed.version)
             })
@@ -74,26 +57,24 @@ impl Image {
 
     /// The blocks that have a record.
     pub fn recorded_blocks(&self) -> impl Iterator<Item = BlockId> {
-        self.records.keys().copied()
+        self.records.runs().flat_map(|(run, _)| blocks(run))
+    }
+
+    fn lost_records(&self) -> impl Iterator<Item = BlockId> {
+        let lost = self.records.runs().filter(|(_, slot)| slot.is_err());
+        lost.flat_map(|(run, _)| blocks(run))
     }
 
     /// Adds each block whose committed version or pieces may differ from those of the block before it.
     pub fn add_boundaries(&self, boundaries: &mut BTreeSet<BlockId>) {
-        let records = self.records.iter();
-        let records = records.map(|(&block, slot)| (block, slot.ok().map(|it| it.version)));
-        let pieces = (self.pieces.keys()).map(|&(block, version)| (block, Some(version)));
-
-        add_ends_of_runs(records, boundaries);
-        add_ends_of_runs(pieces, boundaries);
+        boundaries.extend(self.records.boundaries().chain(self.pieces.boundaries()));
     }
 
     /// Every version of the block that a Fetch would find.
     pub fn versions(&self, block: BlockId) -> impl Iterator<Item = Version> {
-        let pieces = self
-            .pieces
-            .range((block, Version::UNWRITTEN)..=(block, Version::HIGHEST));
+        let pieces = self.pieces.get(block).into_iter().flatten();
         pieces
-            .map(|((_, version), _)| *version)
+            .map(|(version, _)| *version)
             .chain(self.committed(block).filter(Version::is_empty))
     }
 
@@ -105,7 +86,27 @@ impl Image {
     }
 
     fn holds(&self, block: BlockId, version: &Version) -> bool {
-        self.pieces.contains_key(&(block, *version))
+        self.piece(block, version).is_some()
+    }
+
+    fn piece(&self, block: BlockId, version: &Version) -> Option<&Rc<[u8]>> {
+        Some(
+            &self
+                .pieces
+                .get(block)?
+                .iter()
+                .find(|it| it.0 == *version)?
+                .1,
+        )
+    }
+
+    fn set_piece(&mut self, (block, version): PieceKey, piece: Option<Rc<[u8]>>) {
+        let mut pieces = self.pieces.get(block).cloned().unwrap_or_default();
+        pieces.retain(|it| it.0 != version);
+        pieces.extend(piece.map(|piece| (version, piece)));
+        pieces.sort_by_key(|it| it.0);
+        self.pieces
+            .set(block, Some(pieces).filter(|it| !it.is_empty()));
     }
 
     /// Whether a Fetch would find the version. A committed trim needs no piece.
@@ -114,20 +115,30 @@ impl Image {
     }
 
     pub fn piece_count(&self) -> usize {
-        self.pieces.len()
+        each_piece(self.pieces.runs()).count()
     }
 
     /// The pieces of any version but a committed one.
     pub fn noncurrent(&self) -> impl Iterator<Item = NoncurrentPiece> {
-        let noncurrent = self
-            .pieces
-            .iter()
-            .filter(|((block, version), _)| self.committed(*block) != Some(*version));
-        noncurrent.map(|(&(block, version), piece)| NoncurrentPiece {
+        let is_current = |block, version| self.committed(block) == Some(version);
+        let mixed = self.pieces.runs().filter(move |(run, pieces)| {
+            !self.records.is_uniform(run.clone())
+                || !pieces.iter().all(|it| is_current(run.start, it.0))
+        });
+        let noncurrent =
+            each_piece(mixed).filter(move |&((block, version), _)| !is_current(block, version));
+        noncurrent.map(|((block, version), piece)| NoncurrentPiece {
             block,
             version,
             bytes: piece.len() as u32,
         })
+    }
+
+    fn committed_in(&self, extent: ExtentId) -> Vec<PieceKey> {
+        let records = self.records.in_extent(extent);
+        records
+            .filter_map(|(block, slot)| Some((block, slot.ok()?.version)))
+            .collect()
     }
 
     fn apply(&mut self, change: Change) {
@@ -137,24 +148,19 @@ impl Image {
                 if slot.is_ok() {
                     self.summaries.remove(&block.extent);
                 }
-                self.records.insert(block, slot);
+                self.records.set(block, Some(slot));
             }
             Change::Summary(extent, Some(summary)) => _ = self.summaries.insert(extent, summary),
             Change::Summary(extent, None) => _ = self.summaries.remove(&extent),
-            Change::Piece(key, Some(piece)) => _ = self.pieces.insert(key, piece),
-            Change::Piece(key, None) => _ = self.pieces.remove(&key),
+            Change::Piece(key, piece) => self.set_piece(key, piece),
             Change::Metadata(key, Some(value)) => _ = self.metadata.insert(key, value),
             Change::Metadata(key, None) => _ = self.metadata.remove(&key),
             Change::NoExtent(extent) => {
                 self.summaries.remove(&extent);
-                for (block, slot) in self
-                    .records
-                    .extract_if(.., |block, _| block.extent == extent)
-                {
-                    if let Ok(committed) = slot {
-                        self.pieces.remove(&(block, committed.version));
-                    }
+                for key in self.committed_in(extent) {
+                    self.set_piece(key, None);
                 }
+                self.records.remove_extent(extent);
             }
         }
     }
@@ -235,9 +241,9 @@ impl Disk {
     /// A copy of what is durable now, to roll back to later.
     pub fn snapshot(&self) -> Self {
         // A store that starts reports the records that it had lost before.
-        let lost = self.synced.records.iter().filter(|(_, slot)| slot.is_err());
+        let lost = self.synced.lost_records();
         let found = lost
-            .map(|(block, _)| Damage::Records(block.extent, BlockSet::from_iter([block.index])))
+            .map(|block| Damage::Records(block.extent, BlockSet::from_iter([block.index])))
             .collect();
         let mut copy = Self {
             shown: self.synced.clone(),
@@ -302,8 +308,7 @@ impl Disk {
         let gone = std::mem::take(&mut self.gone);
         self.report_again(&gone, survived);
         self.orphans.clear();
-        let lost = self.shown.records.iter().filter(|(_, slot)| slot.is_err());
-        self.rotten_records.extend(lost.map(|(block, _)| *block));
+        self.rotten_records.extend(self.shown.lost_records());
         torn
     }
 
@@ -324,11 +329,11 @@ impl Disk {
     /// Part of a crash: the removed pieces that `returns` picks come back, as loose ones.
     pub(crate) fn bring_back(&mut self, mut returns: impl FnMut() -> bool) {
         for (key, piece) in &self.removed {
-            if returns() && self.synced.committed(key.0) != Some(key.1) {
-                self.synced
-                    .pieces
-                    .entry(*key)
-                    .or_insert_with(|| piece.clone());
+            if returns()
+                && self.synced.committed(key.0) != Some(key.1)
+                && !self.synced.holds(key.0, &key.1)
+            {
+                self.synced.set_piece(*key, Some(piece.clone()));
             }
         }
         self.shown = self.synced.clone();
@@ -336,7 +341,9 @@ impl Disk {
 
     /// Spoils one piece or record, which nobody knows until it is read or scrubbed.
     pub(crate) fn rot(&mut self, blocks: &[BlockId], rng: &mut SimRng) {
-        let pieces: Vec<PieceKey> = self.shown.pieces.keys().copied().collect();
+        let pieces: Vec<PieceKey> = each_piece(self.shown.pieces.runs())
+            .map(|(key, _)| key)
+            .collect();
         match rng.pick_any(&pieces) {
             Some(key) if rng.chance(0.6) => _ = self.rotten_pieces.insert(*key),
             _ => self.rot_record(rng.pick(blocks)),
@@ -382,7 +389,7 @@ impl Disk {
     }
 
     fn meet_piece(&mut self, key: PieceKey) {
-        if self.rotten_pieces.remove(&key) && self.shown.pieces.contains_key(&key) {
+        if self.rotten_pieces.remove(&key) && self.shown.holds(key.0, &key.1) {
             self.apply(Change::Piece(key, None));
             self.report_piece(key);
         }
@@ -427,7 +434,7 @@ impl Storage for Disk {
 
     fn record(&mut self, block: BlockId) -> Result<BlockRecord, Lost> {
         self.meet_record(block);
-        let Some(slot) = self.shown.records.get(&block) else {
+        let Some(slot) = self.shown.records.get(block) else {
             return Ok(BlockRecord::UNWRITTEN);
         };
         slot.map(|committed| BlockRecord {
@@ -448,8 +455,9 @@ impl Storage for Disk {
     }
 
     fn occupied(&mut self, extent: ExtentId) -> BlockSet {
-        let blocks = self.shown.records.keys().chain(&self.rotten_records);
-        blocks
+        let recorded = self.shown.records.in_extent(extent).map(|(block, _)| block);
+        recorded
+            .chain(self.rotten_records.iter().copied())
             .filter(|block| block.extent == extent)
             .map(|block| block.index)
             .collect()
@@ -477,8 +485,7 @@ impl Storage for Disk {
     fn read_piece(&mut self, block: BlockId, version: &Version, out: &mut Vec<u8>) -> bool {
         self.meet_piece((block, *version));
         self.shown
-            .pieces
-            .get(&(block, *version))
+            .piece(block, version)
             .map(|piece| out.extend_from_slice(piece))
             .is_some()
     }
@@ -486,7 +493,7 @@ impl Storage for Disk {
     fn remove_piece(&mut self, block: BlockId, version: &Version) {
         let key = (block, *version);
         if self.shown.committed(block) != Some(*version)
-            && let Some(piece) = self.shown.pieces.get(&key)
+            && let Some(piece) = self.shown.piece(block, version)
         {
             // Only a piece that was once durable can come back.
             if self.synced.holds(block, version) {
@@ -501,17 +508,13 @@ impl Storage for Disk {
     }
 
     fn next_extent(&self, from: ExtentId) -> Option<ExtentId> {
-        self.shown
-            .records
-            .range(from.block(0)..)
-            .next()
-            .map(|(block, _)| block.extent)
+        self.shown.records.next_extent(from)
     }
 
     fn extent_count(&self) -> usize {
         self.shown
             .records
-            .keys()
+            .boundaries()
             .map(|block| block.extent)
             .collect::<BTreeSet<_>>()
             .len()
@@ -531,12 +534,11 @@ impl Storage for Disk {
     }
 
     fn remove_extent(&mut self, extent: ExtentId) {
-        let is_going = |(block, version): &PieceKey| {
-            block.extent == extent && self.synced.committed(*block) == Some(*version)
-        };
-        let going = self.synced.pieces.iter().filter(|(key, _)| is_going(key));
-        self.removed
-            .extend(going.map(|(key, piece)| (*key, piece.clone())));
+        for (block, version) in self.synced.committed_in(extent) {
+            let piece = self.synced.piece(block, &version).cloned();
+            self.removed
+                .extend(piece.map(|piece| ((block, version), piece)));
+        }
         self.change(Change::NoExtent(extent));
     }
 

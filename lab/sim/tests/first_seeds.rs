@@ -115,3 +115,10 @@ fn a_write_and_a_trim_of_one_holder_end_in_seed_5200004591() {
 fn a_lost_block_is_overwritten_in_seed_5100006425() {
     replay("4+2", 5_100_006_425);
 }
+
+/// N1130 after a third fault, without a move.
+#[test]
+#[should_panic(expected = "seed 5100001604: a call of host 17 never ended")]
+fn a_lost_block_is_overwritten_at_8_4_in_seed_5100001604() {
+    replay("8+4", 5_100_001_604);
+}
