@@ -444,3 +444,8 @@ A reader who had written none of it then read what had no verdict.
 | `read_after_a_half_committed_write`, which now runs both ways | As strict. Without surveys the close still has a tenth of a second. |
 
 N1191 is beyond the bound and has no test that is expected to fail, so it has moved from the README's known issues to its limits.
+
+## N1350
+
+The simulator's disk, in `lab/sim/src/disk.rs`, now keeps its records and pieces as runs. `check_disks` is unchanged, but `add_boundaries` now gives it the ends of those runs. They include every block that it gave before,
+and also those where only a piece's bytes or a record's secret change. [N1350](1350-a-long-trim-exhausted-the-simulator.md) has the comparison of digests. This has no verdict yet.

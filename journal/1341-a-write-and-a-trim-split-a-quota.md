@@ -16,6 +16,5 @@ The default quota is 256 MiB, or 65,536 versions. Whether a correct host can spl
 
 - **5100006425** is [N1120](1120-an-old-disk-from-before-a-move-stops-a-close.md), beyond the bound. Beside a liar, server 3 starts on an old disk just after a move has ended, which destroys a block. It is then replaced, and as a source it refuses every closer.
   It does not become dormant, presumably because too few members can get in sync on that block. So the overwrite waits. `a_lost_block_is_overwritten_in_seed_5100006425` is expected to fail.
-- **5100009807 has no verdict.** It was stopped after some six minutes, with 20 GB of memory. A sharer trims 500 extents in it. When it was stopped it was waiting for the members to get in sync, and the one sample of its stack was in `check_disks`,
-  which since [N1191](1191-a-lost-trim-that-the-simulator-does-not-watch.md) walks every committed block after each sync. Whether the product stalls there too, and what takes the memory, is not known.
-- **5100001604,** at 8+4, looks like [N1130](1130-a-lost-block-keeps-members-doubtful.md). A fault beyond the bound destroys a block, all ten correct members send their lists, and the close waits for the two liars. Who is doubtful there was not checked.
+- **5100009807** was stopped after some six minutes, with 20 GB of memory. That was the simulator's own cost ([N1350](1350-a-long-trim-exhausted-the-simulator.md)), and the seed now passes.
+- **5100001604,** at 8+4, is [N1130](1130-a-lost-block-keeps-members-doubtful.md), which describes it.

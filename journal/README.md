@@ -458,3 +458,4 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1330](1330-what-is-left-of-n1270.md) | N1330: what is left of N1270 |
 | [1340](1340-ordinary-drains-piled-up-sources.md) | N1340: ordinary drains piled up sources, and then no volume could be opened |
 | [1341](1341-a-write-and-a-trim-split-a-quota.md) | N1341: a holder's write and its trim split its quota |
+| [1350](1350-a-long-trim-exhausted-the-simulator.md) | N1350: a long trim exhausted the simulator |

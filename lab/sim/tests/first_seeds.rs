@@ -116,9 +116,15 @@ fn a_lost_block_is_overwritten_in_seed_5100006425() {
     replay("4+2", 5_100_006_425);
 }
 
-/// N1130 after a third fault, without a move.
+/// N1130 without a move: two restarts make all ten correct members doubtful.
 #[test]
 #[should_panic(expected = "seed 5100001604: a call of host 17 never ended")]
 fn a_lost_block_is_overwritten_at_8_4_in_seed_5100001604() {
     replay("8+4", 5_100_001_604);
+}
+
+/// N1350: the simulator once ran out of memory here.
+#[test]
+fn a_trim_of_500_extents_breaks_no_promise_in_seed_5100009807() {
+    replay("4+2", 5_100_009_807);
 }
