@@ -12,7 +12,7 @@
 **Fix.** The simulated disk keeps runs of equal blocks, in `lab/sim/src/runs.rs`. A copy costs one entry for each run, and the ends of the runs are the blocks to judge. The check judges every block that it judged before.
 The change is listed for [a second reader](1100-changed-tests-and-their-second-reader.md).
 
-**What the seed shows.** It passes every check, in about 12 s and 160 MB. Its trace is the same as before, as far as the old simulator got.
+**What the seed shows.** It passes every check, in about 12 s and 160 MB. Its trace is the same as before, as far as the old simulator got. The fixes of N1270 and N1340 have since changed its schedule, and it passes both with and without them.
 
 **Cost.** Before and after, 2,001 seeds at 4+2 and 40 at 8+4 gave the same digests, in about the same CPU time. They were drawn from all four kinds of seed, and included that of N1191.
 
