@@ -446,3 +446,10 @@ A further reader accepted that the three seeds of N1190 and N1191 run both ways.
 
 `a_block_that_a_full_member_has_missed_is_read_beside_a_dead_one` had to pass while N1270 had a cure. A second reader found its steps and checks the same, and accepted that.
 The cure was then undone, and the test is expected to fail again, exactly as before.
+
+## N1350
+
+The simulator's disk, in `lab/sim/src/disk.rs`, now keeps its records and pieces as runs. `check_disks` is unchanged, but `add_boundaries` now gives it the ends of those runs. They include every block that it gave before,
+and also those where only a piece's bytes or a record's secret change. [N1350](1350-a-long-trim-exhausted-the-simulator.md) has the comparison of digests. This has no verdict yet.
+
+A reader who had not written it accepted the disk that keeps runs of blocks. Only its representation changes, and the digests of 2,041 seeds are the same.
