@@ -453,3 +453,12 @@ The simulator's disk, in `lab/sim/src/disk.rs`, now keeps its records and pieces
 and also those where only a piece's bytes or a record's secret change. [N1350](1350-a-long-trim-exhausted-the-simulator.md) has the comparison of digests. This has no verdict yet.
 
 A reader who had not written it accepted the disk that keeps runs of blocks. Only its representation changes, and the digests of 2,041 seeds are the same.
+
+## N1333
+
+These have no verdict yet.
+
+- `no_member_adopts_a_write_that_two_former_liars_have_kept_through_three_moves` keeps its steps, and must now pass. It asserts that servers 5 to 8 all keep the old version, where it asserted that not all give it up.
+  It lets the last read wait. `the_old_value_is_read_after_three_moves_if_the_last_liar_restarts` asserts that this read ends, and is expected to fail (N1334).
+- `none_does_if_only_one_of_them_has_committed_it` shares the stricter assertion, and must still read the old value.
+- `a_member_that_has_missed_only_the_commit_catches_up_from_3f_peers` and the stories of N1331 have only had steps moved into functions.

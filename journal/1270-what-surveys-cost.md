@@ -29,7 +29,7 @@ Nor did the other stories or 7,800 seeds give one, when every client was made to
 
 **Why it was not brought back where f is 1.** There the check can miss two members, one uncounted and one that lies, and a later liar makes the three reports that adoption takes. So the cure is sound only if two members can never have committed a write that nobody can decode.
 By reading, old and empty disks cannot bring that about, since a recovery leaves no room for a liar. But moves that have ended can: [N1333](1333-two-stranded-commits-after-moves.md). That story loses its block without the cure too, since its liar keeps the block off the lists.
-The cure was not run against it, and no story shows a loss at 4+2 that only the cure brings. But it would skip the one rewrite that ends the danger, so the stall stays until N1333 is fixed.
+The cure was not run against it, and no story shows a loss at 4+2 that only the cure brings. But it would skip the one rewrite that ends the danger, so the stall stayed. N1333 has since been fixed, and the cure has not been tried again.
 
 ## N1271: three sources and one liar at 8+4
 

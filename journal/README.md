@@ -456,7 +456,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1323](1323-a-dead-holders-garbage-at-f-members.md) | N1323: a dead holder's garbage at f members or fewer is never collected |
 | [1324](1324-two-joiners-after-a-forced-resume.md) | N1324: after a forced `resume`, a volume waits beside two joiners and a dead member |
 | [1331](1331-four-stranded-commits-are-adopted.md) | N1331: at 8+4, members adopt a write that four former liars have stranded |
-| [1333](1333-two-stranded-commits-after-moves.md) | N1333: at 4+2, members adopt a write that two former liars have kept through moves |
+| [1333](1333-two-stranded-commits-after-moves.md) | N1333: at 4+2, members adopt a write that two former liars have kept through moves. N1334: the stall that is left |
 | [1340](1340-ordinary-drains-piled-up-sources.md) | N1340: ordinary drains piled up sources, and then no volume could be opened |
 | [1341](1341-a-write-and-a-trim-split-a-quota.md) | N1341: a holder's write and its trim split its quota |
 | [1342](1342-attempts-on-the-pause-and-on-the-count-of-servers.md) | Attempts to break the fixes of N1340 and N1314 |

@@ -58,9 +58,7 @@ fn a_new_holder_reads_beside_2f_dead_members_at_8_4() {
     read_as_a_new_holder("8+4", 4);
 }
 
-#[test]
-fn a_member_that_has_missed_only_the_commit_catches_up_from_3f_peers() {
-    let mut group = Group::new("4+2");
+fn read_beside_a_member_that_has_missed_a_commit(mut group: Group) {
     group.write();
     group.lose(|it| it.kind == Kind::Commit && it.server.0 == 5);
     let value = group.write();
@@ -71,6 +69,21 @@ fn a_member_that_has_missed_only_the_commit_catches_up_from_3f_peers() {
     let reader = group.attach(Access::ReadOnly);
     must_read(&mut group, reader);
     assert_eq!(group.read_as(reader), value);
+}
+
+#[test]
+fn a_member_that_has_missed_only_the_commit_catches_up_from_3f_peers() {
+    read_beside_a_member_that_has_missed_a_commit(Group::new("4+2"));
+}
+
+/// The price of N1333: once a move has ended, adoption takes 3f+1 peers.
+#[test]
+#[should_panic(expected = "the read has waited ten minutes")]
+fn a_member_that_has_missed_only_the_commit_catches_up_after_a_move() {
+    let mut group = Group::new("4+2");
+    group.shard(2, 6);
+    group.drop_sources_on_earlier_reports();
+    read_beside_a_member_that_has_missed_a_commit(group);
 }
 
 /// A new holder begins to read while the servers below the `hider` are away. When they are back, the dead write,

@@ -1,8 +1,8 @@
 //! At 8+4, four servers that have lied in turn can be left with a committed write that nobody can decode. Two more liars
 //! must not make the others adopt it (N1331). At 4+2, moves can leave two servers so (N1333).
 
-use stonework_lab_sim::story::{Access, Flaws, Group, Kind, Value};
-use stonework_protocol::wire::{DigestKey, Request, RequestBody};
+use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind, Value};
+use stonework_protocol::wire::{DigestKey, Request, RequestBody, RequestId, ResponseBody};
 use stonework_protocol::{IncarnationNotice, Positions, Run, RunVersion};
 
 use crate::SECOND;
@@ -69,8 +69,10 @@ fn close(group: &mut Group, version: &RunVersion) {
     assert!(group.has_closed_generation(holder));
 }
 
-/// Servers 4 and 5 tell their peers what server 0 would. Then all servers are correct.
-fn claim_and_read(mut group: Group, old: Value, liars_restart: bool) {
+/// A script that tells a liar's peers what server 0 would.
+fn claim_of_server_0(
+    group: &mut Group,
+) -> impl Fn(&Request) -> Vec<(RequestId, ResponseBody)> + Clone + use<> {
     let (asker, notice) = (group.compromise(1), IncarnationNotice::default());
     let extent = group.block().extent;
     let digests = RequestBody::ListDigests {
@@ -82,12 +84,17 @@ fn claim_and_read(mut group: Group, old: Value, liars_restart: bool) {
     let page = group.ask(&asker, 0, digests);
     group.reform(1);
     group.wait(10 * SECOND);
-    let readable = group.committed(11);
-    let claim = move |request: &Request| match request.body {
+    move |request: &Request| match request.body {
         RequestBody::ListVersions { .. } => vec![(request.id, listing.clone())],
         RequestBody::ListDigests { .. } => vec![(request.id, page.clone())],
         _ => Vec::new(),
-    };
+    }
+}
+
+/// Servers 4 and 5 make that claim. Then all servers are correct.
+fn claim_and_read(mut group: Group, old: Value, liars_restart: bool) {
+    let claim = claim_of_server_0(&mut group);
+    let readable = group.committed(11);
     group.play_briefly(4, claim.clone(), |group| {
         group.play_briefly(5, claim, |group| {
             group.order_sync_check();
@@ -141,8 +148,8 @@ fn nor_after_a_close_beside_a_full_member() {
 
 /// At 4+2, the `committers` have committed a dead write whose holders 2 to 4 are replaced. Server 1 lies meanwhile, and
 /// server 0 is away. They then take turns at telling the manager that they are in sync. Server 1 sends a closer its list,
-/// and is then correct again. Last, server 5 tells its peers what server 0 would.
-fn claim_after_three_moves(committers: &[u32]) {
+/// and is then correct again.
+fn strand_in_three_moves(committers: &[u32]) -> (Group, Value, Host) {
     let (mut group, old, version) = plant("4+2", 0..5);
     for &server in committers {
         group.lying_commit(&version, server);
@@ -170,7 +177,12 @@ fn claim_after_three_moves(committers: &[u32]) {
     assert!(group.has_closed_generation(holder));
     group.reform(1);
     group.wait(10 * SECOND);
+    (group, old, holder)
+}
 
+/// Server 5 then tells its peers what server 0 would, and restarts. Returns what the holder reads, unless it waits.
+fn claim_after_three_moves(committers: &[u32]) -> (Value, Option<Value>) {
+    let (mut group, old, holder) = strand_in_three_moves(committers);
     let readable = group.committed(6);
     imitate(&mut group, 5, 0);
     group.order_sync_check();
@@ -178,22 +190,42 @@ fn claim_after_three_moves(committers: &[u32]) {
     group.reform(5);
     group.wait(10 * SECOND);
 
-    let is_given_up = (5..9).all(|server| group.committed(server) > readable);
+    let is_kept = (5..9).all(|server| group.committed(server) == readable);
+    assert!(is_kept, "the block is lost");
     group.begin_read(holder);
     group.wait(60 * SECOND);
-    let is_lost = is_given_up && group.is_waiting(holder);
-    assert!(!is_lost, "the block is lost");
-    assert_eq!(group.end_read(holder), old);
+    let read = (!group.is_waiting(holder)).then(|| group.end_read(holder));
+    (old, read)
 }
 
-/// A known issue, N1333.
 #[test]
-#[should_panic(expected = "the block is lost")]
 fn no_member_adopts_a_write_that_two_former_liars_have_kept_through_three_moves() {
-    claim_after_three_moves(&[0, 1]);
+    let (old, read) = claim_after_three_moves(&[0, 1]);
+    assert!(read.is_none_or(|read| read == old));
+}
+
+#[test]
+fn the_old_value_is_read_after_three_moves_if_the_last_liar_does_not_restart() {
+    let (mut group, old, holder) = strand_in_three_moves(&[0, 1]);
+    let claim = claim_of_server_0(&mut group);
+    group.play_briefly(5, claim, |group| {
+        group.order_sync_check();
+        group.wait(10 * SECOND);
+    });
+    group.wait(10 * SECOND);
+    assert_eq!(group.read_as(holder), old);
+}
+
+/// A known issue, N1334. Server 5 cannot catch up on the block, since two of its peers are above it.
+#[test]
+#[should_panic(expected = "the read has waited a minute")]
+fn the_old_value_is_read_after_three_moves_if_the_last_liar_restarts() {
+    let (old, read) = claim_after_three_moves(&[0, 1]);
+    assert_eq!(read.expect("the read has waited a minute"), old);
 }
 
 #[test]
 fn none_does_if_only_one_of_them_has_committed_it() {
-    claim_after_three_moves(&[0]);
+    let (old, read) = claim_after_three_moves(&[0]);
+    assert_eq!(read, Some(old));
 }
