@@ -450,6 +450,13 @@ The cure was then undone, and the test is expected to fail again, exactly as bef
 ## N1350
 
 The simulator's disk, in `lab/sim/src/disk.rs`, now keeps its records and pieces as runs. `check_disks` is unchanged, but `add_boundaries` now gives it the ends of those runs. They include every block that it gave before,
-and also those where only a piece's bytes or a record's secret change. [N1350](1350-a-long-trim-exhausted-the-simulator.md) has the comparison of digests. This has no verdict yet.
+and also those where only a piece's bytes or a record's secret change. [N1350](1350-a-long-trim-exhausted-the-simulator.md) has the comparison of digests.
 
 A reader who had not written it accepted the disk that keeps runs of blocks. Only its representation changes, and the digests of 2,041 seeds are the same.
+
+## Two tests that later fixes overtook
+
+| test | change |
+|---|---|
+| `name_used_again.py late` | Its set-up made a first volume while just six of twelve servers were heard, which [N1312's fix](1312-the-first-groups-helped-a-revoked-admin.md) refuses, so a run of the CI failed. It now has seven new servers instead of six. Its other steps, its limits and its assertions are the same. |
+| the seed 5100001604 | It was pinned as an expected failure of N1130, and passes since N1331's fix. It must now pass. Three other seeds still show N1130. |

@@ -20,7 +20,7 @@ with a tick of 5 ms. So the limit of 3 million events comes after 20 s, before t
 
 **Two restarts are enough.** In seed 5100001604, at 8+4 and with surveys, server 7 gets an empty disk beside two liars, which destroys a lying writer's half-committed write. Server 11 later restarts on its own disk.
 Their lists show that those two have compared nothing since, and that the other eight correct members have missed both starts. So all ten are doubtful. With the count of doubtful servers taken out, the seed passes.
-`a_lost_block_is_overwritten_at_8_4_in_seed_5100001604` is expected to fail.
+That seed has passed since [N1331's fix](1331-four-stranded-commits-are-adopted.md), which changed the members' turns and is no cure of this bug. CI still replays it.
 
 **How long it lasts,** by reading. Until one of the two silent members answers.
 

@@ -10,7 +10,8 @@ The gateway first calls after `resume`. The old volume must lose its name. The a
 from rig import *
 
 SERVERS = [f"s{index}" for index in range(6)]
-NEW_SERVERS = [f"s{index}" for index in range(6, 12)]
+# They are most of the servers, since a first volume waits for most (N1312).
+NEW_SERVERS = [f"s{index}" for index in range(6, 13)]
 IS_LATE = sys.argv[1:] == ["late"]
 
 
@@ -41,9 +42,9 @@ with Cluster() as c:
         for server in SERVERS:
             c.kill(server)
         c.wait(lambda: count_up() == 0)
-        for index in range(6, 12):
+        for index in range(6, 13):
             c._add_server(index, None)
-        c.wait(lambda: count_up() == 6)
+        c.wait(lambda: count_up() == len(NEW_SERVERS))
         back_up("first")
         for server in SERVERS:
             c.start(server)
@@ -64,7 +65,7 @@ with Cluster() as c:
         for server in NEW_SERVERS:
             c.start(server)
         c.wait(lambda: "makes changes again" in c.sh("manager", "resume", "--force", "--manager-key", f"{c.d}/manager.key", check=False))
-        c.wait(lambda: count_up() == 6)
+        c.wait(lambda: count_up() == len(NEW_SERVERS))
     c.sh("volume", "create", "v", "--size", "16M")
     uri = c.attach("v", 0, "--wait", 60)
     Nbd(uri).write(0, b"A" * 4096)

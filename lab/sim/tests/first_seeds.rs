@@ -116,10 +116,9 @@ fn a_lost_block_is_overwritten_in_seed_5100006425() {
     replay("4+2", 5_100_006_425);
 }
 
-/// N1130 without a move: two restarts make all ten correct members doubtful.
+/// This showed N1130 without a move, until N1331's fix changed its schedule.
 #[test]
-#[should_panic(expected = "seed 5100001604: a call of host 17 never ended")]
-fn a_lost_block_is_overwritten_at_8_4_in_seed_5100001604() {
+fn seed_5100001604_breaks_no_promise_at_8_4() {
     replay("8+4", 5_100_001_604);
 }
 
