@@ -24,7 +24,7 @@ and groups had up to six. In three more runs, random servers or the manager were
 
 So a liar holds up a drain for as long as no manager lives for a minute. That follows from the recorded cost, and such a manager never finds a member stalled either.
 
-A new server that never says twice that it is in sync holds up these drains for over an hour, with the pause or without. The limit for a stall, which was two minutes here, doubles with each source. With the pause they ended after 8,059 s.
+A new server that never says twice that it is in sync holds up these drains for over an hour, with the pause or without. The limit for a stall, which was two minutes here, doubles with each source. With the pause they ended after 8,059 s. That is [N1338](1338-a-joiner-that-holds-up-six-drains.md).
 
 **Tests.** `all_members_are_drained_at_once_without_a_fourth_source` and `all_members_are_drained_at_once_though_a_leaver_makes_each_pause_run_out`.
 

@@ -1,5 +1,5 @@
 //! At 8+4, four servers that have lied in turn can be left with a committed write that nobody can decode. Two more liars
-//! must not make the others adopt it (N1331).
+//! must not make the others adopt it (N1331). Moves can strand commits too, at any code (N1336).
 
 use stonework_lab_sim::story::{Access, Flaws, Group, Kind, Value};
 use stonework_protocol::wire::{DigestKey, Request, RequestBody};
@@ -7,15 +7,20 @@ use stonework_protocol::{IncarnationNotice, Positions, Run, RunVersion};
 
 use crate::SECOND;
 use crate::half_committed::is_a_hosts_read;
-use crate::hidden_writes::imitate;
+use crate::hidden_writes::{imitate, plant};
 use crate::takeover::hiding;
 
 /// Servers 0 to 3 commit a dead write. They take turns at lying and at being cut off, and so confirm the restarts of
 /// servers 5 to 9, which lose the write one after another. Its writer is fenced by then, so they keep no placeholders.
 fn strand_four_commits() -> (Group, Value, RunVersion) {
+    strand_four_commits_over(Group::write)
+}
+
+/// The same, where `fill` gives the block's value before that write.
+fn strand_four_commits_over(fill: fn(&mut Group) -> Value) -> (Group, Value, RunVersion) {
     let mut group = Group::new("8+4");
     group.await_wrong_read();
-    let old = group.write();
+    let old = fill(&mut group);
     group.wait(SECOND);
     let copies = [5, 6, 7, 8, 9].map(|server| (server, group.snapshot(server)));
     let flaws = Flaws {
@@ -137,4 +142,122 @@ fn nor_after_a_close_beside_a_full_member() {
     group.set_full(11, true);
     close(&mut group, &version);
     claim_and_read(group, old, true);
+}
+
+/// A form of N1332. On full disks, a close checks a listed hole and does not rewrite it. Nobody adopts the write.
+#[test]
+#[should_panic(expected = "the read has waited a minute")]
+fn a_hole_under_four_stranded_commits_is_read_after_a_close_on_full_disks() {
+    let (mut group, old, version) = strand_four_commits_over(Group::read);
+    (9..12).for_each(|server| group.set_full(server, true));
+    group.allow_refusals();
+    close(&mut group, &version);
+    (9..12).for_each(|server| group.set_full(server, false));
+    claim_and_read(group, old, false);
+}
+
+/// The manager has the last word of each of the first servers, which was that it is in sync. No time passes here.
+fn drop_sources_on_the_word_of(group: &mut Group, former_liars: u32) {
+    let Some(last) = former_liars.checked_sub(1) else {
+        return group.drop_sources();
+    };
+    let believe_the_others = |group: &mut Group| drop_sources_on_the_word_of(group, last);
+    group.play_briefly(last, |_| Vec::new(), believe_the_others);
+}
+
+/// At 4+2, the first `committers` servers commit a dead write. They take turns at lying and at being cut off, and so
+/// let the drains of two other holders end, one after the other. No disk loses anything.
+fn strand_commits_by_moves(committers: u32) -> (Group, Value) {
+    let (mut group, old, version) = plant("4+2", 0..5);
+    (0..committers).for_each(|server| _ = group.lying_commit(&version, server));
+    (0..committers).for_each(|server| group.silence(server));
+
+    for (leaver, joiner) in [(3, 6), (4, 7)] {
+        group.begin_further_move(leaver, joiner);
+        for liar in 0..committers {
+            group.heal();
+            let others = (0..committers).filter(|&server| server != liar);
+            others.for_each(|server| group.silence(server));
+            group.allow_stranded_commit();
+            imitate(&mut group, liar, 5);
+            group.wait(5 * SECOND);
+            group.silence(liar);
+            group.reform(liar);
+        }
+        drop_sources_on_the_word_of(&mut group, committers);
+        assert!(group.record().sources.is_empty(), "the move has not ended");
+        group.allow_stranded_commit();
+        group.wait(SECOND);
+    }
+    group.heal();
+    group.wait(10 * SECOND);
+    (group, old)
+}
+
+/// Server 5 tells its peers what server 0 would. Then all servers are correct.
+fn claim_after_moves(committers: u32) {
+    let (mut group, old) = strand_commits_by_moves(committers);
+    let readable = group.committed(5);
+    imitate(&mut group, 5, 0);
+    group.order_sync_check();
+    group.wait(10 * SECOND);
+    group.reform(5);
+    group.wait(60 * SECOND);
+
+    let is_given_up = [0, 1, 2, 6, 7, 5].map(|it| group.committed(it) > readable) == [true; 6];
+    let holder = group.attach(Access::Exclusive);
+    group.begin_read(holder);
+    group.wait(60 * SECOND);
+    let is_lost = is_given_up && group.is_waiting(holder);
+    assert!(!is_lost, "the block is lost");
+    assert_eq!(group.end_read(holder), old);
+}
+
+#[test]
+fn no_member_adopts_a_commit_that_two_drains_have_stranded() {
+    claim_after_moves(1);
+}
+
+/// A known issue, N1336.
+#[test]
+#[should_panic(expected = "the block is lost")]
+fn no_member_adopts_two_commits_that_two_drains_have_stranded() {
+    claim_after_moves(2);
+}
+
+/// At 8+4, a write is acknowledged when its Commit has reached servers 0 to 7. Its writer dies, and so do the `dead`.
+fn read_what_m_members_have_committed(mut group: Group, dead: &[u32]) {
+    let reader = group.attach(Access::ReadOnly);
+    let writer = group.attach(Access::Shared);
+    group.lose(|it| it.kind == Kind::Commit && it.server.0 >= 8);
+    let value = group.write_as(writer).unwrap();
+    group.crash(writer);
+    group.heal();
+    dead.iter().for_each(|&server| group.silence(server));
+
+    group.begin_read(reader);
+    group.wait(120 * SECOND);
+    assert!(!group.is_waiting(reader), "the read has waited two minutes");
+    assert_eq!(group.end_read(reader), value);
+}
+
+#[test]
+fn a_write_that_six_live_members_have_committed_is_read_beside_f_dead_ones() {
+    read_what_m_members_have_committed(Group::new("8+4"), &[0, 1]);
+}
+
+/// A known issue, N1337, which is the price of N1331.
+#[test]
+#[should_panic(expected = "the read has waited two minutes")]
+fn a_write_that_six_live_members_have_committed_is_read_beside_a_full_one_too() {
+    let mut group = Group::new("8+4");
+    group.set_full(11, true);
+    read_what_m_members_have_committed(group, &[0, 1]);
+}
+
+/// N1337 too.
+#[test]
+#[should_panic(expected = "the read has waited two minutes")]
+fn a_write_that_six_live_members_have_committed_is_read_beside_three_dead_ones() {
+    read_what_m_members_have_committed(Group::new("8+4"), &[0, 1, 11]);
 }
