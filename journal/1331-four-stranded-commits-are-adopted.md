@@ -14,9 +14,12 @@ Those 2f and f later liars are 3f. By reading, 16+4 was open to it too. Where f 
 
 **Test.** `no_member_adopts_a_write_that_four_former_liars_have_stranded`, whose mutant is `adopts_stranded_commits`.
 
-**Cost.** By reading, at 8+4 and 16+4 a member that hears just six peers with a version must now finish it, and so waits while more than f members are down. No format changes. Nothing was timed.
+**Cost.** At 8+4 and 16+4 a member that hears just six peers with a version must now finish it, and so waits while more than f members are down or full ([N1337](1337-what-one-more-report-costs.md)). No format changes. Nothing was timed.
 
 ## N1332: the stall that is left
 
 The old version keeps its eight pieces, but four members stay above it. If two of the eight restart, the read waits, by reading because they cannot catch up on the block, as in [N800](0800-two-members-with-a-write-that-nobody-can-finish.md). `the_block_is_read_after_the_last_liars_have_restarted`
 is expected to fail. A close that rewrites the block before that ends the danger: `none_does_after_a_close`. No cure was tried.
+
+On full disks, a close checks [a listed hole](0150-a-false-list-on-full-disks.md) and does not rewrite it. Under the old rule such a block was then lost. Now nobody adopts B, but the next holder's read waits, even if the last liars do not restart:
+`a_hole_under_four_stranded_commits_is_read_after_a_close_on_full_disks` is expected to fail.
