@@ -450,9 +450,16 @@ The cure was then undone, and the test is expected to fail again, exactly as bef
 ## N1350
 
 The simulator's disk, in `lab/sim/src/disk.rs`, now keeps its records and pieces as runs. `check_disks` is unchanged, but `add_boundaries` now gives it the ends of those runs. They include every block that it gave before,
-and also those where only a piece's bytes or a record's secret change. [N1350](1350-a-long-trim-exhausted-the-simulator.md) has the comparison of digests. This has no verdict yet.
+and also those where only a piece's bytes or a record's secret change. [N1350](1350-a-long-trim-exhausted-the-simulator.md) has the comparison of digests.
 
 A reader who had not written it accepted the disk that keeps runs of blocks. Only its representation changes, and the digests of 2,041 seeds are the same.
+
+## Two tests that later fixes overtook
+
+| test | change |
+|---|---|
+| `name_used_again.py late` | Its set-up made a first volume while just six of twelve servers were heard, which [N1312's fix](1312-the-first-groups-helped-a-revoked-admin.md) refuses, so a run of the CI failed. It now has seven new servers instead of six. Its other steps, its limits and its assertions are the same. |
+| the seed 5100001604 | It was pinned as an expected failure of N1130, and passes since N1331's fix. It must now pass. Three other seeds still show N1130. |
 
 ## N1333
 
@@ -462,3 +469,5 @@ These have no verdict yet.
   It lets the last read wait. `the_old_value_is_read_after_three_moves_if_the_last_liar_restarts` asserts that this read ends, and is expected to fail (N1334).
 - `none_does_if_only_one_of_them_has_committed_it` shares the stricter assertion, and must still read the old value.
 - `a_member_that_has_missed_only_the_commit_catches_up_from_3f_peers` and the stories of N1331 have only had steps moved into functions.
+- The two stories of N1336 have changed in the same way as the first two above. `the_old_value_is_read_after_two_drains_have_stranded_two_commits` asserts that the read ends, and is expected to fail.
+- The seed 5100006425 was an expected failure of N1120, and must now pass. The seed 600009246 is still expected to fail, but with a call of host 26 instead of 25. Its new course was not traced.

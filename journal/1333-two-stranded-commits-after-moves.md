@@ -21,6 +21,7 @@ Until then every holder of a version is a member, or a source that keeps its pie
 
 - At 4+2, a member that has missed only a Commit waits while two others are down, and so does a read of that block. That brings back part of [H22](0162-reads-with-2f-servers-down.md) and of [H13](0153-a-move-that-stopped-a-group.md), beyond the bound.
   `a_member_that_has_missed_only_the_commit_catches_up_after_a_move` is expected to fail.
+- By reading, [N1337](1337-what-one-more-report-costs.md) now applies to such groups at 4+2 and 8+2.
 - A version that just three peers report must be finished by Vouch and Commit. A stale disk quarantines such a version.
 - Two pinned seeds of [N1120](1120-an-old-disk-from-before-a-move-stops-a-close.md) take another course: 5100006425 passes, and in 600009246 another host's call never ends.
 
@@ -35,4 +36,4 @@ Until then every holder of a version is a member, or a source that keeps its pie
 ## N1334: the stall that is left
 
 The old version keeps its four pieces, but two members stay above it. If one of the four restarts, as the last liar does in the story, the read waits as it did before the fix. By reading, that member cannot catch up on the block, as in
-[N800](0800-two-members-with-a-write-that-nobody-can-finish.md) and N1332. `the_old_value_is_read_after_three_moves_if_the_last_liar_restarts` is expected to fail. No cure was tried.
+[N800](0800-two-members-with-a-write-that-nobody-can-finish.md) and N1332. `the_old_value_is_read_after_three_moves_if_the_last_liar_restarts` is expected to fail. So is its twin from [N1336](1336-two-drains-strand-two-commits.md). No cure was tried.

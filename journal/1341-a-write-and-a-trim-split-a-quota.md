@@ -15,6 +15,6 @@ The default quota is 256 MiB, or 65,536 versions. Whether a correct host can spl
 ## Three other seeds of the same search, which ran 30,900
 
 - **5100006425** is [N1120](1120-an-old-disk-from-before-a-move-stops-a-close.md), beyond the bound. Beside a liar, server 3 starts on an old disk just after a move has ended, which destroys a block. It is then replaced, and as a source it refuses every closer.
-  It does not become dormant, presumably because too few members can get in sync on that block. So the overwrite waits. `a_lost_block_is_overwritten_in_seed_5100006425` is expected to fail.
+  It does not become dormant, presumably because too few members can get in sync on that block. So the overwrite waits. The seed passes since [N1333's fix](1333-two-stranded-commits-after-moves.md), which changed its course.
 - **5100009807** was stopped after some six minutes, with 20 GB of memory. That was the simulator's own cost ([N1350](1350-a-long-trim-exhausted-the-simulator.md)), and the seed now passes.
 - **5100001604,** at 8+4, is [N1130](1130-a-lost-block-keeps-members-doubtful.md), which describes it.

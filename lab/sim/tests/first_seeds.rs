@@ -53,7 +53,7 @@ fn a_lost_block_is_overwritten_in_seed_600007151() {
 }
 
 #[test]
-#[should_panic(expected = "seed 600009246: a call of host 25 never ended")]
+#[should_panic(expected = "seed 600009246: a call of host 26 never ended")]
 fn a_lost_block_is_overwritten_in_seed_600009246() {
     replay_without_surveys("4+2", 600_009_246);
 }
@@ -109,17 +109,15 @@ fn a_write_and_a_trim_of_one_holder_end_in_seed_5200004591() {
     replay("4+2", 5_200_004_591);
 }
 
-/// N1120 where the member with the old disk has become a source.
+/// This showed N1120, until N1333's fix changed its course.
 #[test]
-#[should_panic(expected = "seed 5100006425: a call of host 14 never ended")]
-fn a_lost_block_is_overwritten_in_seed_5100006425() {
+fn seed_5100006425_breaks_no_promise() {
     replay("4+2", 5_100_006_425);
 }
 
-/// N1130 without a move: two restarts make all ten correct members doubtful.
+/// This showed N1130 without a move, until N1331's fix changed its schedule.
 #[test]
-#[should_panic(expected = "seed 5100001604: a call of host 17 never ended")]
-fn a_lost_block_is_overwritten_at_8_4_in_seed_5100001604() {
+fn seed_5100001604_breaks_no_promise_at_8_4() {
     replay("8+4", 5_100_001_604);
 }
 
