@@ -471,3 +471,4 @@ These have no verdict yet.
 - `a_member_that_has_missed_only_the_commit_catches_up_from_3f_peers` and the stories of N1331 have only had steps moved into functions.
 - The two stories of N1336 have changed in the same way as the first two above. `the_old_value_is_read_after_two_drains_have_stranded_two_commits` asserts that the read ends, and is expected to fail.
 - The seed 5100006425 was an expected failure of N1120, and must now pass. The seed 600009246 is still expected to fail, but with a call of host 26 instead of 25. Its new course was not traced.
+- `no_mixture_lets_a_write_escape_a_close` failed since N1331's fix, because no joining member at 8+4 adopted the write any more. Its 40 stories at 8+4 now also run with one more commit, and some of those must adopt. None of the old 40 may.

@@ -14,7 +14,7 @@ const SECOND: Duration = Duration::from_secs(1);
 /// Server 0 and a few others have committed a dead write, and server 0 is replaced. The liars second
 /// the write to members, and hide it from clients. The joining member hears only some of its peers,
 /// and so do the close and the first read. Returns whether it adopted the write before the close.
-fn play(code: &str, f: usize, number: u64) -> bool {
+fn play(code: &str, f: usize, further_commits: usize, number: u64) -> bool {
     let mut choices = Choices(number);
     let mut group = Group::new(code);
     let joiner = 6 * f as u32;
@@ -30,7 +30,11 @@ fn play(code: &str, f: usize, number: u64) -> bool {
         ..Flaws::default()
     };
     let (version, _) = group.lying_write(group.rank_in(1), flaws);
-    let committers = [&[0], &holders[..2 * f - 1 - choices.below(2)]].concat();
+    let committers = [
+        &[0],
+        &holders[..2 * f - 1 + further_commits - choices.below(2)],
+    ]
+    .concat();
     group.send_lying_commits(&version, &committers);
     group.wait(SECOND / 100);
 
@@ -101,11 +105,13 @@ fn play(code: &str, f: usize, number: u64) -> bool {
 
 #[test]
 fn no_mixture_lets_a_write_escape_a_close() {
-    for (code, f, count) in [("4+2", 1, 120), ("8+4", 2, 40)] {
+    // Where f is 2, adoption takes one more report.
+    for (code, f, further_commits, count) in [("4+2", 1, 0, 120), ("8+4", 2, 1, 40)] {
         let adoptions = (0..count).filter(|&number| {
             println!("story {number} at {code}");
-            play(code, f, number)
+            play(code, f, further_commits, number)
         });
         assert_ne!(adoptions.count(), 0);
     }
+    assert!((0..40).all(|number| !play("8+4", 2, 0, number)));
 }
