@@ -60,4 +60,14 @@ ranges overlap.
 | full: 64 KiB writes, MB/s | 255 (241 to 263) | 259 (250 to 301) |
 | full: 1 MiB writes, MB/s | 487 (485 to 493) | 477 (454 to 535) |
 
-Nothing was timed under faults, and neither were the manager's commits or the admin's commands.
+**The surveys and the moves after a start,** from `b8cb7f9` to `830a6b6`. All ranges overlap. These runs restart no server and time no close, so they show only that steady work costs the same. [The moves](1230-every-cell-moves-after-a-start.md#the-cost)
+and [the surveys](1272-a-close-waits-for-a-member-that-is-behind.md) have rougher figures of their own.
+
+| | `b8cb7f9` | `830a6b6` |
+|---|--:|--:|
+| full: 4 KiB writes a second | 8,140 (7,710 to 9,160) | 7,980 (7,460 to 9,400) |
+| full: 4 KiB reads a second | 30,700 (28,200 to 32,000) | 32,200 (31,500 to 33,300) |
+| full: 64 KiB writes, MB/s | 266 (243 to 278) | 292 (260 to 307) |
+| full: 1 MiB writes, MB/s | 510 (491 to 530) | 495 (485 to 539) |
+
+Nothing else was timed under faults, and neither were the manager's commits or the admin's commands.
