@@ -241,6 +241,70 @@ fn the_old_value_is_read_after_two_drains_have_stranded_two_commits() {
     assert_eq!(read.expect("the read has waited a minute"), old);
 }
 
+/// The two drains run at once. The sources hear that they are dropped, and the members hear it before or after the
+/// third liar's claim.
+fn claim_after_one_drop(members_hear_first: bool) {
+    let (mut group, _, version) = plant("4+2", 0..5);
+    let members = [0, 1, 2, 5, 6, 7];
+    (0..2).for_each(|server| _ = group.lying_commit(&version, server));
+    (0..2).for_each(|server| group.silence(server));
+    group.begin_further_move(3, 6);
+    group.begin_further_move(4, 7);
+    for liar in 0..2 {
+        group.heal();
+        group.silence(1 - liar);
+        group.allow_stranded_commit();
+        imitate(&mut group, liar, 5);
+        group.wait(5 * SECOND);
+        group.silence(liar);
+        group.reform(liar);
+    }
+    assert!(members[2..].iter().all(|&it| group.is_in_sync(it)));
+    group.allow_stranded_commit();
+    group.drop_sources_and_tell_only_them();
+    group.allow_stranded_commit();
+    if members_hear_first {
+        group.drop_sources_on_earlier_reports();
+    }
+    group.wait(SECOND);
+    group.heal();
+    group.wait(10 * SECOND);
+
+    let readable = group.committed(5);
+    imitate(&mut group, 5, 0);
+    group.order_sync_check();
+    group.wait(10 * SECOND);
+    group.reform(5);
+    group.heal();
+    group.drop_sources_on_earlier_reports();
+    group.wait(60 * SECOND);
+
+    let is_given_up = members.iter().all(|&it| group.committed(it) > readable);
+    let holder = group.attach(Access::Exclusive);
+    group.begin_read(holder);
+    group.wait(60 * SECOND);
+    assert!(
+        !(is_given_up && group.is_waiting(holder)),
+        "the block is lost"
+    );
+    let is_kept = members[2..]
+        .iter()
+        .all(|&it| group.committed(it) == readable);
+    assert!(is_kept, "a member has adopted the write");
+}
+
+#[test]
+fn no_member_adopts_two_stranded_commits_once_it_has_heard_of_the_drop() {
+    claim_after_one_drop(true);
+}
+
+/// A known issue, N1335.
+#[test]
+#[should_panic(expected = "the block is lost")]
+fn no_member_adopts_two_stranded_commits_before_it_has_heard_of_the_drop() {
+    claim_after_one_drop(false);
+}
+
 /// At 8+4, a write is acknowledged when its Commit has reached servers 0 to 7. Its writer dies, and so do the `dead`.
 fn read_what_m_members_have_committed(mut group: Group, dead: &[u32]) {
     let reader = group.attach(Access::ReadOnly);
