@@ -463,12 +463,23 @@ A reader who had not written it accepted the disk that keeps runs of blocks. Onl
 
 ## N1333
 
-These have no verdict yet.
+The verdicts follow this list.
 
 - `no_member_adopts_a_write_that_two_former_liars_have_kept_through_three_moves` keeps its steps, and must now pass. It asserts that servers 5 to 8 all keep the old version, where it asserted that not all give it up.
   It lets the last read wait. `the_old_value_is_read_after_three_moves_if_the_last_liar_restarts` asserts that this read ends, and is expected to fail (N1334).
 - `none_does_if_only_one_of_them_has_committed_it` shares the stricter assertion, and must still read the old value.
 - `a_member_that_has_missed_only_the_commit_catches_up_from_3f_peers` and the stories of N1331 have only had steps moved into functions.
 - The two stories of N1336 have changed in the same way as the first two above. `the_old_value_is_read_after_two_drains_have_stranded_two_commits` asserts that the read ends, and is expected to fail.
-- The seed 5100006425 was an expected failure of N1120, and must now pass. The seed 600009246 is still expected to fail, but with a call of host 26 instead of 25. Its new course was not traced.
+- The seed 5100006425 was an expected failure of N1120, and must now pass. The seed 600009246 is still expected to fail, but with a call of host 26 instead of 25.
 - `no_mixture_lets_a_write_escape_a_close` failed since N1331's fix, because no joining member at 8+4 adopted the write any more. Its 40 stories at 8+4 now also run with one more commit, and some of those must adopt. None of the old 40 may.
+
+A reader who had written none of these changes read them, and the two of the section before.
+
+| test | verdict |
+|---|---|
+| the stories of N1333 and N1336 | As strict, taken together. Each demands that no member gives up the old version, and that a read which ends returns it. That the read ends is asserted by an expected failure with the same steps. |
+| their controls with one commit, and the steps that moved into functions | As strict. The controls must still read the old value. |
+| `no_mixture_lets_a_write_escape_a_close` | Stricter. All 160 old stories are played with the same choices and checks. The demand that some adopt at 8+4 has moved to 40 new ones. |
+| the seeds 5100006425 and 5100001604 | Stricter, since they must pass. That shows no cure of N1120 or N1130, whose other tests stay. The first fails as before under `adoption_ignores_moves`. |
+| the seed 600009246 | As strict, and its trace still shows N1120. Beside the liar 4, server 1 gets a disk from before the end of a move, which destroys a block. It answers each of host 26's requests for that group's list with `TryAgain`, the liar is silent, and just four members list. |
+| `name_used_again.py late` | As strict, by reading. The seventh server is only part of the set-up. The two volumes still share no server, and no limit or assertion has changed. |

@@ -18,7 +18,7 @@ The closer hears all ten correct members, and finds all ten doubtful. With the c
 The second fails with "messages or timers went on without end", only because its stall is a busy one. The members keep trying to repair both versions, each time with the Fetches of [N835](0835-invented-versions-at-the-widest-code.md), at a steady 83,000 requests in a simulated second,
 with a tick of 5 ms. So the limit of 3 million events comes after 20 s, before the call's own limit. With a limit of 60 million, the run fails because the overwrite never ends.
 
-**Two restarts are enough.** In seed 5100001604, at 8+4 and with surveys, server 7 gets an empty disk beside two liars, which destroys a lying writer's half-committed write. Server 11 later restarts on its own disk.
+**Two restarts are enough.** In seed 5100001604, which has since taken another course and passes, at 8+4 and with surveys, server 7 gets an empty disk beside two liars, which destroys a lying writer's half-committed write. Server 11 later restarts on its own disk.
 Their lists show that those two have compared nothing since, and that the other eight correct members have missed both starts. So all ten are doubtful. With the count of doubtful servers taken out, the seed passes.
 That seed has passed since [N1331's fix](1331-four-stranded-commits-are-adopted.md), which changed the members' turns and is no cure of this bug. CI still replays it.
 
