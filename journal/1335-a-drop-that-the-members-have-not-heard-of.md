@@ -14,7 +14,8 @@ No disk loses anything, and at most one server lies at any moment.
 
 ## Cures that are left to try
 
-1. Adoption also takes 3f+1 reports in every epoch above 2, that is from a group's second move on. As a temporary patch, that kept this block. It was not attacked, and does not cover an unheard drop of a group's very first source.
+1. Adoption also takes 3f+1 reports in every epoch above 2, that is from a group's second move on. As a temporary patch, that kept this block, and passed all other stories, the pinned seeds, the first thousand seeds and the attacks but `kept_out_of_sync`, which was not run.
+   It was not attacked. It does not cover an unheard drop of a group's very first source.
 2. It takes them from the first move on, or always. The latter kept the block too, and its cost is below.
 
 ## What held
@@ -25,7 +26,7 @@ Every way to lose a source raises that difference: a drop, a source's reuse as a
 **3f+1 reports always,** as a stand-in for groups that have ended a move. Four of 441 stories and three of 119 attacks failed, none with a wrong answer or a lost block.
 
 - Three stories wait beside 2f dead servers, which is N1333's recorded cost: `a_member_that_has_missed_only_the_commit_catches_up_from_3f_peers`, `a_read_ends_if_a_peer_has_missed_a_commit` and `control_of_the_stalls_that_are_left`.
-- `nor_does_a_move` and two attacks of `returning_source` assert on the way that a joiner has adopted a version. Without that assertion they pass.
+- `nor_does_a_move` and two attacks of `returning_source` assert on the way that a joiner has adopted a version. Without that assertion two pass, and the third waits, which is [N1339](1339-a-returning-source-keeps-a-needed-piece-in-quarantine.md).
 - `no_mixture_lets_a_write_escape_a_close` demands that some joiner adopts at 4+2, and none does.
 
 **After a real move.** 720 schedules at 4+2 and 8+2 had an acknowledged write whose Commit had missed one or two members. A member then fell silent, restarted, filled up, or got an empty disk or a stale one. Some had a further move, or a second member cut off for a while.

@@ -461,6 +461,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1336](1336-two-drains-strand-two-commits.md) | N1336: where f is 1, two drains strand two commits, and a third liar has them adopted |
 | [1337](1337-what-one-more-report-costs.md) | N1337: at 8+4, a read waits for a write that just six live members have committed |
 | [1338](1338-a-joiner-that-holds-up-six-drains.md) | N1338: a new server that never says twice that it is in sync holds up drains for hours |
+| [1339](1339-a-returning-source-keeps-a-needed-piece-in-quarantine.md) | N1339: a source that returns too early keeps a needed piece in quarantine |
 | [1340](1340-ordinary-drains-piled-up-sources.md) | N1340: ordinary drains piled up sources, and then no volume could be opened |
 | [1341](1341-a-write-and-a-trim-split-a-quota.md) | N1341: a holder's write and its trim split its quota |
 | [1342](1342-attempts-on-the-pause-and-on-the-count-of-servers.md) | Attempts to break the fixes of N1340 and N1314 |

@@ -50,6 +50,34 @@ fn a_source_that_returns_takes_no_needed_piece_with_it() {
     play(true);
 }
 
+/// A known issue, N1339, which is a price of N1333. Server 5 is not in sync, so the manager should not
+/// make the last move.
+#[test]
+#[should_panic(expected = "the read has waited two minutes")]
+fn nor_in_a_group_that_has_ended_a_move() {
+    let mut group = Group::new("4+2");
+    group.write();
+    group.shard(3, 8);
+    group.drop_sources_untold();
+    group.lose(|message| message.kind == Kind::Prepare && message.server.0 == 5);
+    let new = group.start_write().commit_only_at([1, 2, 8]).crash();
+    group.heal();
+    group.compromise(4);
+
+    group.lose(|message| message.kind == Kind::Fetch);
+    group.begin_move(0, 6);
+    group.wait(6 * SECOND);
+    assert!(!group.is_in_sync(5));
+    group.begin_move(0, 0);
+    group.heal();
+
+    let reader = group.attach(Access::ReadOnly);
+    group.begin_read(reader);
+    group.wait(120 * SECOND);
+    assert!(!group.is_waiting(reader), "the read has waited two minutes");
+    assert_eq!(group.end_read(reader), new);
+}
+
 #[test]
 fn members_are_not_whole_while_a_version_that_few_have_committed_needs_the_source() {
     for committers in [&[1][..], &[1, 2]] {
