@@ -26,6 +26,16 @@ class Broken(Exception):
     """The story cannot go on."""
 
 
+def wait_until_sigterm_is_caught(process):
+    """No program can stop cleanly while it is still being loaded, since the signal then simply kills it."""
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while process.poll() is None and time.monotonic() < deadline:
+        caught = re.search(r"^SigCgt:\s*(\w+)", Path(f"/proc/{process.pid}/status").read_text(), re.MULTILINE)
+        if int(caught[1], 16) >> (signal.SIGTERM - 1) & 1:
+            return
+        time.sleep(0.005)
+
+
 class Cluster:
     volumes, volume_bytes, store_settings = VOLUMES, 32 << 20, ""
 
@@ -110,6 +120,8 @@ class Cluster:
         self.end(signal.SIGKILL, *names)
 
     def stop(self, *names):
+        for name in names:
+            wait_until_sigterm_is_caught(self.processes[name])
         if any(codes := self.end(signal.SIGTERM, *names)):
             self.expect(False, f"SIGTERM stops {names} cleanly: {codes}")
 
