@@ -484,6 +484,7 @@ A reader who had written none of these changes read them, and the two of the sec
 | the seed 600009246 | As strict, and its trace still shows N1120. Beside the liar 4, server 1 gets a disk from before the end of a move, which destroys a block. It answers each of host 26's requests for that group's list with `TryAgain`, the liar is silent, and just four members list. |
 | `name_used_again.py late` | As strict, by reading. The seventh server is only part of the set-up. The two volumes still share no server, and no limit or assertion has changed. |
 
-## N1400
+## N1400 and N1420
 
 - `Cluster.stop`, in `lab/audit/cluster.py`, waits until a process catches SIGTERM before it sends that signal ([N1400](1400-a-signal-before-its-handler.md)). No limit, workload, seed or assertion has changed.
+- `cluster()`, in `end_to_end/attachments.rs`, waits until every gateway has given up the detached volume ([N1420](1420-a-test-opened-a-revoked-attachment.md)).

@@ -467,3 +467,4 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1342](1342-attempts-on-the-pause-and-on-the-count-of-servers.md) | Attempts to break the fixes of N1340 and N1314 |
 | [1350](1350-a-long-trim-exhausted-the-simulator.md) | N1350: a long trim exhausted the simulator |
 | [1400](1400-a-signal-before-its-handler.md) | N1400: the audit stopped a recorder that was still being loaded |
+| [1420](1420-a-test-opened-a-revoked-attachment.md) | N1420: a test opened the attachment that it had just revoked |

@@ -19,6 +19,12 @@ const BLOCKS_PER_WRITER: u64 = 16;
 fn cluster() -> TestCluster {
     let cluster = TestCluster::up("--servers 6 --gateways 3");
     cluster.admin().unwrap().detach(VOLUME, None).unwrap();
+    // Until a gateway hears of that, the name leads to the revoked attachment.
+    for gateway in 0..cluster.gateways().len() {
+        eventually("the gateway gives up the volume", || {
+            open(&cluster, gateway).is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+        });
+    }
     cluster
 }
 
