@@ -467,4 +467,5 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1342](1342-attempts-on-the-pause-and-on-the-count-of-servers.md) | Attempts to break the fixes of N1340 and N1314 |
 | [1350](1350-a-long-trim-exhausted-the-simulator.md) | N1350: a long trim exhausted the simulator |
 | [1400](1400-a-signal-before-its-handler.md) | N1400: the audit stopped a recorder that was still being loaded |
+| [1410](1410-a-late-request-made-a-token-good-again.md) | N1410: a late request made a spent token good again |
 | [1420](1420-a-test-opened-a-revoked-attachment.md) | N1420: a test opened the attachment that it had just revoked |

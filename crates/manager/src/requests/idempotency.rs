@@ -22,7 +22,8 @@ pub(crate) enum Subject {
     Nothing,
 }
 
-/// `None` for a request that it does no harm to apply again, unless it has been overtaken.
+/// `None` for a request that it does no harm to apply again, unless it has been overtaken, and for one
+/// that makes a token.
 pub(crate) fn subject(request: &AdminRequest) -> Option<Subject> {
     Some(match request {
         AdminRequest::CreateVolume(spec) | AdminRequest::PlaceVolume(spec, _) => {

@@ -41,22 +41,7 @@ pub(crate) fn invite(
         )
         .hint("change --expires-in"));
     }
-    let kind = match (&purpose, registry.kind_of(&name)) {
-        (Purpose::NewKey, kind) => kind.ok_or_else(|| names::nobody_named(&name))?,
-        (_, Some(kind)) => {
-            return Err(Refusal::new(
-                RefusalKind::Exists,
-                format!("there is already a {kind} named {name}"),
-            )
-            .hint(format!(
-                "choose another name, or change its key with `stonework token new-key {name}`"
-            )));
-        }
-        (Purpose::Server(domain), None) => {
-            names::check("failure domain", domain).map(|()| Kind::Server)?
-        }
-        (Purpose::Node(role), None) => Kind::Node(*role),
-    };
+    let kind = invited_kind(registry, &name, &purpose)?;
     names::check(&kind.to_string(), &name)?;
 
     remove_spent_tokens(registry, wall_clock_seconds);
@@ -100,6 +85,30 @@ pub(crate) fn invite(
         );
     }
     Ok(kind)
+}
+
+/// What a token for this name and purpose admits.
+pub(crate) fn invited_kind(
+    registry: &Registry,
+    name: &str,
+    purpose: &Purpose,
+) -> Result<Kind, Refusal> {
+    Ok(match (purpose, registry.kind_of(name)) {
+        (Purpose::NewKey, kind) => kind.ok_or_else(|| names::nobody_named(name))?,
+        (_, Some(kind)) => {
+            return Err(Refusal::new(
+                RefusalKind::Exists,
+                format!("there is already a {kind} named {name}"),
+            )
+            .hint(format!(
+                "choose another name, or change its key with `stonework token new-key {name}`"
+            )));
+        }
+        (Purpose::Server(domain), None) => {
+            names::check("failure domain", domain).map(|()| Kind::Server)?
+        }
+        (Purpose::Node(role), None) => Kind::Node(*role),
+    })
 }
 
 /// A token that was used stays for as long as its key does, so that a node that missed the response

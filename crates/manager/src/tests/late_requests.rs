@@ -1,7 +1,7 @@
 //! Requests that arrive after their senders have given up, and have gone on to others.
 
 use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request, Stamp};
-use stonework_control::{Invitation, Purpose, RefusalKind, Role};
+use stonework_control::{Invitation, Purpose, RefusalKind, Role, TokenSecret};
 use stonework_map::Access::{Exclusive, ReadOnly};
 
 use super::recovery::{is_fenced, is_recovering, pause_all_but, pause_servers, resume};
@@ -96,6 +96,81 @@ fn a_repeated_token_request_that_was_overtaken_is_not_told_that_it_did_nothing()
         assert!(refusal.message.contains(outcome), "{}", refusal.message);
     }
     assert_eq!(world.manager.registry().tokens["d"].hash, [3; 32]);
+}
+
+const SECRET: TokenSecret = TokenSecret([7; 16]);
+
+/// Makes a token for `d` that lasts a minute, and returns a copy of that request.
+fn make_a_token(world: &mut World) -> Request {
+    let request = world.stamp(AdminRequest::Invite(Invitation {
+        name: "d".into(),
+        purpose: Purpose::Node(Role::Admin),
+        hash: SECRET.hash(),
+        lifetime_seconds: 60,
+    }));
+    world.deliver("admin", request.clone()).unwrap();
+    request
+}
+
+fn join(world: &mut World, caller: &str) -> Result<(), RefusalKind> {
+    let (name, secret) = ("d".into(), SECRET);
+    world.deliver(caller, Request::Join { name, secret })
+}
+
+/// N1410.
+#[test]
+fn a_late_request_does_not_renew_a_token_that_has_expired() {
+    let mut world = World::new(6);
+    let late = make_a_token(&mut world);
+    world.manager.set_wall_clock(60);
+
+    world.deliver("admin", late).unwrap();
+    assert_eq!(join(&mut world, "thief"), Err(RefusalKind::Unauthorized));
+}
+
+/// N1410. A revocation that names a key does not overtake the requests that name its node.
+#[test]
+fn nor_one_that_has_admitted_a_key_which_was_then_revoked() {
+    let mut world = World::new(6);
+    let late = make_a_token(&mut world);
+    join(&mut world, "thief").unwrap();
+    let (who, force) = (key("thief").to_string(), false);
+    world.command(AdminRequest::Revoke { who, force });
+
+    world.deliver("admin", late).unwrap();
+    assert_eq!(join(&mut world, "friend"), Err(RefusalKind::Unauthorized));
+}
+
+#[test]
+fn a_request_for_a_token_is_repeated_across_a_restart_and_does_not_prolong_it() {
+    let mut world = World::with_volume(6);
+    let repeated = make_a_token(&mut world);
+    world.restart_manager(SECOND);
+    world.run(3 * SECOND);
+    world.manager.set_wall_clock(59);
+    world.deliver("admin", repeated).unwrap();
+    assert_eq!(world.manager.registry().tokens["d"].expires_at_seconds, 60);
+    join(&mut world, "d").unwrap();
+}
+
+/// N1283: the log outlasts a restart, but a copy from before the request cannot know.
+#[test]
+fn no_later_manager_says_that_a_repeated_token_request_did_nothing() {
+    for (is_lost, outcome) in [(false, "took effect"), (true, "is unknown")] {
+        let mut world = World::with_volume(6);
+        let copy = world.copy_rows();
+        let repeated = make_a_token(&mut world);
+        match is_lost {
+            true => world.restart_manager_on(copy),
+            false => world.restart_manager(SECOND),
+        }
+        world.run(3 * SECOND);
+        let (name, key, role) = ("d".into(), key("d"), Role::Gateway);
+        world.command(AdminRequest::AddNode { name, key, role });
+
+        let refusal = world.call("admin", repeated).unwrap_err();
+        assert!(refusal.message.contains(outcome), "{}", refusal.message);
+    }
 }
 
 #[test]
