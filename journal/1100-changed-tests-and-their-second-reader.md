@@ -488,3 +488,7 @@ A reader who had written none of these changes read them, and the two of the sec
 
 - `Cluster.stop`, in `lab/audit/cluster.py`, waits until a process catches SIGTERM before it sends that signal ([N1400](1400-a-signal-before-its-handler.md)). No limit, workload, seed or assertion has changed.
 - `cluster()`, in `end_to_end/attachments.rs`, waits until every gateway has given up the detached volume ([N1420](1420-a-test-opened-a-revoked-attachment.md)).
+
+## The two seeds of N1324
+
+- In `hostile_schedules`, the loop of `settle` has moved into `try_to_settle`, which [two new tests](1413-attempts-on-six-small-fixes.md#the-two-seeds) call too. No step, limit, seed or assertion has changed.

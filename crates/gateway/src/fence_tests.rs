@@ -16,7 +16,7 @@ use stonework_nbd::wire::{CMD_DISC, CMD_READ, CMD_TRIM, CMD_WRITE, REQUEST_MAGIC
 use crate::budget::{Account, Budget, MAX_WRITES};
 use crate::connections::{Connections, Source};
 use crate::disconnects::Path;
-use crate::exports::{Export, Exports};
+use crate::exports::{Export, Exports, Lookup};
 use crate::session::{RequestTicket, Session, SessionContext};
 use crate::socket::{Socket, Stream};
 
@@ -560,4 +560,38 @@ fn a_name_that_two_volumes_have_is_listed_once() {
     });
     exports.replace(&list, |_| None);
     assert_eq!(exports.names(None).unwrap(), ["v"]);
+}
+
+/// N1263. The name's one entry in the list must not lead a client to either of the two.
+#[test]
+fn a_name_that_two_volumes_have_opens_neither() {
+    let exports = &Gateway::new(Access::Exclusive).context.exports;
+    let Lookup::Open(export) = exports.find("v", None) else {
+        panic!("the volume is not open");
+    };
+    let list = [1, 2].map(|number| {
+        let (id, volume) = (AttachmentId(number), VolumeId(number));
+        stonework_control::Attachment {
+            id,
+            volume,
+            name: "v".into(),
+            capability: Capability::derive(&NodeKey::from_seed([9; 32]), volume, id),
+            access: Access::Exclusive,
+            is_standby: false,
+            revision: 1,
+            is_closed: true,
+            collection: 0,
+            is_unopened: false,
+        }
+    });
+    let is_open = |name: &str, only| matches!(exports.find(name, only), Lookup::Open(_));
+    for open in &list {
+        exports.replace(&list, |id| (id == open.id).then(|| export.clone()));
+        assert_eq!(exports.names(None).unwrap(), ["v"]);
+        assert!(exports.names(Some(open.id)).unwrap().is_empty());
+        for only in [None, Some(open.id)] {
+            assert!(!is_open("v", only) && !is_open("", only));
+            assert!(is_open(&open.capability.export_name(), only));
+        }
+    }
 }

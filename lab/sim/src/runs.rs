@@ -123,4 +123,43 @@ mod tests {
             assert!(runs.steps.values().is_sorted_by(|a, b| a != b));
         }
     }
+
+    /// The checks pass over a block that is no boundary, and over a run that is uniform.
+    #[test]
+    fn no_difference_between_neighbours_is_hidden() {
+        let volume = VolumeId(1);
+        let extents = [0, 1].map(|index| ExtentId { volume, index });
+        let all = Vec::from_iter((extents.iter()).flat_map(|it| (0..5).map(|at| it.block(at))));
+        let settable = Vec::from_iter(all.iter().copied().filter(|it| it.index < 4));
+
+        for pattern in 0..3_u32.pow(8) {
+            let (mut runs, mut map) = (Runs::default(), BTreeMap::new());
+            settable.iter().for_each(|&block| runs.set(block, Some(1)));
+            for (digit, &block) in (0..).zip(&settable) {
+                let value = Some(pattern / 3_u32.pow(digit) % 3).filter(|&it| it > 0);
+                runs.set(block, value);
+                map.extend(value.map(|value| (block, value)));
+            }
+
+            let before = |block: &BlockId| {
+                let index = block.index.checked_sub(1)?;
+                map.get(&block.extent.block(index))
+            };
+            let differing = all.iter().filter(|it| map.get(it) != before(it));
+            assert!(runs.boundaries().eq(differing.copied()));
+            assert!(all.iter().all(|it| runs.get(*it) == map.get(it)));
+            let listed = runs.runs().flat_map(|(run, _)| blocks(run));
+            assert!(listed.eq(map.keys().copied()));
+            for &start in &settable {
+                for end in (start.index + 1..5).map(|index| start.extent.block(index)) {
+                    let is_uniform = blocks(start..end).all(|it| map.get(&it) == map.get(&start));
+                    assert_eq!(runs.is_uniform(start..end), is_uniform);
+                }
+            }
+            for extent in extents {
+                let next = map.range(extent.block(0)..).next().map(|it| it.0.extent);
+                assert_eq!(runs.next_extent(extent), next);
+            }
+        }
+    }
 }

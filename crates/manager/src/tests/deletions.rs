@@ -1078,6 +1078,35 @@ fn a_name_is_not_free_while_an_orphan_has_it() {
     assert_eq!(refusal.kind, RefusalKind::Unconfirmed);
 }
 
+/// A known issue, N1411. Only the liar has heard of the lost manager's volume and its groups. It shows
+/// the volume's record alone, and is then removed.
+#[test]
+#[should_panic(expected = "one liar has taken a name for good")]
+fn a_name_is_free_once_the_liar_that_showed_its_orphan_is_removed() {
+    let mut world = World::new(7);
+    let copy = world.copy_rows();
+    pause_all_but(&mut world, 0..1);
+    world.run(2 * SECOND);
+    create_v(&mut world);
+    world.run(SECOND);
+    let record = &world.manager.registry().volumes[&world.volume().id].record;
+    let shown = [SignedRecord::Volume(record.clone())];
+    assert!(!world.servers[0].volumes.is_empty());
+    world.kill(0);
+    world.restart_manager_on(copy);
+    pause_all_but(&mut world, 1..7);
+    world.run(5 * SECOND);
+
+    world.manager.learn_from_records(&shown);
+    resume(&mut world, true).unwrap();
+    world.remove(0, true).unwrap();
+    world.run(2 * GRACE);
+    world.create("w", "4+2", GIB).unwrap();
+    let refusal = world.create("v", "4+2", GIB).err();
+    assert!(refusal.iter().all(|it| it.message.contains("not free yet")));
+    assert!(refusal.is_none(), "one liar has taken a name for good");
+}
+
 /// N1221: two managers give one name, on copies that have no server in common. Each hears every server
 /// that it knows, so neither can tell that there is another.
 #[test]

@@ -76,6 +76,85 @@ fn a_stranded_piece_outlives_a_lower_record_as_a_held_one_does() {
     assert!(rig.holds(0, &data(2)));
 }
 
+/// Commits version 2 of block 0 while its spilled piece cannot be read.
+fn strand_a_piece(files: &FakeFiles) -> Rig {
+    let mut rig = Rig::open(files);
+    rig.write(1, &data(1));
+    rig.prepare(0, &data(2));
+    rig.rest();
+    files.state().fails_all_reads = true;
+    rig.store.set_record(block(0), &data(2));
+    files.state().fails_all_reads = false;
+    rig.rest();
+    assert!(rig.store.state.has_stranded(extent(0).volume));
+    rig
+}
+
+/// N1246, where the record has to be read from its slot, and the disk fails again just after that.
+#[test]
+fn a_stranded_piece_outlives_a_quarantine_after_a_start_and_a_power_cut_at_any_change() {
+    for (changes, fails_reads) in (0..40).flat_map(|it| [(it, false), (it, true)]) {
+        let files = FakeFiles::new(changes);
+        strand_a_piece(&files).close();
+        let mut rig = Rig::open(&files);
+        assert_eq!(rig.store.record(block(0)).unwrap().committed, data(2));
+
+        files.state().fails_all_reads = fails_reads;
+        rig.store.remove_piece(block(0), &data(2).version);
+        rig.store.set_record(block(0), &Revealed::UNWRITTEN);
+        files.state().fails_all_reads = false;
+        let mut rig = cut_power(rig, &files, changes);
+
+        rig.store.set_record(block(0), &data(2));
+        assert!(rig.holds(0, &data(2)), "{changes}, {fails_reads}");
+        rig.rest();
+        assert_eq!(spilled_count(&rig), 0);
+    }
+}
+
+fn cut_power(mut rig: Rig, files: &FakeFiles, changes: u64) -> Rig {
+    files.state().changes_left = changes;
+    _ = (0..600).try_for_each(|_| rig.turn(100).map(drop));
+    drop(rig);
+    files.state().restore_power();
+    files.state().changes_left = u64::MAX;
+    Rig::open(files)
+}
+
+/// N1245. The copy that the member removes has the same key as the piece that must stay.
+#[test]
+fn the_removal_of_a_spare_copy_costs_no_held_piece_in_a_power_cut_at_any_change() {
+    for (changes, is_quarantined) in (0..40).flat_map(|it| [(it, false), (it, true)]) {
+        let files = FakeFiles::new(changes);
+        let mut rig = Rig::open(&files);
+        rig.write(0, &data(1));
+        rig.close();
+        let mut rig = Rig::open(&files);
+        files.state().fails_all_reads = true;
+        rig.prepare(0, &data(1));
+        files.state().fails_all_reads = false;
+        rig.close();
+
+        let mut rig = Rig::open(&files);
+        assert_eq!(rig.store.noncurrent_pieces().len(), 1);
+        rig.store.remove_piece(block(0), &data(1).version);
+        if is_quarantined {
+            rig.store.set_record(block(0), &Revealed::UNWRITTEN);
+        }
+        let mut rig = cut_power(rig, &files, changes);
+
+        if rig.store.record(block(0)).unwrap().committed == data(1) {
+            rig.store.remove_piece(block(0), &data(1).version);
+        } else {
+            rig.store.set_record(block(0), &data(1));
+        }
+        rig.close();
+        let mut rig = Rig::open(&files);
+        assert!(rig.holds(0, &data(1)), "{changes}, {is_quarantined}");
+        assert_eq!(spilled_count(&rig), 0);
+    }
+}
+
 /// N1247. Only a rebuild or a write would remove those pieces.
 #[test]
 fn stranded_pieces_do_not_take_the_room_for_their_own_rebuild() {
