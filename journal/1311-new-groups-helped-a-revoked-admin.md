@@ -1,6 +1,6 @@
 # 1311. N1311: new groups helped a revoked admin
 
-**Fixed, but for a copy from before the first volume.** It breaks P58.
+**Fixed, but for a copy from before the first volume.** It breaks P58. Most of what this entry leaves open was [fixed later](1390-servers-that-missed-the-first-volume.md).
 
 **How it showed.** By reading, beside [the search's failures](1310-the-search-with-a-careless-admin.md). The manager starts on a copy from before an admin was revoked, while all servers are away. A true admin forces it on with the
 manager's key, adds servers, and creates a volume. The revoked admin is then served, although only the one that was vouched for should be until the absent servers report.

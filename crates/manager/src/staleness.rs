@@ -128,13 +128,7 @@ fn count_up_to_date(registry: &Registry, liveness: &Liveness) -> usize {
 /// a group that the state lacks. So only an admin that `is_vouched_for` may go on without many servers.
 fn knows_revocations(registry: &Registry, liveness: &Liveness, is_vouched_for: bool) -> bool {
     if registry.groups.is_empty() {
-        let known = registry
-            .servers
-            .iter()
-            .filter(|(_, entry)| entry.address.is_some());
-        let (heard, unheard): (Vec<_>, Vec<_>) = known.partition(|&(id, _)| {
-            liveness[*id].has_reported() && !registry.unheard.contains_key(id)
-        });
+        let (heard, unheard) = heard_and_unheard(registry, liveness);
         // Only the first start of a cluster is known to have no past in which servers have joined.
         let is_new = registry.meta.term == 0;
         let may_go_on = is_vouched_for || unheard.len() <= MAX_UNHEARD_SERVERS;
@@ -144,6 +138,36 @@ fn knows_revocations(registry: &Registry, liveness: &Liveness, is_vouched_for: b
         .all_groups()
         .filter(|it| knows_confirmed(registry, liveness, it, 0));
     2 * heard.count() > registry.groups.len()
+        && count_absent_since_first_groups(registry, liveness) <= MAX_UNHEARD_SERVERS
+}
+
+/// Divides the servers that have ever reported.
+fn heard_and_unheard(registry: &Registry, liveness: &Liveness) -> (Vec<ServerId>, Vec<ServerId>) {
+    (registry.servers.iter())
+        .filter_map(|(&id, entry)| entry.address.is_some().then_some(id))
+        .partition(|id| liveness[*id].has_reported() && !registry.unheard.contains_key(id))
+}
+
+/// Counts the servers that have been away since the first groups were made, so that no group speaks for
+/// them. A later recovery puts every absent server in the same table, and then nothing tells them apart.
+fn count_absent_since_first_groups(registry: &Registry, liveness: &Liveness) -> usize {
+    let first_volume = registry.volumes.keys().next();
+    if registry.meta.is_recovering || first_volume.is_none_or(|it| it.0 < registry.meta.resumed_at)
+    {
+        return 0;
+    }
+    let is_absent =
+        |&&id: &&ServerId| registry.servers[&id].address.is_some() && !liveness[id].has_reported();
+    registry.unheard.keys().filter(is_absent).count()
+}
+
+/// To be called when the first groups have been made. If a vouched admin has made them without many
+/// of the servers, the state must remember those, or the groups would end the doubt about other admins.
+pub(crate) fn note_first_groups(registry: &mut Registry, liveness: &Liveness) {
+    let (_, unheard) = heard_and_unheard(registry, liveness);
+    if unheard.len() > MAX_UNHEARD_SERVERS {
+        unheard.into_iter().for_each(|it| registry.note_unheard(it));
+    }
 }
 
 /// Refuses a request that rests on an admin's word, if absent servers may know that the admin is

@@ -13,7 +13,7 @@ use crate::audit::audit;
 use crate::liveness::Liveness;
 use crate::planner::Planner;
 use crate::registry::{Registry, members};
-use crate::{confirmation, names, naming};
+use crate::{confirmation, names, naming, staleness};
 
 pub(crate) fn create(
     registry: &mut Registry,
@@ -46,6 +46,7 @@ pub(crate) fn create(
         .near
         .map(|node| registry.groups_used_by(&node))
         .transpose()?;
+    let is_first = registry.groups.is_empty();
     let groups = planner.place_volume(
         registry,
         liveness,
@@ -53,6 +54,9 @@ pub(crate) fn create(
         size_bytes.max(placement.grow_to_bytes),
         nearby,
     )?;
+    if is_first {
+        staleness::note_first_groups(registry, liveness);
+    }
     let id = registry.create_volume(name.clone(), size_bytes, block_bytes, code, groups);
     audit!(
         INFO, volume = name, volume_id = id.0, size_bytes, block_bytes, %code,

@@ -1,5 +1,7 @@
 //! Keys that were revoked after the copy that a manager starts on.
 
+use std::time::Duration;
+
 use stonework_control::message::{AdminRequest, Request, Response};
 use stonework_control::{
     HeartbeatReport, Invitation, Purpose, RefusalKind, Revocation, Role, SignedRecord, TokenSecret,
@@ -594,15 +596,118 @@ fn new_servers_do_not_help_a_revoked_admin_on_a_copy_from_before_the_first_volum
     assert!(response.is_err(), "a revoked admin has added a server");
 }
 
-/// What is left of N1311, a known issue. The groups of the new servers are all groups.
+/// N1311: the groups of the new servers are all groups.
 #[test]
-#[should_panic(expected = "a revoked admin has added a server")]
 fn a_first_volume_on_new_servers_does_not_help_a_revoked_admin() {
     let mut world = force_on_with_new_servers(World::new(6), 7);
     let _ = world.create("v", "4+2", GIB);
     world.run(5 * SECOND);
     let response = world.call("thief", add_a_server());
     assert!(response.is_err(), "a revoked admin has added a server");
+}
+
+#[test]
+fn nor_does_that_volume_help_after_a_restart() {
+    for is_restored in [false, true] {
+        let mut world = force_on_with_new_servers(World::new(6), 7);
+        if is_restored {
+            restore_and_resume(&mut world);
+            world.vouch_for("admin");
+        }
+        world.create("v", "4+2", GIB).unwrap();
+        world.run(5 * SECOND);
+        world.restart_manager(SECOND);
+        world.run(5 * SECOND);
+        world.call("thief", add_a_server()).unwrap_err();
+
+        pause_servers(&mut world, false);
+        world.run(5 * SECOND);
+        assert!(is_refused(&world, "thief"));
+        resume(&mut world, false).unwrap();
+        world.call("admin", add_a_server()).unwrap();
+    }
+}
+
+/// The manager starts on a back-up of its present state, which always begins a recovery.
+fn restore_and_resume(world: &mut World) {
+    let mut back_up = world.copy_rows();
+    let rows: Vec<_> = back_up.clone().into_iter().collect();
+    let mut state = State::load(&rows, manager_key().public()).unwrap();
+    state.begin_recovery();
+    for (key, value) in state.take_changes(false) {
+        match value {
+            Some(value) => back_up.insert(key, value),
+            None => back_up.remove(&key),
+        };
+    }
+    world.restart_manager_on(back_up);
+    resume(world, false).unwrap();
+    world.run(5 * SECOND);
+}
+
+/// What is left of N1311, a known issue.
+#[test]
+#[should_panic(expected = "a revoked admin has added a server")]
+fn a_first_volume_and_a_further_recovery_do_not_help_a_revoked_admin() {
+    let mut world = force_on_with_new_servers(World::new(6), 7);
+    world.create("v", "4+2", GIB).unwrap();
+    world.run(5 * SECOND);
+    restore_and_resume(&mut world);
+    let response = world.call("thief", add_a_server());
+    assert!(response.is_err(), "a revoked admin has added a server");
+}
+
+/// Three servers of nine are dead as the first volume is made. One comes back, or is removed.
+#[test]
+fn a_cluster_needs_the_managers_key_only_while_three_servers_have_missed_its_first_volume() {
+    for is_removed in [false, true] {
+        let mut world = World::new(9);
+        (0..3).for_each(|index| world.kill(index));
+        world.restart_manager(SECOND);
+        resume(&mut world, true).unwrap();
+        world.create("v", "4+2", GIB).unwrap();
+        world.restart_manager(SECOND);
+        world.create("w", "4+2", GIB).unwrap_err();
+
+        if is_removed {
+            resume(&mut world, true).unwrap();
+            world.remove(0, true).unwrap();
+        } else {
+            world.start(0);
+        }
+        world.run(5 * SECOND);
+        world.restart_manager(SECOND);
+        world.create("w", "4+2", GIB).unwrap();
+    }
+}
+
+/// After a recovery, each new server is unheard for a moment.
+#[test]
+fn servers_that_join_at_once_hold_up_no_admin() {
+    let mut world = World::new(6);
+    restore_and_resume(&mut world);
+    world.create("v", "4+2", GIB).unwrap();
+    world.run(5 * SECOND);
+    for index in 6..10 {
+        world.add_server(&format!("rack-{index}"));
+        world.servers[index].paused = true;
+    }
+    pause_servers(&mut world, false);
+    world.run(Duration::from_nanos(1));
+    assert_eq!(world.manager.registry().unheard.len(), 4);
+    add(&mut world, "d", Role::Client);
+}
+
+#[test]
+fn idle_servers_that_miss_a_recovery_hold_up_no_admin() {
+    let mut world = World::with_volume(6);
+    world.manager.settings_mut().moves_per_server = 0;
+    (6..10).for_each(|index| world.add_server(&format!("rack-{index}")));
+    world.run(SECOND);
+    (6..10).for_each(|index| world.kill(index));
+    restore_and_resume(&mut world);
+    assert_eq!(world.manager.registry().unheard.len(), 4);
+    add(&mut world, "d", Role::Client);
 }
 
 /// N1314: four servers of seven confirm a revocation. The manager starts on a copy, and hears the
