@@ -495,3 +495,6 @@ A reader who had written none of these changes read them, and the two of the sec
 ## The changes of 1390 and 1391
 
 - `a_first_volume_on_new_servers_does_not_help_a_revoked_admin` was expected to fail, and must now pass. Its body is unchanged.
+- `untold_servers_do_not_help_a_revoked_admin_on_a_copy_from_before_the_first_volume` was expected to fail, and must now pass. Its steps have moved into a function, with the same numbers.
+- The thief is now also in the manager's file in every test that uses `forget_a_thief` or `force_on_with_untold_servers`, in `a_liar_does_not_help_a_revoked_admin_on_a_copy_from_before_the_first_volume`,
+  in `a_revoked_admin_cannot_outrun_the_servers_of_a_cluster_without_volumes` and in `a_revoked_admin_gains_nothing_by_showing_a_group_to_a_back_up_without_any`. Otherwise the new rule would refuse it before the rules that they test. Nothing else in them has changed.

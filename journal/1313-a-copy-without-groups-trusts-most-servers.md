@@ -1,6 +1,6 @@
 # 1313. N1313: a copy without groups trusts most of its servers
 
-**Open.** It breaks P58.
+**Open,** and since [fixed in part](1391-admins-that-have-joined-wait-for-the-first-volume.md). It breaks P58.
 
 **How it showed.** Beside [N1312](1312-the-first-groups-helped-a-revoked-admin.md). A copy is made when the cluster has two servers. Six more join, and confirm an admin's revocation while the first two are away. The manager starts on the copy, and hears
 only those two. It serves the revoked admin, though nobody has forced it on.

@@ -473,3 +473,4 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1413](1413-attempts-on-six-small-fixes.md) | Attempts to break six small fixes, and two seeds that show N1324 |
 | [1420](1420-a-test-opened-a-revoked-attachment.md) | N1420: a test opened the attachment that it had just revoked |
 | [1390](1390-servers-that-missed-the-first-volume.md) | The rest of N1311: servers that missed the first volume |
+| [1391](1391-admins-that-have-joined-wait-for-the-first-volume.md) | N1313: admins that have joined wait for the first volume |

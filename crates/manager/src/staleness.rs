@@ -198,6 +198,9 @@ pub(crate) fn check_admin(
             .map(|token| token.issuer),
         _ => None,
     };
+    if let Some(admin) = admin.filter(|&it| Some(it) != vouched && registry.is_admin(&it)) {
+        check_needs_no_group(registry, &admin)?;
+    }
     let is_excepted = admin == vouched && !makes_first_groups(registry, request);
     let is_in_doubt = admin.is_some_and(|it| registry.is_admin(&it)) && !is_excepted;
     if !is_in_doubt || knows_revocations(registry, liveness, admin == vouched) {
@@ -211,6 +214,22 @@ pub(crate) fn check_admin(
          --manager-key FILE`"
     };
     Err(Refusal::new(RefusalKind::Unavailable, message).hint(hint))
+}
+
+/// A state without groups may be a copy from before the servers that know of a revocation joined, so no
+/// count of servers makes its admins safe. Those in the manager's file are served all the same, or no new
+/// cluster could go on after a restart. A revoked one can be taken out of that file, unlike out of a copy.
+fn check_needs_no_group(registry: &Registry, admin: &PublicKey) -> Result<(), Refusal> {
+    let has_past = registry.meta.term > 0;
+    if !has_past || !registry.groups.is_empty() || registry.is_listed_as_admin(admin) {
+        return Ok(());
+    }
+    let message = "the manager has restarted before the cluster's first volume, so it cannot know \
+                   whether an admin that has joined with a token is revoked";
+    Err(Refusal::new(RefusalKind::Unavailable, message).hint(
+        "until that volume exists, use an admin from `admins` in the manager's file, or run \
+         `stonework manager resume --force --manager-key FILE`",
+    ))
 }
 
 /// From then on [`knows_revocations`] would count those groups, and no longer the absent servers.

@@ -27,6 +27,12 @@ fn add(world: &mut World, name: &str, role: Role) {
         .unwrap();
 }
 
+/// A copy from before the first volume refuses any other admin, whatever the servers say.
+fn add_listed_thief(world: &mut World) {
+    add(world, "thief", Role::Admin);
+    world.listed_admins.push(key("thief"));
+}
+
 fn revoke(world: &mut World, who: &str) {
     world
         .admin(AdminRequest::Revoke {
@@ -246,7 +252,7 @@ fn a_revocation_is_confirmed_only_when_no_old_copy_can_miss_it() {
 
 /// The manager starts on a copy from before an admin was revoked, while no server can report.
 fn forget_a_thief(mut world: World) -> World {
-    add(&mut world, "thief", Role::Admin);
+    add_listed_thief(&mut world);
     let invitation = Invitation {
         name: "friend".into(),
         purpose: Purpose::Node(Role::Admin),
@@ -496,7 +502,7 @@ fn volumes_and_scrubs_are_not_held_up_by_an_ordinary_restart_or_recovery() {
 /// first volume, and hears only the six that were never told.
 fn force_on_with_untold_servers() -> World {
     let mut world = World::new(13);
-    add(&mut world, "thief", Role::Admin);
+    add_listed_thief(&mut world);
     let copy = world.copy_rows();
     pause_all_but(&mut world, 0..7);
     world.run(5 * SECOND);
@@ -566,26 +572,88 @@ fn a_manager_that_was_forced_on_before_the_first_server_creates_the_first_volume
     world.create("v", "4+2", GIB).unwrap();
 }
 
-/// A known issue, N1313. The copy knows only two servers, which were away during the revocation.
-#[test]
-#[should_panic(expected = "a revoked admin has added a server")]
-fn untold_servers_do_not_help_a_revoked_admin_on_a_copy_from_before_the_first_volume() {
-    let mut world = World::new(2);
+/// The manager starts on a copy that knows only `untold` servers, which were away during a revocation.
+fn forget_the_told_servers(untold: usize, is_listed: bool) -> World {
+    let mut world = World::new(untold);
     add(&mut world, "thief", Role::Admin);
+    world.listed_admins.extend(is_listed.then(|| key("thief")));
     pause_servers(&mut world, true);
     world.run(5 * SECOND);
     let copy = world.copy_rows();
-    (2..8).for_each(|index| world.add_server(&format!("rack-{index}")));
+    (untold..4 * untold).for_each(|index| world.add_server(&format!("rack-{index}")));
     world.run(5 * SECOND);
     revoke(&mut world, "thief");
     world.run(3 * SECOND);
     let views = world.manager.views();
     check_revocation(views.registry, views.liveness, &key("thief")).unwrap();
 
-    pause_all_but(&mut world, 0..2);
+    pause_all_but(&mut world, 0..untold);
     world.restart_manager_on(copy);
+    world
+}
+
+/// N1313.
+#[test]
+fn untold_servers_do_not_help_a_revoked_admin_on_a_copy_from_before_the_first_volume() {
+    let mut world = forget_the_told_servers(2, false);
     let response = world.call("thief", add_a_server());
     assert!(response.is_err(), "a revoked admin has added a server");
+}
+
+/// What is left of N1313, a known issue.
+#[test]
+#[should_panic(expected = "a revoked admin has added a server")]
+fn untold_servers_do_not_help_a_revoked_admin_that_is_in_the_managers_file() {
+    let mut world = forget_the_told_servers(2, true);
+    let response = world.call("thief", add_a_server());
+    assert!(response.is_err(), "a revoked admin has added a server");
+}
+
+/// What is left of N1313, a known issue.
+#[test]
+#[should_panic(expected = "a revoked admin has added a server")]
+fn a_first_volume_on_untold_servers_does_not_help_a_revoked_admin() {
+    let mut world = forget_the_told_servers(6, false);
+    world.run(5 * SECOND);
+    world.create("v", "4+2", GIB).unwrap();
+    world.run(5 * SECOND);
+    let response = world.call("thief", add_a_server());
+    assert!(response.is_err(), "a revoked admin has added a server");
+}
+
+#[test]
+fn an_admin_that_has_joined_waits_only_between_a_restart_and_the_first_volume() {
+    let mut world = World::new(6);
+    add(&mut world, "ann", Role::Admin);
+    let set_rate = |world: &mut World| {
+        let bytes_per_second = None;
+        let request = AdminRequest::SetRebuildRate { bytes_per_second };
+        world.call("ann", Request::Admin(request))
+    };
+    let invitation = Invitation {
+        name: "host".into(),
+        purpose: Purpose::Node(Role::Gateway),
+        hash: SECRET.hash(),
+        lifetime_seconds: 600,
+    };
+    (world.call("ann", Request::Admin(AdminRequest::Invite(invitation)))).unwrap();
+    let join = |world: &mut World| {
+        let (name, secret) = ("host".into(), SECRET);
+        world.call("host", Request::Join { name, secret })
+    };
+
+    world.restart_manager(SECOND);
+    world.run(5 * SECOND);
+    set_rate(&mut world).unwrap_err();
+    join(&mut world).unwrap_err();
+    (world.call("ann", Request::Admin(AdminRequest::ListServers))).unwrap();
+    world.vouch_for("ann");
+    set_rate(&mut world).unwrap();
+
+    world.restart_manager(SECOND);
+    world.create("v", "4+2", GIB).unwrap();
+    set_rate(&mut world).unwrap();
+    join(&mut world).unwrap();
 }
 
 /// N1314: the new servers would be most of all servers.
@@ -715,7 +783,7 @@ fn idle_servers_that_miss_a_recovery_hold_up_no_admin() {
 #[test]
 fn a_liar_does_not_help_a_revoked_admin_on_a_copy_from_before_the_first_volume() {
     let mut world = World::new(7);
-    add(&mut world, "thief", Role::Admin);
+    add_listed_thief(&mut world);
     let copy = world.copy_rows();
     pause_all_but(&mut world, 0..4);
     world.run(2 * SECOND);
@@ -817,7 +885,7 @@ fn a_later_revocation_does_not_confirm_one_that_is_relearned() {
 #[test]
 fn a_revoked_admin_cannot_outrun_the_servers_of_a_cluster_without_volumes() {
     let mut world = World::new(6);
-    add(&mut world, "thief", Role::Admin);
+    add_listed_thief(&mut world);
     let copy = world.copy_rows();
     revoke(&mut world, "thief");
     revoke(&mut world, "a");
@@ -859,7 +927,7 @@ fn the_only_servers_change_of_key_does_not_wait_for_that_server() {
 #[test]
 fn a_revoked_admin_gains_nothing_by_showing_a_group_to_a_back_up_without_any() {
     let mut world = World::new(6);
-    add(&mut world, "thief", Role::Admin);
+    add_listed_thief(&mut world);
     let mut back_up = world.copy_rows();
     let rows: Vec<_> = back_up.clone().into_iter().collect();
     let mut state = State::load(&rows, manager_key().public()).unwrap();
