@@ -492,6 +492,7 @@ A reader who had written none of these changes read them, and the two of the sec
 ## The two seeds of N1324
 
 - In `hostile_schedules`, the loop of `settle` has moved into `try_to_settle`, which [two new tests](1413-attempts-on-six-small-fixes.md#the-two-seeds) call too. No step, limit, seed or assertion has changed.
+
 ## The changes of 1390 and 1391
 
 - `a_first_volume_on_new_servers_does_not_help_a_revoked_admin` was expected to fail, and must now pass. Its body is unchanged.

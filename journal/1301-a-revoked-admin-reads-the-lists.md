@@ -18,3 +18,6 @@ are missing. The only way past that is the manager's private key, with `resume -
 and for whatever watches the status.
 
 To refuse only the lists would hide little, since the status names the volumes that are affected, and with all servers away those are all. The sync check stays too, since it is how an admin gets a fresh status.
+
+**A second attempt that was not kept.** As in [N1313's fix](1391-admins-that-have-joined-wait-for-the-first-volume.md), the admins in the manager's file were left their lists, and only those that have joined were refused. That takes one line.
+But a true admin that has joined was then refused the list of servers after a plain restart with five of six away, and a cluster whose first admin is revoked may have no other kind. A thief in the file still read the lists.
