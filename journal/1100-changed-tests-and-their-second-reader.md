@@ -499,3 +499,9 @@ A reader who had written none of these changes read them, and the two of the sec
 - `untold_servers_do_not_help_a_revoked_admin_on_a_copy_from_before_the_first_volume` was expected to fail, and must now pass. Its steps have moved into a function, with the same numbers.
 - The thief is now also in the manager's file in every test that uses `forget_a_thief` or `force_on_with_untold_servers`, in `a_liar_does_not_help_a_revoked_admin_on_a_copy_from_before_the_first_volume`,
   in `a_revoked_admin_cannot_outrun_the_servers_of_a_cluster_without_volumes` and in `a_revoked_admin_gains_nothing_by_showing_a_group_to_a_back_up_without_any`. Otherwise the new rule would refuse it before the rules that they test. Nothing else in them has changed.
+
+**Verdicts of a second reader,** who wrote none of these changes. All are at least as strict as before.
+
+- The first two have lost only their marks. With two untold servers, the new function adds the servers 2 to 7 and leaves the first two running, as the old test did, and its thief is not in the file.
+- A thief that is in the file as well as joined is the stronger one, since the new rule does not apply to it. So these tests still rest on the rules that they were written for. The thief that has only joined has its own tests.
+- `World` starts its manager with the same one admin as before, unless a test lists another.

@@ -16,10 +16,10 @@ The rule applies only if no recovery has begun since the first volume, which tha
 `idle_servers_that_miss_a_recovery_hold_up_no_admin` and `servers_that_join_at_once_hold_up_no_admin` each fail without one of the two exceptions.
 
 **Cost.** A new cluster that needed the manager's key for its first volume, since three servers were away, now needs it after each restart too, until all but two of those are back or removed.
-`a_cluster_needs_the_managers_key_only_while_three_servers_have_missed_its_first_volume` plays both ways out. No other cluster pays anything.
+`a_cluster_needs_the_managers_key_only_while_three_servers_have_missed_its_first_volume` plays both ways out. [One other kind of cluster](1395-three-liars-held-up-every-admin.md) can pay the same.
 
 **What is left.** A further recovery, while those servers are still away, ends the doubt. A restore begins one, and so does anyone who shows the manager a record that it has lost.
-`a_first_volume_and_a_further_recovery_do_not_help_a_revoked_admin` is expected to fail.
+`a_first_volume_and_a_further_recovery_do_not_help_a_revoked_admin` is expected to fail. There is also [a moment when those servers return](1395-three-liars-held-up-every-admin.md).
 
 **An attempt that was not kept.** The first form counted every unheard server that no group had ever named, which also held through recoveries. But a cluster with a few small volumes has many such servers, and after any recovery without three of them
 every admin was refused. `control_plane.py old-copy-reuses-id` failed for that. To tell the two cases apart takes a mark of its own in the database, which is a change of format.

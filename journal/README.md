@@ -468,6 +468,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1350](1350-a-long-trim-exhausted-the-simulator.md) | N1350: a long trim exhausted the simulator |
 | [1390](1390-servers-that-missed-the-first-volume.md) | The rest of N1311: servers that missed the first volume |
 | [1391](1391-admins-that-have-joined-wait-for-the-first-volume.md) | N1313: admins that have joined wait for the first volume |
+| [1395](1395-three-liars-held-up-every-admin.md) | N1395: three liars held up every admin, and other attempts on 1390 and 1391 |
 | [1400](1400-a-signal-before-its-handler.md) | N1400: the audit stopped a recorder that was still being loaded |
 | [1410](1410-a-late-request-made-a-token-good-again.md) | N1410: a late request made a spent token good again |
 | [1411](1411-a-liar-takes-a-name-for-good.md) | N1411: after a lost manager, one liar can take a volume's name for good |

@@ -156,8 +156,11 @@ fn count_absent_since_first_groups(registry: &Registry, liveness: &Liveness) -> 
     {
         return 0;
     }
-    let is_absent =
-        |&&id: &&ServerId| registry.servers[&id].address.is_some() && !liveness[id].has_reported();
+    // A liar can enter that table at will, but one that a group has named has not been away all along.
+    let is_absent = |&&id: &&ServerId| {
+        let entry = &registry.servers[&id];
+        entry.address.is_some() && entry.groups_ever.is_empty() && !liveness[id].has_reported()
+    };
     registry.unheard.keys().filter(is_absent).count()
 }
 

@@ -13,7 +13,7 @@ use super::recovery::{
 };
 use super::world::{GIB, GRACE, SECOND, World, key, manager_key, new_rows};
 use crate::confirmation::check_revocation;
-use crate::registry::State;
+use crate::registry::{State, members};
 
 const SECRET: TokenSecret = TokenSecret([1; 16]);
 
@@ -776,6 +776,97 @@ fn idle_servers_that_miss_a_recovery_hold_up_no_admin() {
     restore_and_resume(&mut world);
     assert_eq!(world.manager.registry().unheard.len(), 4);
     add(&mut world, "d", Role::Client);
+}
+
+/// One member of each of three groups opens a link as if it had no records, shows none, and falls silent.
+#[test]
+fn a_liar_in_each_of_three_groups_holds_up_no_admin() {
+    let mut world = World::new(54);
+    restore_and_resume(&mut world);
+    world.create("v", "4+2", 3 * GIB).unwrap();
+    world.run(5 * SECOND);
+    let registry = world.manager.registry();
+    let mut liars = Vec::new();
+    for &id in registry.servers.keys() {
+        let is_alone = |group| members(group).all(|it| !liars.contains(&it));
+        if registry.shards_of(id).next().is_some() && registry.groups_of(id).all(is_alone) {
+            liars.push(id);
+        }
+    }
+    for index in liars[..3].iter().map(|id| id.0 as usize - 1) {
+        world.kill(index);
+        world.commands_at(&format!("s{index}"), Default::default());
+    }
+    assert_eq!(world.manager.registry().unheard.len(), 3);
+
+    world.restart_manager(SECOND);
+    world.run(5 * SECOND);
+    add(&mut world, "d", Role::Client);
+}
+
+/// What is left of N1311, a known issue. A server's first report shows only its newest revocation.
+#[test]
+#[should_panic(expected = "a revoked admin has added a server")]
+fn servers_that_return_do_not_help_a_revoked_admin_before_they_show_their_records() {
+    let mut world = World::new(6);
+    add(&mut world, "thief", Role::Admin);
+    let copy = world.copy_rows();
+    revoke(&mut world, "thief");
+    revoke(&mut world, "a");
+    world.run(3 * SECOND);
+    pause_servers(&mut world, true);
+    world.restart_manager_on(copy);
+    restore_and_resume(&mut world);
+    world.vouch_for("admin");
+    (0..7).for_each(|index| world.add_server(&format!("new-{index}")));
+    world.run(5 * SECOND);
+    world.create("v", "4+2", GIB).unwrap();
+    world.run(5 * SECOND);
+    world.call("thief", add_a_server()).unwrap_err();
+
+    pause_servers(&mut world, false);
+    world.run(Duration::from_nanos(1));
+    let response = world.call("thief", add_a_server());
+    assert!(response.is_err(), "a revoked admin has added a server");
+}
+
+/// To add that admin was the only change, and signed nothing.
+#[test]
+fn a_revoked_admin_that_has_joined_is_refused_on_a_copy_from_before_the_first_server() {
+    let mut world = World::new(0);
+    add(&mut world, "thief", Role::Admin);
+    let copy = world.copy_rows();
+    revoke(&mut world, "thief");
+    world.restart_manager_on(copy);
+    let response = world.call("thief", add_a_server());
+    assert!(response.is_err(), "a revoked admin has added a server");
+}
+
+#[test]
+fn an_admin_that_has_joined_needs_no_other_once_there_has_been_a_volume() {
+    for is_restored in [false, true] {
+        let mut world = World::new(6);
+        add(&mut world, "ann", Role::Admin);
+        let early = world.copy_rows();
+        world.create("v", "4+2", GIB).unwrap();
+        world.run(5 * SECOND);
+        let (name, force) = ("v".into(), true);
+        (world.admin(AdminRequest::DeleteVolume { name, force })).unwrap();
+        world.run(GRACE);
+
+        world.listed_admins.clear();
+        world.kill(0);
+        if is_restored {
+            world.restart_manager_on(early);
+        } else {
+            world.restart_manager(SECOND);
+        }
+        world.run(5 * SECOND);
+        let resume = Request::Admin(AdminRequest::Resume { force: true });
+        world.call("ann", resume).unwrap();
+        world.run(5 * SECOND);
+        world.call("ann", add_a_server()).unwrap();
+    }
 }
 
 /// N1314: four servers of seven confirm a revocation. The manager starts on a copy, and hears the
