@@ -298,9 +298,8 @@ fn no_member_adopts_two_stranded_commits_once_it_has_heard_of_the_drop() {
     claim_after_one_drop(true);
 }
 
-/// A known issue, N1335.
+/// N1335.
 #[test]
-#[should_panic(expected = "the block is lost")]
 fn no_member_adopts_two_stranded_commits_before_it_has_heard_of_the_drop() {
     claim_after_one_drop(false);
 }
