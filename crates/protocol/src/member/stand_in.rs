@@ -15,8 +15,8 @@
 //! f liars are fewer than m.
 //!
 //! **A missed Commit.** If it is the group's only source, and not dormant, it also counts among the
-//! 3f whose word makes the successor adopt a version. That holds only for a block that the successor
-//! has never reported, so the position is still counted only once.
+//! 3f+1 whose word makes the successor adopt a version. That holds only for a block that the
+//! successor has never reported, so the position is still counted only once.
 //!
 //! **Unfinished writes.** A close need not hear the source, and counts on its successor to overlook
 //! fewer than 2f peers. So the source does not stand in for a block in which it has a higher version

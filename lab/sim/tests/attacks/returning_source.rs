@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use stonework_lab_sim::story::{Access, Group, Kind, Node};
+use stonework_lab_sim::story::{Access, Group, Kind, Node, Value};
 use stonework_protocol::member::SyncState;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -19,15 +19,15 @@ fn play(does_source_return: bool) {
     let mut group = Group::new("4+2");
     group.write();
     group.lose(|message| message.kind == Kind::Prepare && message.server.0 == 5);
-    let new = group.start_write().commit_only_at([1, 2, 3]).crash();
+    let new = group.start_write().commit_only_at([1, 2, 3, 4]).crash();
     group.heal();
-    group.compromise(4);
 
-    // A rebalance. The joining member commits the version, but its only correct holders are 1, 2, 3
-    // and the source.
+    // A rebalance. The joining member commits the version, on the liar's word too. Then the liar falls
+    // silent, and the only correct holders are 1, 2, 3 and the source.
     group.lose(|message| message.kind == Kind::Fetch);
     group.begin_move(0, 6);
     group.wait(6 * SECOND);
+    group.compromise(4);
     assert_eq!(
         (group.sync_state(6), group.committed(6)),
         (Some(SyncState::Rebuilding), group.committed(1))
@@ -50,6 +50,45 @@ fn a_source_that_returns_takes_no_needed_piece_with_it() {
     play(true);
 }
 
+/// The liar is silent from the start, so nobody adopts the version before the last move.
+fn play_without_an_adoption(target: u32) {
+    let mut group = Group::new("4+2");
+    group.write();
+    group.lose(|message| message.kind == Kind::Prepare && message.server.0 == 5);
+    let new = group.start_write().commit_only_at([1, 2, 3]).crash();
+    move_twice_and_read(group, target, new);
+}
+
+fn move_twice_and_read(mut group: Group, target: u32, new: Value) {
+    group.heal();
+    group.compromise(4);
+
+    group.lose(|message| message.kind == Kind::Fetch);
+    group.begin_move(0, 6);
+    group.wait(6 * SECOND);
+    assert!(!group.is_in_sync(5));
+    group.begin_move(0, target);
+    group.heal();
+
+    let reader = group.attach(Access::ReadOnly);
+    group.begin_read(reader);
+    group.wait(120 * SECOND);
+    assert!(!group.is_waiting(reader), "the read has waited two minutes");
+    assert_eq!(group.end_read(reader), new);
+}
+
+#[test]
+fn control_with_any_other_target_and_no_adoption() {
+    play_without_an_adoption(7);
+}
+
+/// N1339 in a group's first move, which is a price of N1335.
+#[test]
+#[should_panic(expected = "the read has waited two minutes")]
+fn nor_if_the_liar_is_silent_from_the_start() {
+    play_without_an_adoption(0);
+}
+
 /// A known issue, N1339, which is a price of N1333. Server 5 is not in sync, so the manager should not
 /// make the last move.
 #[test]
@@ -61,21 +100,7 @@ fn nor_in_a_group_that_has_ended_a_move() {
     group.drop_sources_untold();
     group.lose(|message| message.kind == Kind::Prepare && message.server.0 == 5);
     let new = group.start_write().commit_only_at([1, 2, 8]).crash();
-    group.heal();
-    group.compromise(4);
-
-    group.lose(|message| message.kind == Kind::Fetch);
-    group.begin_move(0, 6);
-    group.wait(6 * SECOND);
-    assert!(!group.is_in_sync(5));
-    group.begin_move(0, 0);
-    group.heal();
-
-    let reader = group.attach(Access::ReadOnly);
-    group.begin_read(reader);
-    group.wait(120 * SECOND);
-    assert!(!group.is_waiting(reader), "the read has waited two minutes");
-    assert_eq!(group.end_read(reader), new);
+    move_twice_and_read(group, 0, new);
 }
 
 #[test]

@@ -105,13 +105,16 @@ fn play(code: &str, f: usize, further_commits: usize, number: u64) -> bool {
 
 #[test]
 fn no_mixture_lets_a_write_escape_a_close() {
-    // Where f is 2, adoption takes one more report.
-    for (code, f, further_commits, count) in [("4+2", 1, 0, 120), ("8+4", 2, 1, 40)] {
-        let adoptions = (0..count).filter(|&number| {
-            println!("story {number} at {code}");
-            play(code, f, further_commits, number)
-        });
-        assert_ne!(adoptions.count(), 0);
+    for (code, f, count) in [("4+2", 1, 120), ("8+4", 2, 40)] {
+        let adoptions = |further_commits| {
+            let adopted = (0..count).filter(|&number| {
+                println!("story {number} at {code}, with {further_commits} further commits");
+                play(code, f, further_commits, number)
+            });
+            adopted.count()
+        };
+        // Without a further commit, there are at most 3f reports.
+        assert_eq!(adoptions(0), 0);
+        assert_ne!(adoptions(1), 0);
     }
-    assert!((0..40).all(|number| !play("8+4", 2, 0, number)));
 }

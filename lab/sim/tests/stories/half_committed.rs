@@ -194,8 +194,9 @@ fn read_after_a_move(group: Group, has_room: bool, before: fn(&mut Group)) {
     }
     group.begin_move(1, 6);
     group.wait(3 * SECOND);
-    // With surveys the close has rewritten the block, and the successor may have no room for that.
-    let is_behind = group.has_surveys() && !has_room;
+    // With surveys the close has rewritten the block. The successor may have no room for that, and
+    // hears too few reports of it unless server 3 has caught up.
+    let is_behind = group.has_surveys() && (!has_room || group.committed(3) < group.committed(5));
     assert_eq!(group.committed(6) < group.committed(5), is_behind);
     assert!(group.committed(6) <= group.committed(5));
     assert!(has_room || group.placeholders(6) == 0);
@@ -211,6 +212,24 @@ fn nor_does_a_move() {
         for group in Group::both_ways("4+2", 3) {
             read_after_a_move(group, true, before);
         }
+    }
+}
+
+#[test]
+fn nor_does_a_successor_that_adopts_the_rewrite() {
+    fn let_server_3_catch_up(group: &mut Group) {
+        group.heal();
+        group.order_sync_check();
+        group.wait(3 * SECOND);
+        assert_eq!(group.committed(3), group.committed(5));
+        (0..2).for_each(|server| group.silence(server));
+    }
+    let and_leave_a_newer_write = |group: &mut Group| {
+        let_server_3_catch_up(group);
+        leave_a_newer_write(group);
+    };
+    for before in [let_server_3_catch_up, and_leave_a_newer_write] {
+        read_after_a_move(Group::with_spares("4+2", 3), true, before);
     }
 }
 

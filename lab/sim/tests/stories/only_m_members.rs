@@ -76,7 +76,7 @@ fn a_member_that_has_missed_only_the_commit_catches_up_from_3f_peers() {
     read_beside_a_member_that_has_missed_a_commit(Group::new("4+2"));
 }
 
-/// The price of N1333: once a move has ended, adoption takes 3f+1 peers.
+/// The price of N1333: after a move, adoption takes 3f+1 peers.
 #[test]
 #[should_panic(expected = "the read has waited ten minutes")]
 fn a_member_that_has_missed_only_the_commit_catches_up_after_a_move() {

@@ -214,9 +214,40 @@ fn control_of_the_stalls_that_are_left() {
     read_beside_2f_dead(false, leave_a_write_unfinished, |_| ());
 }
 
+/// The price of N1335, as is the next: from the first move on, adoption takes 3f+1 reports.
 #[test]
+#[should_panic(expected = "the read has waited ten minutes")]
 fn a_read_ends_if_a_peer_has_missed_a_commit() {
     read_beside_2f_dead(true, miss_a_commit, |_| ());
+}
+
+#[test]
+#[should_panic(expected = "the read has waited ten minutes")]
+fn a_read_ends_if_the_source_has_missed_a_commit() {
+    let miss = |group: &mut Group| _ = group.start_write().commit_only_at(1..6).crash();
+    read_beside_2f_dead(true, miss, |_| ());
+}
+
+#[test]
+fn both_reads_end_once_a_dead_member_is_back_or_is_replaced() {
+    for (laggard, is_replaced) in [(3, false), (3, true), (0, false), (0, true)] {
+        let mut group = Group::new("4+2");
+        group.write();
+        group.wait(SECOND);
+        let committers = (0..6).filter(|&server| server != laggard);
+        let value = group.start_write().commit_only_at(committers).crash();
+        (4..6).for_each(|server| group.silence(server));
+        group.begin_move(0, 6);
+        group.wait(10 * SECOND);
+
+        if is_replaced {
+            group.begin_further_move(5, 7);
+        } else {
+            group.heal();
+            group.silence(4);
+        }
+        assert_eq!(group.read(), value);
+    }
 }
 
 /// This and the next two are known issues (H13).
@@ -240,4 +271,25 @@ fn a_read_ends_if_the_successor_restarts() {
 #[should_panic(expected = "the read has waited ten minutes")]
 fn a_read_ends_if_the_source_holds_an_unfinished_write() {
     read_beside_2f_dead(true, leave_a_write_unfinished, |_| ());
+}
+
+/// Server 5 is replaced too, before the first joining member has heard anybody's versions.
+#[test]
+fn a_read_ends_if_a_second_move_overtakes_the_first() {
+    let mut group = Group::new("4+2");
+    let value = group.write();
+    group.wait(SECOND);
+    (4..6).for_each(|server| group.silence(server));
+    group.lose(|message| message.kind == Kind::ListVersions);
+    group.begin_move(0, 6);
+    group.wait(2 * SECOND);
+    group.begin_further_move(5, 7);
+    group.heal();
+    (4..6).for_each(|server| group.silence(server));
+
+    let reader = group.attach(Access::ReadOnly);
+    group.begin_read(reader);
+    group.wait(600 * SECOND);
+    assert!(!group.is_waiting(reader), "the read has waited ten minutes");
+    assert_eq!(group.end_read(reader), value);
 }

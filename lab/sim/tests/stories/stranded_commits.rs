@@ -176,7 +176,12 @@ fn drop_sources_on_the_word_of(group: &mut Group, former_liars: u32) {
 /// let the drains of two other holders end, one after the other. No disk loses anything.
 fn strand_commits_by_moves(committers: u32) -> (Group, Value) {
     let (mut group, old, version) = plant("4+2", 0..5);
-    (0..committers).for_each(|server| _ = group.lying_commit(&version, server));
+    strand_by_moves(&mut group, &version, committers);
+    (group, old)
+}
+
+fn strand_by_moves(group: &mut Group, version: &RunVersion, committers: u32) {
+    (0..committers).for_each(|server| _ = group.lying_commit(version, server));
     (0..committers).for_each(|server| group.silence(server));
 
     for (leaver, joiner) in [(3, 6), (4, 7)] {
@@ -186,19 +191,18 @@ fn strand_commits_by_moves(committers: u32) -> (Group, Value) {
             let others = (0..committers).filter(|&server| server != liar);
             others.for_each(|server| group.silence(server));
             group.allow_stranded_commit();
-            imitate(&mut group, liar, 5);
+            imitate(group, liar, 5);
             group.wait(5 * SECOND);
             group.silence(liar);
             group.reform(liar);
         }
-        drop_sources_on_the_word_of(&mut group, committers);
+        drop_sources_on_the_word_of(group, committers);
         assert!(group.record().sources.is_empty(), "the move has not ended");
         group.allow_stranded_commit();
         group.wait(SECOND);
     }
     group.heal();
     group.wait(10 * SECOND);
-    (group, old)
 }
 
 /// Server 5 tells its peers what server 0 would. Then all servers are correct. Returns the old value, and what a new
@@ -302,6 +306,22 @@ fn no_member_adopts_two_stranded_commits_once_it_has_heard_of_the_drop() {
 #[test]
 fn no_member_adopts_two_stranded_commits_before_it_has_heard_of_the_drop() {
     claim_after_one_drop(false);
+}
+
+/// Server 2 comes back with the first epoch's record, in which three reports are enough. That is one fault more than
+/// the bound allows, beside the third liar.
+#[test]
+fn nor_does_one_whose_disk_is_from_before_the_moves() {
+    let (mut group, _, version) = plant("4+2", 0..5);
+    let copy = group.snapshot(2);
+    strand_by_moves(&mut group, &version, 2);
+    let readable = group.committed(5);
+    imitate(&mut group, 5, 0);
+    group.swap_disk_untold(2, Some(copy));
+    group.wait(10 * SECOND);
+    group.order_sync_check();
+    group.wait(10 * SECOND);
+    assert!([2, 6, 7].iter().all(|&it| group.committed(it) <= readable));
 }
 
 /// At 8+4, a write is acknowledged when its Commit has reached servers 0 to 7. Its writer dies, and so do the `dead`.
