@@ -59,7 +59,7 @@ The argument for a close needs 2f correct *positions* behind each adoption, sinc
 Either way the source's report is for a position that was counted already, and this member has no report of its own. So at most 2f − 1 correct reports and f false ones are for B, which is too few. Afterwards the position has B, as it had before the move.
 Nor can a version spread that no correct server has committed with m+f tags, since 2f of the reports are true. A dormant source does not count, because a close may have left it out.
 
-`a_read_ends_if_a_peer_has_missed_a_commit` was expected to fail, and passes. Its mutant is `stand_in_seconds_nothing`. `seconded_by_a_source::no_mixture_lets_a_write_escape_a_close` attacks the rule at both codes.
+`a_read_ends_if_a_peer_has_missed_a_commit` then passed, but waits again since adoption takes 3f+1 reports in a move ([N1360](1335-a-drop-that-the-members-have-not-heard-of.md#cost)). At 4+2 the source's report is now needed even if nobody has missed a Commit. The mutant is `stand_in_seconds_nothing`. `seconded_by_a_source::no_mixture_lets_a_write_escape_a_close` attacks the rule at both codes.
 
 **Under the next manager.** At first only the process that began a move knew that the group had had no source then. The database now keeps that epoch with the group, which changes its format. It is a fact about one epoch, and no
 two histories share an epoch, so an old copy cannot make it false. `a_superseded_source_takes_a_shard_under_the_next_manager_too` was expected to fail, and passes.

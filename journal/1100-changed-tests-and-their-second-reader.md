@@ -492,3 +492,14 @@ A reader who had written none of these changes read them, and the two of the sec
 ## The two seeds of N1324
 
 - In `hostile_schedules`, the loop of `settle` has moved into `try_to_settle`, which [two new tests](1413-attempts-on-six-small-fixes.md#the-two-seeds) call too. No step, limit, seed or assertion has changed.
+
+## N1335
+
+- `no_member_adopts_two_stranded_commits_before_it_has_heard_of_the_drop` keeps its steps, and must now pass. The stories of N1336 have only had steps moved into a function.
+- `a_read_ends_if_a_peer_has_missed_a_commit` keeps its steps, and is now expected to fail (N1360). Its mutant `stand_in_seconds_nothing` is caught by `a_move_beside_2f_dead_members_stops_no_read` instead.
+- `read_after_a_move` keeps its steps. With surveys, it now demands that the successor is behind also if server 3 has missed the rewrite, as it has in `nor_does_a_move`. The new `nor_does_a_successor_that_adopts_the_rewrite` lets server 3 catch up first, and demands the adoption as before.
+- In `a_source_that_returns_takes_no_needed_piece_with_it` and `control_with_any_other_target`, the liar now reports the write until the joining member has adopted it, and only then falls silent. Their assertions are the same.
+  Their old steps, without the assertion of an adoption, are `control_with_any_other_target_and_no_adoption`, which must pass, and `nor_if_the_liar_is_silent_from_the_start`, which is expected to fail (N1339).
+  `nor_in_a_group_that_has_ended_a_move` has only had steps moved into a function.
+- `no_mixture_lets_a_write_escape_a_close` now treats 4+2 as it did 8+4. None of its 120 old stories may adopt, and some of 120 new ones with one more commit must.
+- The mutant `adopts_beside_dormant_sources` has gone with its rule. Its test is unchanged.

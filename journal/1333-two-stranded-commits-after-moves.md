@@ -1,6 +1,6 @@
 # 1333. N1333: at 4+2, members adopt a write that two former liars have kept through moves
 
-This lost data, and is fixed for members that have heard of the drop. [N1335](1335-a-drop-that-the-members-have-not-heard-of.md) is the loss that is left, and N1334 the stall. Both are open.
+This lost data, and is fixed. The fix below left a loss, [N1335](1335-a-drop-that-the-members-have-not-heard-of.md), whose cure has replaced it: adoption now takes 3f+1 reports from the first move on. A stall is left, N1334, which is open.
 
 **How it showed.** In a story that asked whether [the cure for N1270](1270-what-surveys-cost.md#a-cure-that-was-undone) is sound where f is 1. Servers 0 to 4 hold a dead write B, and 0 and 1 have committed it. Server 0 is away and server 1 lies, while 2, 3 and 4 are replaced.
 The two take turns at saying that they are in sync, and the sources are dropped. Server 1 lies to a close, whose holder reads the old value. Both are then correct, and B has two pieces. Later, server 5 tells its peers that it has committed B.

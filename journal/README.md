@@ -457,7 +457,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1324](1324-two-joiners-after-a-forced-resume.md) | N1324: after a forced `resume`, a volume waits beside two joiners and a dead member |
 | [1331](1331-four-stranded-commits-are-adopted.md) | N1331: at 8+4, members adopt a write that four former liars have stranded |
 | [1333](1333-two-stranded-commits-after-moves.md) | N1333: at 4+2, members adopt a write that two former liars have kept through moves |
-| [1335](1335-a-drop-that-the-members-have-not-heard-of.md) | N1335: members that have not heard of a drop of sources still adopt stranded commits |
+| [1335](1335-a-drop-that-the-members-have-not-heard-of.md) | N1335: members that have not heard of a drop of sources adopt stranded commits; and N1360, the price of its fix |
 | [1336](1336-two-drains-strand-two-commits.md) | N1336: where f is 1, two drains strand two commits, and a third liar has them adopted |
 | [1337](1337-what-one-more-report-costs.md) | N1337: at 8+4, a read waits for a write that just six live members have committed |
 | [1338](1338-a-joiner-that-holds-up-six-drains.md) | N1338: a new server that never says twice that it is in sync holds up drains for hours |
