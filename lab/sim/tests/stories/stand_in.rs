@@ -250,6 +250,23 @@ fn both_reads_end_once_a_dead_member_is_back_or_is_replaced() {
     }
 }
 
+/// The joining member has just m peers, of which only the `committers` have committed the write.
+#[test]
+fn a_dead_member_is_replaced_beside_another_and_a_missed_commit() {
+    for committers in 1..4 {
+        let mut group = Group::new("4+2");
+        group.write();
+        group.wait(SECOND);
+        let reached = (0..committers).chain(4..6);
+        let value = group.start_write().commit_only_at(reached).crash();
+        (4..6).for_each(|server| group.silence(server));
+        group.begin_move(5, 6);
+        group.wait(30 * SECOND);
+        assert!([0, 1, 2, 3, 6].iter().all(|&it| group.lacks_nothing(it)));
+        assert_eq!(group.read(), value);
+    }
+}
+
 /// This and the next two are known issues (H13).
 #[test]
 #[should_panic(expected = "the read has waited ten minutes")]
