@@ -503,3 +503,15 @@ A reader who had written none of these changes read them, and the two of the sec
   `nor_in_a_group_that_has_ended_a_move` has only had steps moved into a function.
 - `no_mixture_lets_a_write_escape_a_close` now treats 4+2 as it did 8+4. None of its 120 old stories may adopt, and some of 120 new ones with one more commit must.
 - The mutant `adopts_beside_dormant_sources` has gone with its rule. Its test is unchanged.
+
+A reader who had written none of these changes read them, and ran the mutants that are named here.
+
+| test | verdict |
+|---|---|
+| `no_member_adopts_two_stranded_commits_before_it_has_heard_of_the_drop` | Stricter, since it must pass. It fails under `adoption_awaits_the_drop`. |
+| the steps that moved into functions | As strict. The steps and their order are the same. |
+| `a_read_ends_if_a_peer_has_missed_a_commit` | Weaker, because the system is. The test was right, and now records the price N1360. It keeps its steps and its assertion, and accepts only that failure. `stand_in_seconds_nothing` still fails four other stories. |
+| `read_after_a_move` | It had become looser than necessary, since it took what it expected of the successor from the state of server 3. Each story now says whether the successor adopts the rewrite. `nor_does_a_move` still fails under both its mutants. |
+| `a_source_that_returns_takes_no_needed_piece_with_it` and its control | As strict in what they assert, but their steps are easier. The old steps are kept, and one of the two now records N1339. The attack still fails under `source_starts_empty`. That mutant named the whole module, where an expected failure that fails in another way would have caught it too, so it now names this test. |
+| `no_mixture_lets_a_write_escape_a_close` | Stricter. All 200 old stories are played with the same choices and checks. It fails under `adoption_ignores_moves`. |
+| the mutant `adopts_beside_dormant_sources` | Nothing is lost. Its test fails under `adoption_ignores_moves`. |

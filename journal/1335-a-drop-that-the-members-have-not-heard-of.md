@@ -34,6 +34,7 @@ A group now pays [N1333's cost](1333-two-stranded-commits-after-moves.md) from t
 - **N1360, which is open.** At 4+2, with two members down during a move, the joining member needs the reports of all three peers and of its source. If one of those four has missed a Commit, a read of that block waits.
   That undoes a part of [H13's cure](0153-a-move-that-stopped-a-group.md). `a_read_ends_if_a_peer_has_missed_a_commit` and `a_read_ends_if_the_source_has_missed_a_commit` are expected to fail.
   The wait ends when one of the two is back or has been replaced: `both_reads_end_once_a_dead_member_is_back_or_is_replaced`.
+- **[N1365](1365-a-dead-and-a-full-member-during-a-first-move.md), which is open.** One dead member is enough for such a wait, if another is full and lacks the write.
 - Beside a second source, the first does not count towards an adoption. The two joining members then finish the version by Vouch and Commit: `a_read_ends_if_a_second_move_overtakes_the_first`.
 - [N1339](1339-a-returning-source-keeps-a-needed-piece-in-quarantine.md) reaches a group's first move: `nor_if_the_liar_is_silent_from_the_start` is expected to fail.
 

@@ -466,6 +466,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1341](1341-a-write-and-a-trim-split-a-quota.md) | N1341: a holder's write and its trim split its quota |
 | [1342](1342-attempts-on-the-pause-and-on-the-count-of-servers.md) | Attempts to break the fixes of N1340 and N1314 |
 | [1350](1350-a-long-trim-exhausted-the-simulator.md) | N1350: a long trim exhausted the simulator |
+| [1365](1365-a-dead-and-a-full-member-during-a-first-move.md) | N1365: at 4+2, a read waits beside a dead and a full member during a first move |
 | [1400](1400-a-signal-before-its-handler.md) | N1400: the audit stopped a recorder that was still being loaded |
 | [1410](1410-a-late-request-made-a-token-good-again.md) | N1410: a late request made a spent token good again |
 | [1411](1411-a-liar-takes-a-name-for-good.md) | N1411: after a lost manager, one liar can take a volume's name for good |

@@ -176,7 +176,8 @@ pub(crate) fn plant_in_a_hole(mut group: Group) -> (Group, Value, RunVersion) {
 }
 
 /// Server 1 is replaced after the close. Its successor hears no server that admits to the commit.
-fn read_after_a_move(group: Group, has_room: bool, before: fn(&mut Group)) {
+/// With surveys the close has rewritten the block, and the story says whether the successor `adopts` that.
+fn read_after_a_move(group: Group, has_room: bool, adopts: bool, before: fn(&mut Group)) {
     // A placeholder needs new room only in a block without a record.
     let (mut group, old, version) = match has_room {
         true => plant_in(group, 0..5),
@@ -194,9 +195,7 @@ fn read_after_a_move(group: Group, has_room: bool, before: fn(&mut Group)) {
     }
     group.begin_move(1, 6);
     group.wait(3 * SECOND);
-    // With surveys the close has rewritten the block. The successor may have no room for that, and
-    // hears too few reports of it unless server 3 has caught up.
-    let is_behind = group.has_surveys() && (!has_room || group.committed(3) < group.committed(5));
+    let is_behind = group.has_surveys() && !adopts;
     assert_eq!(group.committed(6) < group.committed(5), is_behind);
     assert!(group.committed(6) <= group.committed(5));
     assert!(has_room || group.placeholders(6) == 0);
@@ -206,11 +205,12 @@ fn read_after_a_move(group: Group, has_room: bool, before: fn(&mut Group)) {
     must_read_the_write(&mut group, holder, old);
 }
 
+/// Server 3 has missed the rewrite, so the successor hears too few reports of it.
 #[test]
 fn nor_does_a_move() {
     for before in [|_: &mut Group| {}, leave_a_newer_write] {
         for group in Group::both_ways("4+2", 3) {
-            read_after_a_move(group, true, before);
+            read_after_a_move(group, true, false, before);
         }
     }
 }
@@ -229,14 +229,14 @@ fn nor_does_a_successor_that_adopts_the_rewrite() {
         leave_a_newer_write(group);
     };
     for before in [let_server_3_catch_up, and_leave_a_newer_write] {
-        read_after_a_move(Group::with_spares("4+2", 3), true, before);
+        read_after_a_move(Group::with_spares("4+2", 3), true, true, before);
     }
 }
 
 #[test]
 fn nor_does_a_successor_without_room() {
     for group in Group::both_ways("4+2", 2) {
-        read_after_a_move(group, false, |_| {});
+        read_after_a_move(group, false, false, |_| {});
     }
 }
 

@@ -310,3 +310,64 @@ fn a_read_ends_if_a_second_move_overtakes_the_first() {
     assert!(!group.is_waiting(reader), "the read has waited ten minutes");
     assert_eq!(group.end_read(reader), value);
 }
+
+/// Server 5 is full, and has missed an acknowledged write whose Commit has not reached server 0 either. Server 4 is the
+/// one faulty server. Server 0 is replaced if the story `has_move`, and `then` follows while a read waits.
+fn read_beside_a_dead_and_a_full_member(has_move: bool, then: fn(&mut Group)) {
+    let mut group = Group::new("4+2");
+    group.write();
+    group.wait(SECOND);
+    let (writer, reader) = (group.attach(Access::Shared), group.attach(Access::ReadOnly));
+    group.set_full(5, true);
+    group.lose(|it| it.kind == Kind::Commit && [0, 5].contains(&it.server.0));
+    let value = group.write_as(writer).unwrap();
+    group.crash(writer);
+    group.heal();
+    group.silence(4);
+    if has_move {
+        group.begin_move(0, 6);
+    }
+
+    group.begin_read(reader);
+    group.wait(10 * SECOND);
+    then(&mut group);
+    group.wait(120 * SECOND);
+    assert!(!group.is_waiting(reader), "the read has waited two minutes");
+    assert_eq!(group.end_read(reader), value);
+}
+
+/// A known issue, N1365, which is a price of N1335.
+#[test]
+#[should_panic(expected = "the read has waited two minutes")]
+fn a_read_ends_during_a_first_move_beside_a_dead_and_a_full_member() {
+    read_beside_a_dead_and_a_full_member(true, |_| ());
+}
+
+#[test]
+fn that_read_ends_without_the_move_or_once_either_member_is_helped() {
+    read_beside_a_dead_and_a_full_member(false, |_| ());
+    read_beside_a_dead_and_a_full_member(true, Group::heal);
+    read_beside_a_dead_and_a_full_member(true, |group| group.set_full(5, false));
+    read_beside_a_dead_and_a_full_member(true, |group| group.begin_further_move(4, 7));
+    read_beside_a_dead_and_a_full_member(true, |group| group.begin_further_move(5, 7));
+}
+
+/// Whoever is silent, and wherever the Commit has arrived, the others finish the write among themselves.
+#[test]
+fn one_silent_server_stops_no_read_during_a_first_move() {
+    for committers in [&[0, 1, 2, 3][..], &[1, 2, 3, 4], &[0, 1, 2], &[1, 2, 3]] {
+        for silent in [0, 1, 4, 6] {
+            let mut group = Group::new("4+2");
+            group.write();
+            group.lose(|it| it.kind == Kind::Prepare && it.server.0 == 5);
+            let reached = committers.iter().copied();
+            let value = group.start_write().commit_only_at(reached).crash();
+            group.heal();
+            group.silence(silent);
+            group.begin_move(0, 6);
+            group.wait(20 * SECOND);
+            assert!((1..7).all(|it| it == silent || group.lacks_nothing(it)));
+            assert_eq!(group.read(), value);
+        }
+    }
+}
