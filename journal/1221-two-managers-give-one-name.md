@@ -14,7 +14,8 @@ All that it sees is as after a plain restart, and there `v` must mean its volume
 A manager could give no name while any server that it knows is away. That would narrow the case and not end it, and one dead server would stop every `create`. It was not built.
 
 **A second reading.** The argument holds where the two copies know no server in common, so no fix can end this bug. It does not cover the cases in which the last manager knows the other volume's servers and they are away.
-Any correct server that has reported to both managers begins a recovery, and `resume` then waits for all. So those cases need a forced `resume`, or two managers that have heard no correct server in common.
-A manager could narrow them by giving no name, and attaching none from an earlier term, until most of the servers that it knows have reported. That would stop `attach` for a volume whose own servers are all well. It was not built either.
+Any correct server that has reported to both managers begins a recovery, and `resume` then waits for all that are in a group which the manager knows. So those cases need a forced `resume`, or two managers that have heard no correct server in common.
+A manager could narrow them by giving no name, and attaching none from an earlier term, until most of the servers that it knows have reported. That would stop `attach` for a volume whose own servers are all well.
+It was [built and taken out again](1380-attempts-to-narrow-n1221.md). What stayed is that a manager which was forced on gives no name until it has heard most *groups*.
 
-**Test.** `a_name_means_its_last_volume_though_two_copies_share_no_server` is expected to fail.
+**Tests.** `a_name_means_its_last_volume_though_two_copies_share_no_server` and `a_name_means_its_last_volume_though_the_first_is_on_servers_that_seemed_idle` are expected to fail.

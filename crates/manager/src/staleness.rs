@@ -228,6 +228,28 @@ fn check_may_make_groups(registry: &Registry, liveness: &Liveness) -> Result<(),
     ))
 }
 
+/// Absent servers may have a volume with the same name, which a later start on another copy would take
+/// the name for. So even an admin that is vouched for gives no name until the manager has heard most
+/// groups, not counting those whose absent members are given up.
+///
+/// To count servers instead would stop a cluster in which no group has more than f faulty members.
+fn check_may_give_name(registry: &Registry, liveness: &Liveness) -> Result<(), Refusal> {
+    let may_return = |server| {
+        registry.unheard.contains_key(&server)
+            && registry.servers[&server].intent != Intent::Abandon
+    };
+    let (heard, unheard): (Vec<_>, Vec<_>) =
+        (registry.all_groups()).partition(|group| is_heard(registry, liveness, group));
+    let awaited = (unheard.into_iter()).filter(|group| members(group).any(may_return));
+    if awaited.count() < heard.len().max(1) {
+        return Ok(());
+    }
+    Err(not_known_up_to_date("most groups").hint(
+        "they may have a volume of that name, so bring them back first; if they are gone for good, \
+         run `stonework server remove --force` for each",
+    ))
+}
+
 fn makes_admin(registry: &Registry, request: &AdminRequest) -> bool {
     let role = match request {
         AdminRequest::AddNode { role, .. } => Some(*role),
@@ -294,7 +316,8 @@ pub(crate) fn check_server(
 }
 
 /// Applies [`check_volume`] to the volume that the request would revise, if there is one, and
-/// [`check_may_make_admin`] or [`check_may_make_groups`] if the request could make those.
+/// [`check_may_make_admin`], [`check_may_make_groups`] or [`check_may_give_name`] if the request could
+/// do that.
 pub(crate) fn check_request(
     registry: &Registry,
     liveness: &Liveness,
@@ -304,9 +327,16 @@ pub(crate) fn check_request(
     let name = match request {
         Request::Node(NodeRequest::Open { volume, .. }) => volume,
         Request::Admin(request) | Request::Once(_, request) => match request {
+            Rename { old, .. } if old.starts_with(UNNAMED_VOLUME) => {
+                check_may_give_name(registry, liveness)?;
+                old
+            }
             ResizeVolume { name, .. } | LimitVolume { name, .. } | Rename { old: name, .. } => name,
             Attach { volume, .. } | AttachStandby { volume, .. } | Detach { volume, .. } => volume,
-            CreateVolume(_) | PlaceVolume(..) => return check_may_make_groups(registry, liveness),
+            CreateVolume(_) | PlaceVolume(..) => {
+                check_may_make_groups(registry, liveness)?;
+                return check_may_give_name(registry, liveness);
+            }
             _ if makes_admin(registry, request) => return check_may_make_admin(registry, liveness),
             _ => return Ok(()),
         },

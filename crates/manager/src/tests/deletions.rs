@@ -1124,6 +1124,133 @@ fn a_name_means_its_last_volume_though_two_copies_share_no_server() {
     );
 }
 
+/// Twelve servers, of which the first six have every group. The others are paused.
+fn beside_idle_servers() -> World {
+    let mut world = World::new(12);
+    world.manager.settings_mut().shards_per_server = 1;
+    pause_all_but(&mut world, 0..6);
+    world.run(10 * SECOND);
+    world.create("w", "4+2", GIB).unwrap();
+    world.run(5 * SECOND);
+    world
+}
+
+/// Makes `v` on the last six servers, and starts the manager on a copy from before that, beside the first
+/// six. Returns that volume, and a copy that has it.
+fn lose_v_with_the_last_servers(world: &mut World) -> (VolumeId, Rows) {
+    pause_servers(world, true);
+    world.run(10 * SECOND);
+    let before = world.copy_rows();
+    pause_all_but(world, 6..12);
+    world.run(10 * SECOND);
+    create_v(world);
+    world.run(5 * SECOND);
+    let lost = (world.volume().id, world.copy_rows());
+
+    pause_all_but(world, 0..6);
+    world.restart_manager_on(before);
+    world.run(10 * SECOND);
+    lost
+}
+
+/// The admin has given the name `v` again. A manager then starts on the copy that has the old volume.
+fn check_v_is_not(mut world: World, (old, copy): (VolumeId, Rows)) {
+    world.run(5 * SECOND);
+    pause_all_but(&mut world, 6..12);
+    world.restart_manager_on(copy);
+    resume(&mut world, true).unwrap();
+    world.run(5 * SECOND);
+    let is_attached = world.attach("a", Access::Exclusive, false).is_ok();
+    assert!(
+        !is_attached || meaning_of_v(&world) != Some(old),
+        "the name means the volume that had it first"
+    );
+}
+
+/// Each half of the servers has half of the groups. The manager loses `v` with the second half, and is
+/// forced on. Also returns a volume on the first half that has no name.
+fn force_on_beside_half_of_the_groups() -> (World, (VolumeId, Rows), VolumeId) {
+    let mut world = World::new(12);
+    pause_all_but(&mut world, 0..6);
+    world.run(10 * SECOND);
+    let unnamed = create_unnamed(&mut world, "w");
+    pause_all_but(&mut world, 6..12);
+    world.run(10 * SECOND);
+    world.create("x", "4+2", GIB).unwrap();
+    world.run(5 * SECOND);
+
+    let lost = lose_v_with_the_last_servers(&mut world);
+    resume(&mut world, true).unwrap();
+    world.run(5 * SECOND);
+    (world, lost, unnamed)
+}
+
+/// N1221, narrowed.
+#[test]
+fn a_manager_that_is_forced_on_gives_no_name_until_it_has_heard_most_groups() {
+    for is_by_rename in [false, true] {
+        let (mut world, lost, unnamed) = force_on_beside_half_of_the_groups();
+        let response = match is_by_rename {
+            true => rename(&mut world, unnamed, "v"),
+            false => world.create("v", "4+2", GIB),
+        };
+        match response {
+            Ok(_) => check_v_is_not(world, lost),
+            Err(refusal) => assert!(refusal.message.contains("most groups"), "{refusal:?}"),
+        }
+    }
+}
+
+#[test]
+fn it_gives_names_once_the_absent_servers_are_back_or_given_up() {
+    for is_given_up in [false, true] {
+        let (mut world, _, unnamed) = force_on_beside_half_of_the_groups();
+        if is_given_up {
+            (6..12).for_each(|index| drop(world.remove(index, true).unwrap()));
+        } else {
+            pause_servers(&mut world, false);
+            resume(&mut world, false).unwrap();
+            world.run(5 * SECOND);
+        }
+        world.create("y", "4+2", GIB).unwrap();
+        rename(&mut world, unnamed, "z").unwrap();
+    }
+}
+
+/// N1221: the second manager sees just what the one in the next test sees.
+#[test]
+#[should_panic(expected = "the name means the volume that had it first")]
+fn a_name_means_its_last_volume_though_the_first_is_on_servers_that_seemed_idle() {
+    let mut world = beside_idle_servers();
+    let lost = lose_v_with_the_last_servers(&mut world);
+    if world.create("v", "4+2", GIB).is_ok() {
+        check_v_is_not(world, lost);
+    }
+}
+
+/// No group has a faulty member, so a wait for most *servers* would be no cure for N1221.
+#[test]
+fn a_volume_is_created_after_a_restart_beside_many_dead_servers_without_shards() {
+    let mut world = beside_idle_servers();
+    world.restart_manager(SECOND);
+    world.run(10 * SECOND);
+    create_v(&mut world);
+}
+
+/// Each group has one faulty member, though most servers are down.
+#[test]
+fn a_volume_is_attached_after_a_restart_beside_a_dead_rack_of_many_servers() {
+    let mut world = World::new(5);
+    (0..6).for_each(|_| world.add_server("rack-5"));
+    world.run(5 * SECOND);
+    create_v(&mut world);
+    world.run(5 * SECOND);
+    pause_all_but(&mut world, 0..5);
+    world.restart_manager(SECOND);
+    world.run(10 * SECOND);
+    world.attach_and_open("a", Access::Exclusive);
+}
+
 /// N1153: the admin attaches `v` after the restore, and a guest writes to it. The attachment may be
 /// one that the back-up has. The lost volume turns up only then.
 #[test]
