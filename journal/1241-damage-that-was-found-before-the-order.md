@@ -6,7 +6,7 @@
 
 **The cause.** The server reported only how much its count of damage had grown since the order.
 
-**The fix.** It reports how much that count has grown since it first reported the end of the last ordered scrub, or since it started. A scrub that is replaced before its end hands its findings on to the next, but only at the servers that have [not finished it](1243-a-scrub-that-replaces-another.md).
+**The fix.** It reports how much that count has grown since it first reported the end of the last ordered scrub, or since it started. A scrub that is replaced before its end hands its findings on to the next. For the servers that have finished it, [the manager does that](1243-a-scrub-that-replaces-another.md).
 
 **Its cost.** The number now includes what reads and background passes have found, which may have been repaired long ago. The count is not saved, so a scrub does not report what was repaired before the server's last start.
 

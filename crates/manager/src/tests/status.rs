@@ -109,7 +109,6 @@ fn a_check_is_passed_only_by_reports_made_after_it_even_across_a_restart() {
 
 /// N1243. Whoever waits for the first scrub is shown the outcome of the second.
 #[test]
-#[should_panic(expected = "nobody hears of the first finding")]
 fn a_scrub_that_replaces_an_unfinished_one_reports_what_that_has_found() {
     let mut world = World::with_volume(6);
     let first = number(&mut world, AdminRequest::StartScrub);
@@ -119,12 +118,65 @@ fn a_scrub_that_replaces_an_unfinished_one_reports_what_that_has_found() {
     let scrub = world.status().scrub.unwrap();
     assert_eq!((scrub.finished, scrub.damaged), (1, 1));
 
-    // Each server finds one damaged piece in each scrub.
+    // Each server finds one damaged piece in each scrub. The others end the first after this order.
+    assert!((world.servers[1..].iter()).all(|it| it.commands.scrub == Some(first)));
     number(&mut world, AdminRequest::StartScrub);
     world.run(3 * SECOND);
     let scrub = world.status().scrub.unwrap();
     assert_eq!(scrub.finished, 6);
-    assert_eq!(scrub.damaged, 7, "nobody hears of the first finding");
+    assert_eq!(scrub.damaged, 12, "nobody hears of the first finding");
+}
+
+/// The first server says that it has finished this scrub, and has found one damaged piece.
+fn report_end_of_scrub(world: &mut World, scrub: u64) {
+    world.servers[0].commands.scrub = Some(scrub);
+    let report = world.report_of(0);
+    world.send("s0", report);
+}
+
+/// N1243. A liar can have only one such report saved for each order.
+#[test]
+fn the_end_of_a_replaced_scrub_counts_once_if_it_is_reported_late() {
+    let mut world = World::with_volume(6);
+    let [first, second, _] = [(); 3].map(|()| number(&mut world, AdminRequest::StartScrub));
+    for scrub in [first, first, second, u64::MAX] {
+        report_end_of_scrub(&mut world, scrub);
+    }
+    let scrub = world.status().scrub.unwrap();
+    assert_eq!((scrub.finished, scrub.damaged), (0, 1));
+
+    // Each server ends one replaced scrub, and the last.
+    world.restart_manager(SECOND);
+    world.run(3 * SECOND);
+    let scrub = world.status().scrub.unwrap();
+    assert_eq!((scrub.finished, scrub.damaged), (6, 12));
+}
+
+#[test]
+fn a_scrub_does_not_repeat_the_findings_of_one_that_has_ended_beside_a_dead_server() {
+    let mut world = World::with_volume(6);
+    world.kill(0);
+    for _ in 0..2 {
+        number(&mut world, AdminRequest::StartScrub);
+        world.run(3 * SECOND);
+        let scrub = world.status().scrub.unwrap();
+        assert_eq!((scrub.finished, scrub.damaged), (5, 5));
+    }
+}
+
+/// A known issue, which is what is left of N1243. The command that waits for the first scrub asks for
+/// the status only after the second order.
+#[test]
+#[should_panic(expected = "nobody hears of the first findings")]
+fn a_scrubs_findings_outlast_an_order_that_comes_just_after_its_end() {
+    let mut world = World::with_volume(6);
+    number(&mut world, AdminRequest::StartScrub);
+    world.run(3 * SECOND);
+    number(&mut world, AdminRequest::StartScrub);
+    world.run(3 * SECOND);
+    let scrub = world.status().scrub.unwrap();
+    assert_eq!(scrub.finished, 6);
+    assert_eq!(scrub.damaged, 12, "nobody hears of the first findings");
 }
 
 #[test]
