@@ -9,7 +9,10 @@ from anybody is still recorded, and waits for room.
 
 **Test.** `lab/reproducers/takeover_by_a_full_gateway.py` fails without the fix and passes with it.
 
-**Cost.** The control protocol's version is 7. The limit is not stored, so it is unknown for a gateway that this manager process has not heard from. A forced attach to such a gateway goes ahead, as it does to any host that is down.
+**Cost.** The control protocol's version is 7.
 
-**What is left.** That breaks the promise in [CONFIGURATION.md](../docs/CONFIGURATION.md) that the manager refuses a takeover which the gateway could not serve. No data is lost. `so_it_is_by_a_manager_that_has_yet_to_hear_from_that_gateway` is expected
-to fail, and `a_takeover_by_a_full_gateway_is_refused` passes. A cure would store the limit, which changes the database's format, or refuse a forced attach to every gateway that has not been heard. Neither was tried.
+**The rest.** The limit is not stored, so it is unknown for a gateway that this manager process has not heard from. A forced attach to such a gateway went ahead, which broke the promise in [CONFIGURATION.md](../docs/CONFIGURATION.md).
+But no gateway starts with memory for fewer than 252 volumes. So the manager now takes that for the limit until the gateway has named its own.
+
+That costs a refusal for a gateway with 252 volumes or more, which may have room, from a manager's start until that gateway's first watch. No format changes.
+`so_it_is_by_a_manager_that_has_yet_to_hear_from_that_gateway` fails without this, and `a_gateway_that_is_sure_to_have_room_takes_over_unheard` shows that a smaller gateway is not held up.

@@ -492,3 +492,10 @@ A reader who had written none of these changes read them, and the two of the sec
 ## The two seeds of N1324
 
 - In `hostile_schedules`, the loop of `settle` has moved into `try_to_settle`, which [two new tests](1413-attempts-on-six-small-fixes.md#the-two-seeds) call too. No step, limit, seed or assertion has changed.
+
+## The rest of N870, and N1243
+
+- `so_it_is_by_a_manager_that_has_yet_to_hear_from_that_gateway` must now pass. Its gateway had a limit of one volume, which no real gateway can have, and with which the test would still fail. It now has the least real limit, 252, and as many volumes.
+  The test also asserts that the takeover succeeds once the gateway names a higher limit. `a_takeover_by_a_full_gateway_is_refused` shares the set-up, and keeps its limit of one.
+- `a_scrub_that_replaces_an_unfinished_one_reports_what_that_has_found` keeps its steps, and must now pass. It expects 12 findings where it expected 7, and got 6. The five other servers also have the first order,
+  as it now asserts, and report its end after the second. So each of the six finds one piece in each of two scrubs.

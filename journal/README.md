@@ -466,10 +466,10 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1341](1341-a-write-and-a-trim-split-a-quota.md) | N1341: a holder's write and its trim split its quota |
 | [1342](1342-attempts-on-the-pause-and-on-the-count-of-servers.md) | Attempts to break the fixes of N1340 and N1314 |
 | [1350](1350-a-long-trim-exhausted-the-simulator.md) | N1350: a long trim exhausted the simulator |
+| [1380](1380-attempts-to-narrow-n1221.md) | Attempts to narrow N1221 |
 | [1400](1400-a-signal-before-its-handler.md) | N1400: the audit stopped a recorder that was still being loaded |
 | [1410](1410-a-late-request-made-a-token-good-again.md) | N1410: a late request made a spent token good again |
 | [1411](1411-a-liar-takes-a-name-for-good.md) | N1411: after a lost manager, one liar can take a volume's name for good |
 | [1412](1412-short-waits-use-up-the-keep-alives.md) | N1412: on full disks, short waits during one cut end a client's connection |
 | [1413](1413-attempts-on-six-small-fixes.md) | Attempts to break six small fixes, and two seeds that show N1324 |
 | [1420](1420-a-test-opened-a-revoked-attachment.md) | N1420: a test opened the attachment that it had just revoked |
-| [1380](1380-attempts-to-narrow-n1221.md) | Attempts to narrow N1221 |

@@ -52,6 +52,9 @@ pub struct Attachments {
 impl Attachments {
     /// The most volumes that one node may have attached.
     pub const MAX: usize = 2048;
+
+    /// How many volumes a gateway serves with the least memory that it accepts.
+    pub const MIN_SERVED: usize = 252;
 }
 
 /// A node's word that a volume is ready for use.

@@ -276,3 +276,18 @@ impl TlsConfig {
         )?)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use stonework_control::Attachments;
+
+    use super::*;
+    use crate::budget::Budget;
+
+    /// The manager counts on this for a gateway that it has not heard from.
+    #[test]
+    fn the_least_memory_serves_as_many_volumes_as_the_manager_expects() {
+        let budget = Budget::new(MIN_REQUEST_BYTES, MIN_RESERVE_BYTES);
+        assert_eq!(budget.max_volumes(), Attachments::MIN_SERVED);
+    }
+}

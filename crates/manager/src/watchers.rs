@@ -98,6 +98,11 @@ impl Watchers {
         Some(self.by_node.get(node)?.max_volumes? as usize)
     }
 
+    /// Whether the node has sent this process a watch, which names its limit.
+    pub(crate) fn has_watched(&self, node: &str) -> bool {
+        (self.by_node.get(node)).is_some_and(|it| it.expected_at.is_some())
+    }
+
     /// The revision of the attachment's records that its node has told this process that it has.
     pub(crate) fn revision(&self, node: &str, attachment: AttachmentId) -> Option<u64> {
         self.by_node.get(node)?.revisions.get(&attachment).copied()

@@ -107,46 +107,63 @@ impl World {
     }
 }
 
-/// The gateway `b` can serve one volume, and has it, while `a` holds `v`.
-fn beside_a_full_gateway() -> World {
+/// The gateway `b` can serve this many volumes, and has them, while `a` holds `v`.
+fn beside_a_full_gateway(volumes: usize) -> World {
     let mut world = World::with_volume(6);
-    world.create("w", "4+2", GIB).unwrap();
     world.attach_and_open("a", Exclusive);
-    let attach = AdminRequest::Attach {
-        volume: "w".into(),
-        node: "b".into(),
-        access: Exclusive,
-        force: false,
-    };
-    world.admin(attach).unwrap();
+    for index in 0..volumes {
+        world.create(&format!("w{index}"), "4+2", 1 << 20).unwrap();
+        let attach = AdminRequest::Attach {
+            volume: format!("w{index}"),
+            node: "b".into(),
+            access: Exclusive,
+            force: false,
+        };
+        world.admin(attach).unwrap();
+    }
+    name_limit(&mut world, volumes);
+    world
+}
+
+fn name_limit(world: &mut World, volumes: usize) {
     let watch = NodeRequest::Watch {
         seen: 0,
         serving: vec![],
-        max_volumes: Some(1),
+        max_volumes: Some(volumes as u32),
         wait_ms: 0,
     };
     world.node("b", watch).unwrap();
-    world
 }
 
 /// N870.
 #[test]
 fn a_takeover_by_a_full_gateway_is_refused() {
-    let refusal = beside_a_full_gateway().attach("b", Exclusive, true);
+    let refusal = beside_a_full_gateway(1).attach("b", Exclusive, true);
     assert!(refusal.unwrap_err().message.contains("can serve only 1"));
 }
 
-/// A known issue, which is what is left of N870.
+/// N870.
 #[test]
-#[should_panic(expected = "the holder is fenced for a gateway without room")]
 fn so_it_is_by_a_manager_that_has_yet_to_hear_from_that_gateway() {
-    let mut world = beside_a_full_gateway();
+    let mut world = beside_a_full_gateway(Attachments::MIN_SERVED);
     world.restart_manager(SECOND);
     world.run(3 * SECOND);
     let Err(refusal) = world.attach("b", Exclusive, true) else {
         panic!("the holder is fenced for a gateway without room");
     };
     assert_eq!(refusal.kind, RefusalKind::InUse);
+
+    name_limit(&mut world, Attachments::MIN_SERVED + 1);
+    world.attach("b", Exclusive, true).unwrap();
+}
+
+#[test]
+fn a_gateway_that_is_sure_to_have_room_takes_over_unheard() {
+    let mut world = beside_a_full_gateway(Attachments::MIN_SERVED - 1);
+    name_limit(&mut world, Attachments::MIN_SERVED);
+    world.restart_manager(SECOND);
+    world.run(3 * SECOND);
+    world.attach("b", Exclusive, true).unwrap();
 }
 
 #[test]
