@@ -14,5 +14,5 @@ from anybody is still recorded, and waits for room.
 **The rest.** The limit is not stored, so it is unknown for a gateway that this manager process has not heard from. A forced attach to such a gateway went ahead, which broke the promise in [CONFIGURATION.md](../docs/CONFIGURATION.md).
 But no gateway starts with memory for fewer than 252 volumes. So the manager now takes that for the limit until the gateway has named its own.
 
-That costs a refusal for a gateway with 252 volumes or more, which may have room, from a manager's start until that gateway's first watch. No format changes.
+That costs a refusal for a gateway with 252 volumes or more, which may have room, from [4 s after a manager's start](1385-a-takeover-just-after-a-start.md) until that gateway's first watch. No format changes.
 `so_it_is_by_a_manager_that_has_yet_to_hear_from_that_gateway` fails without this, and `a_gateway_that_is_sure_to_have_room_takes_over_unheard` shows that a smaller gateway is not held up.

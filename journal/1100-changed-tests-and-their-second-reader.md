@@ -499,3 +499,11 @@ A reader who had written none of these changes read them, and the two of the sec
   The test also asserts that the takeover succeeds once the gateway names a higher limit. `a_takeover_by_a_full_gateway_is_refused` shares the set-up, and keeps its limit of one.
 - `a_scrub_that_replaces_an_unfinished_one_reports_what_that_has_found` keeps its steps, and must now pass. It expects 12 findings where it expected 7, and got 6. The five other servers also have the first order,
   as it now asserts, and report its end after the second. So each of the six finds one piece in each of two scrubs.
+
+A reader who had written neither change read both.
+
+| test | verdict |
+|---|---|
+| `so_it_is_by_a_manager_that_has_yet_to_hear_from_that_gateway` | As strict for every gateway that can exist, and it must now pass. A gateway's least budget serves 252 volumes, which a test in the gateway ties to the manager's constant. It does not show that a gateway with room is [not refused](1385-a-takeover-just-after-a-start.md). |
+| `a_takeover_by_a_full_gateway_is_refused` | As strict. Only the name and size of the other volume have changed. |
+| `a_scrub_that_replaces_an_unfinished_one_reports_what_that_has_found` | Stricter. Twelve is right, since all six stand-ins report one piece at the end of each scrub. Seven would have demanded that five of those reports be dropped. |

@@ -10,7 +10,8 @@ so both commands can say that no damage was found. The damage is repaired, and `
 **The fix.** The manager adds to each server's count, and clears the counts at an order only if the last scrub has ended at every server that is up. For each order it also takes one late report of a replaced scrub from each server.
 The saved row keeps its layout, and every build can read what another has written.
 
-**Its cost.** A finding can be reported twice. That happens if a server that was down at the end of a scrub is still making up for it at the next order, or if the manager was restored to a state from before a scrub.
+**Its cost.** A finding can be reported twice. That happens if a server that was down at the end of a scrub is still making up for it at the next order, and the manager has restarted meanwhile ([N1386](1386-a-scrub-repeats-old-findings.md)).
+It also happens if the manager was restored to a state from before a scrub.
 
 **The tests.** `a_scrub_that_replaces_an_unfinished_one_reports_what_that_has_found` and `the_end_of_a_replaced_scrub_counts_once_if_it_is_reported_late` fail without the fix.
 

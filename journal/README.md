@@ -467,6 +467,8 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1342](1342-attempts-on-the-pause-and-on-the-count-of-servers.md) | Attempts to break the fixes of N1340 and N1314 |
 | [1350](1350-a-long-trim-exhausted-the-simulator.md) | N1350: a long trim exhausted the simulator |
 | [1380](1380-attempts-to-narrow-n1221.md) | Attempts to narrow N1221 |
+| [1385](1385-a-takeover-just-after-a-start.md) | N1385: a takeover just after a manager's start was refused |
+| [1386](1386-a-scrub-repeats-old-findings.md) | N1386: a scrub repeats the findings of the one before |
 | [1400](1400-a-signal-before-its-handler.md) | N1400: the audit stopped a recorder that was still being loaded |
 | [1410](1410-a-late-request-made-a-token-good-again.md) | N1410: a late request made a spent token good again |
 | [1411](1411-a-liar-takes-a-name-for-good.md) | N1411: after a lost manager, one liar can take a volume's name for good |

@@ -1217,6 +1217,30 @@ fn it_gives_names_once_the_absent_servers_are_back_or_given_up() {
     }
 }
 
+/// No group has more than one faulty member. Each request is the first that its manager gets.
+#[test]
+fn it_gives_names_at_once_beside_a_dead_server_that_it_was_forced_past() {
+    for does_restart in [false, true] {
+        let mut world = World::new(7);
+        let before = world.copy_rows();
+        let unnamed = create_unnamed(&mut world, "w");
+        world.kill(0);
+        world.restart_manager_on(before);
+        world.run(10 * SECOND);
+        resume(&mut world, true).unwrap();
+        assert!(!world.manager.registry().unheard.is_empty());
+
+        if does_restart {
+            world.restart_manager(SECOND);
+        }
+        rename(&mut world, unnamed, "w").unwrap();
+        if does_restart {
+            world.restart_manager(SECOND);
+        }
+        world.create("y", "4+2", GIB).unwrap();
+    }
+}
+
 /// N1221: the second manager sees just what the one in the next test sees.
 #[test]
 #[should_panic(expected = "the name means the volume that had it first")]

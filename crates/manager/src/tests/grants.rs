@@ -157,6 +157,30 @@ fn so_it_is_by_a_manager_that_has_yet_to_hear_from_that_gateway() {
     world.attach("b", Exclusive, true).unwrap();
 }
 
+/// N1385. The gateway is well and has room, but the admin reaches the new manager first.
+#[test]
+fn a_takeover_just_after_a_start_waits_for_the_gateway_to_name_its_limit() {
+    for limit in [Attachments::MIN_SERVED, Attachments::MIN_SERVED + 1] {
+        let mut world = beside_a_full_gateway(Attachments::MIN_SERVED);
+        name_limit(&mut world, limit);
+        world.restart_manager(SECOND);
+        let takeover = AdminRequest::Attach {
+            volume: "v".into(),
+            node: "b".into(),
+            access: Exclusive,
+            force: true,
+        };
+        let link = world.send("admin", Request::Admin(takeover));
+        world.run(2 * SECOND);
+        name_limit(&mut world, limit);
+        world.run(SECOND / 2);
+        match world.answer(link).unwrap() {
+            Ok(_) => assert!(limit > Attachments::MIN_SERVED),
+            Err(refusal) => assert!(refusal.message.contains("only 252"), "{refusal:?}"),
+        }
+    }
+}
+
 #[test]
 fn a_gateway_that_is_sure_to_have_room_takes_over_unheard() {
     let mut world = beside_a_full_gateway(Attachments::MIN_SERVED - 1);

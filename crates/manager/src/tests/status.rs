@@ -164,6 +164,43 @@ fn a_scrub_does_not_repeat_the_findings_of_one_that_has_ended_beside_a_dead_serv
     }
 }
 
+/// A scrub ends beside a dead server, which returns and is still making up for it at the next order.
+/// Returns what that order reports beyond the one piece that each server finds in each scrub.
+fn count_repeated_findings(does_manager_restart: bool) -> u64 {
+    let mut world = World::with_volume(6);
+    world.kill(0);
+    number(&mut world, AdminRequest::StartScrub);
+    world.run(3 * SECOND);
+    let scrub = world.status().scrub.unwrap();
+    assert_eq!((scrub.finished, scrub.damaged), (5, 5));
+
+    if does_manager_restart {
+        world.restart_manager(SECOND);
+        world.run(10 * SECOND);
+    }
+    world.commands_at("s0", Default::default());
+    number(&mut world, AdminRequest::StartScrub);
+    world.start(0);
+    world.run(3 * SECOND);
+    let scrub = world.status().scrub.unwrap();
+    assert_eq!(scrub.finished, 6);
+    scrub.damaged - 6
+}
+
+/// N1386.
+#[test]
+fn a_scrub_does_not_repeat_the_findings_of_one_that_a_server_is_making_up_for() {
+    assert_eq!(count_repeated_findings(false), 0);
+}
+
+/// A known issue, which is what is left of N1386.
+#[test]
+#[should_panic(expected = "old findings are reported again")]
+fn nor_does_it_repeat_them_after_a_restart_of_the_manager() {
+    let repeated = count_repeated_findings(true);
+    assert_eq!(repeated, 0, "old findings are reported again");
+}
+
 /// A known issue, which is what is left of N1243. The command that waits for the first scrub asks for
 /// the status only after the second order.
 #[test]
