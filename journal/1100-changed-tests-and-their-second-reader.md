@@ -515,3 +515,18 @@ A reader who had written none of these changes read them, and ran the mutants th
 | `a_source_that_returns_takes_no_needed_piece_with_it` and its control | As strict in what they assert, but their steps are easier. The old steps are kept, and one of the two now records N1339. The attack still fails under `source_starts_empty`. That mutant named the whole module, where an expected failure that fails in another way would have caught it too, so it now names this test. |
 | `no_mixture_lets_a_write_escape_a_close` | Stricter. All 200 old stories are played with the same choices and checks. It fails under `adoption_ignores_moves`. |
 | the mutant `adopts_beside_dormant_sources` | Nothing is lost. Its test fails under `adoption_ignores_moves`. |
+
+## The rest of N870, and N1243
+
+- `so_it_is_by_a_manager_that_has_yet_to_hear_from_that_gateway` must now pass. Its gateway had a limit of one volume, which no real gateway can have, and with which the test would still fail. It now has the least real limit, 252, and as many volumes.
+  The test also asserts that the takeover succeeds once the gateway names a higher limit. `a_takeover_by_a_full_gateway_is_refused` shares the set-up, and keeps its limit of one.
+- `a_scrub_that_replaces_an_unfinished_one_reports_what_that_has_found` keeps its steps, and must now pass. It expects 12 findings where it expected 7, and got 6. The five other servers also have the first order,
+  as it now asserts, and report its end after the second. So each of the six finds one piece in each of two scrubs.
+
+A reader who had written neither change read both.
+
+| test | verdict |
+|---|---|
+| `so_it_is_by_a_manager_that_has_yet_to_hear_from_that_gateway` | As strict for every gateway that can exist, and it must now pass. A gateway's least budget serves 252 volumes, which a test in the gateway ties to the manager's constant. It does not show that a gateway with room is [not refused](1385-a-takeover-just-after-a-start.md). |
+| `a_takeover_by_a_full_gateway_is_refused` | As strict. Only the name and size of the other volume have changed. |
+| `a_scrub_that_replaces_an_unfinished_one_reports_what_that_has_found` | Stricter. Twelve is right, since all six stand-ins report one piece at the end of each scrub. Seven would have demanded that five of those reports be dropped. |

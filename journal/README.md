@@ -457,7 +457,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1324](1324-two-joiners-after-a-forced-resume.md) | N1324: after a forced `resume`, a volume waits beside two joiners and a dead member |
 | [1331](1331-four-stranded-commits-are-adopted.md) | N1331: at 8+4, members adopt a write that four former liars have stranded |
 | [1333](1333-two-stranded-commits-after-moves.md) | N1333: at 4+2, members adopt a write that two former liars have kept through moves |
-| [1335](1335-a-drop-that-the-members-have-not-heard-of.md) | N1335: members that have not heard of a drop of sources adopt stranded commits; and N1360, the price of its fix |
+| [1335](1335-a-drop-that-the-members-have-not-heard-of.md) | N1335: members that have not heard of a drop of sources adopt stranded commits |
 | [1336](1336-two-drains-strand-two-commits.md) | N1336: where f is 1, two drains strand two commits, and a third liar has them adopted |
 | [1337](1337-what-one-more-report-costs.md) | N1337: at 8+4, a read waits for a write that just six live members have committed |
 | [1338](1338-a-joiner-that-holds-up-six-drains.md) | N1338: a new server that never says twice that it is in sync holds up drains for hours |
@@ -467,6 +467,9 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1342](1342-attempts-on-the-pause-and-on-the-count-of-servers.md) | Attempts to break the fixes of N1340 and N1314 |
 | [1350](1350-a-long-trim-exhausted-the-simulator.md) | N1350: a long trim exhausted the simulator |
 | [1365](1365-a-dead-and-a-full-member-during-a-first-move.md) | N1365: at 4+2, a read waits beside a dead and a full member during a first move |
+| [1380](1380-attempts-to-narrow-n1221.md) | Attempts to narrow N1221 |
+| [1385](1385-a-takeover-just-after-a-start.md) | N1385: a takeover just after a manager's start was refused |
+| [1386](1386-a-scrub-repeats-old-findings.md) | N1386: a scrub repeats the findings of the one before |
 | [1400](1400-a-signal-before-its-handler.md) | N1400: the audit stopped a recorder that was still being loaded |
 | [1410](1410-a-late-request-made-a-token-good-again.md) | N1410: a late request made a spent token good again |
 | [1411](1411-a-liar-takes-a-name-for-good.md) | N1411: after a lost manager, one liar can take a volume's name for good |
