@@ -5,11 +5,12 @@
 //! a dead writer's version B could still appear over what the holder has read. So an *early read*
 //! is an ordinary read, followed by a check that rules B out for just its own blocks.
 //!
-//! The check counts the members that have stored the holder's records, and then report the very
-//! version that was read, with nothing pending. Such a member is fenced and does not hold B, and can
-//! get B only from m servers that do. So B can never appear if the other members, the sources, f
-//! liars and f later faults are together fewer than m. Without sources, m members are enough for
-//! that only if m > 4f. Otherwise it takes m+1.
+//! The check counts the members that have stored the holder's records, and then report the version
+//! that was read or a lower one, with nothing pending. Such a member is fenced and does not hold B,
+//! and can get B only from m servers that do. So B can never appear if the other members, the
+//! sources, f liars and f later faults are together fewer than m. Without sources, m members are
+//! enough for that only if m > 4f. Otherwise it takes m+1. The read itself has made its version
+//! complete, so a member that has missed that version is as good a witness as any.
 //!
 //! That must hold of all those members at one moment, or B could move to a member that has reported
 //! from one that has yet to, and loses it first. So, as in a close, a member counts only if it has
@@ -18,8 +19,8 @@
 //!
 //! A call that cannot show this gives up after a while, and says so.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stonework_map::Position;
@@ -29,7 +30,7 @@ use super::call::{Failure, Outcome};
 use super::context::{CallContext, Operation};
 use super::read::Read;
 use crate::wire::{BlockReport, RequestBody, ResponseBody};
-use crate::{Incarnations, Positions, Revealed, Run, Time};
+use crate::{Incarnations, Positions, Revealed, Run, Time, Version};
 
 /// A block that cannot be read early must not keep other reads waiting for longer than this.
 const MAX_DURATION: Duration = Duration::from_secs(3);
@@ -58,6 +59,9 @@ pub(super) struct EarlyRead {
     /// named.
     confirmed: Positions,
     incarnations: Vec<Incarnations>,
+    /// The blocks of which a member has reported something above what was read.
+    disputed: BTreeSet<usize>,
+    replaces_rewrite: bool,
 }
 
 impl EarlyRead {
@@ -74,6 +78,20 @@ impl EarlyRead {
             second_step: SECOND_ROUND_STEPS,
             confirmed: Positions::default(),
             incarnations: vec![Incarnations::default(); context.code().width()],
+            disputed: BTreeSet::new(),
+            replaces_rewrite: false,
+        }
+    }
+
+    /// A check that no rewrite follows if it succeeds.
+    ///
+    /// A higher version must then not be adopted either, which takes 3f+1 reports and no pieces, and
+    /// would destroy what was read. f liars and f later ones can report it. So the check of a written
+    /// block leaves at most f servers uncounted.
+    pub fn in_place_of_rewrite(context: &CallContext, run: Run) -> Self {
+        Self {
+            replaces_rewrite: !mutant!(checks_ignore_adoption),
+            ..Self::new(context, run)
         }
     }
 
@@ -118,14 +136,29 @@ impl EarlyRead {
         );
     }
 
-    fn confirms(&self, reports: &[BlockReport]) -> bool {
-        let is_same = |(report, read): (&BlockReport, &Revealed)| {
-            report.committed.version == read.version
-                && (report.pending.is_none() || mutant!(early_read_ignores_pending))
+    /// Whether a member has reported something above what was read of the block.
+    pub fn is_disputed(&self, offset: usize) -> bool {
+        self.disputed.contains(&offset)
+    }
+
+    /// Returns whether the reports show nothing above what was read, and notes where they do.
+    fn examine(&mut self, reports: &[BlockReport]) -> bool {
+        let Some((_, versions)) = (self.result.as_ref()).filter(|it| it.1.len() == reports.len())
+        else {
+            return false;
         };
-        self.result.as_ref().is_some_and(|(_, versions)| {
-            reports.len() == versions.len() && reports.iter().zip(versions).all(is_same)
-        })
+        let mut confirms = true;
+        for (offset, (report, read)) in reports.iter().zip(versions).enumerate() {
+            let committed = report.committed.version;
+            let is_higher = committed > read.version && !mutant!(early_read_ignores_commits);
+            let has_pending = report.pending.is_some() && !mutant!(early_read_ignores_pending);
+            if is_higher || has_pending {
+                self.disputed.insert(offset);
+                confirms = false;
+            }
+            mutant!(early_read_needs_the_very_version => confirms &= committed == read.version);
+        }
+        confirms
     }
 
     fn handle_confirmation(
@@ -170,7 +203,12 @@ impl EarlyRead {
         let unheard = code.width() - counted.len() + sources;
         mutant!(early_read_allows_for_one_liar => let unheard = unheard.saturating_sub(code.faults()));
 
-        counted.len() >= code.decision_quorum() && code.rules_out_write(unheard)
+        let mut versions = self.result.iter().flat_map(|(_, versions)| versions);
+        let may_lose_data = self.replaces_rewrite
+            && unheard > code.faults()
+            && versions.any(|it| it.version != Version::UNWRITTEN);
+
+        counted.len() >= code.decision_quorum() && code.rules_out_write(unheard) && !may_lose_data
     }
 }
 
@@ -199,7 +237,7 @@ impl Operation for EarlyRead {
                 incarnations,
                 reports,
                 ..
-            } if self.confirms(&reports) => {
+            } if self.examine(&reports) => {
                 self.handle_confirmation(context, from, step, incarnations)
             }
             _ => {}

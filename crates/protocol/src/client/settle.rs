@@ -2,11 +2,14 @@
 //!
 //! **Problem.** A closer cannot wait for the last lists, so a liar's word alone may list a block. If
 //! that block is unwritten, its rewrite needs a record for which full disks have no room. The
-//! block's reads would then wait, and a Prepare that has been sent cannot be taken back.
+//! block's reads would then wait, and a Prepare that has been sent cannot be taken back. The same
+//! goes for a block that a full member has missed, which the surveys list beside a silent member.
 //!
-//! **Rule.** The closer first reads the run. An unwritten block for which at most f members report a
-//! pending version is *doubtful*, and gets the check of an [`EarlyRead`]. That need not hear the liar,
-//! and if it succeeds, no older write can appear in the block. All other blocks are rewritten.
+//! **Rule.** The closer first reads the run. A block for which at most f members report a pending
+//! version is *doubtful*, and gets the check of an [`EarlyRead`]. That need not hear the liar, and if
+//! it succeeds, no older write can appear in the block. All other blocks are rewritten. So is every
+//! written block if the code has no surveys, or during a move, since its check would then only cost
+//! time.
 
 use stonework_map::Position;
 use stonework_mutant::mutant;
@@ -29,6 +32,8 @@ enum Stage {
 pub(super) struct Settle {
     run: Run,
     stage: Stage,
+    /// Whether the run is what a failed check has left undisputed.
+    is_repeated: bool,
     successors: Vec<Box<dyn Operation>>,
 }
 
@@ -41,6 +46,7 @@ impl Settle {
         Self {
             run,
             stage,
+            is_repeated: false,
             successors: Vec::new(),
         }
     }
@@ -49,7 +55,7 @@ impl Settle {
         match &mut self.stage {
             Stage::Read(read) => read.as_mut(),
             Stage::Check(check) => check
-                .get_or_insert_with(|| Box::new(EarlyRead::new(context, self.run)))
+                .get_or_insert_with(|| Box::new(EarlyRead::in_place_of_rewrite(context, self.run)))
                 .as_mut(),
         }
     }
@@ -91,14 +97,19 @@ impl Operation for Settle {
         match &mut self.stage {
             Stage::Read(read) => {
                 let versions = read.take_versions();
-                let faults = context.code().faults();
-                let is_doubtful = |offset: usize| {
-                    versions[offset].version == Version::UNWRITTEN
-                        && read.count_pending(offset) <= faults
+                let code = context.code();
+                let checks_written = !code.rules_out_write(2 * code.faults())
+                    && context.group.sources.is_empty()
+                    && !mutant!(written_blocks_are_never_doubtful);
+                // Holes are checked apart from written blocks, whose check takes more members.
+                let kind = |offset: usize| {
+                    let is_hole = versions[offset].version == Version::UNWRITTEN;
+                    let has_few_pending = read.count_pending(offset) <= code.faults();
+                    ((is_hole || checks_written) && has_few_pending).then_some(is_hole)
                 };
-                for (offsets, is_doubtful) in stretches(versions.len(), is_doubtful) {
+                for (offsets, kind) in stretches(versions.len(), kind) {
                     let part = self.run.part(offsets);
-                    self.successors.push(match is_doubtful {
+                    self.successors.push(match kind.is_some() {
                         true => Box::new(Self::at(Stage::Check(None), part)),
                         false => rewrite(context, part, true),
                     });
@@ -107,7 +118,25 @@ impl Operation for Settle {
             Stage::Check(_)
                 if matches!(result, Ok(Outcome::Read { .. }))
                     || mutant!(doubtful_blocks_are_dropped) => {}
-            Stage::Check(_) => self.successors.push(rewrite(context, self.run, true)),
+            // A disputed block must not have its neighbours rewritten, which may find no room.
+            Stage::Check(check) => {
+                let count = usize::from(self.run.count);
+                let is_disputed = |offset| check.as_ref().is_some_and(|it| it.is_disputed(offset));
+                let may_repeat = !self.is_repeated
+                    && (0..count).any(is_disputed)
+                    && !mutant!(doubtful_runs_fail_as_one);
+                for (offsets, is_doubtful) in stretches(count, |it| may_repeat && !is_disputed(it))
+                {
+                    let part = self.run.part(offsets);
+                    self.successors.push(match is_doubtful {
+                        true => Box::new(Self {
+                            is_repeated: true,
+                            ..Self::at(Stage::Check(None), part)
+                        }),
+                        false => rewrite(context, part, true),
+                    });
+                }
+            }
         }
         Some(Ok(Outcome::Done))
     }

@@ -82,9 +82,8 @@ fn read_beside_a_dead_member_and_a_full_one(mut group: Group) {
     assert_eq!(group.end_read(holder), value);
 }
 
-/// A known issue, N1270.
+/// N1270.
 #[test]
-#[should_panic(expected = "the read has waited a minute")]
 fn a_block_that_a_full_member_has_missed_is_read_beside_a_dead_one() {
     read_beside_a_dead_member_and_a_full_one(Group::new("4+2"));
 }
