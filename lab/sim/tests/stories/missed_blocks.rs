@@ -92,6 +92,50 @@ fn such_a_block_is_read_during_a_move() {
     assert_eq!(must_read(&mut group, holder), value);
 }
 
+/// A known issue, N1330. The full member cannot catch up on the block, and so says nothing of it.
+#[test]
+#[should_panic(expected = "the read has waited a minute")]
+fn such_a_block_is_read_after_the_full_member_has_restarted() {
+    let (mut group, value) = miss_and_die("4+2", 0..1, 0..0);
+    group.restart(0);
+    group.wait(10 * SECOND);
+    group.silence(5);
+    let holder = group.attach(Access::Exclusive);
+    assert_eq!(must_read(&mut group, holder), value);
+}
+
+#[test]
+fn such_a_block_is_read_after_a_move_has_ended() {
+    let mut group = Group::new("4+2");
+    group.replace(1, 6);
+    group.overfill(0);
+    let value = group.write();
+    group.wait(SECOND);
+    group.silence(5);
+    let holder = group.attach(Access::Exclusive);
+    assert_eq!(must_read(&mut group, holder), value);
+}
+
+/// The close has not rewritten the block. Server 0 still lacks it when a holder loses its disk.
+#[test]
+fn such_a_block_outlasts_an_empty_disk_and_an_old_one() {
+    for is_empty in [false, true] {
+        let mut group = Group::new("4+2");
+        let copy = Some(group.snapshot(1)).filter(|_| !is_empty);
+        group.overfill(0);
+        let value = group.write();
+        group.wait(SECOND);
+        group.silence(5);
+        let holder = group.attach(Access::Exclusive);
+        assert_eq!(must_read(&mut group, holder), value);
+        group.heal();
+        group.swap_disk(1, copy);
+        group.wait(30 * SECOND);
+        group.silence(2);
+        assert_eq!(must_read(&mut group, holder), value);
+    }
+}
+
 /// Server 0 has missed the second block, and alone holds a dead write of the first, which is trimmed and so needs no room.
 /// The closer's first read does not hear it.
 #[test]

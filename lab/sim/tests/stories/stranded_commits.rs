@@ -2,8 +2,10 @@
 //! must not make the others adopt it (N1331). Moves can strand commits too, at any code (N1333 and N1336).
 
 use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind, Value};
-use stonework_protocol::wire::{DigestKey, Request, RequestBody, RequestId, ResponseBody};
-use stonework_protocol::{IncarnationNotice, Positions, Run, RunVersion};
+use stonework_protocol::wire::{
+    BlockAddress, DigestKey, Request, RequestBody, RequestId, ResponseBody,
+};
+use stonework_protocol::{Incarnation, IncarnationNotice, Positions, Run, RunVersion};
 
 use crate::SECOND;
 use crate::half_committed::is_a_hosts_read;
@@ -142,7 +144,7 @@ fn none_does_after_a_close() {
     claim_and_read(group, old, true);
 }
 
-/// The cure for N1270 that was undone left this block to a check.
+/// A check that misses three members must not take the rewrite's place (N1270).
 #[test]
 fn nor_after_a_close_beside_a_full_member() {
     let (mut group, old, version) = strand_four_commits();
@@ -444,4 +446,78 @@ fn the_old_value_is_read_after_three_moves_if_the_last_liar_restarts() {
 fn none_does_if_only_one_of_them_has_committed_it() {
     let (old, read) = claim_after_three_moves(&[0]);
     assert_eq!(read, Some(old));
+}
+
+/// The `liars` list the block, and otherwise tell a closer what the server `full` does. The closer does not hear the
+/// `unheard`. Returns whether it has left the block to a check. All servers are then correct, and have room.
+fn close_beside_a_full_member(
+    group: &mut Group,
+    full: u32,
+    liars: &[u32],
+    unheard: &[u32],
+) -> bool {
+    let (first, with_pieces) = (group.block(), false);
+    let run = Run { first, count: 1 };
+    let reader = group.ephemeral(Access::ReadOnly);
+    let denial = group.ask(&reader, full, RequestBody::Read { run, with_pieces });
+    let (extent, index) = (first.extent.index, first.index);
+    let list = ResponseBody::Pending {
+        incarnation: Incarnation(1),
+        blocks: vec![BlockAddress { extent, index }],
+        has_handed_over: true,
+        compared_starts: Vec::new(),
+    };
+    let readable = group.committed(full);
+
+    group.set_full(full, true);
+    unheard.iter().for_each(|&server| group.silence(server));
+    group.play_each(liars, move |_, request| match request.body {
+        RequestBody::ListPending { .. } => vec![(request.id, list.clone())],
+        RequestBody::Authorize(_) => vec![(request.id, ResponseBody::Authorized)],
+        RequestBody::Read { .. } => vec![(request.id, denial.clone())],
+        _ => Vec::new(),
+    });
+    let holder = group.attach(Access::Exclusive);
+    group.wait(20 * SECOND);
+    let is_left = group.has_closed_generation(holder) && group.committed(full) == readable;
+
+    group.heal();
+    group.set_full(full, false);
+    liars.iter().for_each(|&liar| group.reform(liar));
+    group.wait(10 * SECOND);
+    is_left
+}
+
+/// The check misses as many commits as it can, and the later liars leave the write one report short.
+#[test]
+fn no_member_adopts_four_stranded_commits_that_a_check_has_missed() {
+    let (mut group, old, _) = strand_four_commits();
+    assert!(close_beside_a_full_member(&mut group, 11, &[2, 3], &[0, 1]));
+    claim_and_read(group, old, false);
+}
+
+/// The same at 4+2.
+#[test]
+fn no_member_adopts_two_stranded_commits_that_a_check_has_missed() {
+    let (drained, old) = strand_commits_by_moves(2);
+    let (replaced, older, _) = strand_in_three_moves(&[0, 1]);
+    for (mut group, old) in [(drained, old), (replaced, older)] {
+        assert!(close_beside_a_full_member(&mut group, 6, &[1], &[0]));
+        let claim = claim_of_server_0(&mut group);
+        let readable = group.committed(6);
+        group.play_briefly(5, claim, |group| {
+            group.order_sync_check();
+            group.wait(10 * SECOND);
+        });
+        group.wait(10 * SECOND);
+        assert_eq!(group.committed(6), readable, "the block is lost");
+        let reader = group.attach(Access::ReadOnly);
+        assert_eq!(group.read_as(reader), old);
+    }
+}
+
+#[test]
+fn no_check_passes_over_a_stranded_commit_that_it_needs_to_hear() {
+    let (mut group, _) = strand_commits_by_moves(2);
+    assert!(!close_beside_a_full_member(&mut group, 6, &[1], &[5]));
 }
