@@ -1,6 +1,8 @@
 //! At 8+4, four servers that have lied in turn can be left with a committed write that nobody can decode. Two more liars
 //! must not make the others adopt it (N1331). Moves can strand commits too, at any code (N1333 and N1336).
 
+use std::ops::Range;
+
 use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind, Value};
 use stonework_protocol::wire::{
     BlockAddress, DigestKey, Request, RequestBody, RequestId, ResponseBody,
@@ -20,11 +22,18 @@ fn strand_four_commits() -> (Group, Value, RunVersion) {
 
 /// The same, where `fill` gives the block's value before that write.
 fn strand_four_commits_over(fill: fn(&mut Group) -> Value) -> (Group, Value, RunVersion) {
+    strand_four_commits_by_restarts_of(5..10, fill)
+}
+
+fn strand_four_commits_by_restarts_of(
+    holders: Range<u32>,
+    fill: fn(&mut Group) -> Value,
+) -> (Group, Value, RunVersion) {
     let mut group = Group::new("8+4");
     group.await_wrong_read();
     let old = fill(&mut group);
     group.wait(SECOND);
-    let copies = [5, 6, 7, 8, 9].map(|server| (server, group.snapshot(server)));
+    let copies = Vec::from_iter(holders.map(|server| (server, group.snapshot(server))));
     let flaws = Flaws {
         skipped: Positions::from_iter([10, 11]),
         ..Flaws::default()
@@ -491,7 +500,7 @@ fn close_beside_a_full_member(
 /// The check misses as many commits as it can, and the later liars leave the write one report short.
 #[test]
 fn no_member_adopts_four_stranded_commits_that_a_check_has_missed() {
-    let (mut group, old, _) = strand_four_commits();
+    let (mut group, old, _) = strand_four_commits_by_restarts_of(4..10, Group::write);
     assert!(close_beside_a_full_member(&mut group, 11, &[2, 3], &[0, 1]));
     claim_and_read(group, old, false);
 }
@@ -499,25 +508,30 @@ fn no_member_adopts_four_stranded_commits_that_a_check_has_missed() {
 /// The same at 4+2.
 #[test]
 fn no_member_adopts_two_stranded_commits_that_a_check_has_missed() {
-    let (drained, old) = strand_commits_by_moves(2);
-    let (replaced, older, _) = strand_in_three_moves(&[0, 1]);
-    for (mut group, old) in [(drained, old), (replaced, older)] {
-        assert!(close_beside_a_full_member(&mut group, 6, &[1], &[0]));
-        let claim = claim_of_server_0(&mut group);
-        let readable = group.committed(6);
-        group.play_briefly(5, claim, |group| {
-            group.order_sync_check();
-            group.wait(10 * SECOND);
-        });
+    let (mut group, old, _) = strand_in_three_moves(&[0, 1]);
+    assert!(close_beside_a_full_member(&mut group, 6, &[1], &[0]));
+    let claim = claim_of_server_0(&mut group);
+    let readable = group.committed(6);
+    group.play_briefly(5, claim, |group| {
+        group.order_sync_check();
         group.wait(10 * SECOND);
-        assert_eq!(group.committed(6), readable, "the block is lost");
-        let reader = group.attach(Access::ReadOnly);
-        assert_eq!(group.read_as(reader), old);
-    }
+    });
+    group.wait(10 * SECOND);
+    assert_eq!(group.committed(6), readable, "the block is lost");
+    let reader = group.attach(Access::ReadOnly);
+    assert_eq!(group.read_as(reader), old);
 }
 
+/// In each of these, one server besides the liars and the unheard has the write.
 #[test]
-fn no_check_passes_over_a_stranded_commit_that_it_needs_to_hear() {
+fn no_check_passes_over_a_stranded_write_that_more_than_2f_servers_have() {
     let (mut group, _) = strand_commits_by_moves(2);
-    assert!(!close_beside_a_full_member(&mut group, 6, &[1], &[5]));
+    assert!(!close_beside_a_full_member(&mut group, 6, &[1], &[0]));
+    let (mut group, ..) = strand_four_commits();
+    assert!(!close_beside_a_full_member(
+        &mut group,
+        11,
+        &[2, 3],
+        &[0, 1]
+    ));
 }
