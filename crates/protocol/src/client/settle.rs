@@ -8,8 +8,7 @@
 //! **Rule.** The closer first reads the run. A block for which at most f members report a pending
 //! version is *doubtful*, and gets the check of an [`EarlyRead`]. That need not hear the liar, and if
 //! it succeeds, no older write can appear in the block. All other blocks are rewritten. So is every
-//! written block if the code has no surveys, or during a move, since its check would then only cost
-//! time.
+//! written block, except where [`checks_written_blocks`] says otherwise.
 
 use stonework_map::Position;
 use stonework_mutant::mutant;
@@ -61,6 +60,17 @@ impl Settle {
     }
 }
 
+/// Whether a written block may be listed although it is complete, and its rewrite find no room.
+///
+/// Otherwise a check would only cost time. So it would beside a source, which it cannot count.
+fn checks_written_blocks(context: &mut CallContext) -> bool {
+    mutant!(written_blocks_are_never_doubtful => return false);
+    let (code, everyone) = (context.code(), context.everyone());
+    let has_surveys = !code.rules_out_write(2 * code.faults());
+    let has_full_member = everyone.iter().any(|it| context.peer(it).is_full);
+    has_surveys && has_full_member && context.group.sources.is_empty()
+}
+
 impl Operation for Settle {
     fn begin(&mut self, context: &mut CallContext) {
         self.current(context).begin(context);
@@ -98,9 +108,7 @@ impl Operation for Settle {
             Stage::Read(read) => {
                 let versions = read.take_versions();
                 let code = context.code();
-                let checks_written = !code.rules_out_write(2 * code.faults())
-                    && context.group.sources.is_empty()
-                    && !mutant!(written_blocks_are_never_doubtful);
+                let checks_written = checks_written_blocks(context);
                 // Holes are checked apart from written blocks, whose check takes more members.
                 let kind = |offset: usize| {
                     let is_hole = versions[offset].version == Version::UNWRITTEN;

@@ -505,28 +505,13 @@ fn no_member_adopts_four_stranded_commits_that_a_check_has_missed() {
     claim_and_read(group, old, false);
 }
 
-/// The same at 4+2.
+/// In each of these, some member besides the liars and the unheard has the write, or a placeholder for it.
 #[test]
-fn no_member_adopts_two_stranded_commits_that_a_check_has_missed() {
-    let (mut group, old, _) = strand_in_three_moves(&[0, 1]);
-    assert!(close_beside_a_full_member(&mut group, 6, &[1], &[0]));
-    let claim = claim_of_server_0(&mut group);
-    let readable = group.committed(6);
-    group.play_briefly(5, claim, |group| {
-        group.order_sync_check();
-        group.wait(10 * SECOND);
-    });
-    group.wait(10 * SECOND);
-    assert_eq!(group.committed(6), readable, "the block is lost");
-    let reader = group.attach(Access::ReadOnly);
-    assert_eq!(group.read_as(reader), old);
-}
-
-/// In each of these, one server besides the liars and the unheard has the write.
-#[test]
-fn no_check_passes_over_a_stranded_write_that_more_than_2f_servers_have() {
+fn no_check_passes_over_a_stranded_write_that_a_counted_member_knows_of() {
+    let (mut group, ..) = strand_in_three_moves(&[0, 1]);
+    assert!(!close_beside_a_full_member(&mut group, 5, &[1], &[0]));
     let (mut group, _) = strand_commits_by_moves(2);
-    assert!(!close_beside_a_full_member(&mut group, 6, &[1], &[0]));
+    assert!(!close_beside_a_full_member(&mut group, 5, &[1], &[0]));
     let (mut group, ..) = strand_four_commits();
     assert!(!close_beside_a_full_member(
         &mut group,
