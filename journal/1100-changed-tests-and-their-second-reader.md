@@ -530,3 +530,8 @@ A reader who had written neither change read both.
 | `so_it_is_by_a_manager_that_has_yet_to_hear_from_that_gateway` | As strict for every gateway that can exist, and it must now pass. A gateway's least budget serves 252 volumes, which a test in the gateway ties to the manager's constant. It does not show that a gateway with room is [not refused](1385-a-takeover-just-after-a-start.md). |
 | `a_takeover_by_a_full_gateway_is_refused` | As strict. Only the name and size of the other volume have changed. |
 | `a_scrub_that_replaces_an_unfinished_one_reports_what_that_has_found` | Stricter. Twelve is right, since all six stand-ins report one piece at the end of each scrub. Seven would have demanded that five of those reports be dropped. |
+
+## N1270, again
+
+- `a_block_that_a_full_member_has_missed_is_read_beside_a_dead_one` has lost its `should_panic` once more, and must pass. Its steps and checks are the same.
+- The stories of N1331 have only had a range of servers made a parameter, with the same value. `nor_after_a_close_beside_a_full_member` has a new comment.

@@ -35,7 +35,7 @@ had been killed, the latter took 10 s and no longer 2 s. [N1272](1272-a-close-wa
 - Every close waits for one round of digests among the members, for each 256 extents that the volume has in the group. Until then the holder serves only early reads.
 - Each extent on which fewer than m+f agree is read from disk, and each member asks all the others for its listing, eight extents at a time and without a throttle. After a power cut that is every extent whose digest was not stored.
 - Beside a silent member, the blocks that another has missed are rewritten. Beyond 4,096 of them, the close waits until that member has caught up on the volume. A liar can cause those rewrites while a correct member is three ticks late.
-- [N1270](1270-what-surveys-cost.md): if that other member is full, those blocks cannot be read.
+- [N1270](1270-what-surveys-cost.md): if that other member is full, those blocks could not be read. [N1370](1370-what-is-left-of-n1270.md) is what its fix has left.
 
 **What may now be needless.** By reading, surveys do the work of N801's rule for reads, and of N1010's doubt about members. Both are kept, and their stories also run without surveys, which would hide their mutants. To take them out should cure
 N802, N1111 and [N1130](1130-a-lost-block-keeps-members-doubtful.md). That was not tried.

@@ -71,7 +71,7 @@ fn more_such_blocks_than_a_survey_lists_are_read() {
     assert_ne!(must_read(&mut group, holder), Value::Zeros);
 }
 
-/// A known issue, N1330.
+/// A known issue, N1370.
 #[test]
 #[should_panic(expected = "the close has waited a minute")]
 fn their_volume_is_opened_for_writing() {
@@ -80,7 +80,7 @@ fn their_volume_is_opened_for_writing() {
     assert!(group.has_all_lists(holder), "the close has waited a minute");
 }
 
-/// A known issue, N1330.
+/// A known issue, N1370.
 #[test]
 #[should_panic(expected = "the read has waited a minute")]
 fn such_a_block_is_read_during_a_move() {
@@ -92,7 +92,7 @@ fn such_a_block_is_read_during_a_move() {
     assert_eq!(must_read(&mut group, holder), value);
 }
 
-/// A known issue, N1330. The full member cannot catch up on the block, and so says nothing of it.
+/// A known issue, N1370. The full member cannot catch up on the block, and so says nothing of it.
 #[test]
 #[should_panic(expected = "the read has waited a minute")]
 fn such_a_block_is_read_after_the_full_member_has_restarted() {
