@@ -47,11 +47,11 @@ More than f liars in turn during one catch-up can still add up, as in [N931](093
 In `no_member_adopts_four_stranded_commits_that_a_check_has_missed`, the check misses all that it can, and two more liars follow. That block is lost under `adopts_stranded_commits`.
 At 4+2, no story got two stranded commits past the check, since in those of N1333 and N1336 other members report a piece or a placeholder: `no_check_passes_over_a_stranded_write_that_a_counted_member_knows_of`.
 The mutants are `early_read_needs_the_very_version`, `early_read_ignores_commits`, `written_blocks_are_never_doubtful`, `checks_ignore_adoption` and `doubtful_runs_fail_as_one`.
-On real processes, `full_and_dead` held P36 in REAL. Its overwrites still wait, as H8 says.
+On real processes, `full_and_dead` held P36 in four runs of four. Its overwrites still wait, as H8 says.
 
 **Seeds.** 6,000 seeds over all codes ran with every closer made to believe that a member is full. None gave a wrong answer. In two, 643 at 4+2 and 246 at 8+4, a call never ended, and both pass without that belief.
 There one or two members report a pending version and f are silent, so the check fails after its 3 s. But those seeds run the manager's clock so fast that its two minutes for a close are 1.9 s, and it fences each holder first.
-Both pass if the check gives up after 0.3 s. FORCED
+Both pass if the check gives up after 0.3 s. So did 2,900 further seeds with that belief and that limit.
 
 **Cost.** Only beside a member that says that it is full. A listed block with few pending versions waits 3 s for its rewrite if its check fails, and its neighbours up to 3 s more for each stretch. A block that passes is not rewritten, so a version that few members
 hold is left to the collection, and the next close may list it again. Nothing was timed.
