@@ -535,3 +535,10 @@ A reader who had written neither change read both.
 
 - `a_block_that_a_full_member_has_missed_is_read_beside_a_dead_one` has lost its `should_panic` once more, and must pass. Its steps and checks are the same.
 - The stories of N1331 have only had a range of servers made a parameter, with the same value. `nor_after_a_close_beside_a_full_member` has a new comment.
+
+A reader who had written none of these changes read them.
+
+| test | verdict |
+|---|---|
+| `a_block_that_a_full_member_has_missed_is_read_beside_a_dead_one` | Stricter. Its steps are the same, and the read must now end with the written value. |
+| the stories of N1331 | As strict. Every old caller still restarts servers 5 to 9, and no assertion has changed. |
