@@ -492,3 +492,6 @@ A reader who had written none of these changes read them, and the two of the sec
 ## The two seeds of N1324
 
 - In `hostile_schedules`, the loop of `settle` has moved into `try_to_settle`, which [two new tests](1413-attempts-on-six-small-fixes.md#the-two-seeds) call too. No step, limit, seed or assertion has changed.
+
+A reader who had not written that change finds it as strict. `settle` takes the same steps in the same order for the same 100 rounds, draws no other random number, and fails with the same message in just the same case.
+Only the two new tests call `try_to_settle` themselves. Each panics with its expected message only after its assertions and a whole `settle` have passed, and any other failure has another message.

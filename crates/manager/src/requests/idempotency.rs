@@ -22,8 +22,8 @@ pub(crate) enum Subject {
     Nothing,
 }
 
-/// `None` for a request that it does no harm to apply again, unless it has been overtaken, and for one
-/// that makes a token.
+/// `None` for a request that it does no harm to apply again, unless it has been overtaken, for one
+/// that makes a token, and for `resume`.
 pub(crate) fn subject(request: &AdminRequest) -> Option<Subject> {
     Some(match request {
         AdminRequest::CreateVolume(spec) | AdminRequest::PlaceVolume(spec, _) => {
@@ -149,6 +149,17 @@ pub(crate) fn check_not_overtaken(
          earlier attempt took effect is unknown"
     };
     Err(Refusal::new(RefusalKind::Overtaken, message)
+        .hint("look at how things are now, and run it again if you still mean it"))
+}
+
+/// Refuses a `resume` that would end a later recovery or staleness check than its sender saw.
+/// A command that is still waiting asks anew after this kind of refusal.
+pub(crate) fn check_may_resume(registry: &Registry, stamp: Stamp) -> Result<(), Refusal> {
+    if registry.may_sign() || !registry.was_suspended_since(stamp.seen_changes) {
+        return Ok(());
+    }
+    let message = "the manager has restarted or begun a recovery since this command began";
+    Err(Refusal::new(RefusalKind::Unavailable, message)
         .hint("look at how things are now, and run it again if you still mean it"))
 }
 

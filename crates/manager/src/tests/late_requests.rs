@@ -1,10 +1,14 @@
 //! Requests that arrive after their senders have given up, and have gone on to others.
 
 use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request, Stamp};
-use stonework_control::{Invitation, Purpose, RefusalKind, Role, TokenSecret};
+use stonework_control::{
+    Invitation, Purpose, RefusalKind, Role, SignedOpenAttachment, TokenSecret,
+};
 use stonework_map::Access::{Exclusive, ReadOnly};
 
-use super::recovery::{is_fenced, is_recovering, pause_all_but, pause_servers, resume};
+use super::recovery::{
+    is_fenced, is_recovering, open, pause_all_but, pause_servers, prove_attachment, resume,
+};
 use super::world::{GIB, SECOND, World, key};
 
 impl World {
@@ -400,5 +404,123 @@ fn a_change_that_may_turn_up_is_not_called_out_of_force() {
         resume(&mut world, false).unwrap();
         assert!(is_fenced(&world, &opened));
         assert!(message.contains("unknown"), "{message}");
+    }
+}
+
+/// A host that the state does not know yet opens `v`.
+fn open_on_a_new_host(world: &mut World) -> SignedOpenAttachment {
+    let (name, key, role) = ("d".into(), key("d"), Role::Gateway);
+    world.command(AdminRequest::AddNode { name, key, role });
+    world.command(attach("d", Exclusive, false));
+    world.run(3 * SECOND);
+    open(world, "d").unwrap()
+}
+
+/// The host can prove its attachment only while the recovery lasts.
+fn assert_recovery_outlasts(world: &mut World, late: Request, opened: &SignedOpenAttachment) {
+    world.run(5 * SECOND);
+    assert!(is_recovering(world));
+    let outcome = world.deliver("admin", late);
+    prove_attachment(world, "d", opened).unwrap();
+    assert!(outcome.is_err() && is_recovering(world));
+    world.command(AdminRequest::Resume { force: false });
+}
+
+/// N1430: another manager has run meanwhile, and this one has not restarted.
+#[test]
+fn a_late_resume_does_not_end_a_later_recovery() {
+    for (force, is_repeated) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut world = World::with_volume(6);
+        let late = world.stamp(AdminRequest::Resume { force });
+        if is_repeated {
+            world.deliver("admin", late.clone()).unwrap();
+        }
+        let first = world.swap_manager(None);
+        world.run(5 * SECOND);
+        let opened = open_on_a_new_host(&mut world);
+        world.run(3 * SECOND);
+        world.swap_manager(Some(first));
+        assert_recovery_outlasts(&mut world, late, &opened);
+    }
+}
+
+/// N1430: both recoveries begin with the same rows, as after two restores of one back-up.
+#[test]
+fn nor_a_second_one_from_the_same_back_up() {
+    let mut world = World::with_volume(6);
+    let copy = world.copy_rows();
+    world.attach_and_open("a", ReadOnly);
+    world.run(3 * SECOND);
+    world.restart_manager_on(copy);
+    world.run(5 * SECOND);
+    assert!(is_recovering(&world));
+    let back_up = world.copy_rows();
+
+    world.restart_manager_on(back_up.clone());
+    world.run(5 * SECOND);
+    let late = world.stamp(AdminRequest::Resume { force: true });
+    world.deliver("admin", late.clone()).unwrap();
+    world.run(5 * SECOND);
+    let opened = open_on_a_new_host(&mut world);
+    world.run(3 * SECOND);
+    world.restart_manager_on(back_up);
+    assert_recovery_outlasts(&mut world, late, &opened);
+}
+
+/// N1430.
+#[test]
+fn nor_does_it_force_a_later_start() {
+    let mut world = World::with_volume(6);
+    let late = world.stamp(AdminRequest::Resume { force: true });
+    world.deliver("admin", late.clone()).unwrap();
+    pause_servers(&mut world, true);
+    world.restart_manager(SECOND);
+    world.vouch_for("admin");
+    assert_eq!(world.deliver("admin", late), Err(RefusalKind::Unavailable));
+    assert!(!world.manager.registry().may_sign());
+}
+
+#[test]
+fn a_resume_ends_the_recovery_that_its_start_turns_into_and_may_be_repeated() {
+    let mut world = World::with_volume(6);
+    let copy = world.copy_rows();
+    world.attach_and_open("a", ReadOnly);
+    world.run(3 * SECOND);
+    world.restart_manager_on(copy);
+    let request = world.stamp(AdminRequest::Resume { force: true });
+    assert!(!is_recovering(&world));
+    world.run(5 * SECOND);
+    assert!(is_recovering(&world));
+
+    world.deliver("admin", request.clone()).unwrap();
+    world.run(5 * SECOND);
+    world.restart_manager(SECOND);
+    world.deliver("admin", request).unwrap();
+    assert!(world.manager.registry().may_sign());
+}
+
+/// N1410: the copy lacks the token, or has it and withdraws it in a recovery.
+#[test]
+fn a_repeated_token_request_succeeds_on_an_old_copy_only_with_a_token_that_works() {
+    for (has_token, is_noticed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut world = World::with_volume(6);
+        pause_servers(&mut world, !is_noticed);
+        world.run(2 * SECOND);
+        let before = world.copy_rows();
+        let repeated = make_a_token(&mut world);
+        let copy = if has_token { world.copy_rows() } else { before };
+        world.command(attach("a", ReadOnly, false));
+        world.run(3 * SECOND);
+        world.restart_manager_on(copy);
+        pause_servers(&mut world, false);
+        world.run(5 * SECOND);
+        if is_noticed {
+            let refusal = world.deliver("admin", repeated.clone());
+            assert_eq!(refusal, Err(RefusalKind::Unavailable));
+            world.command(AdminRequest::Resume { force: false });
+        }
+
+        assert_eq!(world.deliver("admin", repeated).is_ok(), !is_noticed);
+        assert_eq!(join(&mut world, "d").is_ok(), !is_noticed);
     }
 }
