@@ -495,3 +495,8 @@ A reader who had written none of these changes read them, and the two of the sec
 
 A reader who had not written that change finds it as strict. `settle` takes the same steps in the same order for the same 100 rounds, draws no other random number, and fails with the same message in just the same case.
 Only the two new tests call `try_to_settle` themselves. Each panics with its expected message only after its assertions and a whole `settle` have passed, and any other failure has another message.
+
+## N1435 and N1436
+
+- `nor_a_second_one_from_the_same_back_up` runs twice, with fixed seeds for its two starts in place of random ones. Its steps and assertions have not changed. Every other start in `World` still has a random seed.
+- `nor_one_that_has_admitted_a_key_which_was_then_revoked` sends its revocation without a stamp. Since [N1436](1436-a-late-revocation-by-key.md) one with a stamp overtakes the late request, which would then not reach the rule of N1410. No assertion has changed.

@@ -16,3 +16,4 @@ The log has up to two more empty entries for each such moment, and no format cha
 
 **Tests.** `a_late_resume_does_not_end_a_later_recovery`, `nor_a_second_one_from_the_same_back_up` and `nor_does_it_force_a_later_start` fail without the fix.
 `a_resume_ends_the_recovery_that_its_start_turns_into_and_may_be_repeated` shows that an ordinary request and its repetition still succeed. The bug was not played on real processes.
+The fix brought [N1435](1435-a-new-cluster-kept-rows-of-a-blank-manager.md).

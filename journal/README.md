@@ -474,3 +474,6 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1420](1420-a-test-opened-a-revoked-attachment.md) | N1420: a test opened the attachment that it had just revoked |
 | [1430](1430-a-late-resume-ended-a-later-recovery.md) | N1430: a late `manager resume` ended a later recovery |
 | [1431](1431-attempts-with-late-requests.md) | Attempts to break the fix of N1410, and the other requests that may arrive late |
+| [1435](1435-a-new-cluster-kept-rows-of-a-blank-manager.md) | N1435: a new cluster kept the rows of a manager that had found the database empty |
+| [1436](1436-a-late-revocation-by-key.md) | N1436: a late revocation that named a key was not overtaken |
+| [1437](1437-a-detach-that-timed-out.md) | A `volume detach` that timed out once on a very busy machine |

@@ -363,3 +363,26 @@ fn a_server_that_a_recovery_has_just_found_is_heard_again_on_the_same_link() {
     response.unwrap();
     manager.stop();
 }
+
+/// N1435. On etcd, the first of these managers is a standby that was started too early.
+#[test]
+fn a_new_cluster_keeps_no_row_of_a_manager_that_found_the_database_empty() {
+    let directory = tempfile::tempdir().unwrap();
+    let mark = stonework_control::NewClusterMark::of(&directory.path().join("data"));
+    load_or_create_key(&directory.path().join("manager.key")).unwrap();
+    let manager = Running::start(directory.path());
+    // The response follows the commit of the start.
+    manager.client(ADMIN).list_servers().unwrap();
+    manager.stop();
+
+    mark.set().unwrap();
+    let manager = Running::start(directory.path());
+    (manager.client(ADMIN))
+        .add_node("g", key(GATEWAY).public(), Role::Gateway)
+        .unwrap();
+    manager.stop();
+
+    let manager = Running::start(directory.path());
+    assert_eq!(manager.client(ADMIN).list_nodes().unwrap().len(), 1);
+    manager.stop();
+}

@@ -49,7 +49,7 @@ pub(crate) fn subject(request: &AdminRequest) -> Option<Subject> {
 }
 
 /// There are none for a request that is no [change](AdminRequest::is_change).
-pub(crate) fn targets(request: &AdminRequest) -> Vec<Target> {
+pub(crate) fn targets(registry: &Registry, request: &AdminRequest) -> Vec<Target> {
     use AdminRequest::*;
     let volume_named = |name: &String| Target::Volume(name.clone());
     let node_named = |name: &String| Target::Node(name.clone());
@@ -90,8 +90,12 @@ pub(crate) fn targets(request: &AdminRequest) -> Vec<Target> {
         | DrainServer { name, .. }
         | RemoveServer { name, .. }
         | AddNode { name, .. }
-        | RemoveNode { name, .. }
-        | Revoke { who: name, .. } => vec![node_named(name)],
+        | RemoveNode { name, .. } => vec![node_named(name)],
+        Revoke { who, .. } => {
+            let key = who.parse().ok().filter(|key| registry.is_registered(key));
+            let owner = key.map(|key| registry.name_of(&key));
+            [who].into_iter().chain(&owner).map(node_named).collect()
+        }
         Invite(invitation) => vec![node_named(&invitation.name)],
         Rename { old, new, .. } => {
             vec![

@@ -132,14 +132,14 @@ fn a_late_request_does_not_renew_a_token_that_has_expired() {
     assert_eq!(join(&mut world, "thief"), Err(RefusalKind::Unauthorized));
 }
 
-/// N1410. A revocation that names a key does not overtake the requests that name its node.
+/// N1410. This revocation has no stamp, so it does not overtake the request.
 #[test]
 fn nor_one_that_has_admitted_a_key_which_was_then_revoked() {
     let mut world = World::new(6);
     let late = make_a_token(&mut world);
     join(&mut world, "thief").unwrap();
     let (who, force) = (key("thief").to_string(), false);
-    world.command(AdminRequest::Revoke { who, force });
+    world.admin(AdminRequest::Revoke { who, force }).unwrap();
 
     world.deliver("admin", late).unwrap();
     assert_eq!(join(&mut world, "friend"), Err(RefusalKind::Unauthorized));
@@ -447,24 +447,29 @@ fn a_late_resume_does_not_end_a_later_recovery() {
 /// N1430: both recoveries begin with the same rows, as after two restores of one back-up.
 #[test]
 fn nor_a_second_one_from_the_same_back_up() {
-    let mut world = World::with_volume(6);
-    let copy = world.copy_rows();
-    world.attach_and_open("a", ReadOnly);
-    world.run(3 * SECOND);
-    world.restart_manager_on(copy);
-    world.run(5 * SECOND);
-    assert!(is_recovering(&world));
-    let back_up = world.copy_rows();
+    // Random seeds would give the same count once in a million runs.
+    for (first_seed, second_seed) in [(1000, 2000), (2000, 1000)] {
+        let mut world = World::with_volume(6);
+        let copy = world.copy_rows();
+        world.attach_and_open("a", ReadOnly);
+        world.run(3 * SECOND);
+        world.restart_manager_on(copy);
+        world.run(5 * SECOND);
+        assert!(is_recovering(&world));
+        let back_up = world.copy_rows();
 
-    world.restart_manager_on(back_up.clone());
-    world.run(5 * SECOND);
-    let late = world.stamp(AdminRequest::Resume { force: true });
-    world.deliver("admin", late.clone()).unwrap();
-    world.run(5 * SECOND);
-    let opened = open_on_a_new_host(&mut world);
-    world.run(3 * SECOND);
-    world.restart_manager_on(back_up);
-    assert_recovery_outlasts(&mut world, late, &opened);
+        world.next_seed = Some(first_seed);
+        world.restart_manager_on(back_up.clone());
+        world.run(5 * SECOND);
+        let late = world.stamp(AdminRequest::Resume { force: true });
+        world.deliver("admin", late.clone()).unwrap();
+        world.run(5 * SECOND);
+        let opened = open_on_a_new_host(&mut world);
+        world.run(3 * SECOND);
+        world.next_seed = Some(second_seed);
+        world.restart_manager_on(back_up);
+        assert_recovery_outlasts(&mut world, late, &opened);
+    }
 }
 
 /// N1430.
@@ -523,4 +528,38 @@ fn a_repeated_token_request_succeeds_on_an_old_copy_only_with_a_token_that_works
         assert_eq!(world.deliver("admin", repeated).is_ok(), !is_noticed);
         assert_eq!(join(&mut world, "d").is_ok(), !is_noticed);
     }
+}
+
+/// N1436.
+#[test]
+fn a_late_revocation_spares_a_later_attachment_whether_it_names_the_node_or_its_key() {
+    for who in ["a".to_string(), key("a").to_string()] {
+        let mut world = World::with_volume(6);
+        let revoke = AdminRequest::Revoke { who, force: false };
+        let late = world.stamp(revoke.clone());
+        world.command(attach("a", Exclusive, false));
+        assert_eq!(world.deliver("admin", late), Err(RefusalKind::Overtaken));
+        world.run(3 * SECOND);
+        open(&mut world, "a").unwrap();
+
+        // Another node's attachment does not overtake it, and neither does its own first copy.
+        let request = world.stamp(revoke);
+        world.command(attach("b", ReadOnly, false));
+        for _ in 0..2 {
+            world.deliver("admin", request.clone()).unwrap();
+        }
+        assert!(!world.manager.registry().is_registered(&key("a")));
+    }
+}
+
+/// N1436: the revoked server would get a grace period before it is replaced.
+#[test]
+fn a_revocation_that_names_a_key_overtakes_the_requests_that_name_its_owner() {
+    let mut world = World::with_volume(6);
+    let (name, drain) = ("s0".into(), false);
+    let late = world.stamp(AdminRequest::DrainServer { name, drain });
+    let (who, force) = (key("s0").to_string(), false);
+    world.command(AdminRequest::Revoke { who, force });
+
+    assert_eq!(world.deliver("admin", late), Err(RefusalKind::Overtaken));
 }
