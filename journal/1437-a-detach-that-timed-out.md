@@ -15,4 +15,4 @@ The command waits for 15 s for each response. It repeats the questions that foll
 | is paused for 10 s | is refused, since too few servers have reported in the new term |
 | is paused for 20 s | fails with the same message after 15 s |
 
-So the likely cause is that the manager's disk, or its process, stood still for 15 s. That is not proved. The command reported no success, so no promise was broken.
+So the likely cause is that the shared disk stood still. That is not proved, but at about the same time the manager of an unrelated cluster on that machine was silent for 10 s and then for 7 s. The command reported no success, so no promise was broken.
