@@ -22,8 +22,8 @@ pub(crate) enum Subject {
     Nothing,
 }
 
-/// `None` for a request that it does no harm to apply again, unless it has been overtaken, and for one
-/// that makes a token.
+/// `None` for a request that it does no harm to apply again, unless it has been overtaken, for one
+/// that makes a token, and for `resume`.
 pub(crate) fn subject(request: &AdminRequest) -> Option<Subject> {
     Some(match request {
         AdminRequest::CreateVolume(spec) | AdminRequest::PlaceVolume(spec, _) => {
@@ -49,7 +49,7 @@ pub(crate) fn subject(request: &AdminRequest) -> Option<Subject> {
 }
 
 /// There are none for a request that is no [change](AdminRequest::is_change).
-pub(crate) fn targets(request: &AdminRequest) -> Vec<Target> {
+pub(crate) fn targets(registry: &Registry, request: &AdminRequest) -> Vec<Target> {
     use AdminRequest::*;
     let volume_named = |name: &String| Target::Volume(name.clone());
     let node_named = |name: &String| Target::Node(name.clone());
@@ -90,8 +90,12 @@ pub(crate) fn targets(request: &AdminRequest) -> Vec<Target> {
         | DrainServer { name, .. }
         | RemoveServer { name, .. }
         | AddNode { name, .. }
-        | RemoveNode { name, .. }
-        | Revoke { who: name, .. } => vec![node_named(name)],
+        | RemoveNode { name, .. } => vec![node_named(name)],
+        Revoke { who, .. } => {
+            let key = who.parse().ok().filter(|key| registry.is_registered(key));
+            let owner = key.map(|key| registry.name_of(&key));
+            [who].into_iter().chain(&owner).map(node_named).collect()
+        }
         Invite(invitation) => vec![node_named(&invitation.name)],
         Rename { old, new, .. } => {
             vec![
@@ -149,6 +153,17 @@ pub(crate) fn check_not_overtaken(
          earlier attempt took effect is unknown"
     };
     Err(Refusal::new(RefusalKind::Overtaken, message)
+        .hint("look at how things are now, and run it again if you still mean it"))
+}
+
+/// Refuses a `resume` that would end a later recovery or staleness check than its sender saw.
+/// A command that is still waiting asks anew after this kind of refusal.
+pub(crate) fn check_may_resume(registry: &Registry, stamp: Stamp) -> Result<(), Refusal> {
+    if registry.may_sign() || !registry.was_suspended_since(stamp.seen_changes) {
+        return Ok(());
+    }
+    let message = "the manager has restarted or begun a recovery since this command began";
+    Err(Refusal::new(RefusalKind::Unavailable, message)
         .hint("look at how things are now, and run it again if you still mean it"))
 }
 
