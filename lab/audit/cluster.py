@@ -177,6 +177,9 @@ class Cluster:
             self.join("server", f"s{index}")
         self.join("gateway", "g0")
         self.join("gateway", "g1")
+        # A cluster without groups is `ok` however few servers are up.
+        are_up = lambda: all(server["up"] for server in self.ask("server", "list"))
+        self.expect_soon(are_up, "the servers start", PATIENCE_SECONDS)
         self.make_volumes()
         self.commands["load"] = self.recorder("load", *self.uris())
         self.start("load")

@@ -44,6 +44,7 @@ def route(c, names, port):
     threading.Thread(target=relay, args=(listener, c.port, is_open), daemon=True).start()
     for name in names:
         c.kill(name)
+        c.wait(lambda: name not in c.servers_up())
         c.edit(name, lambda text: text.replace(f':{c.port}"', f':{port}"'))
         c.start(name)
     return is_open
@@ -64,6 +65,8 @@ mode = (sys.argv[1:] or ["detach"])[0]
 with Cluster(gateways=2) as c:
     to_servers, to_gateway = route(c, [f"s{i}" for i in range(6)], c.port + 8), route(c, ["g0"], c.port + 9)
     to_standby = route(c, ["g1"], c.port + 5)
+    # A cluster without groups is `ok` however few servers are up.
+    c.wait(lambda: len(c.servers_up()) == 6)
     c.sh("status", "--wait-ok", 60)
     c.sh("join", c.token("client", "program"), "--dir", f"{c.d}/program")
     if mode == "unlisted":
