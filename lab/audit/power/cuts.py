@@ -81,6 +81,8 @@ def run(options):
                 command = ["stonework-lab", "load", uri, "--volume", name, "--span", "16M", "--out", histories[-1]]
                 loads.append(rig.spawn(f"load{len(histories) - 1}", [*command, "--patience", 180, *words]))
                 loads[-1].name, loads[-1].is_interrupted = f"load{len(histories) - 1}", False
+                # A load catches SIGINT before it creates its history.
+                wait_for(lambda: histories[-1].exists() or loads[-1].poll() is not None, 240, "the load starts")
             return loads
 
         def finish(loads):
