@@ -489,6 +489,15 @@ A reader who had written none of these changes read them, and the two of the sec
 - `Cluster.stop`, in `lab/audit/cluster.py`, waits until a process catches SIGTERM before it sends that signal ([N1400](1400-a-signal-before-its-handler.md)). No limit, workload, seed or assertion has changed.
 - `cluster()`, in `end_to_end/attachments.rs`, waits until every gateway has given up the detached volume ([N1420](1420-a-test-opened-a-revoked-attachment.md)).
 
+## N1401
+
+[N1401](1401-set-ups-that-did-not-wait.md) only adds waits for conditions. No limit, workload, seed or assertion has changed.
+
+- `Cluster.install`, in `lab/audit/cluster.py`, waits until all servers are up before it makes the volumes.
+- `write_after_detach.py` and `control_plane.py can-stop-full` wait until a server that they restart is down, and then up.
+- `Cluster.pause`, in `lab/reproducers/rig.py`, waits until the processes have stopped.
+- `lab/audit/power/cuts.py` waits until each load has created its history.
+
 ## The two seeds of N1324
 
 - In `hostile_schedules`, the loop of `settle` has moved into `try_to_settle`, which [two new tests](1413-attempts-on-six-small-fixes.md#the-two-seeds) call too. No step, limit, seed or assertion has changed.

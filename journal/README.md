@@ -473,6 +473,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1385](1385-a-takeover-just-after-a-start.md) | N1385: a takeover just after a manager's start was refused |
 | [1386](1386-a-scrub-repeats-old-findings.md) | N1386: a scrub repeats the findings of the one before |
 | [1400](1400-a-signal-before-its-handler.md) | N1400: the audit stopped a recorder that was still being loaded |
+| [1401](1401-set-ups-that-did-not-wait.md) | N1401: set-ups made their first volume before their servers were up |
 | [1410](1410-a-late-request-made-a-token-good-again.md) | N1410: a late request made a spent token good again |
 | [1411](1411-a-liar-takes-a-name-for-good.md) | N1411: after a lost manager, one liar can take a volume's name for good |
 | [1412](1412-short-waits-use-up-the-keep-alives.md) | N1412: on full disks, short waits during one cut end a client's connection |
