@@ -498,6 +498,8 @@ A reader who had written none of these changes read them, and the two of the sec
 - `Cluster.pause`, in `lab/reproducers/rig.py`, waits until the processes have stopped.
 - `lab/audit/power/cuts.py` waits until each load has created its history.
 
+A reader who had not written them finds all as strict. Each wait comes before the faults and the calls that are judged, and fails the test if its condition never holds.
+
 ## The two seeds of N1324
 
 - In `hostile_schedules`, the loop of `settle` has moved into `try_to_settle`, which [two new tests](1413-attempts-on-six-small-fixes.md#the-two-seeds) call too. No step, limit, seed or assertion has changed.
@@ -559,3 +561,5 @@ Only the two new tests call `try_to_settle` themselves. Each panics with its exp
 
 - `nor_a_second_one_from_the_same_back_up` runs twice, with fixed seeds for its two starts in place of random ones. Its steps and assertions have not changed. Every other start in `World` still has a random seed.
 - `nor_one_that_has_admitted_a_key_which_was_then_revoked` sends its revocation without a stamp. Since [N1436](1436-a-late-revocation-by-key.md) one with a stamp overtakes the late request, which would then not reach the rule of N1410. No assertion has changed.
+
+A reader who had not written them finds both as strict. The first plays the same steps twice. The second would pass by the overtaking alone if it kept its stamp, and without it still tests N1410's rule.
