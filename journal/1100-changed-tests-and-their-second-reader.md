@@ -489,9 +489,80 @@ A reader who had written none of these changes read them, and the two of the sec
 - `Cluster.stop`, in `lab/audit/cluster.py`, waits until a process catches SIGTERM before it sends that signal ([N1400](1400-a-signal-before-its-handler.md)). No limit, workload, seed or assertion has changed.
 - `cluster()`, in `end_to_end/attachments.rs`, waits until every gateway has given up the detached volume ([N1420](1420-a-test-opened-a-revoked-attachment.md)).
 
+## N1401
+
+[N1401](1401-set-ups-that-did-not-wait.md) only adds waits for conditions. No limit, workload, seed or assertion has changed.
+
+- `Cluster.install`, in `lab/audit/cluster.py`, waits until all servers are up before it makes the volumes.
+- `write_after_detach.py` and `control_plane.py can-stop-full` wait until a server that they restart is down, and then up.
+- `Cluster.pause`, in `lab/reproducers/rig.py`, waits until the processes have stopped.
+- `lab/audit/power/cuts.py` waits until each load has created its history.
+
+A reader who had not written them finds all as strict. Each wait comes before the faults and the calls that are judged, and fails the test if its condition never holds.
+
 ## The two seeds of N1324
 
 - In `hostile_schedules`, the loop of `settle` has moved into `try_to_settle`, which [two new tests](1413-attempts-on-six-small-fixes.md#the-two-seeds) call too. No step, limit, seed or assertion has changed.
+
+## N1335
+
+- `no_member_adopts_two_stranded_commits_before_it_has_heard_of_the_drop` keeps its steps, and must now pass. The stories of N1336 have only had steps moved into a function.
+- `a_read_ends_if_a_peer_has_missed_a_commit` keeps its steps, and is now expected to fail (N1360). Its mutant `stand_in_seconds_nothing` is caught by `a_move_beside_2f_dead_members_stops_no_read` instead.
+- `read_after_a_move` keeps its steps. With surveys, it now demands that the successor is behind also if server 3 has missed the rewrite, as it has in `nor_does_a_move`. The new `nor_does_a_successor_that_adopts_the_rewrite` lets server 3 catch up first, and demands the adoption as before.
+- In `a_source_that_returns_takes_no_needed_piece_with_it` and `control_with_any_other_target`, the liar now reports the write until the joining member has adopted it, and only then falls silent. Their assertions are the same.
+  Their old steps, without the assertion of an adoption, are `control_with_any_other_target_and_no_adoption`, which must pass, and `nor_if_the_liar_is_silent_from_the_start`, which is expected to fail (N1339).
+  `nor_in_a_group_that_has_ended_a_move` has only had steps moved into a function.
+- `no_mixture_lets_a_write_escape_a_close` now treats 4+2 as it did 8+4. None of its 120 old stories may adopt, and some of 120 new ones with one more commit must.
+- The mutant `adopts_beside_dormant_sources` has gone with its rule. Its test is unchanged.
+
+A reader who had written none of these changes read them, and ran the mutants that are named here.
+
+| test | verdict |
+|---|---|
+| `no_member_adopts_two_stranded_commits_before_it_has_heard_of_the_drop` | Stricter, since it must pass. It fails under `adoption_awaits_the_drop`. |
+| the steps that moved into functions | As strict. The steps and their order are the same. |
+| `a_read_ends_if_a_peer_has_missed_a_commit` | Weaker, because the system is. The test was right, and now records the price N1360. It keeps its steps and its assertion, and accepts only that failure. `stand_in_seconds_nothing` still fails four other stories. |
+| `read_after_a_move` | It had become looser than necessary, since it took what it expected of the successor from the state of server 3. Each story now says whether the successor adopts the rewrite. `nor_does_a_move` still fails under both its mutants. |
+| `a_source_that_returns_takes_no_needed_piece_with_it` and its control | As strict in what they assert, but their steps are easier. The old steps are kept, and one of the two now records N1339. The attack still fails under `source_starts_empty`. That mutant named the whole module, where an expected failure that fails in another way would have caught it too, so it now names this test. |
+| `no_mixture_lets_a_write_escape_a_close` | Stricter. All 200 old stories are played with the same choices and checks. It fails under `adoption_ignores_moves`. |
+| the mutant `adopts_beside_dormant_sources` | Nothing is lost. Its test fails under `adoption_ignores_moves`. |
+
+## The rest of N870, and N1243
+
+- `so_it_is_by_a_manager_that_has_yet_to_hear_from_that_gateway` must now pass. Its gateway had a limit of one volume, which no real gateway can have, and with which the test would still fail. It now has the least real limit, 252, and as many volumes.
+  The test also asserts that the takeover succeeds once the gateway names a higher limit. `a_takeover_by_a_full_gateway_is_refused` shares the set-up, and keeps its limit of one.
+- `a_scrub_that_replaces_an_unfinished_one_reports_what_that_has_found` keeps its steps, and must now pass. It expects 12 findings where it expected 7, and got 6. The five other servers also have the first order,
+  as it now asserts, and report its end after the second. So each of the six finds one piece in each of two scrubs.
+
+A reader who had written neither change read both.
+
+| test | verdict |
+|---|---|
+| `so_it_is_by_a_manager_that_has_yet_to_hear_from_that_gateway` | As strict for every gateway that can exist, and it must now pass. A gateway's least budget serves 252 volumes, which a test in the gateway ties to the manager's constant. It does not show that a gateway with room is [not refused](1385-a-takeover-just-after-a-start.md). |
+| `a_takeover_by_a_full_gateway_is_refused` | As strict. Only the name and size of the other volume have changed. |
+| `a_scrub_that_replaces_an_unfinished_one_reports_what_that_has_found` | Stricter. Twelve is right, since all six stand-ins report one piece at the end of each scrub. Seven would have demanded that five of those reports be dropped. |
+
+## N1270, again
+
+- `a_block_that_a_full_member_has_missed_is_read_beside_a_dead_one` has lost its `should_panic` once more, and must pass. Its steps and checks are the same.
+- The stories of N1331 have only had a range of servers made a parameter, with the same value. `nor_after_a_close_beside_a_full_member` has a new comment.
+
+A reader who had written none of these changes read them.
+
+| test | verdict |
+|---|---|
+| `a_block_that_a_full_member_has_missed_is_read_beside_a_dead_one` | Stricter. Its steps are the same, and the read must now end with the written value. |
+| the stories of N1331 | As strict. Every old caller still restarts servers 5 to 9, and no assertion has changed. |
+
+A reader who had not written that change finds it as strict. `settle` takes the same steps in the same order for the same 100 rounds, draws no other random number, and fails with the same message in just the same case.
+Only the two new tests call `try_to_settle` themselves. Each panics with its expected message only after its assertions and a whole `settle` have passed, and any other failure has another message.
+
+## N1435 and N1436
+
+- `nor_a_second_one_from_the_same_back_up` runs twice, with fixed seeds for its two starts in place of random ones. Its steps and assertions have not changed. Every other start in `World` still has a random seed.
+- `nor_one_that_has_admitted_a_key_which_was_then_revoked` sends its revocation without a stamp. Since [N1436](1436-a-late-revocation-by-key.md) one with a stamp overtakes the late request, which would then not reach the rule of N1410. No assertion has changed.
+
+A reader who had not written them finds both as strict. The first plays the same steps twice. The second would pass by the overtaking alone if it kept its stamp, and without it still tests N1410's rule.
 
 ## The changes of 1390 and 1391
 

@@ -457,7 +457,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1324](1324-two-joiners-after-a-forced-resume.md) | N1324: after a forced `resume`, a volume waits beside two joiners and a dead member |
 | [1331](1331-four-stranded-commits-are-adopted.md) | N1331: at 8+4, members adopt a write that four former liars have stranded |
 | [1333](1333-two-stranded-commits-after-moves.md) | N1333: at 4+2, members adopt a write that two former liars have kept through moves |
-| [1335](1335-a-drop-that-the-members-have-not-heard-of.md) | N1335: members that have not heard of a drop of sources still adopt stranded commits |
+| [1335](1335-a-drop-that-the-members-have-not-heard-of.md) | N1335: members that have not heard of a drop of sources adopt stranded commits |
 | [1336](1336-two-drains-strand-two-commits.md) | N1336: where f is 1, two drains strand two commits, and a third liar has them adopted |
 | [1337](1337-what-one-more-report-costs.md) | N1337: at 8+4, a read waits for a write that just six live members have committed |
 | [1338](1338-a-joiner-that-holds-up-six-drains.md) | N1338: a new server that never says twice that it is in sync holds up drains for hours |
@@ -466,12 +466,24 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1341](1341-a-write-and-a-trim-split-a-quota.md) | N1341: a holder's write and its trim split its quota |
 | [1342](1342-attempts-on-the-pause-and-on-the-count-of-servers.md) | Attempts to break the fixes of N1340 and N1314 |
 | [1350](1350-a-long-trim-exhausted-the-simulator.md) | N1350: a long trim exhausted the simulator |
+| [1365](1365-a-dead-and-a-full-member-during-a-first-move.md) | N1365: at 4+2, a read waits beside a dead and a full member during a first move |
+| [1370](1370-what-is-left-of-n1270.md) | N1370: what is left of N1270 |
+| [1375](1375-attempts-on-the-skipped-rewrite.md) | Attempts to break the fix of N1270 |
+| [1380](1380-attempts-to-narrow-n1221.md) | Attempts to narrow N1221 |
+| [1385](1385-a-takeover-just-after-a-start.md) | N1385: a takeover just after a manager's start was refused |
+| [1386](1386-a-scrub-repeats-old-findings.md) | N1386: a scrub repeats the findings of the one before |
 | [1390](1390-servers-that-missed-the-first-volume.md) | The rest of N1311: servers that missed the first volume |
 | [1391](1391-admins-that-have-joined-wait-for-the-first-volume.md) | N1313: admins that have joined wait for the first volume |
 | [1395](1395-three-liars-held-up-every-admin.md) | N1395: three liars held up every admin, and other attempts on 1390 and 1391 |
 | [1400](1400-a-signal-before-its-handler.md) | N1400: the audit stopped a recorder that was still being loaded |
+| [1401](1401-set-ups-that-did-not-wait.md) | N1401: set-ups made their first volume before their servers were up |
 | [1410](1410-a-late-request-made-a-token-good-again.md) | N1410: a late request made a spent token good again |
 | [1411](1411-a-liar-takes-a-name-for-good.md) | N1411: after a lost manager, one liar can take a volume's name for good |
 | [1412](1412-short-waits-use-up-the-keep-alives.md) | N1412: on full disks, short waits during one cut end a client's connection |
 | [1413](1413-attempts-on-six-small-fixes.md) | Attempts to break six small fixes, and two seeds that show N1324 |
 | [1420](1420-a-test-opened-a-revoked-attachment.md) | N1420: a test opened the attachment that it had just revoked |
+| [1430](1430-a-late-resume-ended-a-later-recovery.md) | N1430: a late `manager resume` ended a later recovery |
+| [1431](1431-attempts-with-late-requests.md) | Attempts to break the fix of N1410, and the other requests that may arrive late |
+| [1435](1435-a-new-cluster-kept-rows-of-a-blank-manager.md) | N1435: a new cluster kept the rows of a manager that had found the database empty |
+| [1436](1436-a-late-revocation-by-key.md) | N1436: a late revocation that named a key was not overtaken |
+| [1437](1437-a-detach-that-timed-out.md) | A `volume detach` that timed out once on a very busy machine |

@@ -214,9 +214,57 @@ fn control_of_the_stalls_that_are_left() {
     read_beside_2f_dead(false, leave_a_write_unfinished, |_| ());
 }
 
+/// The price of N1335, as is the next: from the first move on, adoption takes 3f+1 reports.
 #[test]
+#[should_panic(expected = "the read has waited ten minutes")]
 fn a_read_ends_if_a_peer_has_missed_a_commit() {
     read_beside_2f_dead(true, miss_a_commit, |_| ());
+}
+
+#[test]
+#[should_panic(expected = "the read has waited ten minutes")]
+fn a_read_ends_if_the_source_has_missed_a_commit() {
+    let miss = |group: &mut Group| _ = group.start_write().commit_only_at(1..6).crash();
+    read_beside_2f_dead(true, miss, |_| ());
+}
+
+#[test]
+fn both_reads_end_once_a_dead_member_is_back_or_is_replaced() {
+    for (laggard, is_replaced) in [(3, false), (3, true), (0, false), (0, true)] {
+        let mut group = Group::new("4+2");
+        group.write();
+        group.wait(SECOND);
+        let committers = (0..6).filter(|&server| server != laggard);
+        let value = group.start_write().commit_only_at(committers).crash();
+        (4..6).for_each(|server| group.silence(server));
+        group.begin_move(0, 6);
+        group.wait(10 * SECOND);
+
+        if is_replaced {
+            group.begin_further_move(5, 7);
+        } else {
+            group.heal();
+            group.silence(4);
+        }
+        assert_eq!(group.read(), value);
+    }
+}
+
+/// The joining member has just m peers, of which only the `committers` have committed the write.
+#[test]
+fn a_dead_member_is_replaced_beside_another_and_a_missed_commit() {
+    for committers in 1..4 {
+        let mut group = Group::new("4+2");
+        group.write();
+        group.wait(SECOND);
+        let reached = (0..committers).chain(4..6);
+        let value = group.start_write().commit_only_at(reached).crash();
+        (4..6).for_each(|server| group.silence(server));
+        group.begin_move(5, 6);
+        group.wait(30 * SECOND);
+        assert!([0, 1, 2, 3, 6].iter().all(|&it| group.lacks_nothing(it)));
+        assert_eq!(group.read(), value);
+    }
 }
 
 /// This and the next two are known issues (H13).
@@ -240,4 +288,86 @@ fn a_read_ends_if_the_successor_restarts() {
 #[should_panic(expected = "the read has waited ten minutes")]
 fn a_read_ends_if_the_source_holds_an_unfinished_write() {
     read_beside_2f_dead(true, leave_a_write_unfinished, |_| ());
+}
+
+/// Server 5 is replaced too, before the first joining member has heard anybody's versions.
+#[test]
+fn a_read_ends_if_a_second_move_overtakes_the_first() {
+    let mut group = Group::new("4+2");
+    let value = group.write();
+    group.wait(SECOND);
+    (4..6).for_each(|server| group.silence(server));
+    group.lose(|message| message.kind == Kind::ListVersions);
+    group.begin_move(0, 6);
+    group.wait(2 * SECOND);
+    group.begin_further_move(5, 7);
+    group.heal();
+    (4..6).for_each(|server| group.silence(server));
+
+    let reader = group.attach(Access::ReadOnly);
+    group.begin_read(reader);
+    group.wait(600 * SECOND);
+    assert!(!group.is_waiting(reader), "the read has waited ten minutes");
+    assert_eq!(group.end_read(reader), value);
+}
+
+/// Server 5 is full, and has missed an acknowledged write whose Commit has not reached server 0 either. Server 4 is the
+/// one faulty server. Server 0 is replaced if the story `has_move`, and `then` follows while a read waits.
+fn read_beside_a_dead_and_a_full_member(has_move: bool, then: fn(&mut Group)) {
+    let mut group = Group::new("4+2");
+    group.write();
+    group.wait(SECOND);
+    let (writer, reader) = (group.attach(Access::Shared), group.attach(Access::ReadOnly));
+    group.set_full(5, true);
+    group.lose(|it| it.kind == Kind::Commit && [0, 5].contains(&it.server.0));
+    let value = group.write_as(writer).unwrap();
+    group.crash(writer);
+    group.heal();
+    group.silence(4);
+    if has_move {
+        group.begin_move(0, 6);
+    }
+
+    group.begin_read(reader);
+    group.wait(10 * SECOND);
+    then(&mut group);
+    group.wait(120 * SECOND);
+    assert!(!group.is_waiting(reader), "the read has waited two minutes");
+    assert_eq!(group.end_read(reader), value);
+}
+
+/// A known issue, N1365, which is a price of N1335.
+#[test]
+#[should_panic(expected = "the read has waited two minutes")]
+fn a_read_ends_during_a_first_move_beside_a_dead_and_a_full_member() {
+    read_beside_a_dead_and_a_full_member(true, |_| ());
+}
+
+#[test]
+fn that_read_ends_without_the_move_or_once_either_member_is_helped() {
+    read_beside_a_dead_and_a_full_member(false, |_| ());
+    read_beside_a_dead_and_a_full_member(true, Group::heal);
+    read_beside_a_dead_and_a_full_member(true, |group| group.set_full(5, false));
+    read_beside_a_dead_and_a_full_member(true, |group| group.begin_further_move(4, 7));
+    read_beside_a_dead_and_a_full_member(true, |group| group.begin_further_move(5, 7));
+}
+
+/// Whoever is silent, and wherever the Commit has arrived, the others finish the write among themselves.
+#[test]
+fn one_silent_server_stops_no_read_during_a_first_move() {
+    for committers in [&[0, 1, 2, 3][..], &[1, 2, 3, 4], &[0, 1, 2], &[1, 2, 3]] {
+        for silent in [0, 1, 4, 6] {
+            let mut group = Group::new("4+2");
+            group.write();
+            group.lose(|it| it.kind == Kind::Prepare && it.server.0 == 5);
+            let reached = committers.iter().copied();
+            let value = group.start_write().commit_only_at(reached).crash();
+            group.heal();
+            group.silence(silent);
+            group.begin_move(0, 6);
+            group.wait(20 * SECOND);
+            assert!((1..7).all(|it| it == silent || group.lacks_nothing(it)));
+            assert_eq!(group.read(), value);
+        }
+    }
 }

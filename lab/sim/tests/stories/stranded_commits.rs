@@ -1,9 +1,13 @@
 //! At 8+4, four servers that have lied in turn can be left with a committed write that nobody can decode. Two more liars
 //! must not make the others adopt it (N1331). Moves can strand commits too, at any code (N1333 and N1336).
 
+use std::ops::Range;
+
 use stonework_lab_sim::story::{Access, Flaws, Group, Host, Kind, Value};
-use stonework_protocol::wire::{DigestKey, Request, RequestBody, RequestId, ResponseBody};
-use stonework_protocol::{IncarnationNotice, Positions, Run, RunVersion};
+use stonework_protocol::wire::{
+    BlockAddress, DigestKey, Request, RequestBody, RequestId, ResponseBody,
+};
+use stonework_protocol::{Incarnation, IncarnationNotice, Positions, Run, RunVersion};
 
 use crate::SECOND;
 use crate::half_committed::is_a_hosts_read;
@@ -18,11 +22,18 @@ fn strand_four_commits() -> (Group, Value, RunVersion) {
 
 /// The same, where `fill` gives the block's value before that write.
 fn strand_four_commits_over(fill: fn(&mut Group) -> Value) -> (Group, Value, RunVersion) {
+    strand_four_commits_by_restarts_of(5..10, fill)
+}
+
+fn strand_four_commits_by_restarts_of(
+    holders: Range<u32>,
+    fill: fn(&mut Group) -> Value,
+) -> (Group, Value, RunVersion) {
     let mut group = Group::new("8+4");
     group.await_wrong_read();
     let old = fill(&mut group);
     group.wait(SECOND);
-    let copies = [5, 6, 7, 8, 9].map(|server| (server, group.snapshot(server)));
+    let copies = Vec::from_iter(holders.map(|server| (server, group.snapshot(server))));
     let flaws = Flaws {
         skipped: Positions::from_iter([10, 11]),
         ..Flaws::default()
@@ -142,7 +153,7 @@ fn none_does_after_a_close() {
     claim_and_read(group, old, true);
 }
 
-/// The cure for N1270 that was undone left this block to a check.
+/// A check that misses three members must not take the rewrite's place (N1270).
 #[test]
 fn nor_after_a_close_beside_a_full_member() {
     let (mut group, old, version) = strand_four_commits();
@@ -176,7 +187,12 @@ fn drop_sources_on_the_word_of(group: &mut Group, former_liars: u32) {
 /// let the drains of two other holders end, one after the other. No disk loses anything.
 fn strand_commits_by_moves(committers: u32) -> (Group, Value) {
     let (mut group, old, version) = plant("4+2", 0..5);
-    (0..committers).for_each(|server| _ = group.lying_commit(&version, server));
+    strand_by_moves(&mut group, &version, committers);
+    (group, old)
+}
+
+fn strand_by_moves(group: &mut Group, version: &RunVersion, committers: u32) {
+    (0..committers).for_each(|server| _ = group.lying_commit(version, server));
     (0..committers).for_each(|server| group.silence(server));
 
     for (leaver, joiner) in [(3, 6), (4, 7)] {
@@ -186,19 +202,18 @@ fn strand_commits_by_moves(committers: u32) -> (Group, Value) {
             let others = (0..committers).filter(|&server| server != liar);
             others.for_each(|server| group.silence(server));
             group.allow_stranded_commit();
-            imitate(&mut group, liar, 5);
+            imitate(group, liar, 5);
             group.wait(5 * SECOND);
             group.silence(liar);
             group.reform(liar);
         }
-        drop_sources_on_the_word_of(&mut group, committers);
+        drop_sources_on_the_word_of(group, committers);
         assert!(group.record().sources.is_empty(), "the move has not ended");
         group.allow_stranded_commit();
         group.wait(SECOND);
     }
     group.heal();
     group.wait(10 * SECOND);
-    (group, old)
 }
 
 /// Server 5 tells its peers what server 0 would. Then all servers are correct. Returns the old value, and what a new
@@ -298,11 +313,26 @@ fn no_member_adopts_two_stranded_commits_once_it_has_heard_of_the_drop() {
     claim_after_one_drop(true);
 }
 
-/// A known issue, N1335.
+/// N1335.
 #[test]
-#[should_panic(expected = "the block is lost")]
 fn no_member_adopts_two_stranded_commits_before_it_has_heard_of_the_drop() {
     claim_after_one_drop(false);
+}
+
+/// Server 2 comes back with the first epoch's record, in which three reports are enough. That is one fault more than
+/// the bound allows, beside the third liar.
+#[test]
+fn nor_does_one_whose_disk_is_from_before_the_moves() {
+    let (mut group, _, version) = plant("4+2", 0..5);
+    let copy = group.snapshot(2);
+    strand_by_moves(&mut group, &version, 2);
+    let readable = group.committed(5);
+    imitate(&mut group, 5, 0);
+    group.swap_disk_untold(2, Some(copy));
+    group.wait(10 * SECOND);
+    group.order_sync_check();
+    group.wait(10 * SECOND);
+    assert!([2, 6, 7].iter().all(|&it| group.committed(it) <= readable));
 }
 
 /// At 8+4, a write is acknowledged when its Commit has reached servers 0 to 7. Its writer dies, and so do the `dead`.
@@ -425,4 +455,68 @@ fn the_old_value_is_read_after_three_moves_if_the_last_liar_restarts() {
 fn none_does_if_only_one_of_them_has_committed_it() {
     let (old, read) = claim_after_three_moves(&[0]);
     assert_eq!(read, Some(old));
+}
+
+/// The `liars` list the block, and otherwise tell a closer what the server `full` does. The closer does not hear the
+/// `unheard`. Returns whether it has left the block to a check. All servers are then correct, and have room.
+fn close_beside_a_full_member(
+    group: &mut Group,
+    full: u32,
+    liars: &[u32],
+    unheard: &[u32],
+) -> bool {
+    let (first, with_pieces) = (group.block(), false);
+    let run = Run { first, count: 1 };
+    let reader = group.ephemeral(Access::ReadOnly);
+    let denial = group.ask(&reader, full, RequestBody::Read { run, with_pieces });
+    let (extent, index) = (first.extent.index, first.index);
+    let list = ResponseBody::Pending {
+        incarnation: Incarnation(1),
+        blocks: vec![BlockAddress { extent, index }],
+        has_handed_over: true,
+        compared_starts: Vec::new(),
+    };
+    let readable = group.committed(full);
+
+    group.set_full(full, true);
+    unheard.iter().for_each(|&server| group.silence(server));
+    group.play_each(liars, move |_, request| match request.body {
+        RequestBody::ListPending { .. } => vec![(request.id, list.clone())],
+        RequestBody::Authorize(_) => vec![(request.id, ResponseBody::Authorized)],
+        RequestBody::Read { .. } => vec![(request.id, denial.clone())],
+        _ => Vec::new(),
+    });
+    let holder = group.attach(Access::Exclusive);
+    group.wait(20 * SECOND);
+    let is_left = group.has_closed_generation(holder) && group.committed(full) == readable;
+
+    group.heal();
+    group.set_full(full, false);
+    liars.iter().for_each(|&liar| group.reform(liar));
+    group.wait(10 * SECOND);
+    is_left
+}
+
+/// The check misses as many commits as it can, and the later liars leave the write one report short.
+#[test]
+fn no_member_adopts_four_stranded_commits_that_a_check_has_missed() {
+    let (mut group, old, _) = strand_four_commits_by_restarts_of(4..10, Group::write);
+    assert!(close_beside_a_full_member(&mut group, 11, &[2, 3], &[0, 1]));
+    claim_and_read(group, old, false);
+}
+
+/// In each of these, some member besides the liars and the unheard has the write, or a placeholder for it.
+#[test]
+fn no_check_passes_over_a_stranded_write_that_a_counted_member_knows_of() {
+    let (mut group, ..) = strand_in_three_moves(&[0, 1]);
+    assert!(!close_beside_a_full_member(&mut group, 5, &[1], &[0]));
+    let (mut group, _) = strand_commits_by_moves(2);
+    assert!(!close_beside_a_full_member(&mut group, 5, &[1], &[0]));
+    let (mut group, ..) = strand_four_commits();
+    assert!(!close_beside_a_full_member(
+        &mut group,
+        11,
+        &[2, 3],
+        &[0, 1]
+    ));
 }
