@@ -103,6 +103,32 @@ pub fn is_recovering(world: &World) -> bool {
     world.manager.registry().meta.is_recovering
 }
 
+/// N1421. The servers wait 6 s for a leader that hangs, and then need some rounds of reports. The
+/// old leader's last sign of life may have come a fifth of `takeover` before it hung.
+#[test]
+fn a_leader_that_takes_over_quickly_holds_requests_until_the_servers_have_left_the_old_one() {
+    for takeover in [1, 2, 3, 4, 5].map(|seconds| seconds * SECOND) {
+        let mut world = World::with_volume(6);
+        world.attach("a", Access::Exclusive, false).unwrap();
+        pause_servers(&mut world, true);
+        world.restart_manager(SECOND);
+        world.manager.allow_for_takeover(takeover);
+
+        let (volume, seen_revision) = ("v".into(), u64::MAX);
+        let open = NodeRequest::Open {
+            volume,
+            seen_revision,
+        };
+        let link = world.send("a", Request::Node(open));
+        world.run(7 * SECOND - takeover * 4 / 5);
+        assert_eq!(world.answer(link), None, "{takeover:?}");
+
+        pause_servers(&mut world, false);
+        world.run(SECOND);
+        assert!(matches!(world.answer(link), Some(Ok(_))), "{takeover:?}");
+    }
+}
+
 #[test]
 fn groups_that_have_moved_to_unknown_servers_are_found_and_nothing_is_signed_meanwhile() {
     let mut world = World::with_volume(6);
