@@ -489,6 +489,13 @@ A reader who had written none of these changes read them, and the two of the sec
 - `Cluster.stop`, in `lab/audit/cluster.py`, waits until a process catches SIGTERM before it sends that signal ([N1400](1400-a-signal-before-its-handler.md)). No limit, workload, seed or assertion has changed.
 - `cluster()`, in `end_to_end/attachments.rs`, waits until every gateway has given up the detached volume ([N1420](1420-a-test-opened-a-revoked-attachment.md)).
 
+A reader who had written neither change read them, and ran both versions.
+
+| test | verdict |
+|---|---|
+| `Cluster.stop` | It was wrong, and is as strict. No program can answer a signal that comes before its first instruction. The old code blamed the recorder in 3 runs of 3, and the new code in none. The exit status must still be 0, within the same time after the signal. A process that has died, never catches the signal, or fails on it is still blamed. |
+| `cluster()` of `attachments::` | It was wrong, and is as strict. Nothing promises that a gateway has heard of a detach when the manager answers, and the tests then took the revoked attachment for the new one. The wait is in the set-up, comes before any attachment under test, and has the usual limit. It also demands that every gateway gives the name up. No takeover or revocation inside a test waits for more than it did. |
+
 ## N1401
 
 [N1401](1401-set-ups-that-did-not-wait.md) only adds waits for conditions. No limit, workload, seed or assertion has changed.

@@ -9,4 +9,6 @@ In between, the name still led to the revoked attachment. The gateway then right
 
 **Fix.** The set-up waits until every gateway says that it has no such volume. The tests themselves are unchanged, and still open a new attachment as early as they can.
 
+**Test.** For a trial, the gateway's watcher slept for 300 ms before it acted on each changed list. All five tests that use this set-up then failed without the fix, each at its first write or trim. With the fix all passed.
+
 **Cost.** None.
