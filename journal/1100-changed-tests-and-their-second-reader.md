@@ -496,6 +496,10 @@ A reader who had written neither change read them, and ran both versions.
 | `Cluster.stop` | It was wrong, and is as strict. No program can answer a signal that comes before its first instruction. The old code blamed the recorder in 3 runs of 3, and the new code in none. The exit status must still be 0, within the same time after the signal. A process that has died, never catches the signal, or fails on it is still blamed. |
 | `cluster()` of `attachments::` | It was wrong, and is as strict. Nothing promises that a gateway has heard of a detach when the manager answers, and the tests then took the revoked attachment for the new one. The wait is in the set-up, comes before any attachment under test, and has the usual limit. It also demands that every gateway gives the name up. No takeover or revocation inside a test waits for more than it did. |
 
+## N1422
+
+- `a_manager_on_an_old_copy_finds_that_out_from_servers_that_have_all_restarted` repeats `manager resume --wait 0` until the refusal names the absent server ([N1422](1422-a-test-asked-too-early-for-a-name.md)). Every try must be refused.
+
 ## N1401
 
 [N1401](1401-set-ups-that-did-not-wait.md) only adds waits for conditions. No limit, workload, seed or assertion has changed.

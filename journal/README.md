@@ -483,6 +483,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1413](1413-attempts-on-six-small-fixes.md) | Attempts to break six small fixes, and two seeds that show N1324 |
 | [1420](1420-a-test-opened-a-revoked-attachment.md) | N1420: a test opened the attachment that it had just revoked |
 | [1421](1421-a-quick-takeover-refused-commands.md) | N1421: after a quick takeover, the new leader refused commands |
+| [1422](1422-a-test-asked-too-early-for-a-name.md) | N1422: a test asked too early which server a recovery waits for |
 | [1430](1430-a-late-resume-ended-a-later-recovery.md) | N1430: a late `manager resume` ended a later recovery |
 | [1431](1431-attempts-with-late-requests.md) | Attempts to break the fix of N1410, and the other requests that may arrive late |
 | [1435](1435-a-new-cluster-kept-rows-of-a-blank-manager.md) | N1435: a new cluster kept the rows of a manager that had found the database empty |

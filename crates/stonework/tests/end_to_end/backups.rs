@@ -207,9 +207,11 @@ fn a_manager_on_an_old_copy_finds_that_out_from_servers_that_have_all_restarted(
         .start(&["server-0", "server-1", "server-2", "server-3", "server-4"])
         .unwrap();
     await_recovery(&cluster);
-    cluster
-        .command("manager resume --wait 0")
-        .fails_with("server-5");
+    // The refusal names only five servers, and the others may still be showing their records.
+    eventually("the refusal names the absent server", || {
+        let mut resume = cluster.command("manager resume --wait 0");
+        resume.fails_with("error: ").contains("server-5")
+    });
     cluster.start(&["server-5"]).unwrap();
     cluster.command("manager resume").succeeds();
 
