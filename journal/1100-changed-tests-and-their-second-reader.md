@@ -500,6 +500,8 @@ A reader who had written neither change read them, and ran both versions.
 
 - `a_manager_on_an_old_copy_finds_that_out_from_servers_that_have_all_restarted` repeats `manager resume --wait 0` until the refusal names the absent server ([N1422](1422-a-test-asked-too-early-for-a-name.md)). Every try must be refused.
 
+A reader who had not written it finds it as strict. Every try must be refused, and one must name that server.
+
 ## N1401
 
 [N1401](1401-set-ups-that-did-not-wait.md) only adds waits for conditions. No limit, workload, seed or assertion has changed.

@@ -16,3 +16,6 @@ The command waits for 15 s for each response. It repeats the questions that foll
 | is paused for 20 s | fails with the same message after 15 s |
 
 So the likely cause is that the shared disk stood still. That is not proved, but at about the same time the manager of an unrelated cluster on that machine was silent for 10 s and then for 7 s. The command reported no success, so no promise was broken.
+
+**A like case.** In one run of the CI beside several builds and searches, etcd answered nothing for 5 s in `a_commit_far_over_the_limits_of_etcd_is_all_or_nothing`, and the commit rightly reported that. The kernel said that all tasks had lately
+waited for the disk a tenth of the time. That cause is not proved either, and the test is unchanged.
