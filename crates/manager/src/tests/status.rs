@@ -216,6 +216,34 @@ fn a_scrubs_findings_outlast_an_order_that_comes_just_after_its_end() {
     assert_eq!(scrub.damaged, 12, "nobody hears of the first findings");
 }
 
+/// A known issue, N1450. Each server finds one damaged piece in each scrub.
+#[test]
+#[should_panic(expected = "no command reports what the returning server has found")]
+fn a_scrub_reports_what_a_server_has_found_in_making_up_for_the_last() {
+    let mut world = World::with_volume(6);
+    world.kill(0);
+    number(&mut world, AdminRequest::StartScrub);
+    world.run(3 * SECOND);
+    let first = world.status().scrub.unwrap();
+    assert_eq!((first.finished, first.damaged), (5, 5));
+
+    // The first command has ended.
+    world.start(0);
+    world.run(3 * SECOND);
+    let made_up = world.status().scrub.unwrap();
+    assert_eq!((made_up.finished, made_up.damaged), (6, 6));
+
+    number(&mut world, AdminRequest::StartScrub);
+    world.run(3 * SECOND);
+    let second = world.status().scrub.unwrap();
+    assert_eq!(second.finished, 6);
+    assert!(matches!(second.damaged, 6 | 7));
+    assert_eq!(
+        second.damaged, 7,
+        "no command reports what the returning server has found"
+    );
+}
+
 #[test]
 fn a_scrub_reaches_each_server_once_and_the_throttle_outlives_a_restart() {
     let mut world = World::with_volume(6);
