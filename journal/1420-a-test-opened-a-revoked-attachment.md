@@ -2,7 +2,7 @@
 
 **The test's set-up is fixed, and the product is unchanged.**
 
-**How it showed.** In one of ten runs of the system tests on a busy machine, the first write of `a_reader_cannot_write_outlives_a_takeover_and_can_be_revoked` met a reset connection.
+**How it showed.** In one of six runs of the system tests on a busy machine, the first write of `a_reader_cannot_write_outlives_a_takeover_and_can_be_revoked` met a reset connection.
 
 **Cause.** The tests of `attachments::` detach the volume from all gateways, attach it again, and open it by its name. The logs show that the gateway heard of the detach 2 ms after the new attachment was made.
 In between, the name still led to the revoked attachment. The gateway then rightly closed that connection, since a revoked attachment must not write.
