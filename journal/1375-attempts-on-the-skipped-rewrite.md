@@ -1,6 +1,6 @@
 # 1375. Attempts to break the fix of N1270
 
-Somebody who had not written [that fix](1270-what-surveys-cost.md) looked for lost data or a wrong answer in a block that a close has checked and not rewritten. **None was found within the bound.** The stories are in `skipped_rewrites::`.
+Somebody who had not written [that fix](1270-what-surveys-cost.md) looked for lost data or a wrong answer in a block that a close has checked and not rewritten. **None was found that the fix has caused,** but [an older bug](#a-false-commit) showed. The stories are in `skipped_rewrites::`.
 
 | attempt | result |
 |---|---|
@@ -22,5 +22,4 @@ and the block changes under its holder: `nor_the_check_that_takes_its_place`.
 The fix is not the cause. The same lie undoes a rewrite (`a_false_commit_does_not_undo_a_rewrite`), and any acknowledged write, without a close, a move or a full disk (`a_write_is_read_that_a_former_liar_has_falsely_acknowledged`).
 Those two also need the Commit to miss servers 4 and 5, while the check needs only that the members have not compared their disks.
 
-Server 3 has gone back on a commit, which counts as a loss of data, as a false tag does in [N1276](1276-three-sources-that-have-committed.md). So server 2 is a second fault, and the three stories are expected to fail. But server 3 says meanwhile that it is in sync.
-A sync check ends the danger: `it_is_after_a_sync_check`. To count such a server as correct at once, a write and a read would have to wait for m+f commits where m is 4f. That was not tried.
+No two servers are faulty together, so these are wrong answers within the bound. They are [N1376](1376-a-false-commit.md). A sync check ends the danger: `it_is_after_a_sync_check`.

@@ -469,6 +469,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1365](1365-a-dead-and-a-full-member-during-a-first-move.md) | N1365: at 4+2, a read waits beside a dead and a full member during a first move |
 | [1370](1370-what-is-left-of-n1270.md) | N1370: what is left of N1270 |
 | [1375](1375-attempts-on-the-skipped-rewrite.md) | Attempts to break the fix of N1270 |
+| [1376](1376-a-false-commit.md) | N1376: a former liar's false commit |
 | [1380](1380-attempts-to-narrow-n1221.md) | Attempts to narrow N1221 |
 | [1385](1385-a-takeover-just-after-a-start.md) | N1385: a takeover just after a manager's start was refused |
 | [1386](1386-a-scrub-repeats-old-findings.md) | N1386: a scrub repeats the findings of the one before |

@@ -161,11 +161,11 @@ fn no_two_commits_are_stranded_in_the_first_epoch() {
     assert!((0..6).all(|server| group.committed(server) == group.committed(0)));
 }
 
-fn is_a_comparison(it: &Envelope) -> bool {
+pub fn is_a_comparison(it: &Envelope) -> bool {
     matches!(it.kind, Kind::ListDigests | Kind::ListVersions)
 }
 
-fn report_of(group: &mut Group, server: u32) -> ResponseBody {
+pub fn report_of(group: &mut Group, server: u32) -> ResponseBody {
     let (first, with_pieces) = (group.block(), true);
     let run = Run { first, count: 1 };
     let reader = group.ephemeral(Access::ReadOnly);
@@ -211,7 +211,7 @@ fn read_after_a_false_acknowledgement(meanwhile: fn(&mut Group)) {
     group.read();
 }
 
-/// Beyond the bound, since server 3 has not recovered. So are the two other stories that are expected to fail.
+/// A known issue, N1376. So are the two other stories that are expected to fail.
 #[test]
 #[should_panic(expected = "a read missed an acknowledged write")]
 fn a_write_is_read_that_a_former_liar_has_falsely_acknowledged() {

@@ -1,0 +1,35 @@
+# 1376. N1376: a former liar's false commit
+
+**How it showed.** In [stories against another fix](1375-attempts-on-the-skipped-rewrite.md#a-false-commit), at 4+2. A Commit reaches servers 0 to 2. Server 3 acknowledges it without carrying it out, and the write succeeds. Server 3 then stops lying, does not restart,
+and says that it is in sync. Server 2 lies next, and a read misses the acknowledged write. No two servers are faulty together, and none has lost data, so this is within the bound.
+
+**Cause.** Of m acknowledgements, f may be false, and f more servers may lie later. That leaves m − 2f that report the write, and 4f that do not. Those 4f decide a read at 4+2 and 8+4. A read that ends at m reports has the same flaw.
+
+## The write's half
+
+**This is open.** `a_write_is_read_that_a_former_liar_has_falsely_acknowledged` and `a_false_commit_does_not_undo_a_rewrite` are expected to fail.
+
+**The attempt.** A write waited for more acknowledgements, of which 4f+1 are enough. Both stories then passed. But at 4+2 every write stalled beside a dead member, if another had restarted and could not reach a third. The restarted member refuses that third's tag,
+and its acknowledgement disputes that third's. `a_restarted_member_does_not_dispute_the_tag_of_a_peer_that_it_cannot_reach` showed it. Removing that stall means relaxing the rule by which a member believes tags after a restart, and the product was left as it is.
+
+## The read's half
+
+**This is open. While a write has two rounds, no fix keeps reads going beside 2f dead servers (P19).** Servers 0 to 2 have committed V, whose writer has died. Server 3 tells a reader that it has too, and the read returns V. Server 3 is then correct again, and server 2 reports the
+old value to the next reader, as 3, 4 and 5 do. `a_value_stays_that_was_read_on_a_former_liars_word` is expected to fail. A close on full disks may rest on such a read, and the block can then change under its holder: `nor_the_check_that_takes_its_place`.
+By reading, a sharer that resumes a write after a fence may also report success on such a read.
+
+**Proof.** Take three runs at 4+2 of any protocol whose writes have two rounds, and whose readers learn only from the servers. For 8+4, read each server as two. A block holds A, and a writer begins to write V.
+
+1. Server 5 misses the write, which is acknowledged by the others. Servers 4 and 5 then die, before any members have compared their disks. A read must end, and return V.
+2. The writer's first message reaches only server 4, and the writer dies. So do servers 0 and 1. Nobody lies. A read must end, and cannot return V, of which one fragment exists. So it returns A.
+3. Server 3 lies. It keeps nothing, but answers as in run 1. Server 4 gets only the first message, and server 5 nothing. A reader that hears 0 to 3 sees what it saw in run 1, and returns V. Server 3 is then correct, and in
+   its state of run 2. Server 2 lies next, as if it had missed the write. A reader that hears 2 to 5 sees what it saw in run 2, and returns A.
+
+Whatever the first reader writes back reaches two servers that the second does not hear, and two that deny it. Server 4's second answer goes only to the writer, so servers 0 to 3 cannot tell run 1 from run 3.
+
+A third round would escape the proof. It could show the members that 4f+1 have committed, and a read of a version without that mark would wait for 4f+1 reports. That costs every write a round and a sync, changes the messages and the records,
+and stops more reads of unfinished writes beside 2f dead servers. It was not built.
+
+A read that always waited for 4f+1 reports would be safe too. It would stop beside 2f dead servers, so reads are left as they are. At 8+2 and 16+4, m is more than 4f, and there is no such run.
+
+**What ends the danger.** The members finish V when they next compare their disks, which they do every two minutes by default. `stonework status --wait-ok` has them do so at once (`it_does_after_a_sync_check`). The same goes for a restart of the former liar.
