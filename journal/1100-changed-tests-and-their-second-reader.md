@@ -589,3 +589,13 @@ A reader who had not written them finds both as strict. The first plays the same
 - The first two have lost only their marks. With two untold servers, the new function adds the servers 2 to 7 and leaves the first two running, as the old test did, and its thief is not in the file.
 - A thief that is in the file as well as joined is the stronger one, since the new rule does not apply to it. So these tests still rest on the rules that they were written for. The thief that has only joined has its own tests.
 - `World` starts its manager with the same one admin as before, unless a test lists another.
+
+## N1376
+
+- `a_write_is_read_that_a_former_liar_has_falsely_acknowledged` and `a_false_commit_does_not_undo_a_rewrite` must now pass. After the lie, a writer that still sends its Commit now reaches server 4. `it_is_after_a_sync_check` shares that step.
+- Many stories began with a write that was acknowledged though only m members had committed it, which no longer happens. They now use `write_at_m_members`. The same messages are lost, the writer dies once m have committed, and the checks take the write
+  for acknowledged. They are in `beyond_the_bound.rs`, `move_beside_an_old_disk.rs`, `old_answers.rs`, `replayed_notice.rs` and `twice_lost_record.rs`, and the stories of N892, N1337 and N1365.
+- The two tests of `retired_key.rs` have the same schedule, and now assert that their write still waits. Its Commit stays lost during the read, which must still not return the old value.
+- `a_member_without_room_for_a_record_does_not_acknowledge_its_commit` lets the Commit reach one more member, so that the full member's acknowledgement would again be the deciding one.
+- `also_one_that_was_dated_ahead` is unchanged, but its false acknowledgement no longer suffices for a write. Its mutant is now given to `a_read_counts_no_vote_that_was_dated_ahead`, and `a_withdrawn_acknowledgement_ends_no_write` takes its place for writes.
+- Seed 600009246, without surveys, was an expected failure of N1120, and must now pass. It fails as before with the mutant `writes_end_at_m_commits`. Without that, no version is destroyed in its run. N1120 is not fixed, and keeps its story and its other seed.

@@ -6,6 +6,8 @@
 `a_write_that_six_live_members_have_committed_is_read_beside_a_full_one_too` and `a_write_that_six_live_members_have_committed_is_read_beside_three_dead_ones`. Both are expected to fail, and both reads end under the old rule.
 The first breaks P36 with only f servers down, and the second breaks P19. A story with four dead members gave the same, as did two at 16+4 with a write that was only half committed.
 
+Since [N1376](1376-a-false-commit.md) an acknowledgement takes nine commits, so the write in these stories is only complete.
+
 **Cause.** The other members adopted the version from its six reports. Now they must finish it, which takes the tags of m+f members, and only nine can give one. By reading, the wait ends when one more can.
 
 **What held.** The read ended beside two dead members, also if the two that had missed the write were back, if all others restarted, or if a shard was being moved. So it did beside one dead member and an empty disk.

@@ -6,6 +6,8 @@
 Server 4 then dies, and server 0 is replaced. A read of the block waits, although only f servers are down. That breaks P36. Under the old rule the read ends.
 `a_read_ends_during_a_first_move_beside_a_dead_and_a_full_member` is expected to fail.
 
+Since [N1376](1376-a-false-commit.md) an acknowledgement takes five commits, so the write in this story is only complete.
+
 **Cause.** It is [N1337](1337-what-one-more-report-costs.md) at 4+2. Three members report the version, and adoption takes four. Finishing it takes five tags, and neither the dead member nor the full one gives one.
 The same happens if it is the joining member that is full, or dead. By reading, a group that has ended a move has had this stall since N1333's fix.
 

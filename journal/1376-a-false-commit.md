@@ -7,10 +7,26 @@ and says that it is in sync. Server 2 lies next, and a read misses the acknowled
 
 ## The write's half
 
-**This is open.** `a_write_is_read_that_a_former_liar_has_falsely_acknowledged` and `a_false_commit_does_not_undo_a_rewrite` are expected to fail.
+**The fix.** A write, a trim and a close's rewrite succeed only once 4f+1 members have acknowledged the Commit, as well as m. That is five at 4+2 and nine at 8+4, and changes nothing at 8+2 and 16+4. At least 3f+1 of them have committed, and 2f+1 say so
+to a later read, which can leave out only 2f. More than f liars in turn during one write still add up, as in [N892](0892-liars-in-turn-during-one-call.md).
 
-**The attempt.** A write waited for more acknowledgements, of which 4f+1 are enough. Both stories then passed. But at 4+2 every write stalled beside a dead member, if another had restarted and could not reach a third. The restarted member refuses that third's tag,
-and its acknowledgement disputes that third's. `a_restarted_member_does_not_dispute_the_tag_of_a_peer_that_it_cannot_reach` showed it. Removing that stall means relaxing the rule by which a member believes tags after a restart, and the product was left as it is.
+**That alone brought a stall.** At 4+2, member 5 is dead, and member 0 has restarted and cannot reach member 1. Every write now needs member 0, which refused member 1's tag, and whose acknowledgement disputed member 1's. Two older stories showed it. Two more rules remove it.
+
+- A member believes the tag of a peer that it has not heard, if f+1 others pass on that very start, and it knows of no later one. A peer passes on a nonce only if it has heard the start named itself, and all such claims date from after the member's own start.
+  The old rule guards against a disk that has forgotten a notice. But a giver that has lost data is in sync only once every peer has its notice, so no correct peer then passes on the older start. The member has also learned the later start in rejoining.
+- The m acknowledgements must be free of every dispute, as before. Among the 4f+1, "I have not heard from that member" disputes nobody. So an acknowledgement that a lost disk has withdrawn can be the last of the 4f+1, but only if the members that would know
+  have restarted too, and cannot reach its giver. By reading, a false acknowledgement of the same write would then do its old harm. No story shows that.
+
+**Tests.** `a_write_is_read_that_a_former_liar_has_falsely_acknowledged` and `a_false_commit_does_not_undo_a_rewrite` were expected to fail, and pass. `false_commits::` has writes and trims at every code. It also has a write end beside f servers that die between its
+rounds or forge tags, while another member misses the Prepare, is full or crowded, restarts or is replaced, or a fence comes. The mutants are `writes_end_at_m_commits`, `unheard_peers_hold_up_writes`, `unheard_peers_give_no_tags` and `unheard_peers_are_believed`.
+
+**What it costs.** Nothing was timed.
+
+- At 4+2 and 8+4, the second round waits for one more member's sync. At 4+2 that is the fifth of six, as in the first round.
+- Beside f faulty servers, a write at 4+2 needs the commit of a member that is full and gave no tag. If a liar forges its tag for that member, the write waits for that member's next cycle of anti-entropy, which is two minutes by default.
+  By reading, if that member has no room even for a record, the write waits until it has, or until the faulty server is back or replaced. Both are cases of [H8](0148-a-full-server-and-a-dead-one.md): a server that fell silent one round earlier always had that effect.
+- By reading, a restarted member that cannot reach a peer may have older claims than that peer's start, or none after a change of epoch. Beside a dead member, writes then wait until it asks again in its next cycle.
+- A write no longer ends if 2f servers die between its rounds.
 
 ## The read's half
 

@@ -45,16 +45,16 @@ fn the_seeds_that_lose_a_block_without_surveys_break_no_promise_with_them() {
     replay("8+4", 3_702_061_848);
 }
 
-/// This seed and the next show N1120, whose story is in `beyond_the_bound.rs`.
+/// This seed shows N1120, whose story is in `beyond_the_bound.rs`.
 #[test]
 #[should_panic(expected = "seed 600007151: a call of host 7 never ended")]
 fn a_lost_block_is_overwritten_in_seed_600007151() {
     replay_without_surveys("4+2", 600_007_151);
 }
 
+/// This showed N1120, until N1376's fix changed its course. No block is lost in it now.
 #[test]
-#[should_panic(expected = "seed 600009246: a call of host 26 never ended")]
-fn a_lost_block_is_overwritten_in_seed_600009246() {
+fn seed_600009246_breaks_no_promise_without_surveys() {
     replay_without_surveys("4+2", 600_009_246);
 }
 

@@ -24,7 +24,7 @@ fn play_with_joiners(rolled_back: &[u32], is_first_write: bool, joiners: &[u32])
     group.wait(SECOND);
     let copies: Vec<_> = rolled_back.iter().map(|&it| group.snapshot(it)).collect();
     group.lose(|message| message.kind == Kind::Commit && message.server.0 >= 4);
-    let acknowledged = group.write();
+    let acknowledged = group.write_at_m_members();
     group.wait(SECOND);
     group.heal();
 
@@ -80,9 +80,7 @@ fn write_between_two_joiners(is_first_write: bool, silent: &[u32]) {
     group.lose(|message| message.kind == Kind::ListDigests);
     group.lose(|message| message.kind == Kind::Commit && [4, 5].contains(&message.server.0));
     group.begin_move(0, 6);
-    let writer = group.attach(Access::Shared);
-    group.write_as(writer).unwrap();
-    group.crash(writer);
+    group.write_at_m_members();
     group.wait(SECOND);
     assert!(group.committed(6) > group.committed(4));
 
@@ -228,9 +226,7 @@ fn one_pending_piece_is_enough_to_hold_the_joiner_back() {
         group.wait(SECOND);
         let copies = [1, 3].map(|it| (it, group.snapshot(it)));
         group.lose(|it| it.server.0 == 5 || it.server.0 == 4 && it.kind == Kind::Commit);
-        let writer = group.attach(Access::Shared);
-        group.write_as(writer).unwrap();
-        group.crash(writer);
+        group.write_at_m_members();
         group.heal();
 
         group.silence(0);

@@ -69,9 +69,7 @@ fn deny_a_write_in_turn(first: u32, place: In, is_notice_heard: bool) {
     let mut group = Group::new("4+2");
     group.lose(|it| it.server.0 >= 4 && it.kind == Kind::Commit);
     group.lose(move |it| it.server.0 == 5 && place == In::Pages);
-    let writer = group.attach(Access::Shared);
-    let acknowledged = group.write_as(writer).unwrap();
-    group.crash(writer);
+    let acknowledged = group.write_at_m_members();
     group.heal();
     let liar = group.compromise(first);
     let script = imitation(&mut group, &liar, 5);

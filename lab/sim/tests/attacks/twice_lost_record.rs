@@ -36,7 +36,7 @@ fn play(has_first_loss: bool, delay: Duration) {
     let old_report = group.ask(&group.ephemeral(Access::ReadOnly), 3, read);
 
     group.lose(|it| it.kind == Kind::Commit && it.server.0 >= 4);
-    let acknowledged = group.write();
+    let acknowledged = group.write_at_m_members();
     group.rot_record(0);
     group.wait(3 * SECOND + 2 * delay);
     assert!(group.is_in_sync(0));

@@ -284,6 +284,32 @@ fn also_one_that_was_dated_ahead() {
     acknowledge_falsely(2);
 }
 
+/// The same acknowledgement is no fifth one either, beside the commits of servers 0 to 3.
+#[test]
+fn a_withdrawn_acknowledgement_ends_no_write() {
+    for incarnation in [1, 2] {
+        let mut group = Group::new("4+2");
+        let writer = group.attach(Access::Shared);
+        let incarnations = claimed([0, 0, 0, 0, incarnation, 0]);
+        let committed = ResponseBody::Committed { incarnations };
+        group.play(4, move |request| match request.body {
+            RequestBody::Commit { .. } => vec![(request.id, committed.clone())],
+            _ => Vec::new(),
+        });
+        group.lose(|it| it.kind == Kind::Commit && it.server.0 != 4);
+        group.begin_write(writer);
+        group.wait(SECOND);
+        lie_and_reform(&mut group, writer, 4);
+
+        group.lose(|it| it.kind == Kind::Commit && it.server.0 > 3);
+        group.wait(10 * SECOND);
+        assert_ne!(group.committed(3), Some(Version::UNWRITTEN));
+        assert!(group.is_waiting(writer));
+        group.heal();
+        group.end(writer).unwrap();
+    }
+}
+
 /// Server 4 reports a version that it has not committed. Servers 0 to 2 commit that when 4 is in sync
 /// again, and the reader must not return it before a fourth has. Server 2 lies next.
 #[test]
@@ -398,7 +424,7 @@ fn two_servers_that_lie_in_turn_during_one_read_do_not_make_it_stale() {
     group.wait(SECOND);
     let [first, second] = [2, 3].map(|server| report_of(&mut group, server));
     group.lose(|it| it.kind == Kind::Commit && it.server.0 > 3);
-    let value = group.write_as(writer).unwrap();
+    let value = group.write_at_m_members();
 
     group.play(2, move |request| vec![(request.id, first.clone())]);
     group.lose(move |it| it.requester.node == reader.node() && it.server.0 < 2);

@@ -1,5 +1,5 @@
 //! Attacks on a block that a close has checked and not rewritten, because a member says that it is full (N1270). The last
-//! stories show that a false commit undoes such a check, as it does any write.
+//! stories show that a false commit undoes such a check, but no write or rewrite (N1376).
 
 use stonework_lab_sim::story::{Access, Envelope, Flaws, Group, Host, Kind, Value};
 use stonework_protocol::wire::{Request, RequestBody, ResponseBody};
@@ -173,7 +173,7 @@ pub fn report_of(group: &mut Group, server: u32) -> ResponseBody {
 }
 
 /// The Commit of the write that `begin` starts reaches only servers 0 to 2. Server 3 says that it has carried it out
-/// too, and then goes on without a restart. The members cannot compare.
+/// too, and then goes on without a restart. A writer that still tries then reaches server 4. The members cannot compare.
 fn acknowledge_falsely<T>(group: &mut Group, begin: impl FnOnce(&mut Group) -> T) -> T {
     let ResponseBody::Reports { incarnations, .. } = report_of(group, 3) else {
         panic!("server 3 has not reported");
@@ -189,6 +189,9 @@ fn acknowledge_falsely<T>(group: &mut Group, begin: impl FnOnce(&mut Group) -> T
         _ => Vec::new(),
     };
     group.play_briefly(3, script, |group| group.wait(5 * SECOND));
+    group.heal();
+    group.lose(|it| it.kind == Kind::Commit && it.server.0 >= 5 || is_a_comparison(it));
+    group.wait(5 * SECOND);
     result
 }
 
@@ -211,9 +214,7 @@ fn read_after_a_false_acknowledgement(meanwhile: fn(&mut Group)) {
     group.read();
 }
 
-/// A known issue, N1376. So are the two other stories that are expected to fail.
 #[test]
-#[should_panic(expected = "a read missed an acknowledged write")]
 fn a_write_is_read_that_a_former_liar_has_falsely_acknowledged() {
     read_after_a_false_acknowledgement(|_| {});
 }
@@ -257,7 +258,6 @@ fn read_after_a_false_commit(close: fn(&mut Group, &RunVersion) -> Host) {
 }
 
 #[test]
-#[should_panic(expected = "a block changed under its holder")]
 fn a_false_commit_does_not_undo_a_rewrite() {
     read_after_a_false_commit(|group, dead| {
         (0..3).for_each(|server| _ = group.lying_commit(dead, server));
@@ -265,6 +265,7 @@ fn a_false_commit_does_not_undo_a_rewrite() {
     });
 }
 
+/// A known issue, N1376: the check rests on a read, which ends at m reports.
 #[test]
 #[should_panic(expected = "a block changed under its holder")]
 fn nor_the_check_that_takes_its_place() {

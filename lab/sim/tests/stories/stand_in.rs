@@ -311,17 +311,16 @@ fn a_read_ends_if_a_second_move_overtakes_the_first() {
     assert_eq!(group.end_read(reader), value);
 }
 
-/// Server 5 is full, and has missed an acknowledged write whose Commit has not reached server 0 either. Server 4 is the
+/// Server 5 is full, and has missed a complete write whose Commit has not reached server 0 either. Server 4 is the
 /// one faulty server. Server 0 is replaced if the story `has_move`, and `then` follows while a read waits.
 fn read_beside_a_dead_and_a_full_member(has_move: bool, then: fn(&mut Group)) {
     let mut group = Group::new("4+2");
     group.write();
     group.wait(SECOND);
-    let (writer, reader) = (group.attach(Access::Shared), group.attach(Access::ReadOnly));
+    let reader = group.attach(Access::ReadOnly);
     group.set_full(5, true);
     group.lose(|it| it.kind == Kind::Commit && [0, 5].contains(&it.server.0));
-    let value = group.write_as(writer).unwrap();
-    group.crash(writer);
+    let value = group.write_at_m_members();
     group.heal();
     group.silence(4);
     if has_move {

@@ -335,13 +335,11 @@ fn nor_does_one_whose_disk_is_from_before_the_moves() {
     assert!([2, 6, 7].iter().all(|&it| group.committed(it) <= readable));
 }
 
-/// At 8+4, a write is acknowledged when its Commit has reached servers 0 to 7. Its writer dies, and so do the `dead`.
+/// At 8+4, a write is complete when its Commit has reached servers 0 to 7. Its writer dies, and so do the `dead`.
 fn read_what_m_members_have_committed(mut group: Group, dead: &[u32]) {
     let reader = group.attach(Access::ReadOnly);
-    let writer = group.attach(Access::Shared);
     group.lose(|it| it.kind == Kind::Commit && it.server.0 >= 8);
-    let value = group.write_as(writer).unwrap();
-    group.crash(writer);
+    let value = group.write_at_m_members();
     group.heal();
     dead.iter().for_each(|&server| group.silence(server));
 
