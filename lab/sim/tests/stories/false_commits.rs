@@ -171,7 +171,7 @@ fn forge_tags(group: &mut Group, liars: &[u32], victims: std::ops::Range<usize>)
     });
 }
 
-fn is_between_0_and_1(it: &Envelope) -> bool {
+pub fn is_between_0_and_1(it: &Envelope) -> bool {
     matches!(it.requester.node, Node::Server(peer) if peer.0 + it.server.0 == 1)
 }
 
