@@ -24,7 +24,7 @@ That seed has passed since [N1331's fix](1331-four-stranded-commits-are-adopted.
 
 **How long it lasts,** by reading. Until one of the two silent members answers.
 
-**Tests.** `a_lost_block_is_overwritten_at_8_4_in_seed_3600200049`, `a_lost_block_is_overwritten_at_8_4_in_seed_3702061848` and `a_lost_block_is_overwritten_at_8_4_in_seed_702040485`, in `first_seeds.rs`, are expected to fail.
+**Tests.** `a_lost_block_is_overwritten_at_8_4_in_seed_3702061848` and `a_lost_block_is_overwritten_at_8_4_in_seed_702040485`, in `first_seeds.rs`, are expected to fail. Seed 3600200049 has taken another course since [N1460's fix](1460-attempts-on-the-false-commit.md), and must pass. So no test shows this bug during a move.
 Only the last fails with surveys, so the other two run without. It still passes with the count of doubtful servers taken out. The seeds' schedules may change with the protocol. The simulator excuses nothing new.
 
 **Considered, and not built.** A member could list the blocks whose resyncs have not ended, and count as having compared all the rest. The closer would then rewrite those blocks. But that changes what a comparison and a handover

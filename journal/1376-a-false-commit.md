@@ -14,6 +14,7 @@ to a later read, which can leave out only 2f. More than f liars in turn during o
 
 - A member believes the tag of a peer that it has not heard, if f+1 others pass on that very start, and it knows of no later one. A peer passes on a nonce only if it has heard the start named itself, and all such claims date from after the member's own start.
   The old rule guards against a disk that has forgotten a notice. But a giver that has lost data is in sync only once every peer has its notice, so no correct peer then passes on the older start. The member has also learned the later start in rejoining.
+  The exception is a giver that had not recovered when the member's disk went back ([N1461](1460-attempts-on-the-false-commit.md)).
 - The m acknowledgements must be free of every dispute, as before. Among the 4f+1, "I have not heard from that member" disputes nobody. So an acknowledgement that a lost disk has withdrawn can be the last of the 4f+1, but only if the members that would know
   have restarted too, and cannot reach its giver. By reading, a false acknowledgement of the same write would then do its old harm. No story shows that.
 
@@ -25,7 +26,7 @@ rounds or forge tags, while another member misses the Prepare, is full or crowde
 - At 4+2 and 8+4, the second round waits for one more member's sync. At 4+2 that is the fifth of six, as in the first round.
 - Beside f faulty servers, a write at 4+2 needs the commit of a member that is full and gave no tag. If a liar forges its tag for that member, the write waits for that member's next cycle of anti-entropy, which is two minutes by default.
   By reading, if that member has no room even for a record, the write waits until it has, or until the faulty server is back or replaced. Both are cases of [H8](0148-a-full-server-and-a-dead-one.md): a server that fell silent one round earlier always had that effect.
-- By reading, a restarted member that cannot reach a peer may have older claims than that peer's start, or none after a change of epoch. Beside a dead member, writes then wait until it asks again in its next cycle.
+- A restarted member that cannot reach a peer may have older claims than that peer's start, or none after a change of epoch. Beside a dead member, writes then wait until it has asked again ([N1460](1460-attempts-on-the-false-commit.md)).
 - A write no longer ends if 2f servers die between its rounds.
 
 ## The read's half

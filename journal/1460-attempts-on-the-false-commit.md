@@ -4,7 +4,7 @@ Somebody who had not written [that fix](1376-a-false-commit.md) attacked it. **N
 
 ## N1460: a write waited for a cut link
 
-**How it showed.** 600 random stories at 4+2 had a dead member, one or two cut links between members, and up to four restarts, moves, changes of key and sync checks. In ten of them four members committed a write, and the fifth had not after ten minutes.
+**How it showed.** 600 random stories at 4+2 had a dead member, one or two cut links between members, and up to four restarts, moves, changes of key and sync checks. In nine of them four members committed a write, and the fifth had not after ten minutes.
 In the shortest, member 0 restarts and cannot reach member 1. Member 5 dies, and a move begins.
 
 **Cause.** A new epoch clears what the peers have passed on, so member 0 refused member 1's tag. It would ask them again in its next cycle of anti-entropy, but with three peers it ends none.
@@ -14,7 +14,7 @@ In the shortest, member 0 restarts and cannot reach member 1. Member 5 dies, and
 **Test.** `a_write_ends_beside_a_dead_member_and_an_unheard_one_after_a_move_has_begun`, with the mutant `unheard_peers_are_not_asked_about`. In 900 such stories, every write that four members had committed then ended within ten seconds, except in 19 with two cut links.
 There all five had committed, and no four were free of disputes, which a write has always needed. In many others no four members committed, and the write waited, as it would have before.
 
-**Cost.** While such Commits are refused, the member sends each peer one small request at its usual ticks.
+**Cost.** While such Commits are refused, the member sends each peer one small request at its usual ticks. One pinned seed of N1130 takes another course, and no longer shows that bug.
 
 ## N1461: a withdrawn tag at an unconfirmed member
 

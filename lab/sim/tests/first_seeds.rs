@@ -58,10 +58,9 @@ fn seed_600009246_breaks_no_promise_without_surveys() {
     replay_without_surveys("4+2", 600_009_246);
 }
 
-/// N1130: the lost block keeps members doubtful, so the close waits for two silent liars.
+/// This showed N1130, until N1460's fix changed its course.
 #[test]
-#[should_panic(expected = "seed 3600200049: a call of host 11 never ended")]
-fn a_lost_block_is_overwritten_at_8_4_in_seed_3600200049() {
+fn seed_3600200049_breaks_no_promise_without_surveys() {
     replay_without_surveys("8+4", 3_600_200_049);
 }
 
