@@ -599,3 +599,17 @@ A reader who had not written them finds both as strict. The first plays the same
 - `a_member_without_room_for_a_record_does_not_acknowledge_its_commit` lets the Commit reach one more member, so that the full member's acknowledgement would again be the deciding one.
 - `also_one_that_was_dated_ahead` is unchanged, but its false acknowledgement no longer suffices for a write. Its mutant is now given to `a_read_counts_no_vote_that_was_dated_ahead`, and `a_withdrawn_acknowledgement_ends_no_write` takes its place for writes.
 - Seed 600009246, without surveys, was an expected failure of N1120, and must now pass. It fails as before with the mutant `writes_end_at_m_commits`. Without that, no version is destroyed in its run. N1120 is not fixed, and keeps its story and its other seed.
+
+A reader who had not written these changes accepts them all.
+
+- The two stories of the false commit are stricter, and fail with `writes_end_at_m_commits`. Their added step only lets the write end.
+- The stories with `write_at_m_members` are as strict. They reach the same state, and the checks demand the same of it. The mutants of `move_beside_an_old_disk.rs`, `old_answers.rs`, `replayed_notice.rs` and `twice_lost_record.rs` are still caught.
+  The expected failures of N892, N931, N1337 and N1365 now rest on a write that m members have committed and nobody has acknowledged. Whether each can still befall an acknowledged write was not tried.
+- `retired_key.rs` is as strict. With `last_endpoint_wins`, and without the earlier check of the key, its read still returns the old value and fails. So the waiting write does not hold that read up.
+- The story of the full member is as strict, and catches `acknowledges_without_room`.
+- `also_one_that_was_dated_ahead` no longer catches its mutant, but the test that takes its place does, and `answers_outlive_disks` too.
+- Seed 600009246 has the same run and a stronger demand. It does fail as before with `writes_end_at_m_commits`. That it passes says nothing of N1120.
+
+## N1460
+
+- Seed 3600200049, without surveys, was an expected failure of N1130, and must now pass. It fails as before with the mutant `unheard_peers_are_not_asked_about`. N1130 is not fixed, and keeps its two other seeds, neither of which has a move.
