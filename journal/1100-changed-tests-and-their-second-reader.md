@@ -589,3 +589,27 @@ A reader who had not written them finds both as strict. The first plays the same
 - The first two have lost only their marks. With two untold servers, the new function adds the servers 2 to 7 and leaves the first two running, as the old test did, and its thief is not in the file.
 - A thief that is in the file as well as joined is the stronger one, since the new rule does not apply to it. So these tests still rest on the rules that they were written for. The thief that has only joined has its own tests.
 - `World` starts its manager with the same one admin as before, unless a test lists another.
+
+## N1376
+
+- `a_write_is_read_that_a_former_liar_has_falsely_acknowledged` and `a_false_commit_does_not_undo_a_rewrite` must now pass. After the lie, a writer that still sends its Commit now reaches server 4. `it_is_after_a_sync_check` shares that step.
+- Many stories began with a write that was acknowledged though only m members had committed it, which no longer happens. They now use `write_at_m_members`. The same messages are lost, the writer dies once m have committed, and the checks take the write
+  for acknowledged. They are in `beyond_the_bound.rs`, `move_beside_an_old_disk.rs`, `old_answers.rs`, `replayed_notice.rs` and `twice_lost_record.rs`, and the stories of N892, N1337 and N1365.
+- The two tests of `retired_key.rs` have the same schedule, and now assert that their write still waits. Its Commit stays lost during the read, which must still not return the old value.
+- `a_member_without_room_for_a_record_does_not_acknowledge_its_commit` lets the Commit reach one more member, so that the full member's acknowledgement would again be the deciding one.
+- `also_one_that_was_dated_ahead` is unchanged, but its false acknowledgement no longer suffices for a write. Its mutant is now given to `a_read_counts_no_vote_that_was_dated_ahead`, and `a_withdrawn_acknowledgement_ends_no_write` takes its place for writes.
+- Seed 600009246, without surveys, was an expected failure of N1120, and must now pass. It fails as before with the mutant `writes_end_at_m_commits`. Without that, no version is destroyed in its run. N1120 is not fixed, and keeps its story and its other seed.
+
+A reader who had not written these changes accepts them all.
+
+- The two stories of the false commit are stricter, and fail with `writes_end_at_m_commits`. Their added step only lets the write end.
+- The stories with `write_at_m_members` are as strict. They reach the same state, and the checks demand the same of it. The mutants of `move_beside_an_old_disk.rs`, `old_answers.rs`, `replayed_notice.rs` and `twice_lost_record.rs` are still caught.
+  The expected failures of N892, N931, N1337 and N1365 now rest on a write that m members have committed and nobody has acknowledged. Whether each can still befall an acknowledged write was not tried.
+- `retired_key.rs` is as strict. With `last_endpoint_wins`, and without the earlier check of the key, its read still returns the old value and fails. So the waiting write does not hold that read up.
+- The story of the full member is as strict, and catches `acknowledges_without_room`.
+- `also_one_that_was_dated_ahead` no longer catches its mutant, but the test that takes its place does, and `answers_outlive_disks` too.
+- Seed 600009246 has the same run and a stronger demand. It does fail as before with `writes_end_at_m_commits`. That it passes says nothing of N1120.
+
+## N1460
+
+- Seed 3600200049, without surveys, was an expected failure of N1130, and must now pass. It fails as before with the mutant `unheard_peers_are_not_asked_about`. N1130 is not fixed, and keeps its two other seeds, neither of which has a move.
