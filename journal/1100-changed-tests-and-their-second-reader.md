@@ -613,3 +613,5 @@ A reader who had not written these changes accepts them all.
 ## N1460
 
 - Seed 3600200049, without surveys, was an expected failure of N1130, and must now pass. It fails as before with the mutant `unheard_peers_are_not_asked_about`. N1130 is not fixed, and keeps its two other seeds, neither of which has a move.
+
+A reader who had not written that change accepts it. The seed is the same, and must now pass every check. It shows no cure of N1130.
