@@ -490,3 +490,5 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1436](1436-a-late-revocation-by-key.md) | N1436: a late revocation that named a key was not overtaken |
 | [1437](1437-a-detach-that-timed-out.md) | A `volume detach` that timed out once on a very busy machine |
 | [1450](1450-findings-of-a-scrub-that-was-made-up-for.md) | N1450: no command reports the findings of a scrub that was made up for |
+| [1455](1455-what-the-world-takes-for-a-broken-rule.md) | Two assertions of the manager's `World` that random requests trip |
+| [1456](1456-a-server-revoked-in-some-of-its-groups.md) | N1456: after a recovery, a server is revoked in only some of its groups |
