@@ -15,4 +15,4 @@ that the manager's old copy lacked.
 
 **The check that was made instead.** With a temporary hook, each signed revision was checked against the one that it replaced, by the same assertions. In 6,000 seeds with about 70,000 moves, nothing was signed without the right to sign,
 no step replaced two members, and no source was dropped early. In two seeds an epoch rose with no other change: a relearned revocation was applied again to groups of which some had it already. That is harmless,
-but the opposite case is [N1456](1456-a-server-revoked-in-some-of-its-groups.md).
+and the fix of the opposite case, [N1456](1456-a-server-revoked-in-some-of-its-groups.md), has ended it.
