@@ -490,3 +490,4 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1435](1435-a-new-cluster-kept-rows-of-a-blank-manager.md) | N1435: a new cluster kept the rows of a manager that had found the database empty |
 | [1436](1436-a-late-revocation-by-key.md) | N1436: a late revocation that named a key was not overtaken |
 | [1437](1437-a-detach-that-timed-out.md) | A `volume detach` that timed out once on a very busy machine |
+| [1470](1470-placeholders-use-up-a-budget.md) | N1470: placeholders use up a member's budget, so it cannot vouch |

@@ -126,3 +126,10 @@ fn seed_5100001604_breaks_no_promise_at_8_4() {
 fn a_trim_of_500_extents_breaks_no_promise_in_seed_5100009807() {
     replay("4+2", 5_100_009_807);
 }
+
+/// A known issue, N1470: placeholders use up a member's budget, so it cannot vouch for a write.
+#[test]
+#[should_panic(expected = "seed 3810309271: a call of host 0 never ended")]
+fn a_close_ends_beside_a_member_that_is_full_of_placeholders_in_seed_3810309271() {
+    replay("4+2", 3_810_309_271);
+}
