@@ -26,3 +26,6 @@ and real pending versions could still use the budget up.
 - **3810320787,** at 4+2, is [N1120](1120-an-old-disk-from-before-a-move-stops-a-close.md). Beside a liar, server 2 starts on an old disk after a move has ended, which destroys a half-committed trim. It then refuses every closer. With that refusal taken out, the seed passes.
 - **2810201340,** at 8+4, is [N1130](1130-a-lost-block-keeps-members-doubtful.md). Beside two liars, server 8 starts on an old disk, which destroys a block. The closer gets the lists of all ten correct members, and still waits.
   With the count of doubtful servers taken out, the seed passes. Its trace is the same without N1376's fix.
+- **810800809,** at 4+2, is N1120 too. Beside a liar, server 7 starts on an old disk after a move has ended. It fails without N1376's fix as well, and passes with that refusal taken out.
+- **810806836,** at 4+2, is [N1277](1276-three-sources-that-have-committed.md). A block is destroyed beyond the bound, and the close then waits beside three sources, of which two are dormant, and a silent liar.
+  It fails without N1376's fix as well, and passes under `all_heard_holders_may_be_sources`.
