@@ -9,4 +9,4 @@ records of some of the server's groups, and not of the others. Those were signed
 
 **Test.** `a_server_that_is_found_revoked_in_one_group_is_revoked_in_all` fails without the fix and passes with it.
 
-**Cost.** Each such group gets a new epoch. A change of a server's key that a recovery finds only in part has not been examined.
+**Cost.** Each such group gets a new epoch. A change of a server's key that a recovery finds only in part is not completed, which is [N1480](1480-attempts-on-three-small-fixes.md).

@@ -129,6 +129,32 @@ fn a_leader_that_takes_over_quickly_holds_requests_until_the_servers_have_left_t
     }
 }
 
+/// A caller that knows several managers waits 5 s for a response, and then asks again on a new link.
+#[test]
+fn a_request_that_such_a_leader_holds_too_long_has_no_effect_and_can_be_repeated() {
+    let mut world = World::with_volume(6);
+    pause_servers(&mut world, true);
+    world.restart_manager(SECOND);
+    world.manager.allow_for_takeover(SECOND);
+    let resize = |size_bytes| {
+        Request::Admin(AdminRequest::ResizeVolume {
+            name: "v".into(),
+            size_bytes,
+            force: false,
+        })
+    };
+
+    let abandoned = world.send("admin", resize(16 * GIB));
+    world.run(5 * SECOND);
+    assert_eq!(world.answer(abandoned), None);
+    (world.manager).handle_link_down(abandoned, key("admin"), world.now);
+    let link = world.send("admin", resize(8 * GIB));
+    pause_servers(&mut world, false);
+    world.run(5 * SECOND);
+    assert!(matches!(world.answer(link), Some(Ok(_))));
+    assert_eq!(world.volume().size_bytes, 8 * GIB);
+}
+
 #[test]
 fn groups_that_have_moved_to_unknown_servers_are_found_and_nothing_is_signed_meanwhile() {
     let mut world = World::with_volume(6);

@@ -6,7 +6,7 @@ use stonework_control::message::{AdminRequest, Request, Response};
 use stonework_control::{
     HeartbeatReport, Invitation, Purpose, RefusalKind, Revocation, Role, SignedRecord, TokenSecret,
 };
-use stonework_map::{Access, NodeKey, Signed};
+use stonework_map::{Access, NodeKey, PublicKey, Signed};
 
 use super::recovery::{
     change_key, forget, is_fenced, is_recovering, open, pause_all_but, pause_servers, resume,
@@ -1202,4 +1202,118 @@ fn a_server_that_is_found_revoked_in_one_group_is_revoked_in_all() {
     let mut shards = (world.servers[0].groups.values()).flat_map(|(it, _)| &it.members);
     let is_member = shards.any(|it| it.endpoint.key == key("s5"));
     assert!(!is_member, "a revoked key is still a member");
+}
+
+fn signed_groups(world: &World) -> Vec<SignedRecord> {
+    let groups = world.manager.registry().groups.values();
+    (groups.map(|it| SignedRecord::Group(it.record.clone()))).collect()
+}
+
+/// The key by which each group names s5, as s0 sees it.
+fn keys_of_s5(world: &World) -> Vec<PublicKey> {
+    let s5 = world.manager.registry().find_server("s5").unwrap();
+    let shards = (world.servers[0].groups.values()).flat_map(|(it, _)| it.shards());
+    let own = shards.filter(|it| it.endpoint.server == s5);
+    own.map(|it| it.endpoint.key).collect()
+}
+
+fn assert_groups_are_at_rest(world: &mut World) {
+    let before = signed_groups(world);
+    world.manager.learn_from_records(&before);
+    world.run(20 * SECOND);
+    world.restart_manager(SECOND);
+    world.run(20 * SECOND);
+    assert_eq!(signed_groups(world), before);
+}
+
+/// N1456: the liar shows the records from between the two changes first, last, or after the recovery.
+#[test]
+fn old_records_do_not_revoke_a_server_that_has_a_new_key() {
+    for moment in 0..3 {
+        let mut world = World::with_volume(6);
+        let copy = world.copy_rows();
+        revoke(&mut world, "s5");
+        world.kill(5);
+        let revoked = signed_groups(&world);
+        change_key(&mut world, "s5", "new").unwrap();
+        world.run(3 * SECOND);
+        let keys = keys_of_s5(&world);
+        assert!(keys.len() > 1 && keys.iter().all(|&it| it == key("new")));
+
+        world.restart_manager_on(copy);
+        for step in 0..3 {
+            if step == moment {
+                world.manager.learn_from_records(&revoked);
+            }
+            world.run(3 * SECOND);
+            if step == 1 {
+                resume(&mut world, true).unwrap();
+            }
+        }
+        assert_eq!(keys_of_s5(&world), keys, "{moment}");
+        assert!(world.manager.registry().is_registered(&key("new")));
+        assert_groups_are_at_rest(&mut world);
+    }
+}
+
+/// Plays a `change` that no correct server hears of, and recovers on an older copy. A liar shows the
+/// first group's new record, and the revocation.
+fn find_in_one_group(change: impl FnOnce(&mut World)) -> World {
+    let mut world = World::with_volume(6);
+    let copy = world.copy_rows();
+    world.servers[0].port += 1;
+    world.run(3 * SECOND);
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    change(&mut world);
+    let group = signed_groups(&world).remove(0);
+    let revocation = world.manager.registry().revocations_after(0).remove(0);
+
+    world.restart_manager_on(copy);
+    let shown = [group, SignedRecord::Revocation(revocation)];
+    world.manager.learn_from_records(&shown);
+    pause_all_but(&mut world, 0..5);
+    resume(&mut world, true).unwrap();
+    world.run(5 * SECOND);
+    world
+}
+
+#[test]
+fn a_revocation_that_is_found_in_part_is_completed_once() {
+    let mut world = find_in_one_group(|world| revoke(world, "s5"));
+    assert!(!keys_of_s5(&world).contains(&key("s5")));
+    assert_groups_are_at_rest(&mut world);
+}
+
+fn find_a_new_key_in_one_group() -> World {
+    find_in_one_group(|world| {
+        (world.manager.change_key("s5", key("new"), world.now)).unwrap();
+        world.run(SECOND);
+    })
+}
+
+/// A known issue, N1480.
+#[test]
+#[should_panic(expected = "a key is confirmed as retired, but is still a member")]
+fn a_change_of_key_that_is_found_in_one_group_is_not_confirmed_without_the_others() {
+    let mut world = find_a_new_key_in_one_group();
+    let check = world.admin(AdminRequest::CheckRevocation(key("s5")));
+    assert!(
+        check.is_err() || !keys_of_s5(&world).contains(&key("s5")),
+        "a key is confirmed as retired, but is still a member"
+    );
+}
+
+#[test]
+fn a_further_change_of_key_or_a_revocation_reaches_all_those_groups() {
+    let mut world = find_a_new_key_in_one_group();
+    change_key(&mut world, "s5", "newer").unwrap();
+    world.run(3 * SECOND);
+    assert!(keys_of_s5(&world).iter().all(|&it| it == key("newer")));
+
+    let mut world = find_a_new_key_in_one_group();
+    revoke(&mut world, "s5");
+    world.run(3 * SECOND);
+    let keys = keys_of_s5(&world);
+    assert!(!keys.contains(&key("s5")) && !keys.contains(&key("new")));
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use stonework_lab_sim::story::{Access, Envelope, Flaws, Group, Kind, Node};
 use stonework_map::ServerId;
-use stonework_protocol::wire::RequestBody;
+use stonework_protocol::wire::{RequestBody, ResponseBody};
 use stonework_protocol::{Positions, RunVersion};
 
 use crate::SECOND;
@@ -34,6 +34,44 @@ fn a_write_ends_beside_a_dead_member_and_an_unheard_one_after_a_move_has_begun()
         group.wait(30 * SECOND);
         assert!(!group.is_waiting(writer), "{access:?}");
     }
+}
+
+/// Each of these Commits has member 0 ask all its peers again: one tag is of an unheard peer, and one names a later start.
+#[test]
+fn refused_commits_do_not_keep_a_restarted_member_from_getting_in_sync() {
+    let mut group = Group::new("4+2");
+    group.write();
+    group.wait(20 * SECOND);
+    let (version, _) = group.lying_write(group.rank_in(1), Flaws::default());
+    let RequestBody::Vouch { secret, .. } = group.vouch(&version) else {
+        unreachable!("that makes a Vouch");
+    };
+    let mut tags = group.tags_for(&version, 0);
+    tags.retain(|tag| tag.from == 1 || tag.from == 2);
+    tags.sort_by_key(|tag| tag.from);
+    tags[1].start.incarnation.0 += 1;
+    let commit = RequestBody::Commit {
+        version,
+        secret,
+        tags,
+    };
+    let liar = group.ephemeral(Access::Shared);
+    group.lose(is_between_0_and_1);
+    group.restart(0);
+
+    for round in 0..1200 {
+        if round == 300 {
+            assert!(!group.is_in_sync(0));
+            group.heal();
+        }
+        let response = group.try_to_ask(&liar, 0, commit.clone());
+        assert!(
+            round < 100 || matches!(response, Some(ResponseBody::Refused(_))),
+            "{response:?}"
+        );
+        group.wait(SECOND / 20);
+    }
+    assert!(group.is_in_sync(0));
 }
 
 /// At 8+4, member 1 loses its piece of a dead write, which has missed the `skipped`. Member 0 confirms that start before
