@@ -70,4 +70,14 @@ and [the surveys](1272-a-close-waits-for-a-member-that-is-behind.md) have roughe
 | full: 64 KiB writes, MB/s | 266 (243 to 278) | 292 (260 to 307) |
 | full: 1 MiB writes, MB/s | 510 (491 to 530) | 495 (485 to 539) |
 
+**The fifth commit of a write** ([N1376](1376-a-false-commit.md)), from `85aad16` to `f0e42d0`. The medians of the writes fall by about a tenth, and that of the reads, which the fix does not touch, by 5%. All ranges overlap, so these runs do not settle the cost.
+A lone write was not timed.
+
+| | `85aad16` | `f0e42d0` |
+|---|--:|--:|
+| full: 4 KiB writes a second | 9,030 (7,360 to 9,510) | 7,980 (7,650 to 9,140) |
+| full: 4 KiB reads a second | 32,200 (24,100 to 34,200) | 30,600 (29,700 to 32,000) |
+| full: 64 KiB writes, MB/s | 277 (212 to 292) | 244 (235 to 252) |
+| full: 1 MiB writes, MB/s | 499 (401 to 516) | 459 (404 to 479) |
+
 Nothing else was timed under faults, and neither were the manager's commits or the admin's commands.

@@ -21,7 +21,7 @@ to a later read, which can leave out only 2f. More than f liars in turn during o
 **Tests.** `a_write_is_read_that_a_former_liar_has_falsely_acknowledged` and `a_false_commit_does_not_undo_a_rewrite` were expected to fail, and pass. `false_commits::` has writes and trims at every code. It also has a write end beside f servers that die between its
 rounds or forge tags, while another member misses the Prepare, is full or crowded, restarts or is replaced, or a fence comes. The mutants are `writes_end_at_m_commits`, `unheard_peers_hold_up_writes`, `unheard_peers_give_no_tags` and `unheard_peers_are_believed`.
 
-**What it costs.** Nothing was timed.
+**What it costs.** On full disks, the median rates of writes fell by about a tenth, which is within the spread of [those runs](0799-what-the-fixes-cost.md).
 
 - At 4+2 and 8+4, the second round waits for one more member's sync. At 4+2 that is the fifth of six, as in the first round.
 - Beside f faulty servers, a write at 4+2 needs the commit of a member that is full and gave no tag. If a liar forges its tag for that member, the write waits for that member's next cycle of anti-entropy, which is two minutes by default.
