@@ -615,3 +615,7 @@ A reader who had not written these changes accepts them all.
 - Seed 3600200049, without surveys, was an expected failure of N1130, and must now pass. It fails as before with the mutant `unheard_peers_are_not_asked_about`. N1130 is not fixed, and keeps its two other seeds, neither of which has a move.
 
 A reader who had not written that change accepts it. The seed is the same, and must now pass every check. It shows no cure of N1130.
+
+## N1480
+
+- `a_change_of_key_that_is_found_in_one_group_is_not_confirmed_without_the_others` was an expected failure, and must now pass. Its body is the same.

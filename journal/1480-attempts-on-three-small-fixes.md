@@ -1,6 +1,6 @@
 # 1480. N1480, and attempts to break the fixes of N1456, N1421 and N1460
 
-Somebody who had written none of the three attacked them with a few aimed tests. **None of them was found to have made anything worse.** One older bug was found, which is open.
+Somebody who had written none of the three attacked them with a few aimed tests. **None of them was found to have made anything worse.** One older bug was found, which is now [fixed in part](1481-a-change-of-key-that-is-found-in-part.md). What follows describes it as it was found.
 
 ## N1480: a server's old key stays a member of some groups
 

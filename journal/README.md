@@ -496,3 +496,4 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1460](1460-attempts-on-the-false-commit.md) | N1460 and N1461: attempts to break the fix of N1376 |
 | [1470](1470-placeholders-use-up-a-budget.md) | N1470: placeholders use up a member's budget, so it cannot vouch |
 | [1480](1480-attempts-on-three-small-fixes.md) | N1480: a server's old key stays a member of some groups; attempts to break the fixes of N1456, N1421 and N1460 |
+| [1481](1481-a-change-of-key-that-is-found-in-part.md) | N1480, in part: a change of key that is found in part is not confirmed |

@@ -19,10 +19,10 @@
 use std::time::Instant;
 
 use stonework_control::{Refusal, RefusalKind, Revocation};
-use stonework_map::{Group, GroupId, PublicKey, VolumeId};
+use stonework_map::{Group, GroupId, PublicKey, ServerId, VolumeId};
 
 use crate::liveness::{Liveness, ServerLiveness};
-use crate::registry::{Principal, Registry, members, unusable_key};
+use crate::registry::{Principal, Registry, ServerEntry, members, unusable_key};
 use crate::staleness;
 
 /// Whether enough members of the group have had a change at one moment. `since` tells from when on a
@@ -177,7 +177,8 @@ pub(crate) fn check_revocation(
     }
     check_revocations(registry, liveness, name, |it| {
         it.key == *key || it.name == *name || (server.is_some() && it.server == server)
-    })
+    })?;
+    server.map_or(Ok(()), |id| check_no_old_key_is_member(registry, id))
 }
 
 /// Refuses unless the revocations of the name's keys are confirmed.
@@ -186,7 +187,32 @@ pub(crate) fn check_old_keys(
     liveness: &Liveness,
     name: &str,
 ) -> Result<(), Refusal> {
-    check_revocations(registry, liveness, name, |it| it.name == name)
+    check_revocations(registry, liveness, name, |it| it.name == name)?;
+    let server = registry.find_server(name);
+    server.map_or(Ok(()), |id| check_no_old_key_is_member(registry, id))
+}
+
+/// A member has its rights from the group's record alone, and a recovery may find a server's new key
+/// in only some of its groups. The manager cannot give that key to the others, since the key that it
+/// has for the server may as well be the older one.
+fn check_no_old_key_is_member(registry: &Registry, server: ServerId) -> Result<(), Refusal> {
+    let Some(ServerEntry { name, .. }) = registry.servers.get(&server) else {
+        return Ok(());
+    };
+    let is_old = |key| key != unusable_key(server) && registry.retired_keys.contains_key(&key);
+    let mut endpoints = (registry.groups_of(server).flat_map(Group::shards)).map(|it| &it.endpoint);
+    if !endpoints.any(|it| it.server == server && is_old(it.key)) {
+        return Ok(());
+    }
+    let message = format!(
+        "an old key of {name} is still a member of some groups: a recovery has found only a part of \
+         the change"
+    );
+    Err(
+        Refusal::new(RefusalKind::Unconfirmed, message).hint(format!(
+            "if that lasts, give {name} another new key, or run `stonework revoke {name}`"
+        )),
+    )
 }
 
 /// Refuses unless these revocations are confirmed in every group. A restore may have forgotten some
@@ -256,8 +282,6 @@ fn lost(change: &str) -> Refusal {
 #[cfg(test)]
 mod tests {
     use std::time::Instant;
-
-    use stonework_map::ServerId;
 
     use super::*;
     use crate::registry::tests::with_volume;

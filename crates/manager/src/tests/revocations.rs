@@ -1292,9 +1292,8 @@ fn find_a_new_key_in_one_group() -> World {
     })
 }
 
-/// A known issue, N1480.
+/// N1480.
 #[test]
-#[should_panic(expected = "a key is confirmed as retired, but is still a member")]
 fn a_change_of_key_that_is_found_in_one_group_is_not_confirmed_without_the_others() {
     let mut world = find_a_new_key_in_one_group();
     let check = world.admin(AdminRequest::CheckRevocation(key("s5")));
@@ -1316,4 +1315,64 @@ fn a_further_change_of_key_or_a_revocation_reaches_all_those_groups() {
     world.run(3 * SECOND);
     let keys = keys_of_s5(&world);
     assert!(!keys.contains(&key("s5")) && !keys.contains(&key("new")));
+}
+
+/// N1480: a server that joins with its new key asks by its name.
+#[test]
+fn a_change_of_key_that_is_found_in_part_is_confirmed_only_after_its_cure() {
+    let cures: [fn(&mut World); 2] = [
+        |world| drop(change_key(world, "s5", "newer").unwrap()),
+        |world| revoke(world, "s5"),
+    ];
+    for cure in cures {
+        let mut world = find_a_new_key_in_one_group();
+        let check = |world: &World| {
+            let manager = &world.manager;
+            crate::confirmation::check_old_keys(manager.registry(), manager.liveness(), "s5")
+        };
+        assert_eq!(check(&world).unwrap_err().kind, RefusalKind::Unconfirmed);
+
+        cure(&mut world);
+        world.run(3 * SECOND);
+        check(&world).unwrap();
+        let old_key = AdminRequest::CheckRevocation(key("s5"));
+        world.admin(old_key).unwrap();
+    }
+}
+
+/// What is left of N1480, a known issue.
+#[test]
+#[should_panic(expected = "a retired key is still a member")]
+fn a_change_of_key_that_is_found_in_one_group_is_completed() {
+    let world = find_a_new_key_in_one_group();
+    let is_member = keys_of_s5(&world).contains(&key("s5"));
+    assert!(!is_member, "a retired key is still a member");
+}
+
+/// N1480: this is why the manager does not give its key for a server to all the server's groups.
+#[test]
+fn the_managers_key_for_a_server_may_be_older_than_that_in_a_group() {
+    let mut world = World::with_volume(10);
+    let copy = world.copy_rows();
+    pause_servers(&mut world, true);
+    world.run(2 * SECOND);
+    (world.manager.change_key("s5", key("new"), world.now)).unwrap();
+    world.run(SECOND);
+    let find_new_key = |world: &World| {
+        let groups = world.manager.registry().groups.values();
+        let mut records = groups.map(|it| it.record.clone());
+        records.find(|it| it.claim().shards().any(|it| it.endpoint.key == key("new")))
+    };
+    let with_new_key = SignedRecord::Group(find_new_key(&world).unwrap());
+
+    // A manager that knows nothing of the change signs later records with the old key.
+    world.restart_manager_on(copy);
+    pause_servers(&mut world, false);
+    world.run(5 * SECOND);
+    world.create("w", "8+2", GIB).unwrap();
+    world.run(3 * SECOND);
+
+    world.manager.learn_from_records([&with_new_key]);
+    assert!(world.manager.registry().is_registered(&key("s5")));
+    assert!(find_new_key(&world).is_some());
 }
