@@ -619,3 +619,5 @@ A reader who had not written that change accepts it. The seed is the same, and m
 ## N1480
 
 - `a_change_of_key_that_is_found_in_one_group_is_not_confirmed_without_the_others` was an expected failure, and must now pass. Its body is the same.
+
+A reader who had not written that change finds it stricter, since the same steps must now pass.

@@ -19,3 +19,5 @@ The check also looks only at the manager's own records of the groups. It does no
 | Give the key of the server's entry to all of `groups_with_old_key`. | The entry has the key of the record with the highest revision, and a manager that never heard of the change signs later records with the older key. If a liar then shows a record with the newer key, that group would get the older one, which may be stolen. `the_managers_key_for_a_server_may_be_older_than_that_in_a_group` reaches that state. It stops there: when it was run on, the check of `World` that the first step in a term is a leap failed, with and without the fix. That was not traced, and looks like [1455](1455-what-the-world-takes-for-a-broken-rule.md). |
 | Do that only where the group's key is retired. | By reading: after two lost changes, a liar shows a record with the second key and that key's revocation, and hides the revocation of the first. The first key would take the place of the second. No record says when a key was first given. |
 | Revoke the server, as when only the revocation is found. | By reading, that never brings back an older key. But it takes a correct server out of the groups that have its new key, and moves all its shards, without the admin's word. |
+
+**A second reading.** Outside a recovery, a change of key reaches all of a server's groups in one commit, so the new check never refuses there. That reader wrote no test against it.
