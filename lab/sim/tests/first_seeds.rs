@@ -132,3 +132,10 @@ fn a_trim_of_500_extents_breaks_no_promise_in_seed_5100009807() {
 fn a_close_ends_beside_a_member_that_is_full_of_placeholders_in_seed_3810309271() {
     replay("4+2", 3_810_309_271);
 }
+
+/// A known issue, N1471: N1120's member is replaced, and the lost block keeps it an active source.
+#[test]
+#[should_panic(expected = "seed 820808129: a call of host 18 never ended")]
+fn a_lost_block_is_overwritten_beside_an_overdue_source_in_seed_820808129() {
+    replay("4+2", 820_808_129);
+}

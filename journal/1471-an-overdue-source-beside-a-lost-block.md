@@ -1,0 +1,24 @@
+# 1471. N1471: an overdue source stays active beside a lost block
+
+**Open.** It is a stall beyond the bound, and a further form of [N1120](1120-an-old-disk-from-before-a-move-stops-a-close.md). No answer was wrong.
+
+**How it showed.** Seed 820808129 failed at 4+2: a call never ended. Beside the liar 4, server 1 starts on a copy of its disk from before a move, which destroys a half-committed write. It is overdue, and sends no list. So far that is N1120.
+The manager then moves its shard to server 5. All five correct members now send their lists, the liar is silent, and still no close ends.
+
+**Cause.** Server 1 was overdue when it was replaced, so it sends no list as a source either. The closer thus misses a member and an active source, which is one too many.
+[N1190's fix](1190-an-overdue-source-and-a-liar.md) makes such a source dormant, but only once m+f members are in sync. Here the members try without end to finish or rebuild the lost write. An overwrite would end that, but waits for the close.
+
+The seed passes under the mutant `overdue_sources_list`. That run is the same as the failing one until the source first refuses a closer. The mutant is no cure, since it brings a dead write back. No other cure was tried.
+
+**How long it lasts,** by reading. Until the silent member answers. Stopping the source does not help, since the same condition holds for one that is down.
+
+**Test.** `a_lost_block_is_overwritten_beside_an_overdue_source_in_seed_820808129` is expected to fail. The seed's schedule may change with the protocol.
+
+## All failures of the same search
+
+| Seed | Code | Issue | More than f faults at once | What shows it |
+|---|---|---|---|---|
+| 820808129 | 4+2 | N1471 | Yes | See above. |
+| 2821013326 | 4+2 | N1120 | Yes | Beside a liar, server 8 starts on an old disk after a move, which destroys two blocks. It refuses the closers, and four members send lists. The seed passes with the refusal of overdue servers taken out. |
+| 3820318074 | 4+2 | N1120 | Yes | The same, with server 1 and one block. It too passes with the refusal of overdue servers taken out, though its schedule then changes from that start on. |
+| 3820700808 | 8+4 | [N1130](1130-a-lost-block-keeps-members-doubtful.md) | Yes | Beside two liars, an old disk and a crash destroy a block, and the correct members restart. Ten lists do not end the close. Under `lists_need_no_comparison` the run is the same until that close ends, and passes. |
