@@ -6,7 +6,7 @@
 The manager then moves its shard to server 5. All five correct members now send their lists, the liar is silent, and still no close ends.
 
 **Cause.** Server 1 was overdue when it was replaced, so it sends no list as a source either. The closer thus misses a member and an active source, which is one too many.
-[N1190's fix](1190-an-overdue-source-and-a-liar.md) makes such a source dormant, but only once m+f members are in sync. Here the members try without end to finish or rebuild the lost write. An overwrite would end that, but waits for the close.
+[N1190's fix](1190-an-overdue-source-beside-a-liar.md) makes such a source dormant, but only once m+f members are in sync. Here the members try without end to finish or rebuild the lost write. An overwrite would end that, but waits for the close.
 
 The seed passes under the mutant `overdue_sources_list`. That run is the same as the failing one until the source first refuses a closer. The mutant is no cure, since it brings a dead write back. No other cure was tried.
 
