@@ -14,7 +14,7 @@ The seed passes under the mutant `overdue_sources_list`. That run is the same as
 
 **Test.** `a_lost_block_is_overwritten_beside_an_overdue_source_in_seed_820808129` is expected to fail. The seed's schedule may change with the protocol.
 
-## All failures of the same search
+## The failures of the same search
 
 | Seed | Code | Issue | More than f faults at once | What shows it |
 |---|---|---|---|---|
@@ -22,3 +22,11 @@ The seed passes under the mutant `overdue_sources_list`. That run is the same as
 | 2821013326 | 4+2 | N1120 | Yes | Beside a liar, server 8 starts on an old disk after a move, which destroys two blocks. It refuses the closers, and four members send lists. The seed passes with the refusal of overdue servers taken out. |
 | 3820318074 | 4+2 | N1120 | Yes | The same, with server 1 and one block. It too passes with the refusal of overdue servers taken out, though its schedule then changes from that start on. |
 | 3820700808 | 8+4 | [N1130](1130-a-lost-block-keeps-members-doubtful.md) | Yes | Beside two liars, an old disk and a crash destroy a block, and the correct members restart. Ten lists do not end the close. Under `lists_need_no_comparison` the run is the same until that close ends, and passes. |
+| 2821401319 | 8+4 | N1130 | Yes | A block is destroyed beside two liars, and ten lists do not end the close. The members' repairs use up the run's events. It passes under `lists_need_no_comparison`, whose schedule differs earlier. |
+| 3821515689 | 4+2 | [N1470](1470-placeholders-use-up-a-budget.md) | Yes | Beside a silent liar, two members that catch up on long trims refuse to vouch, for lack of quota. Once the liar has reformed they advance steadily, but the run's events are used up. With ten times as many the seed passes, as it does under `adoption_ignores_moves`. That placeholders fill the quota is inferred, and half the budget for them does not make the seed pass. |
+| 3821901313 | 4+2 | A limit of the simulator | Yes | It overwrites 889 destroyed blocks at once, with a quota of 8 KiB. About eight writes end each second. The holder reports that its quota is used up, and is fenced after 30 s. Each further try begins with all the blocks again. |
+| 3821907964 | 4+2 | N1120 | Yes | As 2821013326, with server 5. With the refusal taken out, the run is the same until server 5 first refuses a closer, and passes. |
+| 3821921170 | 4+2 | [N1277](1276-three-sources-that-have-committed.md) | Yes, but the stall needs only the liar | A close waits beside three sources and a liar that sends no list. No block is destroyed. It passes under `all_heard_holders_may_be_sources`. |
+| 2822201654 | 4+2 | [N1472](1472-a-piece-that-is-counted-but-not-served.md) | Yes | See its entry. |
+
+The search was still running when this table was made. Except for 3821921170 and 2822201654, the mutants were tried on a build from before [N1460's fix](1460-attempts-on-the-false-commit.md).

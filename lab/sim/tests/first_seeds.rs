@@ -139,3 +139,10 @@ fn a_close_ends_beside_a_member_that_is_full_of_placeholders_in_seed_3810309271(
 fn a_lost_block_is_overwritten_beside_an_overdue_source_in_seed_820808129() {
     replay("4+2", 820_808_129);
 }
+
+/// A known issue, N1472: two faults destroy a block, but the simulator counts a piece that is not served.
+#[test]
+#[should_panic(expected = "seed 2822201654: a call of host 0 never ended")]
+fn a_write_ends_beside_a_lone_commit_in_seed_2822201654() {
+    replay("4+2", 2_822_201_654);
+}
