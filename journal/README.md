@@ -495,7 +495,7 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1456](1456-a-server-revoked-in-some-of-its-groups.md) | N1456: after a recovery, a server is revoked in only some of its groups |
 | [1460](1460-attempts-on-the-false-commit.md) | N1460 and N1461: attempts to break the fix of N1376 |
 | [1470](1470-placeholders-use-up-a-budget.md) | N1470: placeholders use up a member's budget, so it cannot vouch |
-| [1471](1471-an-overdue-source-beside-a-lost-block.md) | N1471: an overdue source stays active beside a lost block; other stalls in fresh seeds |
+| [1471](1471-an-overdue-source-beside-a-lost-block.md) | N1471: an overdue source stays active beside a lost block |
 | [1472](1472-a-piece-that-is-counted-but-not-served.md) | N1472: the simulator counts a piece that its server does not serve |
-| [1480](1480-attempts-on-three-small-fixes.md) | N1480: a server's old key stays a member of some groups; attempts to break the fixes of N1456, N1421 and N1460 |
+| [1480](1480-attempts-on-three-small-fixes.md) | N1480, and attempts to break the fixes of N1456, N1421 and N1460 |
 | [1481](1481-a-change-of-key-that-is-found-in-part.md) | N1480, in part: a change of key that is found in part is not confirmed |
