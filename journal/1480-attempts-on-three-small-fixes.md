@@ -15,7 +15,7 @@ The confirmation asks only whether the servers have the revocation, but a member
 **Tests.** `a_change_of_key_that_is_found_in_one_group_is_not_confirmed_without_the_others` is expected to fail. It fails in the same way without the fix of N1456.
 Another new key or a revocation cures it (`a_further_change_of_key_or_a_revocation_reaches_all_those_groups`).
 
-**Why it stays.** It was found too late for a fix to be tested, and none was tried. The likely one is to give the server's key to all of `groups_with_old_key`, as is done for a revoked server, and to confirm nothing until then.
+**What became of it.** [1481](1481-a-change-of-key-that-is-found-in-part.md) has a partial fix.
 
 ## The attempts
 
