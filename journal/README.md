@@ -497,5 +497,6 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1470](1470-placeholders-use-up-a-budget.md) | N1470: placeholders use up a member's budget, so it cannot vouch |
 | [1471](1471-an-overdue-source-beside-a-lost-block.md) | N1471: an overdue source stays active beside a lost block |
 | [1472](1472-a-piece-that-is-counted-but-not-served.md) | N1472: the simulator counts a piece that its server does not serve |
+| [1473](1473-a-run-that-does-not-settle.md) | N1473: a run at 8+2 does not settle |
 | [1480](1480-attempts-on-three-small-fixes.md) | N1480, and attempts to break the fixes of N1456, N1421 and N1460 |
 | [1481](1481-a-change-of-key-that-is-found-in-part.md) | N1480, in part: a change of key that is found in part is not confirmed |

@@ -146,3 +146,10 @@ fn a_lost_block_is_overwritten_beside_an_overdue_source_in_seed_820808129() {
 fn a_write_ends_beside_a_lone_commit_in_seed_2822201654() {
     replay("4+2", 2_822_201_654);
 }
+
+/// A known issue, N1473, whose cause was not found.
+#[test]
+#[should_panic(expected = "seed 2823401204: messages or timers went on without end")]
+fn the_run_ends_beside_a_move_with_too_many_faults_in_seed_2823401204() {
+    replay("8+2", 2_823_401_204);
+}
