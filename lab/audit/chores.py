@@ -233,7 +233,7 @@ def images(c):
         c.expect_refusal("exporting over a file", "volume", "export", "image", "in.raw")
         c.expect_refusal("exporting what is being written", "volume", "export", "small", "small.raw")
         c.expect_refusal(
-            "importing into what is attached", "volume", "import", "small", "g0/gateway.toml", "--overwrite"
+            "importing into what is attached", "volume", "import", "small", "g0/gateway.toml", "--raw", "--overwrite"
         )
         c.run("qemu-img", "create", "-f", "qcow2", "in.qcow2", "1M")
         c.expect_refusal("a qcow2 file", "volume", "import", "image", "in.qcow2", "--overwrite")

@@ -13,6 +13,7 @@ type Program = (&'static str, &'static str);
 /// None of these packages starts a service. The tests' guest fetches its own kernel and BusyBox.
 const FOR_TESTS: &[Program] = &[
     ("/usr/include/fuse3/fuse_lowlevel.h", "libfuse3-dev"),
+    ("bzip2", "bzip2"),
     ("c++", "g++"),
     ("chromedriver", "chromium-driver"),
     ("chromium", "chromium"),
@@ -33,6 +34,7 @@ const FOR_TESTS: &[Program] = &[
     // It only puts the boot loader into an image that it is given.
     ("syslinux", "syslinux"),
     ("tmux", "tmux"),
+    ("xz", "xz-utils"),
 ];
 
 /// Installing these would start etcd and Prometheus, now and at every boot. So the one program is

@@ -56,7 +56,7 @@ pub struct OpenedImport {
 impl Import {
     /// Reads the start of the image, which may wait for a pipe.
     pub fn open(self) -> Result<OpenedImport> {
-        let source = Source::open(&self.image)?;
+        let mut source = Source::open(&self.image)?;
         if !self.raw {
             source.check_is_raw()?;
         }
@@ -243,7 +243,7 @@ fn copy(mut source: Source, volume: &Volume, counters: &ProgressCounters) -> Res
         }
         counters.done_bytes.store(source.position, Relaxed);
     }
-    source.check_is_unchanged()?;
+    source.finish()?;
     counters.done_bytes.store(source.position, Relaxed);
     Ok(writes
         .into_iter()

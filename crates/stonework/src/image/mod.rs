@@ -7,6 +7,7 @@
 mod attachment;
 mod command;
 mod export;
+mod format;
 mod import;
 mod sink;
 mod source;

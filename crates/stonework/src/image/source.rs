@@ -3,27 +3,15 @@
 use std::fs::File;
 use std::io::{self, IsTerminal, Read, Seek, SeekFrom};
 use std::os::fd::AsFd;
-use std::os::unix::fs::FileTypeExt;
+use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::Path;
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use rustix::io::Errno;
 
 use super::CHUNK_BYTES;
-
-/// The formats that are not raw images. Each has a name, the offset and the bytes of its magic
-/// number, and the command that unpacks it if that is not `qemu-img`.
-const OTHER_FORMATS: [(&str, usize, &[u8], Option<&str>); 8] = [
-    ("qcow2", 0, b"QFI\xfb", None),
-    ("vmdk", 0, b"KDMV", None),
-    ("vhdx", 0, b"vhdxfile", None),
-    ("vpc", 0, b"conectix", None),
-    ("vdi", 64, b"\x7f\x10\xda\xbe", None),
-    ("gzip", 0, b"\x1f\x8b\x08", Some("zcat")),
-    ("xz", 0, b"\xfd7zXZ\0", Some("xzcat")),
-    ("zstd", 0, b"\x28\xb5\x2f\xfd", Some("zstdcat")),
-];
+use super::format::{SECTOR_BYTES, Start};
 
 pub(crate) struct Source {
     file: File,
@@ -35,6 +23,10 @@ pub(crate) struct Source {
     head: Option<Vec<u8>>,
     /// Everything before this offset has been read, or is a hole.
     pub position: u64,
+    /// The last sector's worth of what has been read.
+    tail: Vec<u8>,
+    /// How a pipe began, if its end has yet to show that it is raw.
+    unchecked: Option<Start>,
 }
 
 impl Source {
@@ -65,6 +57,8 @@ impl Source {
             modified_at: metadata.modified().ok().filter(|_| kind.is_file()),
             head: None,
             position: 0,
+            tail: Vec::new(),
+            unchecked: None,
         };
         let head = source
             .read()
@@ -77,27 +71,23 @@ impl Source {
         Ok(source)
     }
 
-    pub fn check_is_raw(&self) -> Result<()> {
-        let head = self.head.as_deref().unwrap_or_default();
-        let has_magic =
-            |at: usize, magic| head.get(at..).is_some_and(|rest| rest.starts_with(magic));
-        let Some((name, .., unpacker)) = OTHER_FORMATS
-            .into_iter()
-            .find(|&(_, at, magic, _)| has_magic(at, magic))
-        else {
-            return Ok(());
-        };
-        let remedy = match unpacker {
+    /// Refuses an image in another format. The end of a pipe is left to [`Self::finish`].
+    pub fn check_is_raw(&mut self) -> Result<()> {
+        let start = Start::check(self.head.as_deref().unwrap_or_default())?;
+        match self.size_bytes {
+            _ if self.position < CHUNK_BYTES => start.check_end(self.position, &self.tail),
+            Some(size_bytes) => {
+                let mut last_sector = [0; SECTOR_BYTES];
+                let offset = size_bytes.saturating_sub(SECTOR_BYTES as u64);
+                (self.file.read_exact_at(&mut last_sector, offset))
+                    .context("cannot read the image")?;
+                start.check_end(size_bytes, &last_sector)
+            }
             None => {
-                format!("run `qemu-img convert -f {name} -O raw IMAGE IMAGE.raw`, and import that")
+                self.unchecked = Some(start);
+                Ok(())
             }
-            Some(command) => {
-                format!("pipe it in: `{command} IMAGE | stonework volume import VOLUME -`")
-            }
-        };
-        bail!(
-            "the image is in the format {name}, and a volume holds a raw disk\nhint: {remedy}; or use --raw to copy it is"
-        )
+        }
     }
 
     /// The next chunk that may hold data, and its offset, which is a multiple of [`CHUNK_BYTES`].
@@ -125,7 +115,11 @@ impl Source {
 
     /// Call it after the last chunk. The end of a file that has been cut short looks like a hole,
     /// and one that is being replaced may have its old size again by now.
-    pub fn check_is_unchanged(&mut self) -> Result<()> {
+    pub fn finish(&mut self) -> Result<()> {
+        if let Some(start) = self.unchecked {
+            start.check_end(self.position, &self.tail)?;
+        }
+
         let mut is_unchanged = true;
         if let Some(size_bytes) = self.size_bytes {
             is_unchanged &=
@@ -144,6 +138,8 @@ impl Source {
     fn read(&mut self) -> io::Result<Vec<u8>> {
         let mut chunk = Vec::with_capacity(CHUNK_BYTES as usize);
         self.position += (&self.file).take(CHUNK_BYTES).read_to_end(&mut chunk)? as u64;
+        (self.tail).extend(&chunk[chunk.len().saturating_sub(SECTOR_BYTES)..]);
+        (self.tail).drain(..self.tail.len().saturating_sub(SECTOR_BYTES));
         Ok(chunk)
     }
 }

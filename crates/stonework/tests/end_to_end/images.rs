@@ -207,6 +207,72 @@ fn a_mistake_is_refused_before_anything_is_lost() {
 }
 
 #[test]
+fn only_a_raw_disk_is_imported_from_a_file_or_a_pipe() {
+    let cluster = TestCluster::up("--servers 6");
+    let import_both_ways = |name: &str| {
+        [
+            format!("volume import {name} image --create"),
+            format!("cat image | volume import {name}-piped - --create --size 16M"),
+        ]
+    };
+    let disk = [&[0; 512][..], &random(2 * MIB - 512)].concat();
+    fs::write(cluster.path("disk"), &disk).unwrap();
+
+    for (make, format) in [
+        ("gzip <disk >image", "gzip"),
+        ("bzip2 <disk >image", "BZ2"),
+        ("xz <disk >image", "XZ"),
+        ("xz --format=lzma -1 <disk >image", "LZMA"),
+        ("tar -cf image disk", "TAR"),
+        ("python3 -m zipfile -c image disk", "ZIP"),
+        ("qemu-img convert -O qcow disk image", "qcow,"),
+        ("qemu-img convert -O qcow2 disk image", "qcow2"),
+        ("qemu-img convert -O qed disk image", "QED"),
+        ("qemu-img convert -O vdi disk image", "VDI"),
+        ("qemu-img convert -O vhdx disk image", "VHDX"),
+        ("qemu-img convert -O parallels disk image", "Parallels"),
+        ("qemu-img convert -O vpc disk image", "VHD,"),
+        (
+            "qemu-img convert -O vpc -o subformat=fixed disk image",
+            "VHD,",
+        ),
+        ("qemu-img convert -O vmdk disk image", "VMDK"),
+        (
+            "qemu-img convert -O vmdk -o subformat=monolithicFlat disk image",
+            "VMDK descriptor",
+        ),
+        (
+            "echo '<!DOCTYPE html><title>Not Found</title>' >image",
+            "HTML",
+        ),
+        ("echo '404: Not Found' >image", "plain text"),
+    ] {
+        shell(&cluster, &format!("rm -f image; {make}")).succeeds();
+        for line in import_both_ways("refused") {
+            shell(&cluster, &line).fails_with(&format!("in the format {format}"));
+        }
+    }
+    assert_eq!(cluster.admin().unwrap().list_volumes().unwrap().len(), 1);
+
+    for (name, offset, magic) in [
+        ("mbr", 510, &b"\x55\xaa"[..]),
+        ("iso", 32768, b"\x01CD001\x01"),
+        ("luks", 0, b"LUKS\xba\xbe"),
+        ("squashfs", 0, b"hsqs"),
+        ("by-chance", 0, b"\xff\xfb"),
+    ] {
+        let mut image = disk.clone();
+        image[offset..][..magic.len()].copy_from_slice(magic);
+        fs::write(cluster.path("image"), image).unwrap();
+        for line in import_both_ways(name) {
+            shell(&cluster, &line).succeeds();
+        }
+    }
+    let as_it_is = "qemu-img convert -O vpc -o subformat=fixed disk image; cat image | volume import vhd - --create --size 4M --raw";
+    shell(&cluster, as_it_is).succeeds();
+}
+
+#[test]
 fn a_copy_that_is_interrupted_or_killed_leaves_no_attachment_and_a_slow_one_keeps_its_own() {
     let cluster = TestCluster::up("--servers 6");
     let data = random(2 * MIB);
