@@ -13,6 +13,7 @@ mod config;
 mod confirmation;
 mod database;
 mod deletion;
+mod domains;
 mod heartbeats;
 mod liveness;
 mod long_polls;

@@ -70,6 +70,8 @@ pub(super) struct Placer<'a> {
     mean_bytes: u128,
     /// The servers that should shed shards.
     overfull: FxHashSet<ServerId>,
+    /// The groups that have two members in one failure domain.
+    unspread: FxHashSet<GroupId>,
     /// How many shards of each server this volume has so far.
     uses: FxHashMap<ServerId, usize>,
     chosen: Vec<GroupId>,
@@ -100,6 +102,9 @@ impl<'a> Placer<'a> {
 
         let overfull = servers().filter(|&server| space.overfill(server).is_some());
         let overfull = overfull.collect();
+        let unspread = (registry.all_groups())
+            .filter_map(|group| registry.members_in_one_domain(group).and(Some(group.id)))
+            .collect();
         let uses = servers().map(|server| (server, 0)).collect();
         Self {
             registry,
@@ -109,6 +114,7 @@ impl<'a> Placer<'a> {
             promised_bytes,
             mean_bytes,
             overfull,
+            unspread,
             uses,
             chosen: Vec::new(),
         }
@@ -271,7 +277,9 @@ impl<'a> Placer<'a> {
     }
 
     fn is_eligible(&self, group: &Group) -> bool {
-        group.code == self.code && !self.chosen.contains(&group.id)
+        group.code == self.code
+            && !self.chosen.contains(&group.id)
+            && !self.unspread.contains(&group.id)
     }
 
     fn overfull_members(&self, group: &Group) -> usize {
