@@ -22,7 +22,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import kit
-from cluster import NAMED_VOLUMES
+from cluster import GATEWAY_SETTINGS
 from faults import SERVER_LIES
 
 SECONDS_FOR_EACH_LIE = 3
@@ -100,7 +100,7 @@ class Host:
         if not file.exists():
             self.join(cluster, "gateway", node, "--listen", f"0.0.0.0:{kind.first_port + kit.GATEWAY}")
             self.list_managers(cluster, file)
-            file.write_text(NAMED_VOLUMES + file.read_text())
+            file.write_text(GATEWAY_SETTINGS + file.read_text())
         self.start(f"{cluster}-gateway", "stonework", "gateway", "--config", file)
 
     def server(self, cluster, kind, node):

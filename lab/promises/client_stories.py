@@ -65,9 +65,9 @@ def start_busy_neighbour(c):
     c.start("generator")
 
 
-def listen_on_tcp(c):
+def listen_on_tcp(c, settings=""):
     with c.dead("g0"):
-        c.edit(c.config("g0"), "^socket_dir.*", f'listen = "{c.address()}"')
+        c.edit(c.config("g0"), "^socket_dir.*", f'listen = "{c.address()}"\n{settings}')
 
 
 def reconnects(c):
@@ -86,7 +86,7 @@ def reconnects(c):
 def reconnects_over_tcp(c):
     """The old client's last packet takes 200 ms, as it would if it were lost once. The kernel's pacing holds it."""
     c.set_up(c.n, gateways=1)
-    listen_on_tcp(c)
+    listen_on_tcp(c, "behind_proxy = false")
 
     async def slow_down(client, link, block):
         for _ in range(20):
@@ -164,7 +164,7 @@ def resends(c):
 def resends_with_late_fin(c):
     """Over TCP, the last write takes 2 s, and the end of the stream is far behind it. The kernel's pacing holds both."""
     c.set_up(c.n, gateways=1)
-    listen_on_tcp(c)
+    listen_on_tcp(c, "behind_proxy = false")
 
     async def slowly(client, link, block):
         with suppress(OSError):

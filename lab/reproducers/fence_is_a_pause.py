@@ -27,7 +27,7 @@ def have_steward_fence(c, name, servers):
     assert c.log("manager").count("the steward fences a holder") > fences
 
 
-with Cluster(gateways=2, tcp=True) as c:
+with Cluster(gateways=2, tcp=True, direct=True) as c:
     uri = c.volume("guest", "16M")
     servers = c.restart_without_quorum("g0")
     guest, idle = Nbd(uri, timeout=120), Nbd(uri, timeout=120)

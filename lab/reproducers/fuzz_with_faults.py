@@ -157,7 +157,8 @@ def migrate(volume):
         volume.publish(f"{old} rw", f"{new} rw", f"{old} rw", f"{new} ro")
         time.sleep(0.3)
     volume.publish(f"{new} rw")
-    volume.attach(other, "--force")
+    sh("volume", "detach", volume.name, "--node", f"gateway-{volume.holder}")
+    volume.attach(other)
     volume.target, volume.holder = new, other
 
 

@@ -9,7 +9,7 @@ from rig import *
 
 DISCONNECT = 2
 
-with Cluster(tcp=True) as c:
+with Cluster(tcp=True, direct=True) as c:
     uri = c.volume("guest", "16M")
     assert Nbd(uri).write(0, b"A" * 4096) == 0
 

@@ -86,7 +86,7 @@ with tempfile.TemporaryDirectory() as keys:
     tls = f'tls = {{ certificate_file = "{keys}/certificate.pem", key_file = "{keys}/key.pem", require = false }}'
     toml = f"memory_bytes = {512 * M}\nwait_for_room_seconds = 1\n{tls}"
 
-    with Cluster(gateway_toml=toml, tcp=True, capacity=[64 * M] * 6) as c:
+    with Cluster(gateway_toml=toml, tcp=True, capacity=[64 * M] * 6, direct=True) as c:
         create = lambda name, size, *options: c.volume(name, size, *options).replace("nbds:", "nbd:")
         hogs = [Nbd(create(f"hog{index}", "32M")) for index in range(8)]
         for hog in hogs:

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""L7: why no gateway can cure it behind a proxy. Two clients demand different answers to the very same bytes.
+"""Why several connections cannot write safely behind a proxy. Two clients demand different answers to the very same bytes.
 
 Each has two connections, the first of them through a proxy, and ends by reading a block on the second.
 
@@ -59,7 +59,7 @@ def play(uri, is_live):
     return before_answer, second.get(1)
 
 
-with Cluster(tcp=True) as c:
+with Cluster(tcp=True, direct=True) as c:
     uri = c.volume("guest", "16M")
     (departed, _), (live, found) = play(uri, is_live=False), play(uri, is_live=True)
     say(f"the records have {len(departed)} and {len(live)} bytes, and the live client reads {found}")

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""L7: a client behind a TCP proxy sends a write and hangs up, and its successor writes the same block.
+"""A client behind a TCP proxy sends a write and hangs up, and its successor writes the same block.
 
 The proxy passes the old write on late, and the hang-up later still. Its host acknowledges the gateway's probe meanwhile,
-so the gateway sees just what a live client with two connections would show it. With `told`, the gateway has
-`behind_proxy` set, and a client that would use four connections must then get by with one. With `hasty` too, the departed
+so the gateway sees just what a live client with two connections would show it. So a client that would use four must
+get by with one, both by default and if the gateway is `told` of the proxy by `behind_proxy`. With `hasty`, the departed
 client has sent its write without waiting for the reply that opens the volume, and the proxy passes the open on late as well.
 That client has not even waited for the gateway's greeting, unless `greeted`. With `reattached`, it opens the volume by name,
 and the volume is detached and attached again before the open arrives.
@@ -19,11 +19,10 @@ with Cluster(tcp=True, gateway_toml=settings) as c:
     uri = c.volume("guest", "16M")
     if is_reattached:
         uri = uri.rsplit("/", 1)[0] + "/guest"
-    if is_told:
-        with open(image := f"{c.d}/image", "wb") as file:
-            file.write(os.urandom(16 * M))
-        subprocess.run(["nbdcopy", "--connections=4", "--threads=4", image, uri], check=True)
-        subprocess.run(["qemu-img", "compare", "-f", "raw", "-F", "raw", image, uri], check=True)
+    with open(image := f"{c.d}/image", "wb") as file:
+        file.write(os.urandom(16 * M))
+    subprocess.run(["nbdcopy", "--connections=4", "--threads=4", image, uri], check=True)
+    subprocess.run(["qemu-img", "compare", "-f", "raw", "-F", "raw", image, uri], check=True)
 
     proxy = None if is_hasty and not is_greeted else Nbd(uri, opens=not is_hasty)
     old_client, old_at_proxy = socket.socketpair()

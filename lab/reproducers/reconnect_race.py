@@ -15,7 +15,7 @@ def busy(uri):
         d.write_many(range(0, 256 << 14, 1 << 14), data)
 
 
-with Cluster(tcp="tcp" in sys.argv) as c:
+with Cluster(tcp="tcp" in sys.argv, direct="direct" in sys.argv) as c:
     uri, neighbours = c.volume("guest", "16M"), []
     for i in range(int(sys.argv[1]) if len(sys.argv) > 1 else 1):
         neighbours.append(multiprocessing.Process(target=busy, args=(c.volume(f"neighbour{i}", "16M"),), daemon=True))

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""L7: a TCP client sends one write and hangs up, and its successor writes the same block.
+"""A TCP client sends one write and hangs up, and its successor writes the same block.
 
 The old client's last packet takes 200 ms, as it would if it were lost once. Here the kernel's pacing holds it. So the
 gateway has acknowledged the new write before it sees anything of the old one, which must not replace it.
@@ -8,7 +8,7 @@ gateway has acknowledged the new write before it sees anything of the old one, w
 from rig import *
 
 SO_MAX_PACING_RATE = 47
-with Cluster(tcp=True) as c:
+with Cluster(tcp=True, direct="direct" in sys.argv) as c:
     uri, wrong = c.volume("guest", "16M"), 0
     for at in range(0, 5 * M, M):
         old = Nbd(uri)

@@ -599,8 +599,9 @@ impl ManagerClient {
         Ok(true)
     }
 
-    /// Lets a node open a volume. `force` revokes the writers that are in the way. Repeating it
-    /// changes nothing.
+    /// Lets a node open a volume. Repeating it without `force` changes nothing. `force` revokes the
+    /// writers that are in the way, and the node's own attachment, unless that is a standby which
+    /// takes over or a reader which stays one. A change of mode needs it.
     pub fn attach(
         &mut self,
         volume: &str,

@@ -305,6 +305,8 @@ impl Cluster {
             }
             if node.role == Role::Gateway {
                 table.insert("named_volumes".into(), vec![VOLUME].into());
+                // Benchmarks and trials connect directly, and write on several connections.
+                table.insert("behind_proxy".into(), false.into());
             }
             if node.data_dir.is_some() {
                 table.insert("data_dir".into(), format!("../data/{}", node.name).into());

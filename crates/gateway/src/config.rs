@@ -10,7 +10,6 @@ use stonework_control::{ConfigError, ManagerAddress, beside, read_toml};
 use stonework_nbd::TlsPolicy;
 use stonework_net::pem;
 
-use crate::disconnects;
 use crate::error::Error;
 
 /// Where a gateway that is told no other way to listen puts its sockets. Its systemd unit makes
@@ -69,8 +68,8 @@ pub struct Config {
     pub named_volumes: Vec<String>,
     /// Whether a proxy or a tunnel may stand between the gateway and its clients. Only an
     /// attachment's newest connection may then write, and an older one that tries is hung up on.
-    #[serde(default)]
-    pub behind_proxy: bool,
+    /// By default, that is assumed of TCP and not of Unix sockets.
+    pub behind_proxy: Option<bool>,
     /// Where to serve Prometheus's metrics, to whoever asks. By default, nowhere.
     pub metrics: Option<SocketAddr>,
     /// The threads that serve. By default, one for each core up to 8, as far as `memory_bytes`
@@ -152,7 +151,7 @@ impl Config {
             listen: Vec::new(),
             unix_socket: None,
             named_volumes: Vec::new(),
-            behind_proxy: false,
+            behind_proxy: None,
             metrics: None,
             workers: None,
             memory_bytes: default_memory_bytes(),
@@ -207,13 +206,6 @@ impl Config {
         self.socket_dir
             .as_deref()
             .or(has_no_other_way.then_some(Path::new(DEFAULT_SOCKET_DIR)))
-    }
-
-    pub(crate) fn path(&self) -> disconnects::Path {
-        match self.behind_proxy {
-            true => disconnects::Path::Proxied,
-            false => disconnects::Path::Direct,
-        }
     }
 
     pub(crate) fn requires_tls(&self) -> bool {

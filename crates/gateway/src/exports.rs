@@ -39,13 +39,13 @@ pub(crate) struct Export {
 impl Export {
     /// The export as a client that connects now sees it. NBD has no way to tell a client that is
     /// already connected of a new size.
-    pub fn describe(&self) -> stonework_nbd::Export {
+    pub fn describe(&self, path: Path) -> stonework_nbd::Export {
         let attachment = self.opening.attachment();
         let (volume, access) = (attachment.credentials().volume, attachment.access());
         stonework_nbd::Export {
             size_bytes: volume.size_bytes,
             read_only: access == Access::ReadOnly,
-            multi_connection: self.claims.path() == Path::Direct,
+            multi_connection: path == Path::Direct,
             minimum_block_bytes: if access == Access::Shared {
                 volume.block_bytes
             } else {
@@ -95,19 +95,17 @@ pub(crate) struct Exports {
     table: Mutex<Option<Table>>,
     named_volumes: Vec<String>,
     budget: Arc<Budget>,
-    path: Path,
     /// When an export was last retired, and so the record of its connections was lost.
     retired_at: Mutex<Option<Instant>>,
     closed: AtomicBool,
 }
 
 impl Exports {
-    pub fn new(budget: Arc<Budget>, path: Path, named_volumes: Vec<String>) -> Self {
+    pub fn new(budget: Arc<Budget>, named_volumes: Vec<String>) -> Self {
         Self {
             table: Mutex::default(),
             named_volumes,
             budget,
-            path,
             retired_at: Mutex::default(),
             closed: AtomicBool::new(false),
         }
@@ -162,7 +160,7 @@ impl Exports {
             block_bytes,
             opening: Opening::new(attachment),
             account,
-            claims: Claims::new(self.path, *lock(&self.retired_at)),
+            claims: Claims::new(*lock(&self.retired_at)),
         });
 
         let mut table = self.table();

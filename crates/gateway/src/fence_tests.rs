@@ -74,7 +74,7 @@ impl Gateway {
     }
 
     fn with_budget(access: Access, path: Path, budget: Arc<Budget>) -> Self {
-        let exports = Arc::new(Exports::new(budget.clone(), path, vec!["v".into()]));
+        let exports = Arc::new(Exports::new(budget.clone(), vec!["v".into()]));
         let (attachment, credentials) = (AttachmentId(1), credentials(access, FIRST));
         let opened = OpenAttachment {
             attachment,
@@ -91,6 +91,7 @@ impl Gateway {
             exports,
             tls: None,
             tls_policy: TlsPolicy::Off,
+            behind_proxy: Some(path == Path::Proxied),
             wait_for_room: Duration::ZERO,
         });
         Self {

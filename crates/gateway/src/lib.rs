@@ -69,15 +69,12 @@ pub fn run(config: Config, shutdown: Arc<AtomicBool>) -> Result<(), Error> {
     let budget = Budget::new(config.request_bytes(), config.reserve_bytes());
     let manager = ManagerClient::new(key.clone(), config.manager.clone())
         .with_max_volumes(budget.max_volumes());
-    let exports = Arc::new(Exports::new(
-        budget,
-        config.path(),
-        config.named_volumes.clone(),
-    ));
+    let exports = Arc::new(Exports::new(budget, config.named_volumes.clone()));
     let context = Arc::new(SessionContext {
         exports: exports.clone(),
         tls,
         tls_policy: config.tls_policy(),
+        behind_proxy: config.behind_proxy,
         wait_for_room: std::time::Duration::from_secs(config.wait_for_room_seconds),
     });
 

@@ -126,8 +126,8 @@ struct Attach {
     /// the first write
     #[arg(long, conflicts_with = "mode")]
     standby: bool,
-    /// Take the volume over from conflicting writers. They are fenced, so no further write of
-    /// theirs is acknowledged
+    /// Take the volume over from conflicting writers, also on this node, or change the mode. They
+    /// are fenced, so no further write of theirs is acknowledged
     #[arg(long)]
     force: bool,
     /// How long to wait for the gateway to serve the volume, or for a takeover to hold; 0 does not wait

@@ -335,7 +335,8 @@ fn revoking_one_of_several_fences_it_and_gives_the_rest_fresh_grants() {
 fn a_change_of_mode_takes_a_generation_and_repeating_an_attach_takes_none() {
     let mut world = World::with_volume(6);
     let exclusive = world.attach_and_open("a", Exclusive);
-    world.attach("a", Exclusive, true).unwrap();
+    world.attach("a", Exclusive, false).unwrap();
+    assert!(world.attach("a", Shared, false).is_err());
     assert!(world.is_good(&exclusive));
     let shared = world.attach_and_open("a", Shared);
     assert!(!world.is_good(&exclusive) && world.is_good(&shared));

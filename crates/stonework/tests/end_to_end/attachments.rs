@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use stonework_dev::{Signal, VOLUME};
 use stonework_map::Access;
 
-use crate::harness::{Disk, MIB, Region, TestCluster, connect, eventually};
+use crate::harness::{Disk, MIB, Region, Run, TestCluster, connect, eventually, export_name};
 
 const BLOCK_BYTES: usize = 4096;
 const WRITERS: u64 = 8;
@@ -259,4 +259,45 @@ fn a_client_waits_for_a_gateway_that_waits_for_the_manager() {
         cluster.disk().export().size_bytes == 128 * MIB
     });
     Region::filled(&mut cluster.disk(), 127 * MIB..128 * MIB).check(&mut cluster.disk());
+}
+
+/// Returns the secret name of the attachment that the command prints.
+fn attach_by_command(cluster: &TestCluster, flags: &str) -> String {
+    let mut command = cluster.command(&format!("volume attach vol0 {flags}"));
+    export_name(command.succeeds().trim()).into()
+}
+
+#[test]
+fn force_fences_a_guest_on_the_same_host() {
+    let cluster = TestCluster::up("--servers 6 --size 64M");
+    for mode in ["exclusive", "shared"] {
+        let flags = format!("--mode {mode} --force");
+        let old_name = attach_by_command(&cluster, &flags);
+        let mut old = connect(cluster.nbd(), &old_name).unwrap();
+        Region::filled(&mut old, 0..MIB);
+
+        let mut new = connect(cluster.nbd(), &attach_by_command(&cluster, &flags)).unwrap();
+        let mut region = Region::filled(&mut new, 0..MIB);
+        assert!(old.write(0, &[1; BLOCK_BYTES]).is_err(), "{mode}");
+        assert!(connect(cluster.nbd(), &old_name).is_err(), "{mode}");
+        region.check(&mut new);
+    }
+}
+
+#[test]
+fn only_force_changes_the_mode_of_an_attachment() {
+    let cluster = TestCluster::up("--servers 6 --size 64M");
+    let mut region = Region::filled(&mut cluster.disk(), 0..MIB);
+    let modes = ["--mode exclusive", "--mode shared", "--mode read-only"];
+    for present in modes {
+        let name = attach_by_command(&cluster, &format!("{present} --force"));
+        let mut guest = connect(cluster.nbd(), &name).unwrap();
+        for other in modes.into_iter().filter(|&other| other != present) {
+            cluster
+                .command(&format!("volume attach vol0 {other}"))
+                .fails_with("in another mode");
+        }
+        assert_eq!(attach_by_command(&cluster, present), name);
+        region.check(&mut guest);
+    }
 }

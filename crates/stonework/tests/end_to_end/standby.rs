@@ -203,3 +203,24 @@ fn an_admin_can_complete_a_takeover_and_another_writer_ends_a_standby() {
     region.check(&mut open(&cluster, 2).unwrap());
     assert_eq!(holders(&cluster), [("gateway-2".into(), Access::Exclusive)]);
 }
+
+#[test]
+fn a_migration_is_completed_without_force_whether_or_not_the_guest_has_just_written() {
+    for has_written in [false, true] {
+        let (cluster, mut holder) = cluster();
+        let mut region = Region::filled(&mut holder, 0..MIB);
+        let mut guest = stand_by(&cluster, 1);
+        if has_written {
+            region.fill(&mut guest);
+        }
+        for words in [
+            "detach vol0 --node gateway-0",
+            "attach vol0 --node gateway-1",
+        ] {
+            cluster.command(&format!("volume {words}")).succeeds();
+        }
+        assert_eq!(holders(&cluster), [("gateway-1".into(), Access::Exclusive)]);
+        region.check(&mut guest);
+        region.fill(&mut guest);
+    }
+}
