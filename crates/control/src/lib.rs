@@ -45,9 +45,10 @@ pub use size::{BadSize, Size};
 pub use status::{
     Confidence, Health, MoveView, ScrubView, ServerCounts, Space, Status, SuspectView,
 };
+pub use stonework_base::Histogram;
 pub use stonework_map::{AttachmentId, Revocation};
 pub use token::{BadToken, Invitation, Joined, Kind, Purpose, Token, TokenSecret};
-pub use traffic::{Histogram, RequestStats, Traffic};
+pub use traffic::{RequestStats, Traffic};
 pub use view::{
     AttachmentView, NodeView, Placement, Role, ServerState, ServerView, VolumeSpec, VolumeView,
 };

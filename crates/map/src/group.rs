@@ -2,18 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Code, DiskId, Epoch, GroupId, Position, PublicKey, Record, ServerId};
-
-/// How to reach a server, and know that it is that server.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Endpoint {
-    /// The server's id.
-    pub server: ServerId,
-    /// The key that the server must prove in its TLS handshake.
-    pub key: PublicKey,
-    /// `host:port`.
-    pub address: String,
-}
+use crate::{Code, DiskId, Endpoint, Epoch, GroupId, Position, Record, ServerId};
 
 /// One position of a group, as assigned to one server.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

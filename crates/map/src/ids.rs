@@ -1,27 +1,8 @@
 //! Ids and counters. Each has a type of its own, so that one cannot be passed for another.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
+use stonework_base::number;
 
-macro_rules! number {
-    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
-        $(#[$doc])*
-        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-        pub struct $name(pub $inner);
-
-        impl std::fmt::Display for $name {
-            fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-                self.0.fmt(f)
-            }
-        }
-    };
-}
-
-number! {
-    /// Names a server. Never reused.
-    ServerId(u32)
-}
 number! {
     /// Drawn at random when a store is made, so that an emptied disk has a new one.
     DiskId(u64)

@@ -10,21 +10,18 @@
 
 mod group;
 mod ids;
-mod keys;
-mod memo;
 mod revocation;
-mod signed;
 mod volume;
 
-pub use group::{Endpoint, Group, Shard};
+pub use group::{Group, Shard};
 pub use ids::{
-    AttachmentId, BlockId, DiskId, Epoch, ExtentId, Generation, GrantId, GroupId, ServerId,
-    VolumeId,
+    AttachmentId, BlockId, DiskId, Epoch, ExtentId, Generation, GrantId, GroupId, VolumeId,
 };
-pub use keys::{BadKey, NodeKey, PublicKey};
-pub use memo::remember_curve_operations;
 pub use revocation::Revocation;
-pub use signed::{BadRecord, Record, Signed, Verified};
+pub use stonework_base::{
+    BadKey, BadRecord, Endpoint, NodeKey, PublicKey, Record, ServerId, Signed, Verified,
+    remember_curve_operations,
+};
 pub use stonework_seal::{Code, Position, VARIANT};
 pub use volume::{
     Access, Credentials, EXTENT_BYTES, Grant, GrantedAttachment, Limits, MAX_BLOCKS_IN_EXTENT,

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use mio::{Events, Poll};
 use rustls::{ClientConnection, ServerConnection};
-use stonework_map::NodeKey;
+use stonework_base::NodeKey;
 use stonework_net::{Event, LinkId, Links, Options, raise_descriptor_limit, tls};
 
 const PROTOCOL: &str = "cost/1";

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustls::{ClientConnection, ServerConfig, ServerConnection, StreamOwned};
-use stonework_map::{NodeKey, PublicKey};
+use stonework_base::{NodeKey, PublicKey};
 
 use crate::{Error, LENGTH_BYTES, socket, tls};
 

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
-use stonework_map::{Endpoint, ServerId};
+use stonework_base::{Endpoint, ServerId};
 
 use crate::link_table::LinkId;
 

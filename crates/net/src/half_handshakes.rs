@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 use socket2::{Domain, Socket, Type};
-use stonework_map::{Endpoint, NodeKey, ServerId};
+use stonework_base::{Endpoint, NodeKey, ServerId};
 
 use crate::{Event, Links, Options, tls};
 

@@ -9,7 +9,7 @@ use rustls::client::UnbufferedClientConnection;
 use rustls::server::UnbufferedServerConnection;
 use rustls::unbuffered::{ConnectionState, EncodeError, UnbufferedStatus};
 use rustls::{ClientConfig, CommonState, InvalidMessage, ServerConfig};
-use stonework_map::PublicKey;
+use stonework_base::PublicKey;
 
 use crate::record::{Schedule, Session, complete_record_len};
 use crate::{Error, tls};

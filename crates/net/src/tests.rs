@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::{Events, Poll};
-use stonework_map::{Endpoint, NodeKey, PublicKey, ServerId};
+use stonework_base::{Endpoint, NodeKey, PublicKey, ServerId};
 
 use crate::{Connection, Dropped, Error, Event, LinkId, Links, Options, Scratch, tls};
 

@@ -21,7 +21,7 @@ use rustls::{
     CertificateError, ClientConfig, CommonState, DigitallySignedStruct, ServerConfig,
     SignatureScheme,
 };
-use stonework_map::{NodeKey, PublicKey, VARIANT};
+use stonework_base::{NodeKey, PublicKey, VARIANT};
 
 use crate::Error;
 

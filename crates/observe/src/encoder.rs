@@ -6,9 +6,7 @@ use std::time::SystemTime;
 
 use prometheus::proto::{self, LabelPair, Metric, MetricFamily, MetricType};
 use prometheus::{TEXT_FORMAT, TextEncoder};
-use stonework_control::Histogram;
-use stonework_map::ServerId;
-use stonework_protocol::{Accusation, Misbehaviour, Suspect};
+use stonework_base::{Accusation, Histogram, Misbehaviour, ServerId, Suspect};
 
 use crate::http::{self, Request, StatusCode};
 

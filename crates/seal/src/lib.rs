@@ -59,14 +59,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use code::{Code, UnknownCode};
 pub use layout::Layout;
 pub use prefetch::prefetch;
+pub use stonework_base::VARIANT;
 #[cfg(not(feature = "crash-only"))]
 pub use {hash::Hash, piece::Piece};
 
 const IS_CRASH_ONLY: bool = cfg!(feature = "crash-only");
-
-/// The suffix of this build's protocol and disk format names, which keeps a crash-only build from
-/// mixing with a real one.
-pub const VARIANT: &str = if IS_CRASH_ONLY { "+crash-only" } else { "" };
 
 const DIGEST_LEN: usize = if IS_CRASH_ONLY { 4 } else { 32 };
 

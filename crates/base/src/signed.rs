@@ -106,21 +106,23 @@ impl<T> std::ops::Deref for Verified<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Access, Generation, Grant, GrantId, VolumeId};
+
+    #[derive(Clone, BorshSerialize, BorshDeserialize)]
+    struct Grant(u64);
+
+    impl Record for Grant {
+        const DOMAIN: &'static str = "a test's grant";
+
+        fn is_well_formed(&self) -> bool {
+            true
+        }
+    }
 
     #[test]
     fn a_record_in_another_format_is_refused_as_such() {
         let key = NodeKey::from_seed([1; 32]);
 
-        let grant = Grant {
-            id: GrantId(1),
-            client: key.public(),
-            volume: VolumeId(1),
-            access: Access::Shared,
-            generation: Generation(1),
-            is_steward: false,
-            attachment: None,
-        };
+        let grant = Grant(1);
         let mut bytes = borsh::to_vec(&Signed::new(grant, &key)).unwrap();
         let verify = |bytes: &[u8]| {
             borsh::from_slice::<Signed<Grant>>(bytes)

@@ -5,7 +5,8 @@
 //! remove a server.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stonework_map::{PublicKey, ServerId};
+
+use crate::{PublicKey, ServerId};
 
 /// The node that is accused.
 #[derive(
