@@ -1,0 +1,74 @@
+//! Which logs a server may speak for after a start. [`Admission`] has the reasons.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stonework_map::{Admission, Incarnation, LogSeat, MemberReport, ServerId, Start, Term};
+use stonework_mutant::mutant;
+
+/// What the manager keeps of one server's runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Standing {
+    incarnation: Incarnation,
+    start: Start,
+    sound_since: Start,
+    /// What the last heartbeat of an admitted run said. It need be saved only now and then.
+    position: u64,
+}
+
+impl Standing {
+    /// Takes a server's report. If that calls for an admission, the manager must save this standing before
+    /// it sends the admission, or makes a log with the server.
+    pub fn handle_report(
+        &mut self,
+        server: ServerId,
+        report: &MemberReport,
+        term: Term,
+    ) -> Option<Admission> {
+        if report.is_admitted && report.incarnation == self.incarnation {
+            self.position = self.position.max(report.position.min(u64::MAX / 2));
+            return None;
+        }
+
+        if report.incarnation != self.incarnation {
+            // The term keeps the numbers rising even if this standing is from a back-up.
+            self.start = Start((self.start.0 + 1).max(term.0 << 32));
+            self.incarnation = report.incarnation;
+            if report.position < self.position || report.position == 0 {
+                self.sound_since = self.start;
+            } else if mutant!(admit_forgets_refusal) {
+                self.sound_since = Start(0);
+            }
+        }
+        let Self {
+            incarnation,
+            start,
+            sound_since,
+            position,
+        } = *self;
+        Some(Admission {
+            incarnation,
+            server,
+            start,
+            sound_since,
+            position,
+            term,
+        })
+    }
+
+    /// The server's seat in a new log.
+    pub fn seat(&self, server: ServerId) -> LogSeat {
+        LogSeat {
+            server,
+            start: self.start,
+        }
+    }
+
+    /// Whether the server has started since it took this seat, so that the log should be retired soon.
+    pub fn has_restarted_since(&self, seat: LogSeat) -> bool {
+        seat.start != self.start
+    }
+
+    /// Whether the server may have forgotten what it stored in this seat, and so says nothing about the log.
+    pub fn has_forgotten(&self, seat: LogSeat) -> bool {
+        seat.start < self.sound_since
+    }
+}

@@ -1,0 +1,16 @@
+//! The rules by which the manager makes a volume's records.
+//!
+//! The manager makes one record of a volume at a time. It works out the next one with a function of
+//! [`next`], has it stored as a proposal with [`propose`], and only then signs it. It saves the signed
+//! record before anybody sees it. A manager that was restored first goes through [`relearn`].
+//!
+//! This crate knows nothing of names, rights, placement or databases, so the simulator runs it as it is.
+
+mod admission;
+pub mod next;
+mod proposals;
+mod replacement;
+
+pub use admission::Standing;
+pub use proposals::{Relearned, propose, relearn};
+pub use replacement::{may_dismiss_former, replace_member};

@@ -1,0 +1,195 @@
+//! A volume's next record, for each kind of change. `None` means that the change does nothing.
+
+use stonework_map::{
+    Afterwards, Commit, Credentials, Generation, Log, LogId, LogSeat, Mark, Pin, PinId, PublicKey,
+    Statement, User, View, Volume,
+};
+use stonework_mutant::mutant;
+
+/// Where a new log would go.
+pub struct LogPlan {
+    /// t servers in distinct failure domains.
+    pub members: Vec<LogSeat>,
+    /// See [`Log::quota_bytes`].
+    pub quota_bytes: u64,
+}
+
+impl LogPlan {
+    /// The log, as the record of this revision makes it.
+    pub fn into_log(self, revision: u64) -> Log {
+        Log {
+            id: LogId(revision),
+            members: self.members,
+            quota_bytes: self.quota_bytes,
+            is_fenced: false,
+        }
+    }
+}
+
+/// The same record under the next revision, for changes of size, limits, shares or pins.
+///
+/// Quotas may fall, and shares may go, only in a record that [`commit`] makes.
+pub fn copy(volume: &Volume) -> Volume {
+    Volume {
+        revision: volume.revision + 1,
+        ..volume.clone()
+    }
+}
+
+/// Gives the next generation to `user`, if the present one is `after`. The caller has checked that the
+/// user may write. `steward` is the manager's key.
+pub fn open(
+    volume: &Volume,
+    user: User,
+    after: Generation,
+    steward: &PublicKey,
+    plan: impl FnOnce() -> LogPlan,
+) -> Option<Volume> {
+    let is_late = volume.generation != after && !mutant!(late_open);
+    if is_late || volume.is_deleted || volume.user == Some(user) {
+        return None;
+    }
+
+    let mut next = copy(volume);
+    next.user = Some(user);
+    if user.key != *steward {
+        next.last_writer = user.incarnation;
+    }
+    if volume.is_idle() {
+        begin_generation_afresh(&mut next);
+        next.log = plan().into_log(next.revision);
+    } else {
+        next.generation = Generation(next.revision);
+        next.log.is_fenced = true;
+    }
+    Some(next)
+}
+
+/// Deposes the user, and leaves the log for the next one to close.
+///
+/// An idle volume gets a new generation too, so that no `Open` that is on its way can take it.
+pub fn fence(volume: &Volume) -> Volume {
+    let mut next = copy(volume);
+    if volume.is_idle() {
+        begin_generation_afresh(&mut next);
+    } else {
+        next.generation = Generation(next.revision);
+        next.user = None;
+        next.log.is_fenced = true;
+    }
+    next
+}
+
+/// Deposes the user, and lets the servers discard everything.
+pub fn delete(volume: &Volume) -> Volume {
+    let mut next = fence(volume);
+    next.is_deleted = true;
+    next.pins.clear();
+    next.view = View {
+        commit: volume.view.commit + 1,
+        ..View::default()
+    };
+    next
+}
+
+/// With nothing to close, the new generation's segments are not a closer's, and must not become void at
+/// the next fence.
+fn begin_generation_afresh(next: &mut Volume) {
+    next.generation = Generation(next.revision);
+    next.mark = Mark {
+        generation: next.generation,
+        number: 0,
+    };
+}
+
+/// Applies a commit from the node with this key, if it follows the last one and has its votes.
+/// `present.demands.pins` are the pins that are wanted now.
+pub fn commit(
+    present: &Credentials,
+    sender: &PublicKey,
+    commit: &Commit,
+    plan: impl FnOnce() -> LogPlan,
+) -> Option<Volume> {
+    let volume = &*present.volume;
+    let follows = commit.after == volume.view.commit || mutant!(no_predecessor);
+    let is_users = volume.is_used_by(sender) && commit.mark.generation == volume.generation;
+    let is_valid = follows
+        && (is_users || mutant!(any_generation))
+        && commit.mark > volume.mark
+        && commit.root.len() <= View::MAX_ROOT_BYTES
+        && commit.catalogs.len() <= volume.shares.len()
+        && has_its_votes(present, commit);
+    if !is_valid {
+        return None;
+    }
+
+    let mut next = copy(volume);
+    next.mark = commit.mark;
+    next.view = view_after(&volume.view, commit);
+    for share in &mut next.shares {
+        let newest = present
+            .group(share.group)
+            .map_or(share.epoch, |group| group.epoch);
+        let named = commit
+            .epochs
+            .iter()
+            .find(|(group, _)| *group == share.group);
+        let named = named.map_or(share.epoch, |&(_, epoch)| epoch);
+        mutant!(any_commit_drains => let named = newest);
+        share.epoch = share.epoch.max(named.min(newest));
+    }
+
+    // A commit that was already on its way when a pin was asked for may lack acknowledged writes. Those
+    // of a fenced log are all in the closer's commit, whenever it began.
+    let is_served =
+        |id: &PinId| commit.pins.contains(id) || volume.log.is_fenced || mutant!(pins_next_commit);
+    for &id in present.demands.pins.iter().filter(|id| is_served(id)) {
+        if next.pins.iter().all(|pin| pin.id != id) {
+            next.pins.push(Pin {
+                id,
+                view: next.view.clone(),
+            });
+        }
+    }
+
+    if volume.log.is_fenced || commit.afterwards != Afterwards::Continue {
+        next.log = plan().into_log(next.revision);
+    }
+    if commit.afterwards == Afterwards::Release {
+        next.user = None;
+        begin_generation_afresh(&mut next);
+    }
+    Some(next)
+}
+
+fn has_its_votes(present: &Credentials, commit: &Commit) -> bool {
+    let volume = &*present.volume;
+    commit.catalogs.iter().all(|voted| {
+        let vote = Statement::Vote {
+            volume: volume.id,
+            group: voted.group,
+            after: commit.after,
+            mark: commit.mark,
+            catalog: voted.catalog,
+        };
+        let group = present.group(voted.group);
+        group.is_some_and(|group| voted.votes.proves(&vote, group, volume) || mutant!(no_votes))
+    })
+}
+
+fn view_after(before: &View, commit: &Commit) -> View {
+    let mut catalogs = before.catalogs.clone();
+    for voted in &commit.catalogs {
+        catalogs.retain(|(group, _)| *group != voted.group);
+        if voted.catalog.parts > 0 {
+            catalogs.push((voted.group, voted.catalog));
+        }
+    }
+    catalogs.sort_by_key(|(group, _)| *group);
+    View {
+        commit: before.commit + 1,
+        mark: commit.mark,
+        root: commit.root.clone(),
+        catalogs,
+    }
+}

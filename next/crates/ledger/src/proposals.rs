@@ -1,0 +1,89 @@
+//! How records survive the loss of the manager's database.
+//!
+//! A manager that is restored from a back-up must not sign a second record under a revision that its
+//! predecessor has used. So a record is signed only once 2f+1 members of the log of the record before it
+//! have stored it as a proposal. A restored manager asks q members of that log, and one correct member is
+//! in both sets.
+
+use bytes::Bytes;
+use stonework_map::{Proposal, Signed, Term, Verified, Volume};
+use stonework_mutant::mutant;
+use stonework_task::{Round, Session};
+use stonework_wire::{Body, Priority, Reply};
+
+/// Ends once the proposal, which follows the session's record, may be signed as a record.
+///
+/// The manager must make no other proposal for this revision in this term.
+pub async fn propose(session: &Session, proposal: Signed<Proposal>) {
+    let (before, next) = (session.volume(), &proposal.claim().volume);
+    assert_eq!(next.revision, before.revision + 1);
+    if mutant!(fence_unstored) && next.log.is_fenced {
+        return;
+    }
+
+    // A lying closer may never have shown the fence to the log, and the deposed holder would then go on
+    // reading. The q members learn of the fence here at the latest.
+    let code = before.code.log();
+    let ends_a_close = before.log.is_fenced && next.log.id != before.log.id;
+    let needed = if ends_a_close && !mutant!(trusts_closer_to_fence) {
+        code.quorum()
+    } else {
+        code.witnesses() - usize::from(mutant!(few_stores))
+    };
+    ask_log(session, Body::Propose(Box::new(proposal)))
+        .count_done(needed)
+        .await;
+}
+
+/// What the members of one log know that the manager does not.
+#[derive(Debug)]
+pub enum Relearned {
+    /// The manager takes this record, and asks its log.
+    Record(Verified<Volume>),
+    /// This may have been signed. The manager proposes it again in its own term, signs it, and asks its
+    /// log.
+    Proposal(Box<Volume>),
+    /// The session's record is the newest, and no earlier manager can sign another.
+    Nothing,
+}
+
+/// Asks q members of the log of the session's record, who from then on refuse lower terms.
+pub async fn relearn(session: &Session, term: Term) -> Relearned {
+    let (known, manager) = (session.volume(), session.context().manager_key());
+    let mut round = ask_log(session, Body::Promise { term });
+    let mut highest: Option<Verified<Proposal>> = None;
+
+    let mut answers = 0;
+    while answers < known.code.log().quorum() - usize::from(mutant!(few_relearned)) {
+        let Ok(Reply::Newest { volume, proposal }) = round.next().await.result else {
+            continue;
+        };
+        answers += 1;
+
+        let record = volume.verify(&manager).ok();
+        if let Some(newer) =
+            record.filter(|record| record.id == known.id && record.revision > known.revision)
+        {
+            return Relearned::Record(newer);
+        }
+        let found =
+            (proposal.and_then(|proposal| proposal.verify(&manager).ok())).filter(|found| {
+                (found.volume.id, found.volume.revision) == (known.id, known.revision + 1)
+            });
+        highest = highest
+            .into_iter()
+            .chain(found)
+            .max_by_key(|found| found.term);
+    }
+    highest.map_or(Relearned::Nothing, |found| {
+        Relearned::Proposal(found.volume.clone().into())
+    })
+}
+
+fn ask_log(session: &Session, body: Body) -> Round {
+    let mut round = session.round(Priority::Guest);
+    for seat in &session.volume().log.members {
+        round.send(seat.server, body.clone(), Bytes::new());
+    }
+    round
+}

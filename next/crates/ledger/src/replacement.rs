@@ -1,0 +1,49 @@
+//! Replacing a member of a group.
+
+use stonework_map::{
+    Endpoint, Epoch, Former, Group, Position, Seat, ServerId, ShareStatus, Volume,
+};
+use stonework_mutant::mutant;
+
+/// The group's next record, in which `joiner` has this position. A group replaces one member at a time,
+/// so this is `None` while it has a former one.
+pub fn replace_member(group: &Group, position: Position, joiner: Endpoint) -> Option<Group> {
+    if group.former.is_some() {
+        return None;
+    }
+    let mut next = group.clone();
+    next.revision += 1;
+    next.epoch = Epoch(group.epoch.0 + 1);
+    let seat = Seat {
+        endpoint: joiner,
+        since: next.epoch,
+    };
+    let seat = std::mem::replace(&mut next.members[usize::from(position)], seat);
+    next.former = Some(Former { position, seat });
+    Some(next)
+}
+
+/// Whether one volume no longer needs the group's former member. It may leave when none does.
+///
+/// `answered_at` is the revision of a record of the volume whose share has the group's epoch, and `status`
+/// gives what each member last reported. Every later segment is certified by present members, so the former
+/// one is needless once n − f of those lack nothing of that record or a later one. It must not wait for all,
+/// since f may never report.
+pub fn may_dismiss_former(
+    group: &Group,
+    volume: &Volume,
+    answered_at: u64,
+    status: impl Fn(ServerId) -> Option<ShareStatus>,
+) -> bool {
+    let is_whole = |seat: &&Seat| {
+        status(seat.endpoint.server).is_some_and(|status| {
+            status.epoch == group.epoch
+                && (status.whole_at >= answered_at || mutant!(stale_reports) && status.whole_at > 0)
+        })
+    };
+    let needed = group.code.quorum() - usize::from(mutant!(few_reports));
+    mutant!(all_must_report => let needed = group.code.width());
+    volume.share(group.id).is_none_or(|share| {
+        share.epoch == group.epoch && group.members.iter().filter(is_whole).count() >= needed
+    })
+}

@@ -1,0 +1,74 @@
+//! All that a client needs to use a volume without the manager.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    BadRecord, Endpoint, Group, GroupId, LogId, PinId, PublicKey, Signed, Verified, Volume,
+};
+
+/// What the manager wants of a holder. It has the log closed if the holder does not comply. A group
+/// whose epoch is above its [`Share::epoch`](crate::Share::epoch) calls for a commit too.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Demands {
+    /// A commit that leaves this log.
+    pub retire: Option<LogId>,
+    /// A commit that names these pins.
+    pub pins: Vec<PinId>,
+}
+
+/// [`Credentials`] as they come from the manager.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "see `Credentials`")]
+pub struct SignedCredentials {
+    pub volume: Signed<Volume>,
+    pub groups: Vec<Signed<Group>>,
+    pub log_endpoints: Vec<Endpoint>,
+    pub demands: Demands,
+}
+
+/// A volume's record, with those of its groups.
+#[derive(Clone, Debug)]
+pub struct Credentials {
+    /// The volume.
+    pub volume: Verified<Volume>,
+    /// The group of each of its shares.
+    pub groups: Vec<Verified<Group>>,
+    /// How to reach the members of its log.
+    pub log_endpoints: Vec<Endpoint>,
+    /// What the manager wants of its holder.
+    pub demands: Demands,
+}
+
+impl Credentials {
+    /// The record of one group.
+    pub fn group(&self, id: GroupId) -> Option<&Verified<Group>> {
+        self.groups.iter().find(|group| group.id == id)
+    }
+
+    /// The credentials with their signatures, to pass on.
+    pub fn signed(&self) -> SignedCredentials {
+        SignedCredentials {
+            volume: self.volume.signed().clone(),
+            groups: self
+                .groups
+                .iter()
+                .map(|group| group.signed().clone())
+                .collect(),
+            log_endpoints: self.log_endpoints.clone(),
+            demands: self.demands.clone(),
+        }
+    }
+}
+
+impl SignedCredentials {
+    /// Checks every signature.
+    pub fn verify(self, manager: &PublicKey) -> Result<Credentials, BadRecord> {
+        let groups = self.groups.into_iter().map(|group| group.verify(manager));
+        Ok(Credentials {
+            volume: self.volume.verify(manager)?,
+            groups: groups.collect::<Result<_, _>>()?,
+            log_endpoints: self.log_endpoints,
+            demands: self.demands,
+        })
+    }
+}

@@ -1,0 +1,81 @@
+//! What a volume's user asks of the manager.
+//!
+//! Every petition may be lost, repeated or late. So the answer is always the newest
+//! [`Credentials`](crate::Credentials), from which the sender tells whether it had any effect.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{CatalogRoot, Certificate, Epoch, GroupId, Incarnation, Mark, PinId};
+
+/// A request about one volume.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Petition {
+    /// Changes nothing.
+    Refresh,
+    /// Makes the sender the user, in a new generation. It fences the log, unless the volume is idle.
+    Open {
+        /// Drawn anew for this opening.
+        incarnation: Incarnation,
+        /// The generation that the sender has seen. In any other the petition does nothing, so that
+        /// a late one cannot depose a later user.
+        after: crate::Generation,
+    },
+    /// Commits.
+    Commit(Box<Commit>),
+    /// Raises the quotas, as far as there is room.
+    Room {
+        /// The sum of the quotas that the sender would like.
+        quota_parts: u64,
+    },
+}
+
+/// Why a petition has no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Declined {
+    /// No manager has answered. The petition may have taken effect, or may yet.
+    Unreachable,
+    /// The sender's attachment has ended.
+    Detached,
+}
+
+/// A user's request to make its index as of one mark the volume's contents.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Commit {
+    /// The number of the commit that this one follows.
+    pub after: u64,
+    /// The commit covers all that was begun below this mark.
+    pub mark: Mark,
+    /// See [`View::root`](crate::View::root).
+    pub root: Vec<u8>,
+    /// The catalogs that change.
+    pub catalogs: Vec<VotedCatalog>,
+    /// The epoch that the sender had of each group when it took the mark.
+    pub epochs: Vec<(GroupId, Epoch)>,
+    /// The pins that were demanded when the sender took the mark.
+    pub pins: Vec<PinId>,
+    /// What becomes of the log.
+    pub afterwards: Afterwards,
+}
+
+/// What becomes of the log and its user after a commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Afterwards {
+    /// The user goes on, in the same log unless that is fenced.
+    Continue,
+    /// The user goes on in a new log. Nobody fences the old one, so the user neither reads nor
+    /// writes from taking the mark until it has a record with a later commit or generation.
+    NewLog,
+    /// The volume becomes idle. The user has stopped as it would for a new log.
+    Release,
+}
+
+/// A group's new catalog, and the members' votes for it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct VotedCatalog {
+    /// The group.
+    pub group: GroupId,
+    /// The catalog.
+    pub catalog: CatalogRoot,
+    /// Signatures on the [`Statement::Vote`](crate::Statement::Vote).
+    pub votes: Certificate,
+}

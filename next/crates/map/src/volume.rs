@@ -1,0 +1,264 @@
+//! A volume's record.
+
+use std::num::NonZeroU64;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stonework_mutant::mutant;
+
+use crate::{
+    BLOCK_BYTES, CatalogRoot, Code, Epoch, Generation, GroupId, Incarnation, LogId, Mark, PinId,
+    Position, PublicKey, Record, ServerId, Start, Term, VolumeId,
+};
+
+/// All that is decided about a volume.
+///
+/// | `user` | `log.is_fenced` | the volume is |
+/// |---|---|---|
+/// | none | no | *idle*: no writer has had this log |
+/// | some | no | *held*, in sole mode |
+/// | some | yes | being closed by that user |
+/// | none | yes | waiting for a closer |
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Volume {
+    /// The volume's id.
+    pub id: VolumeId,
+    /// Counts the volume's records, from 1 and without gaps.
+    pub revision: u64,
+    /// The size, which is a whole number of blocks, and only grows.
+    pub size_bytes: u64,
+    /// The size of request that guests are told to prefer: a power of two, from 4 to 64 KiB.
+    pub block_bytes: u32,
+    /// The code of all its groups, which also fixes that of its log.
+    pub code: Code,
+    /// The rate limits, which apply at each node that the volume is attached to.
+    pub limits: Limits,
+    /// Only segments of this generation are taken, and only its commits.
+    pub generation: Generation,
+    /// The one process that has the generation.
+    pub user: Option<User>,
+    /// The last user that was not the steward. A process that was deposed may repeat its
+    /// unacknowledged writes only while this still names it.
+    pub last_writer: Incarnation,
+    /// Where writes go until a commit covers them.
+    pub log: Log,
+    /// The log's entries up to here are obsolete, and so are the segments that are in no catalog. It
+    /// is the last commit's mark, or the start of a generation that needed no close.
+    pub mark: Mark,
+    /// The last commit.
+    pub view: View,
+    /// The earlier commits that are kept.
+    pub pins: Vec<Pin>,
+    /// The groups that store the volume's segments.
+    pub shares: Vec<Share>,
+    /// Whether the volume is deleted, so that servers discard all but this record.
+    pub is_deleted: bool,
+}
+
+/// A process that holds or closes a volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct User {
+    /// Its node's key, which is the manager's for the steward.
+    pub key: PublicKey,
+    /// What the process drew when it opened the volume.
+    pub incarnation: Incarnation,
+}
+
+/// A volume's log.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Log {
+    /// The log's id.
+    pub id: LogId,
+    /// One for each of the t positions, in order.
+    pub members: Vec<LogSeat>,
+    /// What the entries may take at each member.
+    pub quota_bytes: u64,
+    /// Whether the log takes no more entries.
+    pub is_fenced: bool,
+}
+
+impl Log {
+    /// The largest quota, at which a list of the entries still fits one message.
+    pub const MAX_QUOTA_BYTES: u64 = 64 << 20;
+
+    /// The position and the seat of `server`, if it is a member.
+    pub fn seat_of(&self, server: ServerId) -> Option<(Position, LogSeat)> {
+        (0..)
+            .zip(self.members.iter().copied())
+            .find(|(_, seat)| seat.server == server)
+    }
+}
+
+/// A member of a log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LogSeat {
+    /// The server.
+    pub server: ServerId,
+    /// The server's last admitted run when the log was made. See [`Admission`](crate::Admission).
+    pub start: Start,
+}
+
+/// A volume's contents as of one commit. The default is an empty volume.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct View {
+    /// Counts the volume's commits.
+    pub commit: u64,
+    /// The commit's mark.
+    pub mark: Mark,
+    /// Where the index begins, in the holder's words, which may be a liar's.
+    pub root: Vec<u8>,
+    /// The catalogs that are not empty, in the order of their groups.
+    pub catalogs: Vec<(GroupId, CatalogRoot)>,
+}
+
+impl View {
+    /// The longest root.
+    pub const MAX_ROOT_BYTES: usize = 1024;
+
+    /// The catalog on one group.
+    pub fn catalog(&self, group: GroupId) -> CatalogRoot {
+        let found = self.catalogs.iter().find(|(id, _)| *id == group);
+        found.map(|&(_, root)| root).unwrap_or_default()
+    }
+}
+
+/// A commit whose parts stay live.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pin {
+    /// The pin's id.
+    pub id: PinId,
+    /// The commit.
+    pub view: View,
+}
+
+/// A volume's place on one group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Share {
+    /// The group.
+    pub group: GroupId,
+    /// No segment above the volume's mark was certified under an older epoch of the group.
+    pub epoch: Epoch,
+    /// How many parts each member stores for the volume, whether committed, pinned or neither.
+    pub quota_parts: u64,
+}
+
+impl Volume {
+    /// The largest size.
+    pub const MAX_BYTES: u64 = 1 << 53;
+
+    /// The number of blocks of [`BLOCK_BYTES`].
+    pub fn blocks(&self) -> u64 {
+        self.size_bytes / BLOCK_BYTES as u64
+    }
+
+    /// Whether no writer has had the log, so that the last commit is the whole volume.
+    pub fn is_idle(&self) -> bool {
+        self.user.is_none() && !self.log.is_fenced
+    }
+
+    /// Whether the node with this key holds or closes the volume.
+    pub fn is_used_by(&self, key: &PublicKey) -> bool {
+        self.user.is_some_and(|user| user.key == *key)
+    }
+
+    /// The volume's share of a group, if it has one.
+    pub fn share(&self, group: GroupId) -> Option<&Share> {
+        self.shares.iter().find(|share| share.group == group)
+    }
+
+    /// The last commit, and then the pinned ones.
+    pub fn views(&self) -> impl Iterator<Item = &View> {
+        let pinned = self.pins.iter().filter(|_| !mutant!(ignores_pins));
+        [&self.view].into_iter().chain(pinned.map(|pin| &pin.view))
+    }
+
+    /// Whether segments with this mark are those of a closer that was replaced before it committed.
+    pub fn is_void(&self, mark: Mark) -> bool {
+        self.mark.generation < mark.generation && mark.generation < self.generation
+    }
+
+    /// Whether no later commit can add a segment with this mark. Such a segment is *passed over*,
+    /// unless a catalog has it.
+    pub fn is_settled(&self, mark: Mark) -> bool {
+        mark <= self.mark || self.is_void(mark)
+    }
+}
+
+impl Record for Volume {
+    const DOMAIN: &'static str = "stonework 5 volume";
+
+    fn is_well_formed(&self) -> bool {
+        self.block_bytes.is_power_of_two()
+            && (4096..=65536).contains(&self.block_bytes)
+            && self.size_bytes.is_multiple_of(self.block_bytes.into())
+            && self.size_bytes <= Self::MAX_BYTES
+            && self.log.members.len() == self.code.log().width()
+            && self.log.quota_bytes <= Log::MAX_QUOTA_BYTES
+            && !self.shares.is_empty()
+    }
+}
+
+/// A volume's next record, which nobody may act on. Members keep it for a restored manager to find.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    /// The term of the manager that proposes it. One term has one proposal for a revision.
+    pub term: Term,
+    /// The record.
+    pub volume: Volume,
+}
+
+impl Record for Proposal {
+    const DOMAIN: &'static str = "stonework 1 proposal";
+
+    fn is_well_formed(&self) -> bool {
+        self.volume.is_well_formed()
+    }
+}
+
+/// Rate limits on a volume's reads and writes together. `None` means no limit.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+pub struct Limits {
+    /// Requests a second, of any size or kind.
+    pub iops: Option<NonZeroU64>,
+    /// Bytes read or written a second.
+    pub bytes_per_second: Option<NonZeroU64>,
+}
+
+/// How a volume is attached.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+#[serde(rename_all = "kebab-case")]
+pub enum Access {
+    /// The only writer. No block changes under it.
+    Exclusive,
+    /// One of several writers.
+    Shared,
+    /// A reader.
+    ReadOnly,
+}
+
+impl Access {
+    /// Whether a client with this access may write.
+    pub fn may_write(self) -> bool {
+        self != Self::ReadOnly
+    }
+}

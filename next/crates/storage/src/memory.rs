@@ -1,0 +1,264 @@
+//! A disk in memory, on which a test decides when work ends and what a crash keeps.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::ready;
+use stonework_map::{BLOCK_BYTES, Digest, GroupId, Parts, Rows, SegmentId, VolumeId};
+use stonework_seal::PartImage;
+
+use crate::{Change, Damage, Full, Key, Pending, Piece, Storage, Unreadable};
+
+#[derive(Clone)]
+struct StoredPiece {
+    piece: Piece,
+    images: BTreeMap<u8, PartImage>,
+}
+
+#[derive(Default)]
+struct State {
+    rows: BTreeMap<Key, Bytes>,
+    durable_rows: BTreeMap<Key, Bytes>,
+    position: u64,
+    unsynced: Vec<Vec<Change>>,
+    syncs: Vec<oneshot::Sender<()>>,
+    pieces: BTreeMap<SegmentId, StoredPiece>,
+    writes: Vec<(SegmentId, Parts, oneshot::Sender<()>)>,
+    damage: VecDeque<Damage>,
+}
+
+/// A [`Storage`] of unlimited size. Nothing becomes durable until [`Memory::finish`].
+#[derive(Default)]
+pub struct Memory(RefCell<State>);
+
+impl Memory {
+    /// Whether anything waits to become durable.
+    pub fn is_busy(&self) -> bool {
+        let state = self.0.borrow();
+        !state.unsynced.is_empty() || !state.writes.is_empty()
+    }
+
+    /// Makes everything durable.
+    pub fn finish(&self) {
+        let state = &mut *self.0.borrow_mut();
+        for batch in state.unsynced.drain(..) {
+            apply_to(&mut state.durable_rows, &batch);
+            state.position += 1;
+        }
+        for (segment, parts, done) in state.writes.drain(..) {
+            let piece = &mut state
+                .pieces
+                .get_mut(&segment)
+                .expect("parts are arriving")
+                .piece;
+            (piece.held, piece.arriving) = (piece.held.union(parts), piece.arriving.without(parts));
+            state.syncs.push(done);
+        }
+        state.syncs.drain(..).for_each(|done| _ = done.send(()));
+    }
+
+    /// The disk as a power cut would leave it, if so many of the unsynced batches survived.
+    pub fn after_crash(&self, surviving_batches: usize) -> Self {
+        let state = self.0.borrow();
+        let (mut rows, mut position) = (state.durable_rows.clone(), state.position);
+        for batch in state.unsynced.iter().take(surviving_batches) {
+            apply_to(&mut rows, batch);
+            position += 1;
+        }
+
+        let mut pieces = state.pieces.clone();
+        pieces.retain(|_, stored| {
+            stored.piece.arriving = Parts::default();
+            stored
+                .images
+                .retain(|&part, _| stored.piece.held.contains(part));
+            !stored.images.is_empty()
+        });
+        let durable_rows = rows.clone();
+        Self(RefCell::new(State {
+            rows,
+            durable_rows,
+            position,
+            pieces,
+            ..State::default()
+        }))
+    }
+
+    /// Loses a part, as a scrub would that found it rotten.
+    pub fn rot(&self, segment: SegmentId, part: u8) {
+        self.free_parts(segment, Parts::from_iter([part]));
+        self.0
+            .borrow_mut()
+            .damage
+            .push_back(Damage::Part(segment, part));
+    }
+}
+
+fn apply_to(rows: &mut BTreeMap<Key, Bytes>, batch: &[Change]) {
+    for change in batch {
+        match change {
+            Change::Put(key, head, tail) => {
+                _ = rows.insert(*key, [head, &tail[..]].concat().into())
+            }
+            Change::Remove(range) => rows.extract_if(range.clone(), |_, _| true).for_each(drop),
+        }
+    }
+}
+
+async fn wait(done: oneshot::Receiver<()>) {
+    if done.await.is_err() {
+        futures::future::pending().await
+    }
+}
+
+impl Storage for Memory {
+    fn apply(&self, batch: Vec<Change>) {
+        let mut state = self.0.borrow_mut();
+        apply_to(&mut state.rows, &batch);
+        state.unsynced.push(batch);
+    }
+
+    fn sync(&self) -> Pending<()> {
+        let mut state = self.0.borrow_mut();
+        if state.unsynced.is_empty() {
+            return ready(()).boxed_local();
+        }
+        let (sender, done) = oneshot::channel();
+        state.syncs.push(sender);
+        wait(done).boxed_local()
+    }
+
+    fn position(&self) -> u64 {
+        self.0.borrow().position
+    }
+
+    fn has_lost_rows(&self) -> bool {
+        false
+    }
+
+    fn keys(&self, range: RangeInclusive<Key>, limit: usize) -> Vec<(Key, u32)> {
+        let state = self.0.borrow();
+        let rows = state.rows.range(range).take(limit);
+        rows.map(|(key, value)| (*key, value.len() as u32))
+            .collect()
+    }
+
+    fn read_row(&self, key: Key) -> Pending<Result<Bytes, Unreadable>> {
+        let value = self.0.borrow().rows.get(&key).cloned();
+        ready(value.ok_or(Unreadable::Absent)).boxed_local()
+    }
+
+    fn write_parts(
+        &self,
+        segment: SegmentId,
+        descriptor: Digest,
+        column: u8,
+        parts: Vec<(u8, PartImage)>,
+    ) -> Pending<Result<(), Full>> {
+        let state = &mut *self.0.borrow_mut();
+        let (held, arriving) = Default::default();
+        let piece = Piece {
+            descriptor,
+            column,
+            held,
+            arriving,
+        };
+        let images = BTreeMap::new();
+        let stored = state
+            .pieces
+            .entry(segment)
+            .or_insert(StoredPiece { piece, images });
+        assert_eq!(
+            (stored.piece.descriptor, stored.piece.column),
+            (descriptor, column)
+        );
+
+        let written: Parts = parts.iter().map(|(part, _)| *part).collect();
+        assert!(!written.is_empty());
+        for (part, image) in parts {
+            assert!(stored.images.insert(part, image).is_none());
+        }
+        stored.piece.arriving = stored.piece.arriving.union(written);
+
+        let (sender, done) = oneshot::channel();
+        state.writes.push((segment, written, sender));
+        wait(done).map(Ok).boxed_local()
+    }
+
+    fn free_parts(&self, segment: SegmentId, parts: Parts) {
+        let mut state = self.0.borrow_mut();
+        let Some(stored) = state.pieces.get_mut(&segment) else {
+            return;
+        };
+        stored.piece.held = stored.piece.held.without(parts);
+        let kept = stored.piece.held.union(stored.piece.arriving);
+        stored.images.retain(|&part, _| kept.contains(part));
+        if kept.is_empty() {
+            state.pieces.remove(&segment);
+        }
+    }
+
+    fn read_part(
+        &self,
+        segment: SegmentId,
+        part: u8,
+        rows: Option<Rows>,
+    ) -> Pending<Result<PartImage, Unreadable>> {
+        let read = || {
+            let state = self.0.borrow();
+            let stored = state.pieces.get(&segment)?;
+            let image = stored
+                .piece
+                .held
+                .contains(part)
+                .then(|| &stored.images[&part])?;
+            let Some(rows) = rows else {
+                return Some(image.clone());
+            };
+            let leaves = rows
+                .iter()
+                .map(|row| image.leaves.chunks(BLOCK_BYTES).nth(row.into()));
+            let leaves = leaves.collect::<Option<Vec<_>>>()?.concat().into();
+            Some(PartImage {
+                proof: image.proof.clone(),
+                leaves,
+            })
+        };
+        ready(read().ok_or(Unreadable::Absent)).boxed_local()
+    }
+
+    fn piece(&self, segment: SegmentId) -> Option<Piece> {
+        self.0
+            .borrow()
+            .pieces
+            .get(&segment)
+            .map(|stored| stored.piece)
+    }
+
+    fn pieces(&self, from: SegmentId, limit: usize) -> Vec<(SegmentId, Piece)> {
+        let state = self.0.borrow();
+        let pieces = state.pieces.range(from..).take(limit);
+        pieces.map(|(id, stored)| (*id, stored.piece)).collect()
+    }
+
+    fn stored_parts(&self, volume: VolumeId, group: GroupId) -> u64 {
+        let state = self.0.borrow();
+        let from = SegmentId {
+            volume,
+            group,
+            ..SegmentId::default()
+        };
+        (state.pieces.range(from..))
+            .take_while(|(id, _)| (id.volume, id.group) == (volume, group))
+            .map(|(_, stored)| stored.images.len() as u64)
+            .sum()
+    }
+
+    fn poll_damage(&self) -> Option<Damage> {
+        self.0.borrow_mut().damage.pop_front()
+    }
+}

@@ -1,0 +1,156 @@
+//! The tasks as a state machine, for an event loop or the simulator.
+
+use std::rc::Rc;
+
+use async_executor::LocalExecutor;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use stonework_map::{
+    Accusation, Credentials, Declined, Endpoint, Petition, PublicKey, ServerId, VolumeId,
+};
+use stonework_wire::{Request, Response};
+
+use crate::calls::Calls;
+use crate::context::Shared;
+use crate::{Context, Time};
+
+/// Work for another thread, which must cause a turn when it is done.
+pub type Job = Box<dyn FnOnce() + Send>;
+
+/// Names a petition until it is answered.
+pub type PetitionId = u64;
+
+/// Owns one thread's tasks.
+///
+/// In each turn, its owner calls [`Driver::set_time`], passes on all the input at hand, calls
+/// [`Driver::run`], and drains every `poll_*`. Any request may be dropped, because it is sent again.
+pub struct Driver {
+    executor: Rc<LocalExecutor<'static>>,
+    context: Context,
+}
+
+impl Driver {
+    /// A driver that does all work on its own thread. `seed` must be fresh.
+    pub fn new(manager_key: PublicKey, seed: [u8; 32]) -> Self {
+        Self::with_offload(manager_key, seed, |job| job())
+    }
+
+    /// A driver that hands the work of [`Context::compute`] to `offload`.
+    pub fn with_offload(
+        manager_key: PublicKey,
+        seed: [u8; 32],
+        offload: impl Fn(Job) + 'static,
+    ) -> Self {
+        let executor = Rc::new(LocalExecutor::new());
+        let mut rng = ChaCha8Rng::from_seed(seed);
+        let shared = Shared {
+            executor: Rc::downgrade(&executor),
+            manager_key,
+            now: Default::default(),
+            calls: Calls::new(rng.random::<u64>() >> 1).into(),
+            rng: rng.into(),
+            timers: Default::default(),
+            quiet: Default::default(),
+            endpoints: Default::default(),
+            down: Default::default(),
+            accusations: Default::default(),
+            petitions: Default::default(),
+            offload: Box::new(offload),
+        };
+        Self {
+            executor,
+            context: Context(Rc::new(shared)),
+        }
+    }
+
+    /// The handle for tasks.
+    pub fn context(&self) -> &Context {
+        &self.context
+    }
+
+    /// Begins a turn. Time never goes back.
+    pub fn set_time(&self, now: Time) {
+        self.context.0.now.set(now.max(self.context.now()));
+    }
+
+    /// Runs the tasks until none can go on.
+    pub fn run(&self) {
+        let (shared, now) = (&self.context.0, self.context.now());
+        shared.timers.borrow_mut().fire(now);
+        loop {
+            while self.executor.try_tick() {}
+            shared.quiet.notify();
+            if !self.executor.try_tick() {
+                break;
+            }
+        }
+        shared.calls.borrow_mut().resend_overdue(now);
+    }
+
+    /// Takes a server's response, which may be anything at all.
+    pub fn handle_response(&self, server: ServerId, response: Response) {
+        let now = self.context.now();
+        self.context
+            .0
+            .calls
+            .borrow_mut()
+            .handle_response(server, response, now);
+    }
+
+    /// The link to the server is down.
+    pub fn handle_link_down(&self, server: ServerId) {
+        if self.context.0.down.borrow_mut().insert(server) {
+            self.context.0.calls.borrow_mut().handle_link_down(server);
+        }
+    }
+
+    /// The link to the server is up. What was lost with an earlier link is sent again.
+    pub fn handle_link_up(&self, server: ServerId) {
+        if self.context.0.down.borrow_mut().remove(&server) {
+            self.context
+                .0
+                .calls
+                .borrow_mut()
+                .resend_to(server, self.context.now());
+        }
+    }
+
+    /// Takes the outcome of a petition. Each must get one, sooner or later.
+    pub fn handle_verdict(&self, id: PetitionId, verdict: Result<Credentials, Declined>) {
+        let waiter = self.context.0.petitions.borrow_mut().waiting.remove(&id);
+        if let Some(waiter) = waiter {
+            // The task may have been cancelled.
+            let _ = waiter.send(verdict);
+        }
+    }
+
+    /// The next request for a server.
+    pub fn poll_request(&self) -> Option<(ServerId, Request)> {
+        self.context.0.calls.borrow_mut().poll_request()
+    }
+
+    /// How to reach a server that a request is for.
+    pub fn endpoint(&self, server: ServerId) -> Option<std::cell::Ref<'_, Endpoint>> {
+        std::cell::Ref::filter_map(self.context.0.endpoints.borrow(), |all| all.get(&server)).ok()
+    }
+
+    /// The next petition for the manager.
+    pub fn poll_petition(&self) -> Option<(PetitionId, VolumeId, Petition)> {
+        self.context.0.petitions.borrow_mut().unsent.pop_front()
+    }
+
+    /// The next accusation.
+    pub fn poll_accusation(&self) -> Option<Accusation> {
+        self.context.0.accusations.borrow_mut().pop_front()
+    }
+
+    /// When the next turn is due if nothing arrives.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let shared = &self.context.0;
+        let due = [
+            shared.timers.borrow().next_due(),
+            shared.calls.borrow().next_due(),
+        ];
+        due.into_iter().flatten().min()
+    }
+}

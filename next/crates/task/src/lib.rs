@@ -1,0 +1,41 @@
+//! Deterministic tasks, timers and calls, with no I/O.
+//!
+//! A close or a commit is a long sequence of rounds, which reads best as an `async fn`. But the
+//! simulator must run the very code that ships, so that code may touch no socket, clock or thread.
+//! This crate joins the two. To the event loop or the simulator, a [`Driver`] is a state machine
+//! with `handle_*` inputs and `poll_*` outputs. To the tasks that it runs, all on one thread, it is a
+//! [`Context`]. The same seed and the same inputs give the same outputs.
+//!
+//! A [`Session`] is a task's view of one volume: its newest credentials, and [`Round`]s of requests
+//! to its servers. Dropping a [`Task`] or a `Round` cancels it.
+
+mod calls;
+mod context;
+mod driver;
+mod round;
+mod session;
+mod signal;
+mod timers;
+
+pub use async_executor::Task;
+pub use context::Context;
+pub use driver::{Driver, Job, PetitionId};
+pub use round::{Answer, Round};
+pub use session::Session;
+pub use signal::Signal;
+pub use timers::Sleep;
+
+/// A moment on a monotonic clock, as the time since any fixed origin.
+pub type Time = std::time::Duration;
+
+/// Too few servers have given what was asked for. The caller waits a little and tries again, with
+/// the newest commit, since the one that it was reading may have been freed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Unavailable;
+
+/// The output of whichever future ends first, and the first one's if both have.
+pub async fn first<T>(preferred: impl Future<Output = T>, other: impl Future<Output = T>) -> T {
+    let (preferred, other) = (std::pin::pin!(preferred), std::pin::pin!(other));
+    let both = futures::future::select(preferred, other).await;
+    both.factor_first().0
+}

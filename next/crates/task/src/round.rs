@@ -1,0 +1,89 @@
+//! Requests to several servers, whose answers are taken as they come.
+
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::Poll;
+
+use bytes::Bytes;
+use stonework_map::ServerId;
+use stonework_wire::{Body, Priority, Refusal, Reply};
+
+use crate::Session;
+use crate::calls::Inbox;
+
+/// What one server has said to one request.
+#[derive(Debug)]
+pub struct Answer {
+    /// Counts the round's requests from 0, in the order in which they were sent.
+    pub index: usize,
+    /// The server.
+    pub server: ServerId,
+    /// A request gets at most one reply, and before that any number of refusals. A link that goes
+    /// down counts as [`Refusal::Busy`].
+    pub result: Result<Reply, Refusal>,
+    /// The reply's payload.
+    pub payload: Bytes,
+}
+
+/// Each request is sent again and again, until it has a reply or the round is dropped.
+pub struct Round {
+    inbox: Rc<Inbox>,
+    ids: Vec<u64>,
+}
+
+impl Round {
+    pub(crate) fn new(session: Session, priority: Priority) -> Self {
+        let inbox = Inbox {
+            session,
+            priority,
+            answers: Default::default(),
+            waker: Default::default(),
+        };
+        Self {
+            inbox: Rc::new(inbox),
+            ids: Vec::new(),
+        }
+    }
+
+    /// Sends a request, and returns its [`Answer::index`].
+    pub fn send(&mut self, server: ServerId, body: Body, payload: Bytes) -> usize {
+        let (context, index) = (self.inbox.session.context(), self.ids.len());
+        let mut calls = context.0.calls.borrow_mut();
+        self.ids
+            .push(calls.start(&self.inbox, index, server, (body, payload), context.now()));
+        index
+    }
+
+    /// The next answer. It never comes if every request has had its reply. No answer is lost if this
+    /// future is dropped.
+    pub async fn next(&mut self) -> Answer {
+        let answer = poll_fn(|task| match self.inbox.answers.borrow_mut().pop_front() {
+            Some(answer) => Poll::Ready(answer),
+            None => {
+                self.inbox.waker.replace(Some(task.waker().clone()));
+                Poll::Pending
+            }
+        })
+        .await;
+
+        if let Err(Refusal::Superseded(record)) = &answer.result {
+            self.inbox.session.hear_of(answer.server, record);
+        }
+        answer
+    }
+
+    /// Waits until this many more requests have been answered with [`Reply::Done`].
+    pub async fn count_done(&mut self, needed: usize) {
+        let mut done = 0;
+        while done < needed {
+            done += usize::from(self.next().await.result == Ok(Reply::Done));
+        }
+    }
+}
+
+impl Drop for Round {
+    fn drop(&mut self) {
+        let mut calls = self.inbox.session.context().0.calls.borrow_mut();
+        self.ids.iter().for_each(|&id| calls.cancel(id));
+    }
+}

@@ -1,0 +1,161 @@
+//! One process's view of one volume.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use rustc_hash::FxHashSet;
+use stonework_map::{
+    Credentials, Declined, Misbehaviour, Petition, ServerId, Signed, Verified, Volume, VolumeId,
+};
+use stonework_wire::{Priority, Shown};
+
+use crate::{Context, Round, Signal};
+
+struct State {
+    context: Context,
+    credentials: RefCell<Rc<Credentials>>,
+    newest: RefCell<Verified<Volume>>,
+    /// The servers that have been sent the present records.
+    shown_to: RefCell<FxHashSet<ServerId>>,
+    changed: Signal,
+}
+
+/// The newest credentials for a volume, and the way to its servers and its manager. Cheap to clone.
+///
+/// Servers learn of a record from whoever uses it first. So the first request to each server after a
+/// change shows the records, and so does any that the server has answered with `Behind`.
+#[derive(Clone)]
+pub struct Session(Rc<State>);
+
+impl Session {
+    /// Begins with these credentials.
+    pub fn new(context: &Context, credentials: Credentials) -> Self {
+        learn_endpoints(context, &credentials);
+        Self(Rc::new(State {
+            context: context.clone(),
+            newest: credentials.volume.clone().into(),
+            credentials: Rc::new(credentials).into(),
+            shown_to: Default::default(),
+            changed: Signal::default(),
+        }))
+    }
+
+    /// The tasks' context.
+    pub fn context(&self) -> &Context {
+        &self.0.context
+    }
+
+    /// The newest credentials. No record in them ever goes back.
+    pub fn credentials(&self) -> Rc<Credentials> {
+        self.0.credentials.borrow().clone()
+    }
+
+    /// The volume's record in the newest credentials.
+    pub fn volume(&self) -> Verified<Volume> {
+        self.0.credentials.borrow().volume.clone()
+    }
+
+    /// The newest record that is known, which a server's refusal may have brought ahead of the
+    /// credentials. It lets a holder find out that it is deposed while no manager runs.
+    pub fn newest(&self) -> Verified<Volume> {
+        self.0.newest.borrow().clone()
+    }
+
+    /// Is notified whenever the credentials or the newest record may have changed.
+    pub fn changed(&self) -> &Signal {
+        &self.0.changed
+    }
+
+    /// Takes whatever is newer in these credentials, which may have been overtaken on their way.
+    pub fn update(&self, other: Credentials) {
+        let own = self.credentials();
+        assert_eq!(own.volume.id, other.volume.id);
+
+        let is_late = other.volume.revision < own.volume.revision;
+        let (mut merged, loser) = if is_late {
+            ((*own).clone(), &other)
+        } else {
+            (other.clone(), &*own)
+        };
+        for group in &mut merged.groups {
+            if let Some(newer) = loser
+                .group(group.id)
+                .filter(|rival| rival.revision > group.revision)
+            {
+                *group = newer.clone();
+            }
+        }
+
+        if merged.volume.revision != own.volume.revision || merged.groups != own.groups {
+            self.0.shown_to.borrow_mut().clear();
+        }
+        if merged.volume.revision > self.newest().revision {
+            self.0.newest.replace(merged.volume.clone());
+        }
+        learn_endpoints(self.context(), &merged);
+        self.0.credentials.replace(Rc::new(merged));
+        self.0.changed.notify();
+    }
+
+    /// Sends a petition once, and takes the credentials that come back. They were the newest at some
+    /// time after this call.
+    pub async fn petition(&self, petition: Petition) -> Result<(), Declined> {
+        let credentials = self.context().petition(self.volume().id, petition).await?;
+        self.update(credentials);
+        Ok(())
+    }
+
+    /// A round that has sent nothing yet.
+    pub fn round(&self, priority: Priority) -> Round {
+        Round::new(self.clone(), priority)
+    }
+
+    /// What goes with the next request to this server.
+    pub(crate) fn envelope(&self, server: ServerId) -> (VolumeId, u64, Option<Box<Shown>>) {
+        let credentials = self.0.credentials.borrow();
+        let shown = self.0.shown_to.borrow_mut().insert(server).then(|| {
+            let groups = (credentials.groups.iter())
+                .filter(|group| {
+                    group
+                        .sources()
+                        .any(|(_, seat)| seat.endpoint.server == server)
+                })
+                .map(|group| group.signed().clone());
+            Box::new(Shown {
+                volume: credentials.volume.signed().clone(),
+                groups: groups.collect(),
+            })
+        });
+        (credentials.volume.id, credentials.volume.revision, shown)
+    }
+
+    pub(crate) fn show_again(&self, server: ServerId) {
+        self.0.shown_to.borrow_mut().remove(&server);
+    }
+
+    pub(crate) fn hear_of(&self, server: ServerId, record: &Signed<Volume>) {
+        let (claim, newest) = (record.claim(), self.newest());
+        if claim.id != newest.id || claim.revision <= newest.revision {
+            return;
+        }
+        match record.clone().verify(&self.context().manager_key()) {
+            Ok(record) => {
+                self.0.newest.replace(record);
+                self.0.changed.notify();
+            }
+            Err(_) => self.context().accuse(server, Misbehaviour::Forgery),
+        }
+    }
+}
+
+fn learn_endpoints(context: &Context, credentials: &Credentials) {
+    let seats = credentials.groups.iter().flat_map(|group| group.sources());
+    let of_groups = seats.map(|(_, seat)| &seat.endpoint);
+    let mut known = context.0.endpoints.borrow_mut();
+
+    // A former member may be a present one under its old key, so the present members come last.
+    let all: Vec<_> = credentials.log_endpoints.iter().chain(of_groups).collect();
+    for endpoint in all.into_iter().rev() {
+        known.insert(endpoint.server, endpoint.clone());
+    }
+}

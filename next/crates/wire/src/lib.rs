@@ -1,0 +1,23 @@
+//! The messages between clients and servers.
+//!
+//! A frame is one byte of [`VERSION`], a head in Borsh, and then a payload that is never copied.
+//! Any message may be lost or repeated, so every request is idempotent.
+
+mod entry;
+mod frame;
+mod request;
+mod response;
+
+pub use entry::{EntryHeader, EntryKind, EntryName};
+pub use frame::BadMessage;
+pub use request::{Body, Priority, Request, Shown};
+pub use response::{Refusal, Reply, Response};
+
+/// Names the protocol in the handshake.
+pub const PROTOCOL_NAME: &str = "stonework-data";
+
+/// The format of the frames.
+pub const VERSION: u8 = 9;
+
+/// The longest frame, which an `Amend` with all its certificates may need.
+pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
