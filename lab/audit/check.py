@@ -17,6 +17,9 @@ Marks say what was done, and so what must hold:
     no-writes   as patient, and no write of data is both begun and acknowledged
     no-answers  nor does a read return any data
     any         only the promises that always hold
+
+One error is allowed in every phase: a sharer's write of zeros may get EIO if it repeats an earlier one at that gateway, since
+the gateway may take it for a second copy. No two writes of data are alike here.
 """
 
 import json
@@ -158,11 +161,22 @@ def check_blocks(calls, units_per_block):
                     yield "torn", f"{read} saw a mix of {mixed[0][0]} and {mixed[0][1]}"
 
 
-def check_phase(name, expectation, begin, end, calls, turns, onlookers):
+def refused_repeats(calls, shared_volumes):
+    """The sharers' writes of zeros that got EIO, and that a gateway could not tell from a second copy."""
+    first_starts, refused = {}, []
+    for call in sorted(calls, key=lambda call: call.start):
+        if call.volume in shared_volumes and call.kind == "write" and call.value == ZEROS:
+            first_start = first_starts.setdefault((call.volume, call.gateway, call.first, call.count), call.start)
+            if call.outcome == "error 5" and first_start < call.start:
+                refused.append(call)
+    return refused
+
+
+def check_phase(name, expectation, begin, end, calls, turns, onlookers, excused):
     assert expectation in EXPECTATIONS, expectation
     ended = [call for call in calls if begin <= call.end < end]
     within = [call for call in ended if call.start >= begin and call.outcome == "ok"]
-    errors = [call for call in ended if call.outcome.startswith("error")]
+    errors = [call for call in ended if call.outcome.startswith("error") and call not in excused]
     lost = [call for call in ended if call.outcome == "lost"]
     slowest = max((min(call.end, end) - max(call.start, begin) for call in calls), default=0)
     print(
@@ -192,9 +206,10 @@ def violations(history):
     changes = [mark for mark in all_marks if mark[1] in ("moving", "holder", "sharing")]
     turns = {volume: [mark for mark in changes if mark[2] == volume] for volume in volumes}
     onlookers = {mark[2] for mark in all_marks if mark[1] == "onlooker"}
+    excused = refused_repeats(calls, {volume for volume, (*_, access) in volumes.items() if access == "shared"})
     phases = [mark for mark in all_marks if mark[1] == "phase"]
     for (begin, _, name, expectation), (end, *_) in zip(phases, phases[1:] + [[math.inf]]):
-        yield from check_phase(name, expectation, begin, end, calls, turns, onlookers)
+        yield from check_phase(name, expectation, begin, end, calls, turns, onlookers, excused)
     yield from (("progress", f"never answered: {call}") for call in calls if call.outcome == "open")
     if not any(call.kind == "read" and call.outcome == "ok" and any(call.value) for call in calls):
         yield "progress", "no read returned data, so nothing was checked"

@@ -130,8 +130,8 @@ async def record_on(fault, history):
 def judge_written_histories():
     """The rules for phases, and for zeros, each on the few calls that break it and on a twin that does not."""
 
-    def found(expectation, *calls):
-        marks = [[0, "volume", "v", UNIT, BLOCK, "exclusive"], [0, "holder", "v", "heir"], [0, "onlooker", "reader"]]
+    def found(expectation, *calls, access="exclusive"):
+        marks = [[0, "volume", "v", UNIT, BLOCK, access], [0, "holder", "v", "heir"], [0, "onlooker", "reader"]]
         marks += [[10, "phase", "p", expectation], [20, "phase", "q", "any"]]
         calls = [("heir", "write", 0, 1, 1, 2, "ok", 5), ("heir", "read", 0, 1, 3, 4, "ok", [5]), *calls]
         with tempfile.TemporaryDirectory() as history, contextlib.redirect_stdout(io.StringIO()):
@@ -165,6 +165,12 @@ def judge_written_histories():
     assert not found("any", *rivals, ("heir", "read", 2, 2, 13, 14, "ok", [7, 7]))
     assert found("any", *rivals, ("heir", "read", 2, 2, 13, 14, "ok", [7, 8])) == {"torn"}
     assert found("handover", ("reader", "read", 2, 1, 11, 12, "error 5", [])) == {"error"}
+
+    # Only a sharer's repeated zeros may be refused.
+    zeros, refused = ("heir", "write", 2, 1, 11, 12, "ok", 0), ("heir", "write", 2, 1, 13, 14, "error 5", 0)
+    assert not found("patient", zeros, refused, access="shared")
+    assert found("patient", zeros, refused) == found("patient", refused, access="shared") == {"error"}
+    assert found("patient", zeros, (*refused[:-1], 7), access="shared") == {"error"}
     print("each rule for phases can fail")
 
 

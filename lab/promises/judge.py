@@ -7,7 +7,8 @@ It uses the search of lab/audit/register.py, and the check of blocks of lab/audi
     on top of a write of the successor's either;
   - it does not land on top of a write that its client began, on any connection, after giving the first one up;
   - once its holder has died, it does not appear after the next holder has read the block, even as a standby;
-  - a fenced attachment answers no read.
+  - a fenced attachment answers no read;
+  - no call gets an error, but for a sharer's zeros that repeat an earlier call of its attachment on another connection.
 
 Marks:  volume NAME UNIT BLOCK ACCESS    before its first call
         ending WHO                       the attachment is about to end, so its calls may fail
@@ -29,7 +30,7 @@ import check
 from record import JUNK, marks
 from register import Access, first_unexplained
 
-ENOSPC = "error 28"
+EIO, ENOSPC = "error 5", "error 28"
 
 
 class Call(NamedTuple):
@@ -153,6 +154,12 @@ def check_blocks(calls, units_per_block):
     yield from (("P3", text[:600]) for _, text in check.check_blocks(plain, units_per_block))
 
 
+def may_be_second_copy(call, calls):
+    """No two writes of data are alike here, but two trims or writes of zeros may be."""
+    alike = lambda each: (each.who, each.kind, each.first, each.count, each.value) == (call.who, "write", call.first, call.count, 0)
+    return alike(call) and any(alike(each) and each.opened != call.opened and each.start < call.end for each in calls)
+
+
 def violations(calls, all_marks):
     of_kind = lambda kind: [mark for mark in all_marks if mark[1] == kind]
     ending = {who: at for at, _, who in reversed(of_kind("ending"))}
@@ -169,6 +176,8 @@ def violations(calls, all_marks):
             if call.outcome == "ok" and call.start > times[bisect.bisect_left(times, ends)]:
                 found.append(("P39" if call.kind == "write" else "P44", f"answered after its fence: {call}"))
             elif call.outcome.startswith("error") and call.end < ends and not (is_new and call.outcome == ENOSPC):
+                if access == "shared" and call.outcome == EIO and may_be_second_copy(call, own):
+                    continue
                 found.append(("P35" if call.outcome == ENOSPC else "P22", f"a guest got an error: {call}"))
         found += check_units(own, access == "exclusive", heirs)
         found += check_successors(own, heirs) if access == "exclusive" else []

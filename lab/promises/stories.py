@@ -18,7 +18,7 @@ import faults
 import judge
 import record
 from cluster import Broken
-from guest import FLUSH, READ, STATUS, TRIM, WRITE, Attachment, Guest, Link, Lost, Refused
+from guest import FLUSH, READ, STATUS, TRIM, WRITE, WRITE_ZEROES, Attachment, Guest, Link, Lost, Refused
 from rig import MIB, PATIENCE_SECONDS, REPAIR_SECONDS, gateway_of, is_opened
 
 HEAVY = {"mix": "writes", "depth": 32, "pause": 0, "most": 16}
@@ -685,7 +685,7 @@ def refusals(c):
     """The reads at the end show that none of these took effect."""
     holder, sharer = c.holder("sectors"), next(each for each in c.attached if each.role == "shared")
     reader = c.give("sectors", other_gateway(c, "sectors"), "read-only")
-    bad = [(each, command, 512, 512) for each in (sharer, reader) for command in (WRITE, TRIM)]
+    bad = [(sharer, WRITE, 512, 512), (sharer, WRITE_ZEROES, 512, 512), (reader, WRITE, 512, 512), (reader, TRIM, 512, 512)]
     bad += [(reader, WRITE, 0, 4096), (holder, WRITE, 8 * MIB - 512, 1024), (holder, TRIM, 8 * MIB - 512, 1024)]
     c.verdict("P49", not any(attempt(*request) for request in bad), f"{len(bad)} bad requests are refused")
 

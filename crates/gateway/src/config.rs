@@ -70,6 +70,9 @@ pub struct Config {
     /// attachment's newest connection may then write, and an older one that tries is hung up on.
     /// By default, that is assumed of TCP and not of Unix sockets.
     pub behind_proxy: Option<bool>,
+    /// Where to note the writes to shared volumes that their clients may send again. By default, the
+    /// directory that systemd provides, and otherwise one beside `key_file`.
+    pub state_dir: Option<PathBuf>,
     /// Where to serve Prometheus's metrics, to whoever asks. By default, nowhere.
     pub metrics: Option<SocketAddr>,
     /// The threads that serve. By default, one for each core up to 8, as far as `memory_bytes`
@@ -152,6 +155,7 @@ impl Config {
             unix_socket: None,
             named_volumes: Vec::new(),
             behind_proxy: None,
+            state_dir: None,
             metrics: None,
             workers: None,
             memory_bytes: default_memory_bytes(),
@@ -167,6 +171,7 @@ impl Config {
         let mut config: Self = read_toml(path)?;
         let mut files = vec![&mut config.key_file];
         files.extend(config.socket_dir.iter_mut().chain(&mut config.unix_socket));
+        files.extend(&mut config.state_dir);
         if let Some(tls) = &mut config.tls {
             files.extend(
                 [&mut tls.certificate_file, &mut tls.key_file]
@@ -206,6 +211,12 @@ impl Config {
         self.socket_dir
             .as_deref()
             .or(has_no_other_way.then_some(Path::new(DEFAULT_SOCKET_DIR)))
+    }
+
+    pub(crate) fn state_dir(&self) -> PathBuf {
+        (self.state_dir.clone())
+            .or_else(|| std::env::var_os("STATE_DIRECTORY").map(PathBuf::from))
+            .unwrap_or_else(|| self.key_file.with_extension("state"))
     }
 
     pub(crate) fn requires_tls(&self) -> bool {

@@ -21,6 +21,7 @@ use stonework_map::{Access, VolumeId};
 
 use crate::budget::{Account, Budget};
 use crate::disconnects::{Claims, Path};
+use crate::ledger::Ledger;
 use crate::opening::{Opening, State};
 
 pub(crate) const TOO_MANY_VOLUMES: &str =
@@ -34,6 +35,8 @@ pub(crate) struct Export {
     pub opening: Opening,
     pub account: Account,
     pub claims: Claims,
+    /// Only a shared attachment has one.
+    pub ledger: Option<Ledger>,
 }
 
 impl Export {
@@ -46,11 +49,9 @@ impl Export {
             size_bytes: volume.size_bytes,
             read_only: access == Access::ReadOnly,
             multi_connection: path == Path::Direct,
-            minimum_block_bytes: if access == Access::Shared {
-                volume.block_bytes
-            } else {
-                1
-            },
+            // A sharer can write only whole blocks. But a client that is told so may read, patch and
+            // rewrite a block, and so silently undo another sharer's write. It must get an error.
+            minimum_block_bytes: 1,
             preferred_block_bytes: volume.block_bytes,
         }
     }
@@ -149,7 +150,12 @@ impl Exports {
 
     /// Offers an attachment that has just been opened. It replaces whichever attachment was listed
     /// for the same volume, which may be an older one.
-    pub fn insert(&self, opened: &OpenAttachment, attachment: Attachment) -> Arc<Export> {
+    pub fn insert(
+        &self,
+        opened: &OpenAttachment,
+        attachment: Attachment,
+        ledger: Option<Ledger>,
+    ) -> Arc<Export> {
         let (id, volume) = (opened.attachment, opened.credentials.volume.id);
         let name = opened.name.clone();
         let account = Account::new(self.budget.clone());
@@ -161,6 +167,7 @@ impl Exports {
             opening: Opening::new(attachment),
             account,
             claims: Claims::new(*lock(&self.retired_at)),
+            ledger,
         });
 
         let mut table = self.table();

@@ -86,7 +86,7 @@ impl Gateway {
             collection: 0,
             credentials: credentials.clone(),
         };
-        let export = exports.insert(&opened, Attachment::new(credentials));
+        let export = exports.insert(&opened, Attachment::new(credentials), None);
         let context = Arc::new(SessionContext {
             exports,
             tls: None,

@@ -25,6 +25,7 @@ mod error;
 mod exports;
 #[cfg(test)]
 mod fence_tests;
+mod ledger;
 mod listener;
 mod metrics;
 mod metrics_report;
@@ -50,6 +51,7 @@ use budget::Budget;
 pub use config::{Config, DEFAULT_SOCKET_DIR, TlsConfig};
 pub use error::Error;
 use exports::Exports;
+use ledger::Ledgers;
 use listener::Listener;
 use session::SessionContext;
 pub use sockets::MAX_SOCKET_DIR_BYTES;
@@ -91,11 +93,20 @@ pub fn run(config: Config, shutdown: Arc<AtomicBool>) -> Result<(), Error> {
         )
     };
     let _metrics = config.metrics.map(serve_metrics).transpose()?;
-    let watcher =
-        Watcher::new(manager, exports.clone(), pool.workers(), &listener, &config).start()?;
+    let ledgers = Arc::new(Ledgers::new(config.state_dir()));
+    let watcher = Watcher::new(
+        manager,
+        exports.clone(),
+        ledgers.clone(),
+        pool.workers(),
+        &listener,
+        &config,
+    )
+    .start()?;
 
     let result = listener.run(&config, &pool, &shutdown, || watcher.is_finished());
     exports.close();
     drop(pool);
+    ledgers.close();
     result
 }

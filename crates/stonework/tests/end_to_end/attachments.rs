@@ -179,7 +179,7 @@ fn shared_writers_see_each_other_and_outlive_the_revocation_of_one() {
     let cluster = cluster();
     let [mut first, mut second] =
         [0, 1].map(|gateway| attach(&cluster, gateway, Access::Shared, false));
-    assert_eq!(first.export().minimum_block_bytes, 4096);
+    assert_eq!(first.export().minimum_block_bytes, 1);
     assert_eq!(
         first.write(0, &[1; 512]).unwrap_err().kind(),
         io::ErrorKind::InvalidInput

@@ -19,7 +19,7 @@ use stonework_lab_harness::{HOT_SPOT_BYTES, Profile};
 use stonework_lab_history::clock::{Clock, monotonic_ns};
 use stonework_map::Access;
 
-use crate::torture::load::{Plan, Recorder, Session};
+use crate::torture::load::{Plan, Recorder, Session, Zeroings};
 use crate::torture::nodes::{LAB, Nodes, TIMEOUT};
 
 pub(crate) const GATEWAYS: [&str; 2] = ["gateway-0", "gateway-1"];
@@ -45,6 +45,8 @@ pub(crate) struct Clients {
     /// The host and the volume of every client that has existed, by the client's number.
     pub locations: HashMap<u32, (String, String)>,
     sessions: Vec<Session>,
+    /// Those of [`SHARED`], by gateway.
+    zeroings: HashMap<String, Arc<Zeroings>>,
     private: Volume,
     shared: [Volume; 2],
     readers: Vec<(&'static str, Volume)>,
@@ -104,6 +106,7 @@ impl Clients {
             holder: GATEWAYS[0],
             locations: HashMap::new(),
             sessions: Vec::new(),
+            zeroings: HashMap::new(),
             private,
             shared: [plain, avoider],
             readers: Vec::new(),
@@ -126,12 +129,15 @@ impl Clients {
             .context("not a gateway")?
             .parse()
             .map_err(|error| anyhow!("{error}"))?;
+        let zeroings =
+            (volume == SHARED).then(|| self.zeroings.entry(gateway.into()).or_default().clone());
         Ok(self.located(Session::over_nbd(
             &self.recorder,
             gateway,
             volume,
             &uri,
             plan,
+            zeroings,
         )))
     }
 

@@ -40,6 +40,9 @@ pub struct LoadArguments {
     /// of its own
     #[arg(long, value_name = "NAME")]
     volume: Option<String>,
+    /// The volumes are attached as shared, so a trim that repeats an earlier one may be refused
+    #[arg(long)]
+    shared: bool,
     /// The history to create
     #[arg(long)]
     out: PathBuf,
@@ -95,9 +98,17 @@ pub fn load(arguments: &LoadArguments) -> Result<()> {
         .as_deref()
         .map_or_else(|| Ok(Clock::local()), Clock::follow)?;
     let recorder = Recorder::create(&arguments.out, clock)?;
+    let zeroings = arguments.shared.then(std::sync::Arc::default);
     let start = |uri: &Uri, plan| {
         let volume = arguments.volume.as_deref().unwrap_or(uri.export());
-        Session::over_nbd(&recorder, &uri.to_string(), volume, uri, plan)
+        Session::over_nbd(
+            &recorder,
+            &uri.to_string(),
+            volume,
+            uri,
+            plan,
+            zeroings.clone(),
+        )
     };
     let sweep = |wanted: bool, command| {
         let uris = arguments.uris.iter().filter(|_| wanted);

@@ -249,6 +249,7 @@ impl Run<'_> {
             VOLUME,
             &uri,
             plan,
+            None,
         ))
     }
 }

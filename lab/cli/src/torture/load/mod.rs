@@ -21,6 +21,7 @@ use stonework_client::Volume;
 use stonework_dev::wait_until;
 use stonework_lab_harness::nbd::Uri;
 
+pub(crate) use nbd::Zeroings;
 pub(crate) use recorder::{Call, Caller, Incident, IncidentKind, Recorder};
 pub(crate) use schedule::Plan;
 
@@ -49,17 +50,18 @@ pub(crate) struct Session {
 
 impl Session {
     /// Starts a client that keeps several NBD requests in flight, and reconnects whenever its
-    /// connection breaks.
+    /// connection breaks. All the clients of one shared attachment have the same `zeroings`.
     pub(crate) fn over_nbd(
         recorder: &Arc<Recorder>,
         host: &str,
         volume: &str,
         uri: &Uri,
         plan: Plan,
+        zeroings: Option<Arc<Zeroings>>,
     ) -> Self {
         let target = uri.clone();
         Self::spawn(recorder, host, volume, move |caller, state| {
-            nbd::run(caller, state, &target, plan)
+            nbd::run(caller, state, &target, plan, zeroings.as_deref())
         })
     }
 

@@ -3,14 +3,15 @@
 //! When a connection breaks, the writes in flight on it may or may not have taken effect. They are
 //! recorded as attempts, and the client connects again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
+use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use stonework_lab_harness::nbd::{Client, Command, Uri};
+use stonework_lab_harness::nbd::{Client, Command, Request, Uri};
 
 use super::recorder::Call;
 use super::schedule::Schedule;
@@ -19,16 +20,45 @@ use super::{Caller, IncidentKind, Plan, SessionState};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
 const MAX_WAIT: Duration = Duration::from_millis(50);
+const EIO: u32 = 5;
 const ESHUTDOWN: u32 = 108;
 
-pub(super) fn run(mut caller: Caller, state: &SessionState, uri: &Uri, plan: Plan) -> Result<()> {
+/// How often each range of a shared volume has been trimmed or zeroed through one gateway. The
+/// gateway may take a repeat for a second copy, and refuse it. No two writes of data are alike.
+#[derive(Default)]
+pub(crate) struct Zeroings(Mutex<HashMap<(u64, u32), u32>>);
+
+impl Zeroings {
+    fn range_of(request: Request) -> Option<(u64, u32)> {
+        matches!(request.command, Command::Trim | Command::WriteZeroes)
+            .then_some((request.offset, request.length))
+    }
+
+    fn note(&self, request: Request) {
+        if let Some(range) = Self::range_of(request) {
+            *self.0.lock().unwrap().entry(range).or_default() += 1;
+        }
+    }
+
+    fn is_repeat(&self, request: Request) -> bool {
+        Self::range_of(request).is_some_and(|range| self.0.lock().unwrap()[&range] > 1)
+    }
+}
+
+pub(super) fn run(
+    mut caller: Caller,
+    state: &SessionState,
+    uri: &Uri,
+    plan: Plan,
+    zeroings: Option<&Zeroings>,
+) -> Result<()> {
     let mut schedule = Schedule::new(plan);
     while !state.stop.load(Relaxed) && !state.abandon.load(Relaxed) {
         let Ok(mut client) = Client::connect(uri, CONNECT_TIMEOUT) else {
             std::thread::sleep(RECONNECT_PAUSE);
             continue;
         };
-        let ending = run_connection(&mut client, &mut caller, &mut schedule, state);
+        let ending = run_connection(&mut client, &mut caller, &mut schedule, state, zeroings);
         for (request, call) in client.abandon() {
             caller.gave_up(call);
             schedule.lost(request);
@@ -48,6 +78,7 @@ fn run_connection(
     caller: &mut Caller,
     schedule: &mut Schedule,
     state: &SessionState,
+    zeroings: Option<&Zeroings>,
 ) -> Result<Option<IncidentKind>> {
     let export = client.export();
     let (size_bytes, block_bytes) = (export.size_bytes, export.preferred_bytes);
@@ -65,6 +96,7 @@ fn run_connection(
                 exhausted = true;
                 break;
             };
+            zeroings.inspect(|it| it.note(request));
             let call = caller.begin(request);
             open.insert(call.order());
             caller.fill(call, client.queue(request, call));
@@ -92,6 +124,10 @@ fn run_connection(
                     recorded = caller.succeeded(call, data);
                 }
                 Ok(_) => {}
+                Err(EIO) if zeroings.is_some_and(|it| it.is_repeat(call.request)) => {
+                    caller.gave_up(call);
+                    schedule.lost(call.request);
+                }
                 Err(error) => {
                     caller.gave_up(call);
                     schedule.lost(call.request);

@@ -1,0 +1,84 @@
+#!/usr/bin/env python3
+"""A sharer's QEMU loses its connection amid a write of X, and sends that again. Meanwhile another sharer has read X and written Y.
+
+Y must stay. The QEMU may get an error for that write, and must be able to go on. The argument says how the connection is lost:
+
+  crash    The gateway is killed.
+  restart  The gateway is stopped by SIGTERM.
+  cut      The gateway runs on, and a TCP proxy that has kept the reply back hangs up on the QEMU alone.
+
+The write is one of `zeros`, if that is given. With `exclusive`, nobody else writes, and the QEMU must get no error.
+"""
+
+from contextlib import suppress
+
+from rig import *
+
+how, is_shared, is_zeros = sys.argv[1], "exclusive" not in sys.argv, "zeros" in sys.argv
+X, Y = bytes(4096) if is_zeros else b"X" * 4096, b"Y" * 4096
+
+
+class Proxy:
+    """Drops the replies on its first connection once that has carried a request, and passes no hang-up on."""
+
+    def __init__(self, port: int) -> None:
+        self.port, self.listener = port, socket.create_server(("127.0.0.1", 0))
+        self.is_muted, self.may_reconnect = threading.Event(), threading.Event()
+        self.clients: list[socket.socket] = []
+        threading.Thread(target=self.accept, daemon=True).start()
+
+    def accept(self) -> None:
+        while True:
+            self.clients.append(client := self.listener.accept()[0])
+            gateway = socket.create_connection(("127.0.0.1", self.port))
+            self.clients.append(gateway)
+            is_first = len(self.clients) == 2
+            threading.Thread(target=self.requests, args=(client, gateway), daemon=True).start()
+            threading.Thread(target=self.replies, args=(gateway, client, is_first), daemon=True).start()
+            self.may_reconnect.wait()
+
+    def requests(self, client: socket.socket, gateway: socket.socket) -> None:
+        with suppress(OSError):
+            while data := client.recv(1 << 16):
+                if Nbd.head(READ, 0, 0)[:4] in data:
+                    self.is_muted.set()
+                gateway.sendall(data)
+
+    def replies(self, gateway: socket.socket, client: socket.socket, is_first: bool) -> None:
+        with suppress(OSError):
+            while data := gateway.recv(1 << 16):
+                if not (is_first and self.is_muted.is_set()):
+                    client.sendall(data)
+
+
+with Cluster(gateways=2, tcp=True) as c:
+    c.sh("volume", "create", "v", "--size", "4M")
+    uri = c.attach("v", 0, "--mode", "shared" if is_shared else "exclusive")
+    other = Nbd(c.attach("v", 1, "--mode", "shared" if is_shared else "read-only"))
+    assert Nbd(uri).write(0, b"A" * 4096) == 0
+
+    proxy = Proxy(c.port + 3)
+    server = f"server.type=inet,server.host=127.0.0.1,server.port={proxy.listener.getsockname()[1]}"
+    options = f"driver=nbd,{server},export={uri.rsplit('/', 1)[1]},reconnect-delay=86400"
+    write = "write -z" if is_zeros else f"write -P {X[0]}"
+    commands = ["-c", f"{write} 0 64K", "-c", f"{write} 1M 64K"]
+    qemu = subprocess.Popen(["qemu-io", "--image-opts", options, *commands], stdout=subprocess.PIPE, text=True)
+    try:
+        c.wait(lambda: other.read(0, 4096) == X)
+        if how == "restart":
+            c.p["g0"].terminate()
+            c.p["g0"].wait()
+        if how != "cut":
+            c.kill("g0")
+        assert not is_shared or other.write(0, Y) == 0
+        if how != "cut":
+            c.start("g0")
+            c.wait(lambda: c.log("g0").count("serving v (") == 2)
+        proxy.may_reconnect.set()
+        proxy.clients[0].shutdown(socket.SHUT_RDWR)
+        say(output := qemu.communicate(timeout=120)[0])
+    finally:
+        qemu.kill()
+
+    assert f"at offset {M}" in output and (is_shared or "failed" not in output), "the QEMU could not go on"
+    verdict(other.read(0, 4096) != (Y if is_shared else X), "a write took effect twice, over an acknowledged one")
