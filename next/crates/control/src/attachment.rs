@@ -1,0 +1,75 @@
+//! What a gateway or a library client hears of its volumes.
+//!
+//! The manager never calls a node, so a node watches the list of its [`Attachments`]. An attachment
+//! is the right to send [petitions](crate::ManagerClient::petition) about one volume, each of which
+//! is answered with the signed records that servers will ask to see.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stonework_map::{Access, Credentials, SignedCredentials, VolumeId};
+
+use crate::{AttachmentId, Capability};
+
+/// A volume that the admin has attached to this node.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Attachment {
+    /// An id that is no longer listed has been detached.
+    pub id: AttachmentId,
+    /// The volume.
+    pub volume: VolumeId,
+    /// The volume's name.
+    pub name: String,
+    /// The secret by which a gateway's NBD clients open the attachment.
+    pub capability: Capability,
+    /// What the node may do.
+    pub access: Access,
+    /// The node only reads for now, and may take the volume over.
+    pub is_standby: bool,
+    /// A hash of the volume's generation, groups, size, limits and demands. When it changes, the
+    /// holder needs a [`Refresh`](stonework_map::Petition::Refresh). Commits leave it as it is.
+    pub news: u64,
+    /// No process of this node has the volume open, so opening it deposes none of them.
+    pub is_unopened: bool,
+}
+
+/// All of a node's attachments.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Attachments {
+    /// Names this very list, for the next [`watch`](crate::ManagerClient::watch). Never 0.
+    pub digest: u64,
+    /// At most [`Attachments::MAX`].
+    pub list: Vec<Attachment>,
+}
+
+impl Attachments {
+    /// The most volumes that one node may have attached.
+    pub const MAX: usize = 2048;
+
+    /// How many volumes a gateway serves with the least memory that it accepts.
+    pub const MIN_SERVED: usize = 252;
+}
+
+/// A node's word that a volume is ready for use.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Serving {
+    /// The attachment that the node has opened.
+    pub attachment: AttachmentId,
+    /// Where a guest finds the volume. It includes the [`Capability`].
+    pub uri: Option<String>,
+}
+
+/// A [`FoundAttachment`] as it travels.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "see `FoundAttachment`")]
+pub struct SignedAttachment {
+    pub attachment: Attachment,
+    pub credentials: SignedCredentials,
+}
+
+/// All that a node needs to begin to open a volume.
+#[derive(Clone, Debug)]
+pub struct FoundAttachment {
+    /// The node's attachment.
+    pub attachment: Attachment,
+    /// The volume's newest credentials.
+    pub credentials: Credentials,
+}

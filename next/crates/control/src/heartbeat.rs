@@ -1,0 +1,113 @@
+//! What a server and the manager tell each other.
+//!
+//! A server loops: it sends a [`HeartbeatReport`], applies the [`ManagerCommands`] that come back,
+//! and reports again at once. The manager sets the pace, by holding its response for about a second
+//! unless it has something new to say, or is waiting for something from the server.
+//!
+//! Each new connection is sent every record that concerns the server, and after that the changes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stonework_map::{
+    Accusation, Admission, BadRecord, Group, MemberReport, Orders, PublicKey, ServerId, Signed,
+    Volume, VolumeId,
+};
+
+use crate::Revocation;
+
+/// How large a server's disk is, and how full.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Usage {
+    /// What the store takes up.
+    pub used_bytes: u64,
+    /// How much the store could still grow by.
+    pub free_bytes: u64,
+    /// How many parts the store can hold in all. The volumes' quotas never add up to more.
+    pub slots: u64,
+    /// How many bytes of rows it can hold beside those parts, after its own overheads. The logs'
+    /// quotas take at most three quarters, which leaves the rest to records and catalogs.
+    pub row_bytes: u64,
+}
+
+/// How far the latest scrub that was ordered has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ScrubProgress {
+    /// The [`ManagerCommands::scrub`] that the server is carrying out, or 0 if this process has had
+    /// none.
+    pub number: u64,
+    /// How far the scrub has come, in thousandths.
+    pub progress_permille: u16,
+    /// Whether the scrub has read everything.
+    pub finished: bool,
+    /// The parts and rows that were found damaged since the last ordered scrub, or the start.
+    pub damaged: u64,
+}
+
+/// Something that the manager once signed, shown back to it. A liar can withhold such a record, but
+/// cannot invent one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum SignedRecord {
+    Group(Signed<Group>),
+    Volume(Box<Signed<Volume>>),
+    Revocation(Signed<Revocation>),
+}
+
+/// A server's word on itself, as of now.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HeartbeatReport {
+    /// The `host:port` at which others reach the server.
+    pub address: String,
+    /// The server's logs and segments.
+    pub member: MemberReport,
+    /// The server's disk.
+    pub usage: Usage,
+    /// The revision of the newest revocation, if the server has all of them on its disk, or else 0.
+    pub revoked_through: u64,
+    /// How far the server's scrub has come.
+    pub scrub: ScrubProgress,
+    /// The accusations made since the last report. The manager reads
+    /// [`MAX_ACCUSATIONS`](crate::message::MAX_ACCUSATIONS).
+    pub accusations: Vec<Accusation>,
+    /// The records that the last commands [wanted](ManagerCommands::wanted), and the newest
+    /// revocation. From these the manager can tell that its own state is out of date.
+    pub shown: Vec<SignedRecord>,
+}
+
+/// The manager's response to a [`HeartbeatReport`]. Applying it twice does no harm.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ManagerCommands {
+    /// The server's id.
+    pub server: ServerId,
+    /// See [`Orders::groups`].
+    pub groups: Vec<Signed<Group>>,
+    /// See [`Orders::volumes`].
+    pub volumes: Vec<Signed<Volume>>,
+    /// See [`Orders::admission`].
+    pub admission: Option<Admission>,
+    /// The throttle on rebuilding; `None` for no limit.
+    pub rebuild_bytes_per_second: Option<u64>,
+    /// The revocations that have not yet been sent on this link, for the server to keep.
+    pub revocations: Vec<Signed<Revocation>>,
+    /// A scrub to run now at full speed, unless this process has already begun the one of that
+    /// number.
+    pub scrub: Option<u64>,
+    /// The server has reported a newer record of these volumes than the manager has. Its next
+    /// report shows that record, after those of the volume's groups that it has.
+    pub wanted: Vec<VolumeId>,
+    /// The next report also shows a page of the revocations that follow this revision.
+    pub wanted_revocations_after: Option<u64>,
+}
+
+impl ManagerCommands {
+    /// Takes out the member's part, and checks its signatures.
+    pub fn take_orders(&mut self, manager: &PublicKey) -> Result<Orders, BadRecord> {
+        let groups = self.groups.drain(..).map(|group| group.verify(manager));
+        let volumes = self.volumes.drain(..).map(|volume| volume.verify(manager));
+        Ok(Orders {
+            groups: groups.collect::<Result<_, _>>()?,
+            volumes: volumes.collect::<Result<_, _>>()?,
+            admission: self.admission,
+            rebuild_bytes_per_second: self.rebuild_bytes_per_second,
+        })
+    }
+}

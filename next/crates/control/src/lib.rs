@@ -1,0 +1,56 @@
+//! How nodes and admins talk to the manager: its messages, a blocking client, key files and
+//! configuration.
+//!
+//! This crate knows nothing of how the manager decides. Records arrive
+//! [`Signed`](stonework_map::Signed), and are believed for their signature, not for the link that
+//! brought them.
+
+mod address;
+mod attachment;
+mod capability;
+mod client;
+mod config;
+mod file;
+mod handshakes;
+mod heartbeat;
+mod key_file;
+pub mod message;
+mod new_cluster;
+mod overview;
+mod recovery;
+mod refusal;
+mod revocation;
+mod revocation_list;
+mod size;
+mod status;
+mod token;
+mod traffic;
+mod view;
+
+pub use address::{ManagerAddress, has_port};
+pub use attachment::{Attachment, Attachments, FoundAttachment, Serving, SignedAttachment};
+pub use capability::Capability;
+pub use client::{Error, ManagerClient};
+pub use config::{ConfigError, NodeConfig, beside, read_toml};
+pub use file::{create_file, rename_file, replace_file};
+pub use heartbeat::{HeartbeatReport, ManagerCommands, ScrubProgress, SignedRecord, Usage};
+pub use key_file::{
+    KeyFileError, create_key, destroy_key, load_key, load_or_create_key, replace_key,
+};
+pub use new_cluster::NewClusterMark;
+pub use overview::{GatewayLoad, Load, Overview, RequestRate};
+pub use recovery::Recovered;
+pub use refusal::{Refusal, RefusalKind};
+pub use revocation::Revocation;
+pub use revocation_list::Revocations;
+pub use size::{BadSize, Size};
+pub use status::{
+    Confidence, Health, MoveView, ScrubView, ServerCounts, Space, Status, SuspectView,
+};
+pub use stonework_base::Histogram;
+pub use stonework_map::AttachmentId;
+pub use token::{BadToken, Invitation, Joined, Kind, Purpose, Token, TokenSecret};
+pub use traffic::{RequestStats, Traffic};
+pub use view::{
+    AttachmentView, NodeView, Placement, Role, ServerState, ServerView, VolumeSpec, VolumeView,
+};

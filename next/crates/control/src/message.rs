@@ -1,0 +1,292 @@
+//! The manager's wire format. A caller sends one frame with a request, and waits for one frame with
+//! the response.
+//!
+//! A frame is one byte of [`VERSION`], and then Borsh. [`ManagerClient`](crate::ManagerClient)
+//! documents each call.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stonework_map::{Access, Accusation, Limits, Petition, PublicKey, SignedCredentials, VolumeId};
+
+use crate::{
+    AttachmentId, Attachments, HeartbeatReport, Invitation, Joined, Kind, ManagerCommands,
+    NodeView, Overview, Placement, Recovered, Refusal, Role, ServerView, Serving, SignedAttachment,
+    Status, TokenSecret, Traffic, VolumeSpec, VolumeView,
+};
+
+/// Names the protocol in the handshake.
+pub const PROTOCOL: &str = "stonework-control";
+
+/// The format of the frames.
+pub const VERSION: u8 = 7;
+
+/// The longest request.
+pub const MAX_REQUEST_BYTES: usize = 1 << 20;
+
+/// The longest request from a key that is not registered: a token, or a report that shows why it
+/// should be.
+pub const MAX_UNKNOWN_PEER_REQUEST_BYTES: usize = 64 << 10;
+
+/// The longest response.
+pub const MAX_RESPONSE_BYTES: usize = 4 << 20;
+
+/// The accusations that the manager reads from one request.
+pub const MAX_ACCUSATIONS: usize = 256;
+
+/// How long the manager holds a petition whose record it has yet to make.
+pub const PETITION_WAIT: Duration = Duration::from_secs(2);
+
+/// What a caller asks.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// From a server.
+    Heartbeat(Box<HeartbeatReport>),
+    /// From a gateway or a library client.
+    Node(NodeRequest),
+    /// From an admin.
+    Admin(AdminRequest),
+    /// From an admin, for a change that must act only once, and not after a later one.
+    Once(Stamp, AdminRequest),
+    /// From the bearer of a token.
+    #[allow(missing_docs)]
+    Join { name: String, secret: TokenSecret },
+    /// From the manager's own key, for a back-up: its rows from this one on. Asking for row 0 takes
+    /// them anew.
+    Rows {
+        /// Counts from 0.
+        from: u32,
+    },
+    /// From the manager's own key: this admin is not revoked, whatever absent servers may know.
+    Vouch(PublicKey),
+}
+
+/// What stays the same when an admin's change is sent again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Stamp {
+    /// The idempotency key, which is a random number.
+    pub key: u128,
+    /// The response to an [`AdminRequest::CountChanges`] that was made just before.
+    pub seen_changes: u64,
+}
+
+/// What a gateway or a library client asks.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum NodeRequest {
+    Watch {
+        seen: u64,
+        serving: Vec<Serving>,
+        /// A node with this limit serves only so many of its attachments, the oldest first.
+        max_volumes: Option<u32>,
+        wait_ms: u32,
+    },
+    Find {
+        volume: String,
+    },
+    Petition {
+        attachment: AttachmentId,
+        petition: Petition,
+    },
+    Accuse(Vec<Accusation>),
+    Traffic(Box<Traffic>),
+}
+
+/// What an admin asks.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum AdminRequest {
+    CreateVolume(VolumeSpec),
+    ListVolumes {
+        after: Option<String>,
+    },
+    ShowVolume {
+        name: String,
+    },
+    ResizeVolume {
+        name: String,
+        size_bytes: u64,
+        force: bool,
+    },
+    LimitVolume {
+        name: String,
+        limits: Limits,
+    },
+    DeleteVolume {
+        name: String,
+        force: bool,
+    },
+    Attach {
+        volume: String,
+        node: String,
+        access: Access,
+        force: bool,
+    },
+    AttachStandby {
+        volume: String,
+        node: String,
+        force: bool,
+    },
+    Detach {
+        volume: String,
+        node: Option<String>,
+    },
+    AddServer {
+        name: String,
+        key: PublicKey,
+        domain: String,
+    },
+    ListServers,
+    DrainServer {
+        name: String,
+        drain: bool,
+    },
+    RemoveServer {
+        name: String,
+        force: bool,
+    },
+    AddNode {
+        name: String,
+        key: PublicKey,
+        role: Role,
+    },
+    ListNodes {
+        after: Option<String>,
+    },
+    RemoveNode {
+        name: String,
+        force: bool,
+        /// Revokes the key in the same change, unless it is an admin's.
+        revoke: bool,
+    },
+    Status {
+        sync_check: u64,
+    },
+    Invite(Invitation),
+    Revoke {
+        who: String,
+        force: bool,
+    },
+    CanStop {
+        servers: Vec<String>,
+        within_ms: u32,
+    },
+    StartSyncCheck,
+    StartScrub,
+    SetRebuildRate {
+        bytes_per_second: Option<u64>,
+    },
+    Overview,
+    Resume {
+        force: bool,
+    },
+    Rename {
+        old: String,
+        new: String,
+        domain: Option<String>,
+    },
+    PlaceVolume(VolumeSpec, Placement),
+    CountChanges,
+    CheckDeletion(VolumeId),
+    CheckRevocation(PublicKey),
+    /// Names the change by the key of its [`Stamp`].
+    CheckChange(u128),
+}
+
+impl AdminRequest {
+    /// Whether the request could do harm if it acted twice or late, and so needs a [`Stamp`].
+    pub fn is_change(&self) -> bool {
+        !matches!(
+            self,
+            Self::ListVolumes { .. }
+                | Self::ShowVolume { .. }
+                | Self::ListServers
+                | Self::ListNodes { .. }
+                | Self::Status { .. }
+                | Self::CanStop { .. }
+                | Self::StartSyncCheck
+                | Self::StartScrub
+                | Self::Overview
+                | Self::CountChanges
+                | Self::CheckDeletion(_)
+                | Self::CheckRevocation(_)
+                | Self::CheckChange(_)
+        )
+    }
+}
+
+/// What the manager answers, if it does not refuse.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum Reply {
+    Done,
+    Number(u64),
+    ManagerCommands(ManagerCommands),
+    Attachments(Attachments),
+    Attachment(Box<SignedAttachment>),
+    Volume(VolumeView),
+    /// The next page, by name: empty after the last.
+    Volumes(Vec<VolumeView>),
+    Server(Box<ServerView>),
+    Servers(Vec<ServerView>),
+    /// The next page, by name: empty after the last.
+    Nodes(Vec<NodeView>),
+    Status(Box<Status>),
+    Overview(Box<Overview>),
+    Invited(Kind),
+    Joined(Joined),
+    Blockers(Vec<String>),
+    Recovered(Recovered),
+    /// The next page of keys and values: empty after the last.
+    Rows(Vec<Row>),
+    Credentials(Box<SignedCredentials>),
+}
+
+/// A key in the manager's database, and its value.
+pub type Row = (Vec<u8>, Vec<u8>);
+
+/// The frame that answers a [`Request`].
+pub type Response = Result<Reply, Refusal>;
+
+/// Why a frame is not a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadMessage {
+    /// The other side runs another release.
+    #[error("the message is in format {0}, and this program knows only format {VERSION}")]
+    Version(u8),
+    /// The bytes cannot be decoded.
+    #[error("the message is malformed")]
+    Malformed,
+}
+
+/// The frame for a [`Request`] or a [`Response`].
+pub fn encode(message: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(&(VERSION, message)).expect("writing to memory cannot fail")
+}
+
+/// The [`Request`] or [`Response`] in a frame. It allocates no more than a small multiple of the
+/// frame's length.
+pub fn decode<T: BorshDeserialize>(frame: &[u8]) -> Result<T, BadMessage> {
+    match frame {
+        [VERSION, body @ ..] => borsh::from_slice(body).map_err(|_| BadMessage::Malformed),
+        [version, ..] => Err(BadMessage::Version(*version)),
+        [] => Err(BadMessage::Malformed),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_format_is_pinned_and_others_are_refused() {
+        let request = Request::Admin(AdminRequest::ShowVolume { name: "v".into() });
+        assert_eq!(encode(&request), [7, 2, 2, 1, 0, 0, 0, b'v']);
+        assert_eq!(decode(&encode(&request)), Ok(request));
+        assert_eq!(decode::<Request>(&[1, 2, 8]), Err(BadMessage::Version(1)));
+        assert_eq!(
+            decode::<Request>(&[7, 1, 3, 255, 255, 255, 255]),
+            Err(BadMessage::Malformed)
+        );
+    }
+}

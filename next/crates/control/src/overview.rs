@@ -1,0 +1,61 @@
+//! All that the web page and `stonework top` show. The names of the fields are those in the page's
+//! JSON.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+use crate::{ServerView, Status};
+
+/// The cluster at a glance.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Overview {
+    /// The cluster's health.
+    pub status: Status,
+    /// Every server.
+    pub servers: Vec<ServerView>,
+    /// How many gateways are registered.
+    pub gateways: u32,
+    /// How many of them are in touch.
+    pub gateways_up: u32,
+    /// A few gateways: those whose requests are stalled, and then the busiest.
+    pub busiest: Vec<GatewayLoad>,
+    /// All gateways together, in each of the last seconds. The latest comes last.
+    pub history: Vec<Load>,
+}
+
+/// One gateway's word on its work.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct GatewayLoad {
+    /// The gateway's name.
+    pub name: String,
+    /// What the gateway does.
+    pub load: Load,
+    /// The age of its oldest unfinished request.
+    pub oldest_request_ms: u32,
+}
+
+/// The work of one moment.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize,
+)]
+pub struct Load {
+    /// Reads.
+    pub reads: RequestRate,
+    /// Writes.
+    pub writes: RequestRate,
+}
+
+/// The rate and the latency of one kind of request.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize,
+)]
+pub struct RequestRate {
+    /// Requests in each second.
+    pub per_second: u64,
+    /// The data that those requests carry.
+    pub bytes_per_second: u64,
+    /// The median latency, if there were any.
+    pub p50_us: Option<u32>,
+    /// The latency that 99 in 100 stayed within.
+    pub p99_us: Option<u32>,
+}

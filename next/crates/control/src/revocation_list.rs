@@ -1,0 +1,49 @@
+//! The revocations that one server keeps for the manager.
+//!
+//! A manager that is restored from a back-up would accept a key that was revoked after the back-up
+//! was taken. So every server keeps every revocation, and shows them to a manager that lacks some.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use stonework_map::{Signed, Verified};
+
+use crate::{HeartbeatReport, Revocation, SignedRecord};
+
+/// By revision.
+#[derive(Clone, Debug, Default)]
+pub struct Revocations(BTreeMap<u64, Verified<Revocation>>);
+
+impl Revocations {
+    /// Keeps a revocation for good.
+    pub fn insert(&mut self, revocation: Verified<Revocation>) {
+        self.0.insert(revocation.revision, revocation);
+    }
+
+    /// Whether the revocation is kept already.
+    pub fn contains(&self, revocation: &Revocation) -> bool {
+        self.0.contains_key(&revocation.revision)
+    }
+
+    /// All the revocations, oldest first.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Signed<Revocation>> {
+        self.0.values().map(Verified::signed)
+    }
+
+    /// The same, for the server's own use.
+    pub fn verified(&self) -> impl Iterator<Item = &Verified<Revocation>> {
+        self.0.values()
+    }
+
+    /// Adds the newest revocation to a report, after the page that the manager has
+    /// [asked for](crate::ManagerCommands::wanted_revocations_after).
+    pub fn show_in(&self, report: &mut HeartbeatReport, wanted_after: Option<u64>) {
+        report.revoked_through = self.0.keys().next_back().copied().unwrap_or(0);
+        let page = wanted_after.into_iter().flat_map(|after| {
+            let rest = self.0.range((Bound::Excluded(after), Bound::Unbounded));
+            rest.take(Revocation::PAGE).map(|(_, it)| it.signed())
+        });
+        let shown = page.chain(self.iter().next_back()).cloned();
+        report.shown.extend(shown.map(SignedRecord::Revocation));
+    }
+}

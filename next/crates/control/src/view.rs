@@ -1,0 +1,190 @@
+//! Volumes and nodes as an admin sees them. The names of the fields are those that `--json` prints.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use stonework_map::{Access, Code, GroupId, Limits, PublicKey, ServerId, VolumeId};
+
+/// What an admin chooses about a new volume.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct VolumeSpec {
+    /// Letters, digits, `-`, `_` and `.`.
+    pub name: String,
+    /// A whole number of blocks.
+    pub size_bytes: u64,
+    /// A power of two, from 4 to 64 KiB.
+    pub block_bytes: u32,
+    /// How its blocks are coded.
+    pub code: Code,
+}
+
+/// What else bears on the choice of a new volume's groups, which it keeps for life.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Placement {
+    /// The volume goes in the groups of the volumes that are attached to this node, as far as the
+    /// servers' fill allows.
+    pub near: Option<String>,
+    /// The volume gets as many groups as a volume of this size would, if that is larger than its
+    /// own.
+    pub grow_to_bytes: u64,
+}
+
+impl Placement {
+    /// Near a node, with no plan to grow.
+    pub fn near(node: &str) -> Self {
+        Self {
+            near: Some(node.into()),
+            grow_to_bytes: 0,
+        }
+    }
+}
+
+/// A volume.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct VolumeView {
+    /// The admin's name for it.
+    pub name: String,
+    /// The volume's id.
+    pub id: VolumeId,
+    /// The volume's size, written or not.
+    pub size_bytes: u64,
+    /// The volume's block size.
+    pub block_bytes: u32,
+    /// The volume's code.
+    pub code: Code,
+    /// The generation of its writers, or the highest number if that does not fit.
+    pub generation: u32,
+    /// No writer of an earlier generation can read or write any more: its log is closed, or enough
+    /// of the log's members have said that they hold the fence.
+    pub fence_holds: bool,
+    /// The volume's rate limits.
+    pub limits: Limits,
+    /// The groups that hold it.
+    pub groups: Vec<GroupId>,
+    /// Who may use it.
+    pub attachments: Vec<AttachmentView>,
+}
+
+/// One node's right to a volume.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct AttachmentView {
+    /// The node's name.
+    pub node: String,
+    /// What the node may do.
+    pub access: Access,
+    /// The node reads for now, and becomes the exclusive holder at its first write.
+    pub standby: bool,
+    /// Whether the node is in touch and says that the volume is ready.
+    pub serving: bool,
+    /// Where a guest finds it. Whoever knows this and can reach the gateway can use the volume.
+    pub uri: Option<String>,
+}
+
+/// The kinds of node that hold no data.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "kebab-case")]
+pub enum Role {
+    /// The node opens each volume that is attached to it, and serves it over NBD.
+    Gateway,
+    /// A program that uses the library, and opens volumes when it likes.
+    Client,
+    /// The node may ask anything of the manager. No volume can be attached to it.
+    Admin,
+    /// A client for the length of one command. It is removed, with its attachments, soon after it
+    /// stops watching them.
+    Ephemeral,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(match self {
+            Self::Gateway => "gateway",
+            Self::Client => "client",
+            Self::Admin => "admin",
+            Self::Ephemeral => "ephemeral",
+        })
+    }
+}
+
+/// A gateway, a library client or an admin.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct NodeView {
+    /// The admin's name for it.
+    pub name: String,
+    /// The node's kind.
+    pub role: Role,
+    /// The node's identity.
+    pub key: PublicKey,
+    /// Whether it is watching its attachments.
+    pub up: bool,
+    /// How many volumes are attached to it.
+    pub volumes: u32,
+}
+
+/// What the admin wants of a server.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "kebab-case")]
+pub enum ServerState {
+    /// The server takes its share.
+    Active,
+    /// The server's groups are being moved to others.
+    Draining,
+    /// The server is neither a member nor a source of any group, and can be removed.
+    Drained,
+}
+
+impl fmt::Display for ServerState {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(match self {
+            Self::Active => "active",
+            Self::Draining => "draining",
+            Self::Drained => "drained",
+        })
+    }
+}
+
+/// A server. The statistics are its own word, from its last report.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ServerView {
+    /// The admin's name for it.
+    pub name: String,
+    /// The server's id.
+    pub id: ServerId,
+    /// The server's identity.
+    pub key: PublicKey,
+    /// The server's failure domain, such as a rack.
+    pub domain: String,
+    /// Where it listens, once it has reported.
+    pub address: Option<String>,
+    /// What the admin wants of the server.
+    pub state: ServerState,
+    /// Whether it is reporting.
+    pub up: bool,
+    /// The groups that it is a member of.
+    pub groups: u32,
+    /// How many of those groups the server is in sync in.
+    pub in_sync_groups: u32,
+    /// The groups that it has left, but keeps fragments for.
+    pub source_groups: u32,
+    /// Why it cannot be drained or replaced at present.
+    pub blocked: Option<String>,
+    /// What the server's store takes up.
+    pub used_bytes: u64,
+    /// How much the store could still grow by.
+    pub free_bytes: u64,
+    /// Whether it refuses new data.
+    pub full: bool,
+    /// The blocks' worth of entries that it holds in logs.
+    pub pending_versions: u64,
+    /// Always 0, since no server keeps old versions of a block.
+    pub recent_versions: u64,
+    /// Bytes rebuilt from its peers, since its start.
+    pub rebuilt_bytes: u64,
+    /// Parts and rows that its store lost, since its start.
+    pub damaged: u64,
+}

@@ -1,0 +1,105 @@
+//! The search for a leader, among managers that only play their part.
+
+use std::net::{TcpListener, TcpStream};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use stonework_control::message::{self, PROTOCOL, Reply, Response};
+use stonework_control::{ManagerAddress, ManagerClient, Refusal, RefusalKind};
+use stonework_map::NodeKey;
+use stonework_net::{Connection, tls};
+
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+fn key() -> NodeKey {
+    NodeKey::from_seed([1; 32])
+}
+
+fn serve(stream: TcpStream, answer: impl FnOnce() -> Response) {
+    let _ = Connection::accept(stream, tls::server_config(&key(), PROTOCOL), TIMEOUT).and_then(
+        |mut link| {
+            link.receive(message::MAX_REQUEST_BYTES)?;
+            link.send(&message::encode(&answer()))
+        },
+    );
+}
+
+/// `answer` is told how many have called before.
+fn manager(answer: impl Fn(usize) -> Response + Send + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    std::thread::spawn(move || {
+        listener
+            .incoming()
+            .enumerate()
+            .for_each(|(number, stream)| serve(stream.unwrap(), || answer(number)))
+    });
+    address
+}
+
+fn refuse(kind: RefusalKind) -> Response {
+    Err(Refusal::new(kind, "it waits"))
+}
+
+fn client(addresses: Vec<String>) -> ManagerClient {
+    ManagerClient::new(
+        NodeKey::from_seed([2; 32]),
+        ManagerAddress {
+            addresses,
+            key: key().public(),
+        },
+    )
+}
+
+fn call(addresses: Vec<String>) -> Result<(), Option<RefusalKind>> {
+    client(addresses)
+        .with_timeout(TIMEOUT)
+        .start_scrub()
+        .map(drop)
+        .map_err(|error| error.refusal())
+}
+
+#[test]
+fn a_call_outlasts_its_timeout_while_one_takeover_follows_another() {
+    // The pauses between so many tries add up to more than the timeout.
+    let late = manager(|number| {
+        if number < 10 {
+            refuse(RefusalKind::Standby)
+        } else {
+            Ok(Reply::Number(1))
+        }
+    });
+    assert_eq!(
+        call(vec![manager(|_| refuse(RefusalKind::NotLeader)), late]),
+        Ok(())
+    );
+}
+
+#[test]
+fn a_call_ends_when_no_leader_ever_comes() {
+    for kind in [RefusalKind::NotLeader, RefusalKind::Standby] {
+        assert_eq!(
+            call([(); 2].map(|()| manager(move |_| refuse(kind))).into()),
+            Err(Some(RefusalKind::NotLeader))
+        );
+    }
+}
+
+#[test]
+fn a_manager_that_is_slow_to_shake_hands_is_waited_for_while_the_others_are_asked() {
+    // The leader takes its one call only once the standby has been asked twice.
+    let (asked, twice) = mpsc::channel();
+    let standby = manager(move |_| {
+        asked
+            .send(())
+            .map_or(Ok(Reply::Done), |()| refuse(RefusalKind::Standby))
+    });
+    let leader = TcpListener::bind("127.0.0.1:0").unwrap();
+    let addresses = vec![leader.local_addr().unwrap().to_string(), standby];
+    std::thread::spawn(move || {
+        twice.iter().nth(1);
+        serve(leader.accept().unwrap().0, || Ok(Reply::Number(7)));
+        twice.iter().count()
+    });
+    assert_eq!(client(addresses).start_sync_check().unwrap(), 7);
+}

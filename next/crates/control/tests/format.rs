@@ -1,0 +1,761 @@
+//! Pins the bytes of the manager's messages, of tokens and of capabilities.
+//!
+//! Borsh encodes fields and variants by their order, so reordering them, or editing a hash's label,
+//! still compiles and passes every other test, but breaks a cluster that runs two releases. Each
+//! field here has a value of its own, and `format.txt` contains no Rust names: a renaming must
+//! leave that file as it is.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stonework_control::message::{self, AdminRequest, NodeRequest, Reply, Request, Response};
+use stonework_control::*;
+use stonework_map::*;
+
+#[test]
+fn the_bytes_belong_to_the_formats_version() {
+    let mut fixture = Fixture::default();
+    fixture.add(message::PROTOCOL.as_bytes());
+    fixture.add(&message::encode(&Response::Ok(Reply::Done)));
+    fixture.add(&message::encode(&Response::Err(refusal())));
+    fixture.add(token().to_string().as_bytes());
+    fixture.add(&TokenSecret([1; 16]).hash());
+    fixture.add(capability().label().as_bytes());
+    add_enums(&mut fixture);
+    fixture.must_equal(include_str!("format.txt"));
+}
+
+fn add_enums(fixture: &mut Fixture) {
+    fixture.add_variants([
+        Request::Heartbeat(Box::new(report())),
+        Request::Node(NodeRequest::Find { volume: "b".into() }),
+        Request::Admin(AdminRequest::PlaceVolume(volume_spec(), placement())),
+        Request::Once(
+            message::Stamp {
+                key: 1,
+                seen_changes: 2,
+            },
+            AdminRequest::PlaceVolume(volume_spec(), placement()),
+        ),
+        Request::Join {
+            name: "b".into(),
+            secret: TokenSecret([2; 16]),
+        },
+        Request::Rows { from: 1 },
+        Request::Vouch(PublicKey([1; 32])),
+    ]);
+    fixture.add_variants([
+        Reply::Done,
+        Reply::Number(1),
+        Reply::ManagerCommands(commands()),
+        Reply::Attachments(attachments()),
+        Reply::Attachment(Box::new(SignedAttachment {
+            attachment: attachment(),
+            credentials: credentials(),
+        })),
+        Reply::Volume(volume_view()),
+        Reply::Volumes(vec![volume_view()]),
+        Reply::Server(Box::new(server_view())),
+        Reply::Servers(vec![server_view()]),
+        Reply::Nodes(vec![node_view()]),
+        Reply::Status(Box::new(status())),
+        Reply::Overview(Box::new(overview())),
+        Reply::Invited(Kind::Node(Role::Ephemeral)),
+        Reply::Joined(joined()),
+        Reply::Blockers(vec!["b".into()]),
+        Reply::Recovered(recovered()),
+        Reply::Rows(vec![(vec![1], vec![2])]),
+        Reply::Credentials(Box::new(credentials())),
+    ]);
+    fixture.add_variants([
+        NodeRequest::Watch {
+            seen: 1,
+            serving: vec![serving()],
+            max_volumes: Some(3),
+            wait_ms: 2,
+        },
+        NodeRequest::Find { volume: "b".into() },
+        NodeRequest::Petition {
+            attachment: AttachmentId(1),
+            petition: Petition::Room { quota_parts: 2 },
+        },
+        NodeRequest::Accuse(vec![accusation()]),
+        NodeRequest::Traffic(Box::new(traffic())),
+    ]);
+    fixture.add_variants([
+        AdminRequest::CreateVolume(volume_spec()),
+        AdminRequest::ListVolumes {
+            after: Some("b".into()),
+        },
+        AdminRequest::ShowVolume { name: "b".into() },
+        AdminRequest::ResizeVolume {
+            name: "b".into(),
+            size_bytes: 2,
+            force: true,
+        },
+        AdminRequest::LimitVolume {
+            name: "b".into(),
+            limits: limits(),
+        },
+        AdminRequest::DeleteVolume {
+            name: "b".into(),
+            force: true,
+        },
+        AdminRequest::Attach {
+            volume: "b".into(),
+            node: "c".into(),
+            access: Access::ReadOnly,
+            force: true,
+        },
+        AdminRequest::AttachStandby {
+            volume: "b".into(),
+            node: "c".into(),
+            force: true,
+        },
+        AdminRequest::Detach {
+            volume: "b".into(),
+            node: Some("c".into()),
+        },
+        AdminRequest::AddServer {
+            name: "b".into(),
+            key: PublicKey([2; 32]),
+            domain: "d".into(),
+        },
+        AdminRequest::ListServers,
+        AdminRequest::DrainServer {
+            name: "b".into(),
+            drain: true,
+        },
+        AdminRequest::RemoveServer {
+            name: "b".into(),
+            force: true,
+        },
+        AdminRequest::AddNode {
+            name: "b".into(),
+            key: PublicKey([2; 32]),
+            role: Role::Ephemeral,
+        },
+        AdminRequest::ListNodes {
+            after: Some("b".into()),
+        },
+        AdminRequest::RemoveNode {
+            name: "b".into(),
+            force: true,
+            revoke: false,
+        },
+        AdminRequest::Status { sync_check: 1 },
+        AdminRequest::Invite(invitation()),
+        AdminRequest::Revoke {
+            who: "b".into(),
+            force: true,
+        },
+        AdminRequest::CanStop {
+            servers: vec!["b".into()],
+            within_ms: 2,
+        },
+        AdminRequest::StartSyncCheck,
+        AdminRequest::StartScrub,
+        AdminRequest::SetRebuildRate {
+            bytes_per_second: Some(1),
+        },
+        AdminRequest::Overview,
+        AdminRequest::Resume { force: true },
+        AdminRequest::Rename {
+            old: "b".into(),
+            new: "c".into(),
+            domain: Some("d".into()),
+        },
+        AdminRequest::PlaceVolume(volume_spec(), placement()),
+        AdminRequest::CountChanges,
+        AdminRequest::CheckDeletion(VolumeId(1)),
+        AdminRequest::CheckRevocation(PublicKey([1; 32])),
+        AdminRequest::CheckChange(1),
+    ]);
+    fixture.add_variants([Kind::Server, Kind::Node(Role::Ephemeral)]);
+    fixture.add_variants([Role::Gateway, Role::Client, Role::Admin, Role::Ephemeral]);
+    fixture.add_variants([
+        RefusalKind::Unauthorized,
+        RefusalKind::Invalid,
+        RefusalKind::NotFound,
+        RefusalKind::Exists,
+        RefusalKind::InUse,
+        RefusalKind::NotAttached,
+        RefusalKind::NoPlacement,
+        RefusalKind::Unavailable,
+        RefusalKind::NotLeader,
+        RefusalKind::Forgotten,
+        RefusalKind::Standby,
+        RefusalKind::Closing,
+        RefusalKind::Overtaken,
+        RefusalKind::Removed,
+        RefusalKind::OldRecords,
+        RefusalKind::Unconfirmed,
+    ]);
+    fixture.add_variants([
+        SignedRecord::Group(signed(group())),
+        SignedRecord::Volume(signed(volume()).into()),
+        SignedRecord::Revocation(signed(revocation())),
+    ]);
+    fixture.add_variants([Access::Exclusive, Access::Shared, Access::ReadOnly]);
+    fixture.add_variants([
+        ServerState::Active,
+        ServerState::Draining,
+        ServerState::Drained,
+    ]);
+    fixture.add_variants([Health::Ok, Health::Degraded, Health::Unavailable]);
+    fixture.add_variants([
+        Suspect::Server(ServerId(1)),
+        Suspect::Caller(PublicKey([1; 32])),
+    ]);
+    fixture.add_variants([
+        Misbehaviour::Malformed,
+        Misbehaviour::FalseFragment,
+        Misbehaviour::Forgery,
+        Misbehaviour::Forgot,
+        Misbehaviour::Invented,
+        Misbehaviour::BadTags,
+        Misbehaviour::Silent,
+        Misbehaviour::InconsistentWrite,
+        Misbehaviour::InvalidHash,
+        Misbehaviour::ForgedTags,
+        Misbehaviour::Unauthorized,
+        Misbehaviour::Fenced,
+        Misbehaviour::OverQuota,
+        Misbehaviour::Flooding,
+        Misbehaviour::Slow,
+        Misbehaviour::Outvoted,
+        Misbehaviour::Crowding,
+    ]);
+    fixture.add_variants([
+        Purpose::Server("b".into()),
+        Purpose::Node(Role::Ephemeral),
+        Purpose::NewKey,
+    ]);
+    fixture.add_variants([Confidence::Slow, Confidence::Likely, Confidence::Certain]);
+}
+
+/// Encoded values in hexadecimal, one on each line.
+#[derive(Default)]
+struct Fixture(String);
+
+impl Fixture {
+    fn add(&mut self, bytes: &[u8]) {
+        self.0 += &(hex::encode(bytes) + "\n");
+    }
+
+    /// Adds one value of each variant of an enum, and fails if the enum has more variants.
+    fn add_variants<T: BorshSerialize + BorshDeserialize, const N: usize>(
+        &mut self,
+        variants: [T; N],
+    ) {
+        variants
+            .iter()
+            .for_each(|variant| self.add(&borsh::to_vec(variant).unwrap()));
+
+        let error = T::try_from_slice(&[N as u8])
+            .err()
+            .map(|error| error.to_string())
+            .unwrap_or_default();
+        assert!(
+            error.contains("Unexpected variant tag"),
+            "list every variant of {}",
+            std::any::type_name::<T>()
+        );
+    }
+
+    fn must_equal(self, pinned: &str) {
+        if self.0 != pinned {
+            let found = concat!(env!("CARGO_TARGET_TMPDIR"), "/control-format.txt");
+            std::fs::write(found, &self.0).unwrap();
+            panic!(
+                "the format has changed\n\
+                 hint: if it should, raise its version, and copy {found} to format.txt"
+            );
+        }
+    }
+}
+
+fn key(seed: u8) -> NodeKey {
+    NodeKey::from_seed([seed; 32])
+}
+
+fn signed<T: Record>(record: T) -> Signed<T> {
+    Signed::new(record, &key(1))
+}
+
+fn capability() -> Capability {
+    Capability::derive(&key(1), VolumeId(2), AttachmentId(3))
+}
+
+fn histogram() -> Histogram {
+    let mut histogram = Histogram::default();
+    [1, 300, 70_000]
+        .into_iter()
+        .for_each(|us| histogram.record(Duration::from_micros(us)));
+    histogram
+}
+
+fn refusal() -> Refusal {
+    Refusal {
+        kind: RefusalKind::Closing,
+        message: "b".into(),
+        hint: Some("c".into()),
+    }
+}
+
+fn token() -> Token {
+    Token {
+        name: "b".into(),
+        kind: Kind::Node(Role::Ephemeral),
+        is_for_new_key: true,
+        manager: manager_address(),
+        secret: TokenSecret([2; 16]),
+    }
+}
+
+fn report() -> HeartbeatReport {
+    HeartbeatReport {
+        address: "b".into(),
+        member: member_report(),
+        usage: usage(),
+        revoked_through: 10,
+        scrub: scrub_progress(),
+        accusations: vec![accusation()],
+        shown: vec![SignedRecord::Revocation(signed(revocation()))],
+    }
+}
+
+fn member_report() -> MemberReport {
+    let share = ShareStatus {
+        group: GroupId(1),
+        epoch: Epoch(2),
+        whole_at: 3,
+        lacking_parts: 4,
+        stored_parts: 5,
+    };
+    let volume = VolumeStatus {
+        volume: VolumeId(6),
+        revision: 7,
+        log: Some(LogId(8)),
+        log_bytes: 9,
+        shares: vec![share],
+    };
+    MemberReport {
+        incarnation: Incarnation(10),
+        is_admitted: true,
+        position: 11,
+        volumes: vec![volume],
+        counters: MemberCounters {
+            rebuilt_parts: 12,
+            rebuilt_bytes: 13,
+            damaged: 14,
+        },
+    }
+}
+
+fn volume_spec() -> VolumeSpec {
+    VolumeSpec {
+        name: "b".into(),
+        size_bytes: 2,
+        block_bytes: 3,
+        code: "4+2".parse().unwrap(),
+    }
+}
+
+fn placement() -> Placement {
+    Placement {
+        near: Some("b".into()),
+        grow_to_bytes: 2,
+    }
+}
+
+fn commands() -> ManagerCommands {
+    let admission = Admission {
+        incarnation: Incarnation(7),
+        server: ServerId(8),
+        start: Start(9),
+        sound_since: Start(10),
+        position: 11,
+        term: Term(12),
+    };
+    ManagerCommands {
+        server: ServerId(1),
+        groups: vec![signed(group())],
+        volumes: vec![signed(volume())],
+        admission: Some(admission),
+        rebuild_bytes_per_second: Some(4),
+        revocations: vec![signed(revocation())],
+        scrub: Some(3),
+        wanted: vec![VolumeId(5)],
+        wanted_revocations_after: Some(6),
+    }
+}
+
+fn attachments() -> Attachments {
+    Attachments {
+        digest: 1,
+        list: vec![attachment()],
+    }
+}
+
+fn credentials() -> SignedCredentials {
+    SignedCredentials {
+        volume: signed(volume()),
+        groups: vec![signed(group())],
+        log_endpoints: vec![endpoint()],
+        demands: Demands {
+            retire: Some(LogId(1)),
+            pins: vec![PinId(2)],
+        },
+    }
+}
+
+fn volume_view() -> VolumeView {
+    VolumeView {
+        name: "b".into(),
+        id: VolumeId(2),
+        size_bytes: 3,
+        block_bytes: 4,
+        code: "4+2".parse().unwrap(),
+        generation: 6,
+        fence_holds: true,
+        limits: limits(),
+        groups: vec![GroupId(7)],
+        attachments: vec![attachment_view()],
+    }
+}
+
+fn server_view() -> ServerView {
+    ServerView {
+        name: "b".into(),
+        id: ServerId(2),
+        key: PublicKey([3; 32]),
+        domain: "e".into(),
+        address: Some("f".into()),
+        state: ServerState::Drained,
+        up: true,
+        groups: 6,
+        in_sync_groups: 7,
+        source_groups: 8,
+        blocked: Some("j".into()),
+        used_bytes: 10,
+        free_bytes: 11,
+        full: false,
+        pending_versions: 12,
+        recent_versions: 13,
+        rebuilt_bytes: 14,
+        damaged: 15,
+    }
+}
+
+fn node_view() -> NodeView {
+    NodeView {
+        name: "b".into(),
+        role: Role::Ephemeral,
+        key: PublicKey([2; 32]),
+        up: true,
+        volumes: 3,
+    }
+}
+
+fn status() -> Status {
+    Status {
+        health: Health::Unavailable,
+        reasons: vec!["b".into()],
+        notes: vec!["c".into()],
+        volumes_affected: vec!["d".into()],
+        volumes_affected_count: 4,
+        volumes_unavailable_count: 5,
+        volumes: 6,
+        groups: 7,
+        groups_ok: 8,
+        progress_permille: 9,
+        moves: vec![move_view()],
+        servers: server_counts(),
+        space: space(),
+        suspects: vec![suspect()],
+        scrub: Some(scrub_view()),
+        rebuild_bytes_per_second: Some(10),
+    }
+}
+
+fn overview() -> Overview {
+    Overview {
+        status: status(),
+        servers: vec![server_view()],
+        gateways: 1,
+        gateways_up: 2,
+        busiest: vec![gateway_load()],
+        history: vec![load()],
+    }
+}
+
+fn joined() -> Joined {
+    Joined {
+        former_keys: vec![PublicKey([1; 32])],
+        unconfirmed: Some(refusal()),
+    }
+}
+
+fn recovered() -> Recovered {
+    Recovered {
+        unnamed_volumes: vec!["b".into()],
+        unnamed_servers: vec!["c".into()],
+        unnamed_nodes: vec!["d".into()],
+        unheard_servers: vec!["e".into()],
+    }
+}
+
+fn manager_address() -> ManagerAddress {
+    ManagerAddress {
+        addresses: vec!["b".into()],
+        key: PublicKey([2; 32]),
+    }
+}
+
+fn usage() -> Usage {
+    Usage {
+        used_bytes: 1,
+        free_bytes: 2,
+        slots: 3,
+        row_bytes: 4,
+    }
+}
+
+fn scrub_progress() -> ScrubProgress {
+    ScrubProgress {
+        number: 1,
+        progress_permille: 2,
+        finished: true,
+        damaged: 3,
+    }
+}
+
+fn accusation() -> Accusation {
+    Accusation {
+        suspect: Suspect::Caller(PublicKey([1; 32])),
+        misbehaviour: Misbehaviour::Slow,
+    }
+}
+
+fn revocation() -> Revocation {
+    Revocation {
+        revision: 1,
+        key: PublicKey([2; 32]),
+        name: "d".into(),
+        server: Some(ServerId(4)),
+    }
+}
+
+fn serving() -> Serving {
+    Serving {
+        attachment: AttachmentId(1),
+        uri: Some("c".into()),
+    }
+}
+
+fn traffic() -> Traffic {
+    Traffic {
+        span_ms: 1,
+        reads: flow(),
+        writes: flow(),
+        oldest_request_ms: 2,
+    }
+}
+
+fn limits() -> Limits {
+    Limits {
+        iops: Some(1.try_into().unwrap()),
+        bytes_per_second: Some(2.try_into().unwrap()),
+    }
+}
+
+fn invitation() -> Invitation {
+    Invitation {
+        name: "b".into(),
+        purpose: Purpose::NewKey,
+        hash: [2; 32],
+        lifetime_seconds: 3,
+    }
+}
+
+fn group() -> Group {
+    let seat = Seat {
+        endpoint: endpoint(),
+        since: Epoch(4),
+    };
+    Group {
+        id: GroupId(1),
+        revision: 2,
+        epoch: Epoch(3),
+        code: "4+2".parse().unwrap(),
+        members: vec![seat.clone()],
+        former: Some(Former { position: 5, seat }),
+    }
+}
+
+fn volume() -> Volume {
+    let mark = Mark {
+        generation: Generation(5),
+        number: 6,
+    };
+    let view = View {
+        commit: 7,
+        mark,
+        root: vec![8],
+        catalogs: vec![(
+            GroupId(9),
+            CatalogRoot {
+                node: Digest::default(),
+                parts: 10,
+            },
+        )],
+    };
+    Volume {
+        id: VolumeId(1),
+        revision: 2,
+        size_bytes: 3,
+        block_bytes: 4,
+        code: "4+2".parse().unwrap(),
+        limits: limits(),
+        generation: Generation(11),
+        user: Some(User {
+            key: PublicKey([12; 32]),
+            incarnation: Incarnation(13),
+        }),
+        last_writer: Incarnation(14),
+        log: Log {
+            id: LogId(15),
+            members: vec![LogSeat {
+                server: ServerId(16),
+                start: Start(17),
+            }],
+            quota_bytes: 18,
+            is_fenced: true,
+        },
+        mark,
+        view: view.clone(),
+        pins: vec![Pin {
+            id: PinId(19),
+            view,
+        }],
+        shares: vec![Share {
+            group: GroupId(20),
+            epoch: Epoch(21),
+            quota_parts: 22,
+        }],
+        is_deleted: false,
+    }
+}
+
+fn attachment() -> Attachment {
+    Attachment {
+        id: AttachmentId(1),
+        volume: VolumeId(2),
+        name: "d".into(),
+        capability: capability(),
+        access: Access::ReadOnly,
+        is_standby: true,
+        news: 5,
+        is_unopened: false,
+    }
+}
+
+fn attachment_view() -> AttachmentView {
+    AttachmentView {
+        node: "b".into(),
+        access: Access::ReadOnly,
+        standby: true,
+        serving: false,
+        uri: Some("c".into()),
+    }
+}
+
+fn move_view() -> MoveView {
+    MoveView {
+        group: GroupId(1),
+        from: "c".into(),
+        to: "d".into(),
+        progress_permille: 4,
+    }
+}
+
+fn server_counts() -> ServerCounts {
+    ServerCounts {
+        total: 1,
+        up: 2,
+        draining: 3,
+    }
+}
+
+fn space() -> Space {
+    Space {
+        used_bytes: 1,
+        free_bytes: 2,
+        provisioned_bytes: 3,
+        fill_after_rebuild_permille: 4,
+    }
+}
+
+fn suspect() -> SuspectView {
+    SuspectView {
+        name: "b".into(),
+        misbehaviour: "c".into(),
+        kind: "d".into(),
+        weight: Confidence::Certain,
+        accusers: vec!["e".into()],
+        accuser_count: 5,
+        count: 6,
+        seconds_ago: 7,
+    }
+}
+
+fn scrub_view() -> ScrubView {
+    ScrubView {
+        number: 1,
+        servers: 2,
+        finished: 3,
+        down: vec!["e".into()],
+        progress_permille: 5,
+        damaged: 6,
+    }
+}
+
+fn gateway_load() -> GatewayLoad {
+    GatewayLoad {
+        name: "b".into(),
+        load: load(),
+        oldest_request_ms: 2,
+    }
+}
+
+fn load() -> Load {
+    Load {
+        reads: pace(),
+        writes: pace(),
+    }
+}
+
+fn flow() -> RequestStats {
+    RequestStats {
+        bytes: 1,
+        durations: histogram(),
+    }
+}
+
+fn pace() -> RequestRate {
+    RequestRate {
+        per_second: 1,
+        bytes_per_second: 2,
+        p50_us: Some(3),
+        p99_us: Some(4),
+    }
+}
+
+fn endpoint() -> Endpoint {
+    Endpoint {
+        server: ServerId(1),
+        key: PublicKey([2; 32]),
+        address: "d".into(),
+    }
+}
