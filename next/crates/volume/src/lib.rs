@@ -1,12 +1,16 @@
 //! A volume as a block device: its holder, and its closer.
 #![allow(unused_variables)]
 
+mod counters;
 mod request;
+mod tuning;
 
 use stonework_map::{Credentials, PublicKey};
 use stonework_task::Context;
 
+pub use counters::Counters;
 pub use request::{Data, Error, Reply, Request, Span};
+pub use tuning::Tuning;
 
 /// What all the volumes of one thread share: caches, and a budget for unpacked writes. Cheap to clone.
 #[derive(Clone)]
@@ -18,14 +22,6 @@ impl Resources {
         unimplemented!()
     }
 }
-
-/// The sizes and times by which a holder works. The simulator and tests make them small.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Tuning {}
-
-/// What a holder has done so far.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Counters {}
 
 /// The one process that reads and writes a volume in sole mode. Dropping it is like a crash.
 ///

@@ -1,0 +1,45 @@
+//! What a holder has done, for metrics and tests.
+
+/// What a holder has done so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    /// The times that the holder has got the volume. Each after the first follows a deposition.
+    pub openings: u64,
+    /// The logs that it has closed.
+    pub closes: u64,
+    /// The acknowledged entries that its closes are known to have missed. Any at all means that more
+    /// than f servers have failed, or that the last holder lied.
+    pub lost_entries: u64,
+    /// The entries that its closes have skipped, which only a lying holder writes.
+    pub skipped_entries: u64,
+    /// The entries that it has appended, of any kind.
+    pub entries: u64,
+    /// The guest's blocks that went into data entries.
+    pub logged_blocks: u64,
+    /// The guest's blocks that went straight into segments.
+    pub direct_blocks: u64,
+    /// The blocks that were written in part, and so merged with their contents.
+    pub merged_blocks: u64,
+    /// The unacknowledged blocks that were written again after a deposition.
+    pub repeated_blocks: u64,
+    /// The packs that it has begun.
+    pub packs: u64,
+    /// The blocks in those packs.
+    pub packed_blocks: u64,
+    /// Its commits that have landed, apart from those of closes.
+    pub commits: u64,
+    /// Those of its commits that cleaned because space was short.
+    pub cleanings: u64,
+    /// Those of its commits that brought a new log.
+    pub new_logs: u64,
+    /// The reads that were repeated because too few servers had the blocks.
+    pub read_retries: u64,
+    /// The times that writes began to wait for room in the log.
+    pub log_waits: u64,
+    /// The times that writes began to wait for memory.
+    pub memory_waits: u64,
+    /// The times that writes began to wait for space, or for a commit.
+    pub space_waits: u64,
+    /// The writes that were refused with [`Error::Full`](crate::Error::Full).
+    pub full_writes: u64,
+}
