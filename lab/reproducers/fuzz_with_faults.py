@@ -72,7 +72,7 @@ class Volume:
             "seconds": arguments.seconds,
             "seed": arguments.seed,
         }
-        words = [f"--{name}={value}" for name, value in options.items()]
+        words = [f"--{name}={value}" for name, value in options.items()] + ["--shared"] * arguments.shared
         self.fuzzer = subprocess.Popen(["stonework-lab", "nbd-fuzz", f"{scratch}/{self.name}", *words])
 
     def attach(self, gateway, *options):

@@ -191,7 +191,7 @@ fn several_gateways_share_a_volume_in_whole_blocks() {
     let mut region = Region::filled(&mut first, 0..8 * MIB);
     region.check(&mut second);
     region.fill(&mut second);
-    assert_eq!(first.export().minimum_block_bytes, 16384);
+    assert_eq!(first.export().preferred_block_bytes, 16384);
     assert_eq!(
         first.write(0, &[1; 4096]).unwrap_err().raw_os_error(),
         Some(libc::EINVAL)

@@ -18,6 +18,7 @@ use super::model::{ChangeId, Reading, ZEROS};
 
 const HANG: Duration = Duration::from_secs(90);
 const EXTENT_LEN: usize = stonework_map::EXTENT_BYTES as usize;
+const EIO: u32 = 5;
 const ENOSPC: u32 = 28;
 
 #[rustfmt::skip]
@@ -280,6 +281,11 @@ impl Connection<'_> {
         let model = || self.fuzz.model.lock().unwrap();
         match (&sent.effect, error) {
             (&Effect::Change(id), ENOSPC) => model().end_change(id, false),
+            (&Effect::Change(id), EIO)
+                if self.fuzz.arguments.shared && sent.command != CMD_WRITE =>
+            {
+                model().end_change(id, false)
+            }
             (&Effect::Change(id), 0) => {
                 let mut model = model();
                 model.end_change(id, true);

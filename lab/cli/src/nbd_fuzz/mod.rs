@@ -33,6 +33,9 @@ pub struct Arguments {
     /// The unit of all requests, a multiple of 8
     #[arg(long, default_value_t = 512)]
     cell_bytes: usize,
+    /// The volume is shared, so a trim or a write of zeros may be taken for a second copy, and refused
+    #[arg(long)]
+    shared: bool,
     /// How many connections to keep open
     #[arg(long, default_value_t = 4)]
     connections: usize,

@@ -40,7 +40,8 @@ pub struct LoadArguments {
     /// of its own
     #[arg(long, value_name = "NAME")]
     volume: Option<String>,
-    /// The volumes are attached as shared, so a trim that repeats an earlier one may be refused
+    /// The volumes are attached as shared, so write whole blocks, and let a trim that repeats an
+    /// earlier one be refused
     #[arg(long)]
     shared: bool,
     /// The history to create

@@ -80,7 +80,11 @@ fn run_connection(
     state: &SessionState,
     zeroings: Option<&Zeroings>,
 ) -> Result<Option<IncidentKind>> {
-    let export = client.export();
+    let mut export = client.export();
+    // A shared volume takes only whole blocks, and does not tell its clients.
+    if zeroings.is_some() {
+        export.minimum_bytes = export.preferred_bytes;
+    }
     let (size_bytes, block_bytes) = (export.size_bytes, export.preferred_bytes);
     ensure!(
         block_bytes <= 64 << 10 && size_bytes >= block_bytes.into(),
