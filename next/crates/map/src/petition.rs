@@ -24,8 +24,10 @@ pub enum Petition {
     Commit(Box<Commit>),
     /// Raises the quotas, as far as there is room.
     Room {
-        /// The sum of the quotas that the sender would like.
+        /// The sum of the quotas that the sender needs for its new blocks, or for a close.
         quota_parts: u64,
+        /// The sum at which cleaning would be cheap. It is granted only out of plenty.
+        wished_parts: u64,
     },
 }
 
