@@ -610,6 +610,7 @@ fn volume() -> Volume {
                 parts: 10,
             },
         )],
+        size_bytes: 1 << 20,
     };
     Volume {
         id: VolumeId(1),

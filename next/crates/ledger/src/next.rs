@@ -125,7 +125,7 @@ pub fn commit(
 
     let mut next = copy(volume);
     next.mark = commit.mark;
-    next.view = view_after(&volume.view, commit);
+    next.view = view_after(volume, commit);
     for share in &mut next.shares {
         let newest = present
             .group(share.group)
@@ -177,7 +177,8 @@ fn has_its_votes(present: &Credentials, commit: &Commit) -> bool {
     })
 }
 
-fn view_after(before: &View, commit: &Commit) -> View {
+fn view_after(volume: &Volume, commit: &Commit) -> View {
+    let before = &volume.view;
     let mut catalogs = before.catalogs.clone();
     for voted in &commit.catalogs {
         catalogs.retain(|(group, _)| *group != voted.group);
@@ -191,5 +192,6 @@ fn view_after(before: &View, commit: &Commit) -> View {
         mark: commit.mark,
         root: commit.root.clone(),
         catalogs,
+        size_bytes: volume.size_bytes,
     }
 }

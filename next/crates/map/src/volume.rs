@@ -108,6 +108,8 @@ pub struct View {
     pub root: Vec<u8>,
     /// The catalogs that are not empty, in the order of their groups.
     pub catalogs: Vec<(GroupId, CatalogRoot)>,
+    /// The volume's size when the commit was signed. Whatever the index says, the rest is zeros.
+    pub size_bytes: u64,
 }
 
 impl View {
