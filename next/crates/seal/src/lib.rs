@@ -5,17 +5,35 @@
 //! since the writer computes them. Fingerprints commute with the code, so each server can work out
 //! what its own share's fingerprint must be. A share whose hash and fingerprint both match is
 //! **consistent**, and any consistent shares that suffice to decode give the same bytes.
+//!
+//! | who | calls |
+//! |---|---|
+//! | a holder | [`EntrySeal::new`], [`SealedSegment::new`] |
+//! | a member | [`EntrySeal::check`], [`Column::check`], [`prove`] |
+//! | a closer | [`EntrySeal::check`], [`EntrySeal::decode`] |
+//! | a reader | [`Part::check_leaves`], [`Part::decode`] |
+//! | a member that lacks a part | [`Part::check_image`], [`Part::recover`] |
 
 mod code;
+mod descriptor;
 mod entry;
+mod erasure;
+mod field;
+mod hash;
+mod kernel;
+mod part;
+mod proof;
 mod segment;
 mod shape;
+mod tree;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use code::{Code, LogCode, UnknownCode};
 pub use entry::{EntrySeal, Fragment};
-pub use segment::{CheckedColumn, Column, PartImage, SealedSegment, prove};
+pub use part::{CheckedLeaves, Offer, Part, RecoveredPart, Unusable};
+pub use proof::{PartImage, prove};
+pub use segment::{CheckedColumn, Column, SealedSegment};
 pub use shape::{Leaf, Parts, Rows, Shape};
 
 /// The length of a leaf, and of the guest's block that a data leaf holds.
@@ -29,6 +47,9 @@ pub const MAX_PROOF_BYTES: usize = BLOCK_BYTES - 256;
 
 /// The most blocks in a segment.
 pub const MAX_SEGMENT_BLOCKS: usize = 1024;
+
+/// The most servers in a group or a log.
+pub const MAX_WIDTH: usize = 20;
 
 /// A server's index in its group or its log.
 pub type Position = u8;

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Code, MAX_PART_ROWS, MAX_SEGMENT_BLOCKS};
+use crate::{Code, Digest, MAX_PART_ROWS, MAX_SEGMENT_BLOCKS};
 
 /// The size of a segment and of its parts. Every way to make one checks its bounds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize)]
@@ -72,6 +72,31 @@ impl Shape {
     /// The number of rows in a part.
     pub fn rows_in(self, part: u8) -> usize {
         self.blocks_of(part).len().div_ceil(self.code.data())
+    }
+
+    /// Whether the segment whose descriptor has this digest has this shape. So a member that holds a
+    /// piece can tell whether a catalog's line is true to it, without reading the piece.
+    pub fn is_named_by(self, descriptor: &Digest) -> bool {
+        descriptor.0.ends_with(&self.tag())
+    }
+
+    /// Two bytes that no other shape has.
+    pub(crate) fn tag(self) -> [u8; 2] {
+        const { assert!(Code::ALL.len() <= 4 && MAX_PART_ROWS <= 16 && MAX_SEGMENT_BLOCKS <= 1024) };
+        let code = Code::ALL.iter().position(|&code| code == self.code);
+        let code = code.expect("every code is on offer") as u16;
+        (code << 14 | u16::from(self.part_rows - 1) << 10 | (self.blocks - 1)).to_le_bytes()
+    }
+
+    /// The rows of a part, counted from the start of the segment.
+    pub(crate) fn rows_of(self, part: u8) -> Range<usize> {
+        let start = usize::from(part) * usize::from(self.part_rows);
+        start..start + self.rows_in(part)
+    }
+
+    /// The number of rows in all the parts.
+    pub fn rows(self) -> usize {
+        self.blocks().div_ceil(self.code.data())
     }
 
     /// Where a block lies, or `None` if it is past the end.

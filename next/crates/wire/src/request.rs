@@ -81,7 +81,8 @@ pub enum Body {
         part: u8,
         rows: Rows,
     },
-    /// From a peer: the server's whole column of a part, with its stored proof. Answered by `Leaves`.
+    /// From the user, the manager or a peer: the server's whole column of a part, with its stored
+    /// proof. Answered by `Leaves`.
     GetPart { segment: SegmentId, part: u8 },
     /// From the user, the manager or a peer: a node of a catalog. Answered by `Node`.
     GetNode { group: GroupId, node: Digest },
