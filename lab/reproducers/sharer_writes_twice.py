@@ -7,7 +7,8 @@ Y must stay. The QEMU may get an error for that write, and must be able to go on
   restart  The gateway is stopped by SIGTERM.
   cut      The gateway runs on, and a TCP proxy that has kept the reply back hangs up on the QEMU alone.
 
-The write is one of `zeros`, if that is given. With `exclusive`, nobody else writes, and the QEMU must get no error.
+The write is one of `zeros`, if that is given. With `parts`, it is too large for the gateway's memory.
+With `exclusive`, nobody else writes, and the QEMU must get no error.
 """
 
 from contextlib import suppress
@@ -51,8 +52,8 @@ class Proxy:
                     client.sendall(data)
 
 
-with Cluster(gateways=2, tcp=True) as c:
-    c.sh("volume", "create", "v", "--size", "4M")
+with Cluster(gateways=2, tcp=True, gateway_toml=f"memory_bytes = {512 * M}") as c:
+    c.sh("volume", "create", "v", "--size", "64M")
     uri = c.attach("v", 0, "--mode", "shared" if is_shared else "exclusive")
     other = Nbd(c.attach("v", 1, "--mode", "shared" if is_shared else "read-only"))
     assert Nbd(uri).write(0, b"A" * 4096) == 0
@@ -61,7 +62,8 @@ with Cluster(gateways=2, tcp=True) as c:
     server = f"server.type=inet,server.host=127.0.0.1,server.port={proxy.listener.getsockname()[1]}"
     options = f"driver=nbd,{server},export={uri.rsplit('/', 1)[1]},reconnect-delay=86400"
     write = "write -z" if is_zeros else f"write -P {X[0]}"
-    commands = ["-c", f"{write} 0 64K", "-c", f"{write} 1M 64K"]
+    length = "32M" if "parts" in sys.argv else "64K"
+    commands = ["-c", f"{write} 0 {length}", "-c", f"{write} 32M {length}"]
     qemu = subprocess.Popen(["qemu-io", "--image-opts", options, *commands], stdout=subprocess.PIPE, text=True)
     try:
         c.wait(lambda: other.read(0, 4096) == X)
@@ -80,5 +82,5 @@ with Cluster(gateways=2, tcp=True) as c:
     finally:
         qemu.kill()
 
-    assert f"at offset {M}" in output and (is_shared or "failed" not in output), "the QEMU could not go on"
+    assert f"at offset {32 * M}" in output and (is_shared or "failed" not in output), "the QEMU could not go on"
     verdict(other.read(0, 4096) != (Y if is_shared else X), "a write took effect twice, over an acknowledged one")

@@ -28,8 +28,8 @@ def write_halves(uri: str, half: int) -> dict[int, bytes]:
     return {offset: bytes([half + 1 if offset in written else 0]) * LENGTH for offset in offsets}
 
 
-with Cluster(gateways=2) as c:
-    c.sh("volume", "create", "v", "--size", BLOCKS * BLOCK, "--block-size", BLOCK)
+with Cluster(gateways=2, gateway_toml=f"memory_bytes = {512 * M}") as c:
+    c.sh("volume", "create", "v", "--size", "32M", "--block-size", BLOCK)
     uris = [c.attach("v", gateway, "--mode", "shared") for gateway in (0, 1)]
     reader, found = Nbd(uris[1]), []
     with ThreadPoolExecutor() as pool:
@@ -43,9 +43,9 @@ with Cluster(gateways=2) as c:
     if "failed" in output or reader.read(0, 8 * BLOCK) != expected:
         found.append(f"a discard at the edges of sectors has gone wrong: {output}")
 
-    output = qemu_io(uris[0], f"write -z -u {4 * BLOCK} {BLOCK + 512}")
-    if "failed" not in output:
-        expected = expected[: 4 * BLOCK] + bytes(BLOCK + 512) + expected[5 * BLOCK + 512 :]
-    if reader.read(0, 8 * BLOCK) != expected:
-        found.append(f"a write of zeros that ends amid a block has gone wrong: {output}")
+    # The second is too large for the gateway's memory, and would be served in parts.
+    for command in f"write -z -u 0 {8 * BLOCK + 512}", f"write -P 0 0 {31 * M + 512}":
+        output = qemu_io(uris[0], f"write -P 7 0 {8 * BLOCK}", command)
+        if reader.read(0, 8 * BLOCK) != bytes([7 if "failed" in output else 0]) * 8 * BLOCK:
+            found.append(f"a write that ends amid a block has gone wrong: {output}")
     verdict(found, "; ".join(found) or "a sharer's write was lost")
