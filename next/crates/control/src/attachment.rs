@@ -53,6 +53,8 @@ impl Attachments {
 pub struct Serving {
     /// The attachment that the node has opened.
     pub attachment: AttachmentId,
+    /// Its volume, for a restored manager that lacks the attachment.
+    pub volume: VolumeId,
     /// Where a guest finds the volume. It includes the [`Capability`].
     pub uri: Option<String>,
 }

@@ -379,10 +379,12 @@ impl ManagerClient {
     pub fn petition(
         &mut self,
         attachment: AttachmentId,
+        volume: VolumeId,
         petition: Petition,
     ) -> Result<Credentials, Error> {
         let request = Request::Node(NodeRequest::Petition {
             attachment,
+            volume,
             petition,
         });
         let signed = reply!(self.call(&request, message::PETITION_WAIT), Credentials)?;

@@ -86,6 +86,7 @@ pub enum NodeRequest {
     },
     Petition {
         attachment: AttachmentId,
+        volume: VolumeId,
         petition: Petition,
     },
     Accuse(Vec<Accusation>),

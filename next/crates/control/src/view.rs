@@ -55,7 +55,7 @@ pub struct VolumeView {
     pub code: Code,
     /// The generation of its writers, or the highest number if that does not fit.
     pub generation: u32,
-    /// No writer of an earlier generation can read or write any more: its log is closed, or enough
+    /// No writer of an earlier generation can finish a write any more: its log is closed, or enough
     /// of the log's members have said that they hold the fence.
     pub fence_holds: bool,
     /// The volume's rate limits.

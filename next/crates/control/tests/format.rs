@@ -77,6 +77,7 @@ fn add_enums(fixture: &mut Fixture) {
         NodeRequest::Find { volume: "b".into() },
         NodeRequest::Petition {
             attachment: AttachmentId(1),
+            volume: VolumeId(3),
             petition: Petition::Room { quota_parts: 2 },
         },
         NodeRequest::Accuse(vec![accusation()]),
@@ -550,6 +551,7 @@ fn revocation() -> Revocation {
 fn serving() -> Serving {
     Serving {
         attachment: AttachmentId(1),
+        volume: VolumeId(2),
         uri: Some("c".into()),
     }
 }

@@ -30,7 +30,7 @@ impl Standing {
 
         if report.incarnation != self.incarnation {
             // The term keeps the numbers rising even if this standing is from a back-up.
-            self.start = Start((self.start.0 + 1).max(term.0 << 32));
+            self.start = Start((self.start.0 + 1).max(term.0 << 16));
             self.incarnation = report.incarnation;
             if report.position < self.position || report.position == 0 {
                 self.sound_since = self.start;
