@@ -1,26 +1,31 @@
 //! Storing, reading and rebuilding segments.
-#![allow(unused_variables)]
+//!
+//! A segment is immutable and checks itself, so no vote is ever taken on what it holds. Liars and
+//! old disks can make a read slow or leave it without an answer, but cannot make it wrong.
+
+mod gather;
+mod peers;
+mod put;
+mod read;
+mod space;
+
+use std::rc::Rc;
 
 use bytes::Bytes;
-use stonework_map::{Certified, Code, Line, Mark};
+use stonework_map::{BLOCK_BYTES, Certified, Code, Line, MAX_PART_ROWS, Mark, Shape};
 use stonework_seal::PartImage;
-use stonework_task::{Context, Session, Unavailable};
+use stonework_task::{Session, Unavailable};
 use stonework_wire::Priority;
+
+use gather::Reader;
+use peers::Class;
+pub use peers::Peers;
+pub use read::Blocks;
+use space::Space;
 
 /// The blocks in a whole part of a new segment.
 pub fn part_blocks(code: Code) -> usize {
-    stonework_map::MAX_PART_ROWS * code.data()
-}
-
-/// What one thread knows of how quickly each server answers, for all its volumes. Cheap to clone.
-#[derive(Clone)]
-pub struct Peers {}
-
-impl Peers {
-    /// Knows nothing yet.
-    pub fn new(context: &Context) -> Self {
-        unimplemented!()
-    }
+    MAX_PART_ROWS * code.data()
 }
 
 /// One volume's segments. Cheap to clone.
@@ -28,25 +33,25 @@ impl Peers {
 /// It also counts what the volume takes of its quotas: the parts of the record's catalogs, pinned
 /// ones too, and those of every segment that was stored or adopted here and is not yet settled.
 #[derive(Clone)]
-pub struct Segments {}
-
-/// The bytes of a read.
-pub struct Blocks {
-    /// One item for each block that was asked for, in order.
-    pub data: Vec<Bytes>,
-    /// The round trips that the slowest block took.
-    pub rounds: u32,
+pub struct Segments {
+    session: Session,
+    peers: Peers,
+    space: Rc<Space>,
 }
 
 impl Segments {
     /// Uses the session's groups.
     pub fn new(session: &Session, peers: &Peers) -> Self {
-        unimplemented!()
+        Self {
+            session: session.clone(),
+            peers: peers.clone(),
+            space: Rc::new(Space::new(session)),
+        }
     }
 
     /// The session.
     pub fn session(&self) -> &Session {
-        unimplemented!()
+        &self.session
     }
 
     /// Stores one segment under this mark and its next counter, and ends with its certificate.
@@ -60,17 +65,23 @@ impl Segments {
         data: Vec<Bytes>,
         priority: Priority,
     ) -> impl Future<Output = Certified> + use<> {
-        async { unimplemented!() }
+        let blocks = data.iter().map(Bytes::len).sum::<usize>() / BLOCK_BYTES;
+        let shape = Shape::new(self.session.volume().code, MAX_PART_ROWS, blocks);
+        let shape = shape.expect("a segment has from 1 to MAX_SEGMENT_BLOCKS blocks");
+
+        let claim = self.space.claim(mark, shape.parts() as u64);
+        let session = self.session.clone();
+        async move { put::put(&session, claim.place().await, shape, data, priority).await }
     }
 
     /// Counts a segment of the deposed holder, which a closer has found in a notice.
     pub fn adopt(&self, line: &Line) {
-        unimplemented!()
+        self.space.adopt(line.segment, line.shape.parts() as u64);
     }
 
     /// The parts that the quotas still allow, over all groups. It rises only with a new record.
     pub fn free_parts(&self) -> u64 {
-        unimplemented!()
+        self.space.free_parts()
     }
 
     /// Reads these blocks of the segment, which ascend and lie within its shape. Each comes from one
@@ -84,7 +95,9 @@ impl Segments {
         blocks: &[u16],
         priority: Priority,
     ) -> Result<Blocks, Unavailable> {
-        unimplemented!()
+        let class = Class::of(priority, blocks.len());
+        let reader = Reader::new(&self.session, &self.peers, line, class)?;
+        read::blocks(&reader, blocks).await
     }
 
     /// Makes this column of one part from m of the group's members, for a member that lacks it.
@@ -94,6 +107,7 @@ impl Segments {
         part: u8,
         column: u8,
     ) -> Result<PartImage, Unavailable> {
-        unimplemented!()
+        let reader = Reader::new(&self.session, &self.peers, line, Class::Background)?;
+        read::image(&reader, part, column).await
     }
 }

@@ -1,0 +1,291 @@
+//! Whom a read asks, and how long it waits before it asks others.
+//!
+//! Going round a server takes m requests in place of one. That hides a server that stalls, but on a
+//! busy cluster, where every server is late at times, it would multiply the load. Three rules keep the
+//! two apart.
+//!
+//! - A read's **patience** is what the median server needs, so it grows when all are slow, and no
+//!   minority can stretch it.
+//! - **Hedges** have a budget, which ordinary requests earn.
+//! - A server is **avoided** only when hedges keep beating it. Probes that no guest waits for then
+//!   find out when it is well again.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use stonework_map::{Misbehaviour, ServerId};
+use stonework_task::{Context, Session, Time};
+use stonework_wire::{Body, Priority, Refusal};
+
+/// The patience until a server has answered, and its bounds.
+const FIRST_PATIENCE: Duration = Duration::from_millis(20);
+const MIN_PATIENCE: Duration = Duration::from_micros(100);
+const MAX_PATIENCE: Duration = Duration::from_secs(1);
+
+/// The budget is in credits. An ordinary request earns one, and a hedge's request costs this many.
+const HEDGE_CREDITS: i64 = 8;
+const MAX_CREDITS: i64 = 512 * HEDGE_CREDITS;
+/// Time earns credits too, so that a light load can hedge every read.
+const CREDIT_INTERVAL: Duration = Duration::from_micros(500);
+
+/// A timely answer takes one off a server's lateness, and a late one adds this. So lateness builds up
+/// in a server that is late more than once in 17 times, and three times in a row have it avoided.
+const LATENESS_STEP: u32 = 16;
+const AVOIDED_LATENESS: u32 = 40;
+const MAX_LATENESS: u32 = 96;
+
+/// How long a server is avoided after a false answer.
+const DISTRUST: Duration = Duration::from_secs(60);
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A server is accused once every probe has been late for this long, and so many have.
+const ACCUSATION_DELAY: Duration = Duration::from_secs(3);
+const ACCUSATION_PROBES: u32 = 3;
+
+/// Reads whose times are comparable.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Class {
+    Small,
+    Medium,
+    Large,
+    Background,
+}
+
+const CLASSES: usize = Class::Background as usize + 1;
+
+impl Class {
+    pub fn of(priority: Priority, blocks: usize) -> Self {
+        match (priority, blocks) {
+            (Priority::Background, _) => Self::Background,
+            (Priority::Guest, ..=4) => Self::Small,
+            (Priority::Guest, ..=64) => Self::Medium,
+            (Priority::Guest, _) => Self::Large,
+        }
+    }
+
+    pub fn priority(self) -> Priority {
+        match self {
+            Self::Background => Priority::Background,
+            _ => Priority::Guest,
+        }
+    }
+}
+
+/// How gladly a server is asked, from most to least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Standing {
+    Good,
+    Late,
+    Distrusted,
+    Down,
+}
+
+/// What one thread knows of how quickly each server answers, for all its volumes. Cheap to clone.
+#[derive(Clone)]
+pub struct Peers {
+    context: Context,
+    state: Rc<RefCell<State>>,
+}
+
+struct State {
+    servers: FxHashMap<ServerId, Peer>,
+    patience: [Patience; CLASSES],
+    /// It may be negative, since a hedge is paid for after it has been sent.
+    credits: i64,
+    credited_at: Time,
+}
+
+#[derive(Clone, Copy)]
+struct Patience {
+    duration: Duration,
+    /// The answers until it is worked out again, which takes a look at every server.
+    answers_left: usize,
+}
+
+#[derive(Default)]
+struct Peer {
+    round_trips: [Option<RoundTrip>; CLASSES],
+    lateness: u32,
+    /// When it was last beaten. One pause makes many requests late, and counts once.
+    beaten_at: Time,
+    distrusted_until: Time,
+    next_probe: Time,
+    /// Since when every probe has been late, and how many have.
+    late_probes: Option<(Time, u32)>,
+}
+
+/// A moving mean and mean deviation, as TCP keeps them.
+#[derive(Clone, Copy)]
+struct RoundTrip {
+    mean_ns: u64,
+    deviation_ns: u64,
+}
+
+impl RoundTrip {
+    fn with(earlier: Option<Self>, sample: Duration) -> Self {
+        let sample_ns = sample.min(MAX_PATIENCE).as_nanos() as u64;
+        let first = Self {
+            mean_ns: sample_ns,
+            deviation_ns: sample_ns / 2,
+        };
+        earlier.map_or(first, |earlier| Self {
+            mean_ns: (15 * earlier.mean_ns + sample_ns) / 16,
+            deviation_ns: (15 * earlier.deviation_ns + sample_ns.abs_diff(earlier.mean_ns)) / 16,
+        })
+    }
+
+    fn patience(self) -> Duration {
+        let slack_ns = (4 * self.deviation_ns).max(self.mean_ns / 4);
+        Duration::from_nanos(self.mean_ns + slack_ns).clamp(MIN_PATIENCE, MAX_PATIENCE)
+    }
+}
+
+impl Peer {
+    fn judge(&mut self, is_timely: bool) {
+        self.lateness = match is_timely {
+            true => self.lateness.saturating_sub(1),
+            false => (self.lateness + LATENESS_STEP).min(MAX_LATENESS),
+        };
+    }
+}
+
+impl Peers {
+    /// Knows nothing yet.
+    pub fn new(context: &Context) -> Self {
+        let patience = Patience {
+            duration: FIRST_PATIENCE,
+            answers_left: 0,
+        };
+        let state = State {
+            servers: FxHashMap::default(),
+            patience: [patience; CLASSES],
+            credits: MAX_CREDITS,
+            credited_at: context.now(),
+        };
+        Self {
+            context: context.clone(),
+            state: Rc::new(state.into()),
+        }
+    }
+
+    pub(crate) fn standing(&self, server: ServerId) -> Standing {
+        match self.state.borrow().servers.get(&server) {
+            _ if self.context.is_down(server) => Standing::Down,
+            Some(peer) if peer.distrusted_until > self.context.now() => Standing::Distrusted,
+            Some(peer) if peer.lateness >= AVOIDED_LATENESS => Standing::Late,
+            _ => Standing::Good,
+        }
+    }
+
+    /// How long an answer may take before it is worth asking others.
+    pub(crate) fn patience(&self, class: Class) -> Duration {
+        self.state.borrow().patience[class as usize].duration
+    }
+
+    /// Whether the budget allows a hedge.
+    pub(crate) fn may_hedge(&self) -> bool {
+        let (mut state, now) = (self.state.borrow_mut(), self.context.now());
+        let earned = (now - state.credited_at).div_duration_f64(CREDIT_INTERVAL) as i64;
+        if earned > 0 {
+            state.credits = state.credits.saturating_add(earned).min(MAX_CREDITS);
+            state.credited_at = now;
+        }
+        state.credits > 0
+    }
+
+    pub(crate) fn note_requests(&self, count: usize, are_hedges: bool) {
+        let change = count as i64 * if are_hedges { -HEDGE_CREDITS } else { 1 };
+        let credits = &mut self.state.borrow_mut().credits;
+        *credits = (*credits + change).clamp(-MAX_CREDITS, MAX_CREDITS);
+    }
+
+    /// The server has given a true answer to a request that was sent then.
+    pub(crate) fn note_answer(&self, server: ServerId, class: Class, sent: Time) {
+        let (state, class) = (&mut *self.state.borrow_mut(), class as usize);
+        let (patience, elapsed) = (&mut state.patience[class], self.context.now() - sent);
+        let peer = state.servers.entry(server).or_default();
+        peer.round_trips[class] = Some(RoundTrip::with(peer.round_trips[class], elapsed));
+        if elapsed <= patience.duration {
+            peer.judge(true);
+            peer.late_probes = None;
+        }
+
+        if let Some(answers_left) = patience.answers_left.checked_sub(1) {
+            patience.answers_left = answers_left;
+            return;
+        }
+        let round_trips = state
+            .servers
+            .values()
+            .filter_map(|peer| peer.round_trips[class]);
+        let mut all: Vec<_> = round_trips.map(RoundTrip::patience).collect();
+        let middle = (all.len() - 1) / 2;
+        patience.duration = *all.select_nth_unstable(middle).1;
+        patience.answers_left = all.len();
+    }
+
+    /// A hedge has ended a read while this server had not answered the request that was sent then.
+    pub(crate) fn note_beaten(&self, server: ServerId, sent: Time) {
+        self.with_peer(server, |peer| {
+            if sent >= peer.beaten_at {
+                peer.beaten_at = self.context.now();
+                peer.judge(false);
+            }
+        });
+    }
+
+    /// The server has given an answer that no correct one gives.
+    pub(crate) fn note_lie(&self, server: ServerId, lie: Misbehaviour) {
+        self.context.accuse(server, lie);
+        let until = self.context.now() + DISTRUST;
+        self.with_peer(server, |peer| peer.distrusted_until = until);
+    }
+
+    /// Sends a late server the request that a read has spared it, unless it has just had a probe.
+    pub(crate) fn probe(&self, session: &Session, server: ServerId, class: Class, body: Body) {
+        let sent = self.context.now();
+        if self.with_peer(server, |peer| peer.next_probe > sent) {
+            return;
+        }
+        self.with_peer(server, |peer| peer.next_probe = sent + 2 * PROBE_TIMEOUT);
+
+        let mut round = session.round(class.priority());
+        round.send(server, body, Bytes::new());
+        let peers = self.clone();
+        let probe = async move {
+            let answer = async { while round.next().await.result == Err(Refusal::Busy) {} };
+            let answer = peers.context.timeout(PROBE_TIMEOUT, answer).await;
+            peers.end_probe(server, class, sent, answer.is_some());
+        };
+        self.context.spawn(probe).detach();
+    }
+
+    fn end_probe(&self, server: ServerId, class: Class, sent: Time, has_answered: bool) {
+        let (now, patience) = (self.context.now(), self.patience(class));
+        self.with_peer(server, |peer| {
+            // A hedge would have had its answers after about twice the patience.
+            let is_timely = has_answered && now - sent <= 2 * patience;
+            peer.judge(is_timely);
+            peer.next_probe = sent + patience;
+
+            let (since, count) = peer.late_probes.take().unwrap_or((sent, 0));
+            if is_timely {
+                return;
+            }
+            if now - since < ACCUSATION_DELAY || count + 1 < ACCUSATION_PROBES {
+                peer.late_probes = Some((since, count + 1));
+            } else if has_answered {
+                self.context.accuse(server, Misbehaviour::Slow);
+            } else {
+                self.context.accuse(server, Misbehaviour::Silent);
+            }
+        });
+    }
+
+    fn with_peer<T>(&self, server: ServerId, look: impl FnOnce(&mut Peer) -> T) -> T {
+        look(self.state.borrow_mut().servers.entry(server).or_default())
+    }
+}

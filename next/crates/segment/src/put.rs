@@ -1,0 +1,107 @@
+//! Storing a segment, until n − f members have signed for it.
+
+use bytes::Bytes;
+use stonework_map::{
+    Certificate, Certified, Group, Line, Misbehaviour, Parts, Position, SeatSignature, SegmentId,
+    Shape, Statement,
+};
+use stonework_mutant::mutant;
+use stonework_seal::{Column, SealedSegment};
+use stonework_task::{Session, first};
+use stonework_wire::{Body, Priority, Reply};
+
+pub(crate) async fn put(
+    session: &Session,
+    segment: SegmentId,
+    shape: Shape,
+    data: Vec<Bytes>,
+    priority: Priority,
+) -> Certified {
+    let seal = move || SealedSegment::new(&segment.name(), shape, &data);
+    let sealed = session.context().compute(seal).await;
+    let mut put = Put {
+        session,
+        priority,
+        line: Line {
+            segment,
+            descriptor: sealed.descriptor,
+            shape,
+            live: Parts::first(shape.parts()),
+        },
+        columns: sealed.columns,
+        receipts: Vec::new(),
+    };
+
+    // A replaced member's receipt stops counting with the first commit that names the new epoch. So
+    // a certificate is of the seats in the record that the session has when the Put ends.
+    let present = || session.credentials().group(segment.group).cloned();
+    loop {
+        session.changed().until(|| present().is_some()).await;
+        let group = present().expect("it has just been there");
+        let is_replaced = || present().is_none_or(|new| new.revision != group.revision);
+        first(session.changed().until(is_replaced), put.send_to(&group)).await;
+        if !is_replaced() {
+            return Certified {
+                line: put.line,
+                certificate: Certificate(put.receipts),
+            };
+        }
+    }
+}
+
+struct Put<'a> {
+    session: &'a Session,
+    priority: Priority,
+    line: Line,
+    columns: Vec<Column>,
+    /// Verified, and each of another position.
+    receipts: Vec<SeatSignature>,
+}
+
+impl Put<'_> {
+    /// Ends once it has receipts from n − f seats of this record.
+    async fn send_to(&mut self, group: &Group) {
+        let (statement, context) = (Statement::receipt(&self.line), self.session.context());
+        let seat_at = |position: Position| &group.members[usize::from(position)];
+        let is_valid =
+            |position, receipt: &_| statement.is_signed_by(position, seat_at(position), receipt);
+        (self.receipts).retain(|receipt| is_valid(receipt.position, receipt));
+
+        let has_signed = |position| {
+            self.receipts
+                .iter()
+                .any(|receipt| receipt.position == position)
+        };
+        let positions = 0..group.members.len() as Position;
+        let asked: Vec<_> = positions
+            .filter(|&position| !has_signed(position))
+            .collect();
+        let mut round = self.session.round(self.priority);
+        for &position in &asked {
+            let column = self.line.segment.column_at(position, group.code);
+            let Column { evidence, leaves } = self.columns[usize::from(column)].clone();
+            let body = Body::Put {
+                segment: self.line.segment,
+                epoch: group.epoch,
+                shape: self.line.shape,
+                evidence,
+            };
+            round.send(seat_at(position).endpoint.server, body, leaves);
+        }
+
+        while self.receipts.len() < group.code.quorum() - usize::from(mutant!(few_receipts)) {
+            let answer = round.next().await;
+            let position = asked[answer.index];
+            match answer.result {
+                Ok(Reply::Receipt { signature, .. }) if is_valid(position, &signature) => {
+                    self.receipts.push(signature);
+                }
+                // The server may have taken a seat anew, in a record that is still on its way here.
+                Ok(Reply::Receipt { signature, .. }) if signature.since > group.epoch => {}
+                Ok(Reply::Receipt { .. }) => context.accuse(answer.server, Misbehaviour::Forgery),
+                Ok(_) => context.accuse(answer.server, Misbehaviour::Malformed),
+                Err(_) => {}
+            }
+        }
+    }
+}
