@@ -1,0 +1,227 @@
+//! How a run ends: the network calms down, everything must finish, and nothing may be left over.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::Rng;
+use stonework_map::{Parts, SegmentId};
+use stonework_storage::Storage;
+
+use crate::history::SECTORS_IN_BLOCK;
+use crate::world::Role;
+use crate::{Action, Lie, Verdict, Violation, Weather, World};
+
+/// How long a calm cluster may take over anything.
+const PATIENCE: Duration = Duration::from_secs(300);
+
+impl World {
+    /// Calms the network, lets a new holder read everything, and looks for leaks.
+    pub fn finish(&mut self) -> Result<(), Violation> {
+        self.calm_down();
+        self.read_everything().and_then(|()| self.tidy_up());
+        self.judge.borrow().violation().map_or(Ok(()), Err)
+    }
+
+    /// Lets everything go that is held or down. The liars may fall silent for good.
+    pub fn calm_down(&mut self) {
+        self.note(|| "-- the network is calm".into());
+        self.set_weather(Weather::default());
+        self.network.cut_off.clear();
+        while self.network.release(self.now) {}
+        if self.leader.is_none() {
+            self.start_manager(false);
+        }
+        let liars_fall_silent = self.rng.random();
+        for server in self.server_ids() {
+            self.start_server(server);
+            if liars_fall_silent && self.machine(server).lie.is_some() {
+                self.corrupt(server, Lie::Silent);
+            }
+        }
+    }
+
+    /// Runs, with heartbeats and the manager's own initiative, until the calls of all correct hosts have ended.
+    pub fn settle(&mut self) -> Option<()> {
+        self.wait_until(Verdict::Stall, |world| {
+            let is_pending =
+                |role: &Role| matches!(role, Role::Host(host) if host.pending.get() > 0);
+            let busy = world.nodes.iter().find(|(_, node)| is_pending(&node.role));
+            let facts = world.facts.borrow();
+            (busy.map(|(id, _)| format!("a call of node {id} does not end")))
+                .or(world
+                    .manager()
+                    .filter(|manager| !manager.is_idle())
+                    .map(|_| "the manager does not finish".into()))
+                .or(world
+                    .judge
+                    .borrow()
+                    .latest_record()
+                    .log
+                    .is_fenced
+                    .then(|| "the close does not end".into()))
+                .or(facts
+                    .wanted_pins
+                    .first()
+                    .map(|pin| format!("pin {pin} is not made")))
+                .or(facts
+                    .groups
+                    .iter()
+                    .find(|group| group.former.is_some())
+                    .map(|_| "the replacement does not end".into()))
+        })
+    }
+
+    fn wait_until(
+        &mut self,
+        verdict: Verdict,
+        complaint: impl Fn(&Self) -> Option<String>,
+    ) -> Option<()> {
+        let (deadline, mut pause) = (self.now + PATIENCE, Duration::from_millis(10));
+        loop {
+            self.run_for(pause);
+            self.check_holders();
+            let Some(evidence) = complaint(self) else {
+                return Some(());
+            };
+            if self.now > deadline {
+                self.judge.borrow_mut().convict(verdict, evidence);
+                return None;
+            }
+            self.heartbeats(true);
+            self.notify();
+            pause = (pause * 2).min(Duration::from_secs(3));
+        }
+    }
+
+    fn read_everything(&mut self) -> Option<()> {
+        self.settle()?;
+        self.act(Action::Inspect);
+        self.act(Action::Takeover);
+        let reader = *self.holders().last().expect("a holder has just started");
+
+        // An invalid block fails the whole of a read.
+        let has_liars = !self.judge.borrow().lying_hosts.is_empty();
+        let step = if has_liars { 1 } else { 64 };
+        let end = self.setup.blocks * SECTORS_IN_BLOCK;
+        let starts = (0..end).step_by((step * SECTORS_IN_BLOCK) as usize);
+        let reads: Vec<_> = starts
+            .map(|start| self.read(reader, start..end.min(start + step * SECTORS_IN_BLOCK)))
+            .collect();
+        self.settle()?;
+
+        let is_refused = |read: &&crate::Call| matches!(read.outcome(), Some(Err(error)) if error != stonework_volume::Error::Invalid);
+        if let Some(read) = reads.iter().find(is_refused) {
+            self.judge.borrow_mut().convict(
+                Verdict::Stall,
+                format!("the last reader gets {:?}", read.outcome()),
+            );
+        }
+        self.act(Action::Inspect);
+        self.settle()
+    }
+
+    fn tidy_up(&mut self) -> Option<()> {
+        while self.act(Action::Delete).is_some() {
+            self.settle()?;
+        }
+        self.act(Action::Release);
+        self.settle()?;
+        self.wait_until(Verdict::Thin, |world| {
+            world.find_misfit(|wanted, held| !wanted.without(held).is_empty())
+        })?;
+        self.wait_until(Verdict::Leak, |world| {
+            world
+                .find_misfit(|wanted, held| !held.without(wanted).is_empty())
+                .or(world.find_entries())
+        })
+    }
+
+    /// A server that tells the truth, and a segment of which it holds other parts than it should.
+    fn find_misfit(&self, is_misfit: impl Fn(Parts, Parts) -> bool) -> Option<String> {
+        let (judge, facts) = (self.judge.borrow(), self.facts.borrow());
+        for group in &facts.groups {
+            let lines = judge.live_lines(group.id);
+            for server in self
+                .server_ids()
+                .filter(|&server| self.machine(server).lie.is_none())
+            {
+                let disk = &self.machine(server).disk;
+                let is_member = group
+                    .members
+                    .iter()
+                    .any(|seat| seat.endpoint.server == server);
+                let stored = disk
+                    .pieces(SegmentId::default(), usize::MAX)
+                    .into_iter()
+                    .map(|(id, _)| id);
+                for segment in stored
+                    .filter(|id| id.group == group.id)
+                    .chain(lines.keys().copied())
+                {
+                    let wanted = lines
+                        .get(&segment)
+                        .filter(|_| is_member)
+                        .map(|line| line.live);
+                    let held = disk.piece(segment).map(|piece| piece.held);
+                    if is_misfit(wanted.unwrap_or_default(), held.unwrap_or_default()) {
+                        return Some(format!(
+                            "server {server} holds {held:?} of {segment:?}, and not {wanted:?}"
+                        ));
+                    }
+                }
+            }
+        }
+        None
+    }
+
+    fn find_entries(&self) -> Option<String> {
+        self.server_ids()
+            .filter(|&server| self.machine(server).lie.is_none())
+            .find_map(|id| {
+                let Role::Server(server) = &self.nodes[&self.machine(id).node?].role else {
+                    return None;
+                };
+                let has_entries = server
+                    .member
+                    .report()?
+                    .volumes
+                    .iter()
+                    .any(|volume| volume.log_bytes > 0);
+                has_entries.then(|| format!("server {id} keeps entries"))
+            })
+    }
+
+    /// Every live part must be on the disks of m correct servers, at all times.
+    pub(crate) fn check_holders(&self) {
+        let (judge, facts) = (&mut *self.judge.borrow_mut(), self.facts.borrow());
+        for group in &facts.groups {
+            let correct = group
+                .sources()
+                .map(|(_, seat)| seat.endpoint.server)
+                .filter(|server| !judge.faulty.contains(server));
+            let disks: Vec<_> = correct.map(|server| &self.machine(server).disk).collect();
+            for line in judge.live_lines(group.id).values() {
+                let pieces = disks.iter().filter_map(|disk| disk.piece(line.segment));
+                let pieces: Vec<_> = pieces
+                    .filter(|piece| piece.descriptor == line.descriptor)
+                    .collect();
+                for part in line.live.iter() {
+                    let columns: BTreeSet<_> = pieces
+                        .iter()
+                        .filter(|piece| piece.held.contains(part))
+                        .map(|piece| piece.column)
+                        .collect();
+                    if columns.len() < group.code.data() {
+                        judge.convict(
+                            Verdict::Thin,
+                            format!(
+                                "part {part} of {:?} has only the columns {columns:?}",
+                                line.segment
+                            ),
+                        );
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,271 @@
+//! What must never happen. The judge sees every call, message and record, and takes part in nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::ops::Range;
+use std::rc::Rc;
+
+use stonework_lab_history::Value;
+use stonework_map::*;
+use stonework_wire::{Body, Reply, Request, Response};
+
+use crate::history::History;
+use crate::{NodeId, keys};
+
+/// The ways in which a run can fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// A sector's history is not linearizable, or a call has failed without cause. Snapshots count as reads.
+    Wrong,
+    /// A snapshot has changed.
+    Changed,
+    /// A live part has fewer than m correct holders, or is never rebuilt.
+    Thin,
+    /// On a calm network, something does not end.
+    Stall,
+    /// A part or an entry stays for good.
+    Leak,
+    /// Two signed records have one revision.
+    Fork,
+    /// A correct node is accused of what no correct node does.
+    Slander,
+    /// The code has panicked.
+    Panic,
+}
+
+/// A failure, with what shows it.
+#[derive(Clone, Debug)]
+pub struct Violation {
+    /// Its kind.
+    pub verdict: Verdict,
+    /// What shows it.
+    pub evidence: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:?}: {}", self.verdict, self.evidence)
+    }
+}
+
+pub(crate) type Lines = BTreeMap<SegmentId, Line>;
+
+/// A pin that has been asked for.
+#[derive(Clone, Default)]
+pub(crate) struct Snapshot {
+    /// From when it was asked for until it was made.
+    pub times: Range<u64>,
+    pub era: usize,
+    pub values: Option<Vec<Value>>,
+}
+
+/// The judge of one run.
+pub struct Judge {
+    pub(crate) history: History,
+    pub(crate) snapshots: BTreeMap<PinId, Snapshot>,
+    pub(crate) faulty: BTreeSet<ServerId>,
+    pub(crate) lying_hosts: BTreeSet<PublicKey>,
+    records: BTreeMap<u64, Verified<Volume>>,
+    /// Whether a liar has been a user since the last commit.
+    is_tainted: bool,
+    openers: BTreeMap<Incarnation, NodeId>,
+    /// The judge's own copy of each catalog that a member has voted for.
+    catalogs: BTreeMap<Digest, Rc<Lines>>,
+    amendments: BTreeMap<(NodeId, u64), CatalogChange>,
+    violation: Option<Violation>,
+}
+
+impl Judge {
+    pub(crate) fn new(first: Verified<Volume>) -> Self {
+        let (history, snapshots, faulty, lying_hosts, openers, amendments) = Default::default();
+        let records = BTreeMap::from([(first.revision, first)]);
+        let catalogs = BTreeMap::from([(Digest::default(), Rc::default())]);
+        Self {
+            history,
+            snapshots,
+            faulty,
+            lying_hosts,
+            records,
+            is_tainted: false,
+            openers,
+            catalogs,
+            amendments,
+            violation: None,
+        }
+    }
+
+    /// The first violation so far.
+    pub fn violation(&self) -> Option<Violation> {
+        let wrong = |found: stonework_lab_history::Violation| Violation {
+            verdict: Verdict::Wrong,
+            evidence: found.to_string(),
+        };
+        self.history.check().map(wrong).or(self.violation.clone())
+    }
+
+    /// The record with the highest revision that any manager has signed.
+    pub fn latest_record(&self) -> &Verified<Volume> {
+        self.records
+            .values()
+            .next_back()
+            .expect("there is a first record")
+    }
+
+    pub(crate) fn first_record(&self) -> &Verified<Volume> {
+        &self.records[&1]
+    }
+
+    pub(crate) fn convict(&mut self, verdict: Verdict, evidence: String) {
+        self.violation
+            .get_or_insert(Violation { verdict, evidence });
+    }
+
+    pub(crate) fn count_as_faulty(&mut self, server: ServerId) {
+        self.faulty.insert(server);
+    }
+
+    /// The process that is the latest record's user.
+    pub(crate) fn user(&self) -> Option<NodeId> {
+        self.openers
+            .get(&self.latest_record().user?.incarnation)
+            .copied()
+    }
+
+    /// Every part of one group that the latest record keeps alive.
+    pub(crate) fn live_lines(&self, group: GroupId) -> Lines {
+        let (volume, mut all) = (self.latest_record(), Lines::new());
+        for view in [&volume.view]
+            .into_iter()
+            .chain(volume.pins.iter().map(|pin| &pin.view))
+        {
+            let lines = self.catalogs.get(&view.catalog(group).node);
+            for line in lines.expect("a member has voted for each catalog").values() {
+                let merged = all.entry(line.segment).or_insert(*line);
+                merged.live = merged.live.union(line.live);
+            }
+        }
+        all
+    }
+
+    pub(crate) fn handle_petition(&mut self, from: NodeId, petition: &Petition) {
+        if let Petition::Open { incarnation, .. } = petition {
+            self.openers.insert(*incarnation, from);
+        }
+    }
+
+    pub(crate) fn handle_request(&mut self, from: NodeId, request: &Request) {
+        if let Body::Amend { change, .. } = &request.body {
+            self.amendments
+                .insert((from, request.id), (**change).clone());
+        }
+    }
+
+    pub(crate) fn handle_response(&mut self, to: NodeId, response: &Response) {
+        let Ok(Reply::Vote { catalog, .. }) = &response.result else {
+            return;
+        };
+        let change = &self.amendments[&(to, response.id)];
+        let base = self
+            .records
+            .values()
+            .find(|record| record.view.commit == change.after);
+        let base = base
+            .expect("a vote follows a signed commit")
+            .view
+            .catalog(change.group);
+
+        let mut lines = (*self.catalogs[&base.node]).clone();
+        for (segment, parts) in &change.drops {
+            lines
+                .entry(*segment)
+                .and_modify(|line| line.live = line.live.without(*parts));
+        }
+        lines.extend(change.adds.iter().map(|line| (line.segment, *line)));
+        lines.retain(|_, line| !line.live.is_empty());
+
+        let parts: usize = lines.values().map(|line| line.live.len()).sum();
+        if parts as u64 != catalog.parts {
+            self.convict(
+                Verdict::Wrong,
+                format!(
+                    "a member has voted for {} parts, and not {parts}",
+                    catalog.parts
+                ),
+            );
+        }
+        self.catalogs.insert(catalog.node, Rc::new(lines));
+    }
+
+    pub(crate) fn handle_accusation(&mut self, accusation: Accusation) {
+        let is_guilty = match accusation.suspect {
+            Suspect::Server(server) => self.faulty.contains(&server),
+            Suspect::Caller(key) => self.lying_hosts.contains(&key),
+        };
+        if accusation.misbehaviour.is_certain() && !is_guilty {
+            self.convict(Verdict::Slander, format!("{accusation:?}"));
+        }
+    }
+
+    pub(crate) fn handle_record(&mut self, record: &Verified<Volume>) {
+        let before = self.latest_record().clone();
+        if *self
+            .records
+            .entry(record.revision)
+            .or_insert_with(|| record.clone())
+            != *record
+        {
+            self.convict(
+                Verdict::Fork,
+                format!("revision {} is signed twice", record.revision),
+            );
+        }
+        if record.revision <= before.revision {
+            return;
+        }
+
+        let is_liars = record
+            .user
+            .is_some_and(|user| self.lying_hosts.contains(&user.key));
+        if record.view.commit > before.view.commit {
+            self.handle_commit(record);
+            self.is_tainted = is_liars;
+        }
+        self.is_tainted |= is_liars && !record.log.is_fenced;
+
+        let holder = self
+            .user()
+            .filter(|_| !record.log.is_fenced && !record.is_used_by(&keys::manager().public()));
+        if let Some(holder) = holder {
+            self.history.enter_era(holder, self.history.era());
+        }
+        let (now, era) = (self.history.tick(), self.history.era());
+        for pin in record.pins.iter().filter(|pin| !before.pins.contains(pin)) {
+            let snapshot = self
+                .snapshots
+                .get_mut(&pin.id)
+                .expect("a pin was asked for");
+            (snapshot.times.end, snapshot.era) = (now, era);
+        }
+    }
+
+    fn handle_commit(&mut self, record: &Volume) {
+        // Only the last writer may repeat a write. Anybody else's had their last chance in this commit.
+        let writer = self.openers.get(&record.last_writer).copied();
+        let has_written: BTreeSet<_> = self
+            .records
+            .values()
+            .filter_map(|record| self.openers.get(&record.last_writer))
+            .collect();
+        self.history
+            .end_attempts(|node| has_written.contains(&node) && Some(node) != writer);
+
+        let committer = self
+            .records
+            .range(..record.revision)
+            .next_back()
+            .and_then(|(_, before)| before.user);
+        if self.is_tainted || committer.is_some_and(|user| self.lying_hosts.contains(&user.key)) {
+            self.history.end_era();
+        }
+    }
+}

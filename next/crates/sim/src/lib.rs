@@ -1,0 +1,35 @@
+//! The deterministic simulator.
+//!
+//! It runs the holder, the members and the manager's rules as they ship, on one thread, over a network and
+//! disks that a seed controls. Random schedules find little, so a run follows a *script*: a few [`Action`]s,
+//! some of which are held up in the middle of a round while others overtake them.
+//!
+//! ```text
+//! Write Pack@Put Write Commit Go Takeover Read
+//! ```
+//!
+//! Here a pack's Puts reach only some members until `Go`. When the script is over the network calms down, a
+//! new holder reads everything, and the [`Judge`] gives its verdict.
+
+mod actions;
+mod ending;
+mod history;
+mod hosts;
+mod judge;
+mod keys;
+mod liar;
+mod manager;
+mod network;
+mod scripts;
+mod search;
+mod servers;
+mod world;
+
+pub use actions::Action;
+pub use hosts::Call;
+pub use judge::{Judge, Verdict, Violation};
+pub use liar::Lie;
+pub use network::{Site, Weather};
+pub use scripts::{SCRIPTS, play};
+pub use search::search;
+pub use world::{NodeId, Setup, World};

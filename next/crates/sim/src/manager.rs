@@ -1,0 +1,430 @@
+//! The plumbing of a manager around the real rules of `stonework_ledger`, for one volume.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use stonework_ledger::next::{self, LogPlan};
+use stonework_ledger::{Relearned, Standing, may_dismiss_former, propose, relearn, replace_member};
+use stonework_map::*;
+use stonework_task::{Context, PetitionId, Session, Signal};
+use stonework_volume::{Resources, settle};
+
+use crate::network::Event;
+use crate::{Judge, NodeId, Setup, keys};
+
+/// What no restore takes back.
+pub(crate) struct Facts {
+    pub groups: Vec<Verified<Group>>,
+    /// The host that may open the volume.
+    pub attached: Option<PublicKey>,
+    /// The pins that have been asked for, and not yet made.
+    pub wanted_pins: Vec<PinId>,
+    /// A log that should be left, though all its members are well.
+    pub unwanted_log: Option<LogId>,
+    /// The liars follow the volume into every log.
+    pub liars: BTreeSet<ServerId>,
+    servers: usize,
+    term: Term,
+}
+
+impl Facts {
+    pub fn new(setup: &Setup, servers: usize) -> Self {
+        let group = |number: usize| {
+            let seat = |position| Seat {
+                endpoint: keys::endpoint(ServerId(((number + position) % servers) as u32)),
+                since: Epoch(1),
+            };
+            let members = (0..setup.code.width()).map(seat).collect();
+            sign(Group {
+                id: GroupId(number as u32 + 1),
+                revision: 1,
+                epoch: Epoch(1),
+                code: setup.code,
+                members,
+                former: None,
+            })
+        };
+        let (attached, wanted_pins, unwanted_log, liars, term) = Default::default();
+        Self {
+            groups: (0..setup.groups).map(group).collect(),
+            attached,
+            wanted_pins,
+            unwanted_log,
+            liars,
+            servers,
+            term,
+        }
+    }
+}
+
+/// The database.
+#[derive(Clone)]
+pub(crate) struct Rows {
+    pub volume: Verified<Volume>,
+    pub standings: BTreeMap<ServerId, Standing>,
+    pub must_relearn: bool,
+}
+
+impl Rows {
+    pub fn new(setup: &Setup, facts: &Facts) -> Self {
+        let seat = |server| LogSeat {
+            server: ServerId(server as u32),
+            start: Start(0),
+        };
+        let members = (0..setup.code.log().width()).map(seat).collect();
+        let share = |group: &Verified<Group>| Share {
+            group: group.id,
+            epoch: group.epoch,
+            quota_parts: setup.quota_parts,
+        };
+        let volume = Volume {
+            id: VolumeId(1),
+            revision: 1,
+            size_bytes: setup.blocks * BLOCK_BYTES as u64,
+            block_bytes: BLOCK_BYTES as u32,
+            code: setup.code,
+            limits: Limits::default(),
+            generation: Generation(1),
+            user: None,
+            last_writer: Incarnation(0),
+            log: LogPlan {
+                members,
+                quota_bytes: setup.log_quota_bytes,
+            }
+            .into_log(1),
+            mark: Mark {
+                generation: Generation(1),
+                number: 0,
+            },
+            view: View::default(),
+            pins: Vec::new(),
+            shares: facts.groups.iter().map(share).collect(),
+            is_deleted: false,
+        };
+        Self {
+            volume: sign(volume),
+            standings: BTreeMap::new(),
+            must_relearn: false,
+        }
+    }
+}
+
+pub(crate) fn sign<T: Record>(record: T) -> Verified<T> {
+    Signed::new(record, keys::manager())
+        .verified_before()
+        .expect("the manager's records are well formed")
+}
+
+/// One run of a manager, with its steward.
+pub(crate) struct Manager {
+    context: Context,
+    setup: Setup,
+    term: Term,
+    rows: Rc<RefCell<Rows>>,
+    facts: Rc<RefCell<Facts>>,
+    judge: Rc<RefCell<Judge>>,
+    is_amending: Cell<bool>,
+    is_free: Signal,
+    is_settling: Cell<bool>,
+    statuses: RefCell<BTreeMap<(GroupId, ServerId), ShareStatus>>,
+    /// For each group and epoch, the first revision of the volume that was seen to have answered it.
+    answered_at: RefCell<BTreeMap<(GroupId, Epoch), u64>>,
+    verdicts: RefCell<Vec<Event>>,
+}
+
+impl Manager {
+    pub fn start(
+        context: &Context,
+        setup: Setup,
+        rows: Rc<RefCell<Rows>>,
+        facts: Rc<RefCell<Facts>>,
+        judge: Rc<RefCell<Judge>>,
+    ) -> Rc<Self> {
+        facts.borrow_mut().term.0 += 1;
+        let term = facts.borrow().term;
+        let (is_amending, is_free, is_settling, statuses, answered_at, verdicts) =
+            Default::default();
+        let context = context.clone();
+        let manager = Rc::new(Self {
+            context,
+            setup,
+            term,
+            rows,
+            facts,
+            judge,
+            is_amending,
+            is_free,
+            is_settling,
+            statuses,
+            answered_at,
+            verdicts,
+        });
+        manager.context.spawn(manager.clone().relearn()).detach();
+        manager
+    }
+
+    pub fn is_ready(&self) -> bool {
+        !self.rows.borrow().must_relearn
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.is_ready() && !self.is_amending.get() && !self.is_settling.get()
+    }
+
+    pub fn credentials(&self) -> Credentials {
+        let (rows, facts) = (self.rows.borrow(), self.facts.borrow());
+        let log = &rows.volume.log;
+        let has_restarted = |seat: &LogSeat| {
+            rows.standings
+                .get(&seat.server)
+                .is_some_and(|standing| standing.has_forgotten(*seat))
+        };
+        let is_unwanted =
+            facts.unwanted_log == Some(log.id) || log.members.iter().any(has_restarted);
+        Credentials {
+            volume: rows.volume.clone(),
+            groups: facts.groups.clone(),
+            log_endpoints: log
+                .members
+                .iter()
+                .map(|seat| keys::endpoint(seat.server))
+                .collect(),
+            demands: Demands {
+                retire: is_unwanted.then_some(log.id),
+                pins: facts.wanted_pins.clone(),
+            },
+        }
+    }
+
+    pub fn take_verdicts(&self) -> impl Iterator<Item = Event> + use<> {
+        self.verdicts.take().into_iter()
+    }
+
+    pub fn handle_petition(
+        self: &Rc<Self>,
+        from: NodeId,
+        caller: PublicKey,
+        id: PetitionId,
+        petition: Petition,
+    ) {
+        let manager = self.clone();
+        let answer = async move {
+            manager
+                .amend(|present| {
+                    manager
+                        .is_allowed(&caller)
+                        .then(|| manager.grant(present, caller, &petition))?
+                })
+                .await;
+            let verdict = if manager.is_allowed(&caller) {
+                Ok(manager.credentials())
+            } else {
+                Err(Declined::Detached)
+            };
+            manager.verdicts.borrow_mut().push(Event::Verdict {
+                to: from,
+                id,
+                verdict,
+            });
+        };
+        self.context.spawn(answer).detach();
+    }
+
+    fn is_allowed(&self, caller: &PublicKey) -> bool {
+        *caller == keys::manager().public() || self.facts.borrow().attached == Some(*caller)
+    }
+
+    fn grant(&self, present: &Credentials, key: PublicKey, petition: &Petition) -> Option<Volume> {
+        let volume = &*present.volume;
+        match *petition {
+            Petition::Refresh => None,
+            Petition::Open { incarnation, after } => next::open(
+                volume,
+                User { key, incarnation },
+                after,
+                &keys::manager().public(),
+                || self.plan_log(),
+            ),
+            Petition::Commit(ref commit) => next::commit(present, &key, commit, || self.plan_log()),
+            Petition::Room { quota_parts, .. } => {
+                let each = quota_parts
+                    .div_ceil(volume.shares.len() as u64)
+                    .min(self.setup.max_quota_parts);
+                let mut next = next::copy(volume);
+                next.shares
+                    .iter_mut()
+                    .for_each(|share| share.quota_parts = share.quota_parts.max(each));
+                (next.shares != volume.shares).then_some(next)
+            }
+        }
+    }
+
+    fn plan_log(&self) -> LogPlan {
+        let (rows, facts) = (self.rows.borrow(), self.facts.borrow());
+        let mut servers: Vec<_> = (0..facts.servers as u32).map(ServerId).collect();
+        servers.sort_by_cached_key(|server| {
+            (
+                !facts.liars.contains(server),
+                self.context.is_down(*server),
+                self.context.random::<u8>(),
+            )
+        });
+        let seat = |server| {
+            rows.standings
+                .get(&server)
+                .copied()
+                .unwrap_or_default()
+                .seat(server)
+        };
+        let members = servers
+            .into_iter()
+            .take(self.setup.code.log().width())
+            .map(seat)
+            .collect();
+        LogPlan {
+            members,
+            quota_bytes: self.setup.log_quota_bytes,
+        }
+    }
+
+    /// Begins a change that no petition has asked for.
+    pub fn change(self: &Rc<Self>, change: impl FnOnce(&Credentials) -> Option<Volume> + 'static) {
+        let manager = self.clone();
+        self.context
+            .spawn(async move { manager.amend(change).await })
+            .detach();
+    }
+
+    async fn amend(&self, change: impl FnOnce(&Credentials) -> Option<Volume>) {
+        self.is_free
+            .until(|| self.is_ready() && !self.is_amending.get())
+            .await;
+        if let Some(next) = change(&self.credentials()) {
+            self.is_amending.set(true);
+            self.make(next).await;
+            self.is_amending.set(false);
+            self.is_free.notify();
+        }
+    }
+
+    async fn make(&self, volume: Volume) {
+        let proposal = Signed::new(
+            Proposal {
+                term: self.term,
+                volume: volume.clone(),
+            },
+            keys::manager(),
+        );
+        propose(&Session::new(&self.context, self.credentials()), proposal).await;
+        self.adopt(sign(volume));
+    }
+
+    fn adopt(&self, volume: Verified<Volume>) {
+        self.judge.borrow_mut().handle_record(&volume);
+        self.facts
+            .borrow_mut()
+            .wanted_pins
+            .retain(|&id| volume.pins.iter().all(|pin| pin.id != id));
+        self.rows.borrow_mut().volume = volume;
+    }
+
+    async fn relearn(self: Rc<Self>) {
+        while !self.is_ready() {
+            match relearn(&Session::new(&self.context, self.credentials()), self.term).await {
+                Relearned::Record(volume) => self.adopt(volume),
+                Relearned::Proposal(volume) => self.make(*volume).await,
+                Relearned::Nothing => self.rows.borrow_mut().must_relearn = false,
+            }
+        }
+        self.is_free.notify();
+    }
+
+    /// Has the steward take the volume and settle it, unless the steward is at work.
+    pub fn settle(self: &Rc<Self>) {
+        if !self.is_ready() || self.is_settling.replace(true) {
+            return;
+        }
+        let (manager, resources) = (
+            self.clone(),
+            Resources::new(&self.context, self.setup.memory_bytes),
+        );
+        let work = async move {
+            settle(resources, manager.setup.tuning, manager.credentials()).await;
+            manager.is_settling.set(false);
+        };
+        self.context.spawn(work).detach();
+    }
+
+    pub fn handle_report(&self, server: ServerId, report: MemberReport) -> Option<Orders> {
+        if !self.is_ready() {
+            return None;
+        }
+        for share in report.volumes.iter().flat_map(|volume| &volume.shares) {
+            self.statuses
+                .borrow_mut()
+                .insert((share.group, server), *share);
+        }
+        self.dismiss_formers();
+
+        let rows = &mut *self.rows.borrow_mut();
+        Some(Orders {
+            admission: rows
+                .standings
+                .entry(server)
+                .or_default()
+                .handle_report(server, &report, self.term),
+            groups: self.facts.borrow().groups.clone(),
+            volumes: vec![rows.volume.clone()],
+            rebuild_bytes_per_second: None,
+        })
+    }
+
+    /// Gives a random seat of the first group to a server outside it, unless a replacement is under way.
+    pub fn replace_a_member(&self) {
+        let facts = &mut *self.facts.borrow_mut();
+        let group = &mut facts.groups[0];
+        let is_outside = |server: &ServerId| {
+            group
+                .sources()
+                .all(|(_, seat)| seat.endpoint.server != *server)
+        };
+        let joiner = (0..facts.servers as u32)
+            .map(ServerId)
+            .filter(is_outside)
+            .min_by_key(|_| self.context.random::<u8>());
+        let position = self.context.random::<u8>() % group.code.width() as u8;
+        if let Some(next) =
+            joiner.and_then(|joiner| replace_member(group, position, keys::endpoint(joiner)))
+        {
+            *group = sign(next);
+        }
+    }
+
+    fn dismiss_formers(&self) {
+        let (volume, statuses) = (self.rows.borrow().volume.clone(), self.statuses.borrow());
+        for group in &mut self.facts.borrow_mut().groups {
+            if group.former.is_none()
+                || volume
+                    .share(group.id)
+                    .is_some_and(|share| share.epoch < group.epoch)
+            {
+                continue;
+            }
+            let answered_at = *self
+                .answered_at
+                .borrow_mut()
+                .entry((group.id, group.epoch))
+                .or_insert(volume.revision);
+            if may_dismiss_former(group, &volume, answered_at, |server| {
+                statuses.get(&(group.id, server)).copied()
+            }) {
+                *group = sign(Group {
+                    revision: group.revision + 1,
+                    former: None,
+                    ..(**group).clone()
+                });
+            }
+        }
+    }
+}

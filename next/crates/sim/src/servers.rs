@@ -1,0 +1,199 @@
+//! The servers: their disks, their starts and their heartbeats.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use rand::Rng;
+use stonework_map::{PublicKey, ServerId};
+use stonework_member::Member;
+use stonework_storage::Memory;
+use stonework_task::Time;
+use stonework_wire::Request;
+
+use crate::network::{Event, Network};
+use crate::world::Role;
+use crate::{Judge, Lie, NodeId, World, keys};
+
+const SYNC_TIME: Duration = Duration::from_micros(150);
+
+/// What outlives a server's process.
+#[derive(Default)]
+pub(crate) struct Machine {
+    pub disk: Rc<Memory>,
+    /// An earlier state of the disk, to which it may go back.
+    pub image: Memory,
+    pub node: Option<NodeId>,
+    pub lie: Option<Lie>,
+}
+
+/// A server's process.
+pub(crate) struct Server {
+    pub member: Member,
+    id: ServerId,
+    disk: Rc<Memory>,
+    lie: Option<Lie>,
+    is_syncing: bool,
+}
+
+impl Server {
+    pub fn sync(&mut self) {
+        self.is_syncing = false;
+        self.disk.finish();
+    }
+
+    pub fn drain(&mut self, node: NodeId, now: Time, network: &mut Network, judge: &mut Judge) {
+        while let Some((to, response)) = self.member.poll_response() {
+            judge.handle_response(to, &response);
+            let response = match self.lie {
+                Some(lie) => lie.tamper(response, judge.first_record().signed()),
+                None => Some(response),
+            };
+            if let Some(response) = response {
+                network.send(
+                    now,
+                    Event::Response {
+                        from: self.id,
+                        to,
+                        response,
+                    },
+                );
+            }
+        }
+        if self.disk.is_busy() && !std::mem::replace(&mut self.is_syncing, true) {
+            network.schedule(now + SYNC_TIME, Event::Sync(node));
+        }
+    }
+}
+
+impl World {
+    pub(crate) fn machine(&self, server: ServerId) -> &Machine {
+        &self.machines[server.0 as usize]
+    }
+
+    fn machine_mut(&mut self, server: ServerId) -> &mut Machine {
+        &mut self.machines[server.0 as usize]
+    }
+
+    /// Starts the server, unless it runs. It says nothing about logs until a heartbeat admits it.
+    pub fn start_server(&mut self, id: ServerId) {
+        let Machine {
+            disk,
+            lie,
+            node: None,
+            ..
+        } = self.machine(id)
+        else {
+            return;
+        };
+        let (disk, lie, key) = (disk.clone(), *lie, keys::server(id));
+        let node = self.start_node(key.public(), |driver| {
+            let member = Member::new(driver, key.clone(), disk.clone());
+            Role::Server(Server {
+                member,
+                id,
+                disk,
+                lie,
+                is_syncing: false,
+            })
+        });
+        self.machine_mut(id).node = Some(node);
+        self.tell_all(|driver| driver.handle_link_up(id));
+    }
+
+    /// Cuts the server's power, which loses some of what it had not synced.
+    pub fn stop_server(&mut self, id: ServerId) {
+        let surviving_batches = self.rng.random_range(0..3);
+        let machine = self.machine_mut(id);
+        let Some(node) = machine.node.take() else {
+            return;
+        };
+        machine.disk = Rc::new(machine.disk.after_crash(surviving_batches));
+        self.nodes.remove(&node);
+        self.tell_all(|driver| driver.handle_link_down(id));
+    }
+
+    /// Restarts the server with an empty disk, or with that of the last back-up. It is faulty from now on.
+    pub fn lose_disk(&mut self, id: ServerId, is_emptied: bool) {
+        self.judge.borrow_mut().count_as_faulty(id);
+        self.stop_server(id);
+        let machine = self.machine_mut(id);
+        machine.disk = Rc::new(if is_emptied {
+            Memory::default()
+        } else {
+            machine.image.after_crash(0)
+        });
+        self.start_server(id);
+    }
+
+    /// Makes the server lie from now on.
+    pub fn corrupt(&mut self, id: ServerId, lie: Lie) {
+        self.judge.borrow_mut().count_as_faulty(id);
+        self.facts.borrow_mut().liars.insert(id);
+        self.network.eager.insert(id);
+        self.machine_mut(id).lie = Some(lie);
+        if let Some(node) = self.machine(id).node {
+            self.turn(node, |node| node.server().lie = Some(lie));
+        }
+    }
+
+    /// Each server reports to the manager. Unless `sends_records`, only those that need an admission get orders.
+    pub fn heartbeats(&mut self, sends_records: bool) {
+        for server in self.server_ids() {
+            self.heartbeat(server, sends_records);
+        }
+    }
+
+    pub(crate) fn heartbeat(&mut self, id: ServerId, sends_records: bool) -> Option<()> {
+        let node = self
+            .machine(id)
+            .node
+            .filter(|_| !self.network.cut_off.contains(&id))?;
+        let mut report = self.turn(node, |node| node.server().member.report())??;
+        if let Some(lie) = self.machine(id).lie {
+            report = lie.report(report)?;
+        }
+        let orders = self.with_manager(|manager| manager.handle_report(id, report))??;
+        if sends_records || orders.admission.is_some() {
+            self.network
+                .send(self.now, Event::Orders { to: node, orders });
+        }
+        Some(())
+    }
+
+    pub(crate) fn deliver_request(
+        &mut self,
+        from: NodeId,
+        caller: PublicKey,
+        to: ServerId,
+        request: Request,
+    ) {
+        let &Machine {
+            node: Some(node),
+            lie,
+            ..
+        } = self.machine(to)
+        else {
+            return;
+        };
+        self.judge.borrow_mut().handle_request(from, &request);
+        if let Some(response) = lie.and_then(|lie| lie.answer(&request)) {
+            self.network.send(
+                self.now,
+                Event::Response {
+                    from: to,
+                    to: from,
+                    response,
+                },
+            );
+        }
+        self.turn(node, |node| {
+            node.server().member.handle_request(from, caller, request)
+        });
+    }
+
+    fn tell_all(&mut self, news: impl Fn(&stonework_task::Driver)) {
+        for id in self.nodes.keys().copied().collect::<Vec<_>>() {
+            self.turn(id, |node| news(&node.driver));
+        }
+    }
+}

@@ -1,0 +1,394 @@
+//! The nodes, and the loop that carries their messages.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use stonework_map::{Code, Declined, PublicKey, ServerId};
+use stonework_task::{Driver, Time};
+use stonework_volume::Tuning;
+
+use crate::hosts::Host;
+use crate::manager::{Facts, Manager, Rows};
+use crate::network::{Event, Network};
+use crate::servers::{Machine, Server};
+use crate::{Judge, Weather, keys};
+
+/// After this long, a client gives a petition up.
+const PETITION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Names one run of one process.
+pub type NodeId = u64;
+
+/// What a run begins with.
+#[derive(Clone, Copy, Debug)]
+pub struct Setup {
+    /// The volume's code.
+    pub code: Code,
+    /// The volume's size in blocks.
+    pub blocks: u64,
+    /// The number of groups that store it.
+    pub groups: usize,
+    /// The servers beyond those that one group or log needs.
+    pub spare_servers: usize,
+    /// The quota on each group at first.
+    pub quota_parts: u64,
+    /// The highest quota on each group that the manager gives.
+    pub max_quota_parts: u64,
+    /// The quota of each log.
+    pub log_quota_bytes: u64,
+    /// Each holder's memory.
+    pub memory_bytes: usize,
+    /// Each holder's sizes and times.
+    pub tuning: Tuning,
+}
+
+impl Default for Setup {
+    fn default() -> Self {
+        Self {
+            code: Code::default(),
+            blocks: 256,
+            groups: 1,
+            spare_servers: 3,
+            quota_parts: 256,
+            max_quota_parts: 4096,
+            log_quota_bytes: 1 << 20,
+            memory_bytes: 16 << 20,
+            tuning: Tuning::tiny(),
+        }
+    }
+}
+
+pub(crate) enum Role {
+    Server(Server),
+    Host(Host),
+    Manager(Rc<Manager>),
+}
+
+/// A running process.
+pub(crate) struct Node {
+    pub role: Role,
+    pub driver: Driver,
+    pub key: PublicKey,
+    timer: Option<Time>,
+}
+
+/// A cluster with one volume.
+///
+/// Its methods are in the files of their subjects: `servers.rs`, `hosts.rs`, `actions.rs` and `ending.rs`.
+pub struct World {
+    /// What the run began with.
+    pub setup: Setup,
+    /// Sees every call and every record.
+    pub judge: Rc<RefCell<Judge>>,
+    pub(crate) rng: ChaCha8Rng,
+    pub(crate) now: Time,
+    pub(crate) network: Network,
+    pub(crate) nodes: BTreeMap<NodeId, Node>,
+    pub(crate) machines: Vec<Machine>,
+    pub(crate) facts: Rc<RefCell<Facts>>,
+    /// The manager's database, and its back-up.
+    pub(crate) rows: Rc<RefCell<Rows>>,
+    pub(crate) backup: Rows,
+    /// The manager that petitions and heartbeats reach, unless none is up.
+    pub(crate) leader: Option<NodeId>,
+    pub(crate) attachments: usize,
+    last_node: NodeId,
+    is_traced: bool,
+}
+
+impl World {
+    /// Starts the servers and the manager, on a calm network. The volume is idle.
+    ///
+    /// With `TRACE` in the environment, every step and message is printed.
+    pub fn new(setup: Setup, seed: u64) -> Self {
+        stonework_base::remember_curve_operations();
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let count = setup.code.width().max(setup.code.log().width()) + setup.spare_servers;
+        let facts = Facts::new(&setup, count);
+        let rows = Rows::new(&setup, &facts);
+
+        let mut world = Self {
+            setup,
+            judge: Rc::new(Judge::new(rows.volume.clone()).into()),
+            network: Network::new(ChaCha8Rng::from_rng(&mut rng)),
+            rng,
+            now: Time::ZERO,
+            nodes: BTreeMap::new(),
+            machines: (0..count).map(|_| Machine::default()).collect(),
+            facts: Rc::new(facts.into()),
+            backup: rows.clone(),
+            rows: Rc::new(rows.into()),
+            leader: None,
+            attachments: 0,
+            last_node: 0,
+            is_traced: std::env::var_os("TRACE").is_some(),
+        };
+        world.start_manager(false);
+        world
+            .server_ids()
+            .for_each(|server| world.start_server(server));
+        for _ in 0..2 {
+            world.run_for(Duration::from_millis(2));
+            world.heartbeats(true);
+        }
+        world.run_for(Duration::from_millis(2));
+        world
+    }
+
+    /// Changes how the network treats messages.
+    pub fn set_weather(&mut self, weather: Weather) {
+        self.network.weather = weather;
+    }
+
+    /// Lets this much time pass.
+    pub fn run_for(&mut self, duration: Duration) {
+        let deadline = self.now + duration;
+        while let Some((due, event)) = self.network.next_by(deadline) {
+            self.now = due;
+            self.handle(event);
+        }
+        self.now = deadline;
+    }
+
+    pub(crate) fn note(&self, text: impl FnOnce() -> String) {
+        if self.is_traced {
+            let text: String = text().chars().take(360).collect();
+            println!("{:10.6} {text}", self.now.as_secs_f64());
+        }
+    }
+
+    pub(crate) fn server_ids(&self) -> impl Iterator<Item = ServerId> + use<> {
+        (0..self.machines.len() as u32).map(ServerId)
+    }
+
+    pub(crate) fn manager(&self) -> Option<Rc<Manager>> {
+        match &self.nodes[&self.leader?].role {
+            Role::Manager(manager) => Some(manager.clone()),
+            _ => unreachable!("the leader is a manager"),
+        }
+    }
+
+    /// Starts a manager in a new term. One that was restored leaves its predecessor running, but unreachable.
+    pub(crate) fn start_manager(&mut self, is_restored: bool) {
+        if is_restored {
+            self.rows = Rc::new(RefCell::new(Rows {
+                must_relearn: true,
+                ..self.backup.clone()
+            }));
+        } else {
+            self.stop_manager();
+        }
+        let (rows, facts, judge) = (self.rows.clone(), self.facts.clone(), self.judge.clone());
+        let setup = self.setup;
+        let start = |driver: &Driver| {
+            Role::Manager(Manager::start(driver.context(), setup, rows, facts, judge))
+        };
+        self.leader = Some(self.start_node(keys::manager().public(), start));
+    }
+
+    pub(crate) fn stop_manager(&mut self) {
+        if let Some(leader) = self.leader.take() {
+            self.nodes.remove(&leader);
+        }
+    }
+
+    pub(crate) fn start_node(
+        &mut self,
+        key: PublicKey,
+        role: impl FnOnce(&Driver) -> Role,
+    ) -> NodeId {
+        let driver = Driver::new(keys::manager().public(), self.rng.random());
+        driver.set_time(self.now);
+        for server in self
+            .server_ids()
+            .filter(|&server| self.machine(server).node.is_none())
+        {
+            driver.handle_link_down(server);
+        }
+
+        self.last_node += 1;
+        let role = role(&driver);
+        self.nodes.insert(
+            self.last_node,
+            Node {
+                role,
+                driver,
+                key,
+                timer: None,
+            },
+        );
+        self.network
+            .schedule(self.now, Event::Timer(self.last_node));
+        self.last_node
+    }
+
+    /// Gives a node some input, if it still runs, and sends what comes of it.
+    pub(crate) fn turn<T>(&mut self, id: NodeId, input: impl FnOnce(&mut Node) -> T) -> Option<T> {
+        let node = self.nodes.get_mut(&id)?;
+        node.driver.set_time(self.now);
+        let output = input(node);
+        node.driver.run();
+
+        let (network, now, caller) = (&mut self.network, self.now, node.key);
+        while let Some((to, mut request)) = node.driver.poll_request() {
+            if matches!(&node.role, Role::Host(host) if host.is_inspector()) {
+                // An inspector's record is made up, and so must reach no server.
+                (request.shown, request.revision) = (None, 0);
+            }
+            network.send(
+                now,
+                Event::Request {
+                    from: id,
+                    caller,
+                    to,
+                    request,
+                },
+            );
+        }
+        while let Some((petition_id, _, petition)) = node.driver.poll_petition() {
+            let verdict = Err(Declined::Unreachable);
+            network.schedule(
+                now + PETITION_TIMEOUT,
+                Event::Verdict {
+                    to: id,
+                    id: petition_id,
+                    verdict,
+                },
+            );
+            network.send(
+                now,
+                Event::Petition {
+                    from: id,
+                    caller,
+                    id: petition_id,
+                    petition,
+                },
+            );
+        }
+        while let Some(accusation) = node.driver.poll_accusation() {
+            self.judge.borrow_mut().handle_accusation(accusation);
+        }
+        match &mut node.role {
+            Role::Server(server) => server.drain(id, now, network, &mut self.judge.borrow_mut()),
+            Role::Manager(manager) => manager
+                .take_verdicts()
+                .for_each(|event| network.send(now, event)),
+            Role::Host(_) => {}
+        }
+
+        let due = node.driver.poll_timeout().map(|due| due.max(now));
+        if let Some(due) = due.filter(|&due| node.timer.is_none_or(|timer| due < timer)) {
+            node.timer = Some(due);
+            network.schedule(due, Event::Timer(id));
+        }
+        Some(output)
+    }
+
+    fn handle(&mut self, event: Event) {
+        if !matches!(
+            event,
+            Event::Timer(_)
+                | Event::Sync(_)
+                | Event::Verdict {
+                    verdict: Err(Declined::Unreachable),
+                    ..
+                }
+        ) {
+            self.note(|| describe(&event));
+        }
+        let now = self.now;
+        match event {
+            Event::Request {
+                from,
+                caller,
+                to,
+                request,
+            } => self.deliver_request(from, caller, to, request),
+            Event::Response { from, to, response } => {
+                _ = self.turn(to, |node| node.driver.handle_response(from, response))
+            }
+            Event::Verdict { to, id, verdict } => {
+                _ = self.turn(to, |node| node.driver.handle_verdict(id, verdict))
+            }
+            Event::Timer(id) => _ = self.turn(id, |node| node.timer.take_if(|timer| *timer <= now)),
+            Event::Sync(id) => _ = self.turn(id, |node| node.server().sync()),
+            Event::Orders { to, orders } => {
+                _ = self.turn(to, |node| node.server().member.handle_orders(orders))
+            }
+            Event::Petition {
+                from,
+                caller,
+                id,
+                petition,
+            } => {
+                self.judge.borrow_mut().handle_petition(from, &petition);
+                self.with_manager(|manager| manager.handle_petition(from, caller, id, petition));
+            }
+        }
+    }
+
+    /// Gives the leader some input, if there is one.
+    pub(crate) fn with_manager<T>(&mut self, input: impl FnOnce(&Rc<Manager>) -> T) -> Option<T> {
+        let manager = self.manager()?;
+        self.turn(self.leader?, |_| input(&manager))
+    }
+}
+
+impl Node {
+    pub fn server(&mut self) -> &mut Server {
+        match &mut self.role {
+            Role::Server(server) => server,
+            _ => panic!("the node is no server"),
+        }
+    }
+}
+
+fn describe(event: &Event) -> String {
+    let record = |volume: &stonework_map::Volume| {
+        let stonework_map::Volume {
+            revision,
+            generation,
+            mark,
+            log,
+            user,
+            ..
+        } = volume;
+        let (commit, used) = (volume.view.commit, user.is_some());
+        format!(
+            "record {revision}: generation {generation}, used {used}, commit {commit}, {mark:?}, log {} fenced {}",
+            log.id, log.is_fenced
+        )
+    };
+    match event {
+        Event::Request {
+            from, to, request, ..
+        } => format!(
+            "node {from} > server {to} #{} r{} {:?}",
+            request.id % 10000,
+            request.revision,
+            request.body
+        ),
+        Event::Response { from, to, response } => format!(
+            "node {to} < server {from} #{} {:?}",
+            response.id % 10000,
+            response.result
+        ),
+        Event::Petition { from, petition, .. } => format!("node {from} petitions {petition:?}"),
+        Event::Verdict { to, verdict, .. } => format!(
+            "node {to} learns {:?}",
+            verdict
+                .as_ref()
+                .map(|credentials| record(&credentials.volume))
+        ),
+        Event::Orders { to, orders } => format!(
+            "node {to} has orders: {:?} {:?}",
+            orders.volumes.first().map(|volume| record(volume)),
+            orders.admission
+        ),
+        Event::Timer(_) | Event::Sync(_) => String::new(),
+    }
+}
