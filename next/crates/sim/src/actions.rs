@@ -8,6 +8,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use stonework_ledger::next;
 use stonework_map::{PinId, ServerId};
 use stonework_storage::Storage;
+use stonework_volume::Holder;
 
 use crate::history::SECTORS_IN_BLOCK;
 use crate::judge::Snapshot;
@@ -145,7 +146,7 @@ impl World {
             Action::Burst => self.burst(newest?),
             Action::Read => self.read_hot_blocks(newest?),
             Action::OldRead => self.read_hot_blocks(older?),
-            Action::Pack => self.with_holder(newest?, |holder| std::future::ready(holder.pack())),
+            Action::Pack => self.tell_holder(newest?, Holder::pack),
             Action::Commit => self.with_holder(newest?, |holder| ignore(holder.commit())),
             Action::Release => self.with_holder(newest?, |holder| ignore(holder.release())),
             Action::Kill => self.kill(newest?),
@@ -273,9 +274,7 @@ impl World {
         let (attached, holders) = (self.facts.borrow().attached, self.holders());
         for &node in &holders {
             if Some(self.nodes[&node].key) == attached {
-                self.with_holder(node, |holder| {
-                    std::future::ready(holder.update(credentials.clone()))
-                });
+                self.tell_holder(node, |holder| holder.update(credentials.clone()));
             }
         }
 

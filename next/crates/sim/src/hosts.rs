@@ -138,6 +138,14 @@ impl World {
         });
     }
 
+    /// Tells a holder something that has no outcome.
+    pub fn tell_holder(&mut self, node: NodeId, news: impl FnOnce(&Holder)) {
+        self.with_holder(node, |holder| {
+            news(holder);
+            std::future::ready(())
+        });
+    }
+
     /// Begins a write of new bytes to these sectors.
     pub fn write(&mut self, node: NodeId, sectors: Range<u64>) -> Call {
         let number = self.judge.borrow_mut().history.tick();

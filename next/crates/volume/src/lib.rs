@@ -55,6 +55,11 @@ impl Holder {
         unimplemented!()
     }
 
+    /// Begins to pack the writes that are only in the log.
+    pub fn pack(&self) {
+        unimplemented!()
+    }
+
     /// Commits all that is acknowledged, as the holder does by itself from time to time.
     pub fn commit(&self) -> impl Future<Output = Result<(), Error>> + use<> {
         async { unimplemented!() }
