@@ -1,0 +1,202 @@
+//! A directory of files, with calls that block.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, ErrorKind};
+use std::os::fd::{AsRawFd, RawFd};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use rustix::fs::{FallocateFlags, SeekFrom};
+use rustix::io::Errno;
+
+use super::buffer::PAGE_BYTES;
+use crate::directory;
+
+/// When a write to a file becomes durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Durability {
+    OnWrite,
+    OnSync,
+}
+
+/// A directory. Changes to its names are durable only after [`Files::sync`].
+pub(crate) trait Files: Send + Sync {
+    /// Creates the file if it is missing.
+    fn open(&self, name: &str, durability: Durability) -> io::Result<Arc<dyn File>>;
+    fn sync(&self) -> io::Result<()>;
+    /// The size of the file system.
+    fn total_bytes(&self) -> u64;
+    /// The store's share of what the file system can still give.
+    fn available_bytes(&self) -> u64;
+}
+
+/// A file that is read and written in whole pages, past the page cache.
+pub(crate) trait File: Send + Sync {
+    /// Reads less at the end of the file, and perhaps before a page that cannot be read.
+    fn read(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize>;
+    fn write(&self, buffer: &[u8], offset: u64) -> io::Result<()>;
+    /// Makes durable every write that has ended, also those of a process that was killed.
+    fn sync(&self) -> io::Result<()>;
+    fn length(&self) -> io::Result<u64>;
+    /// What the file takes of its file system. Holes take nothing.
+    fn occupied_bytes(&self) -> io::Result<u64>;
+    /// Takes space from the file system for a range, and lengthens the file to include it.
+    fn allocate(&self, offset: u64, bytes: u64) -> io::Result<()>;
+    /// Gives the space of a range back to the file system, if that can take it.
+    fn punch(&self, offset: u64, bytes: u64) -> io::Result<()>;
+    /// Whether the page at `offset` has no data. A file system that cannot tell says that it has.
+    fn is_hole(&self, offset: u64) -> io::Result<bool>;
+    fn descriptor(&self) -> Option<RawFd>;
+}
+
+pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+    )
+}
+
+/// Fills `buffer` with all that can be read, and with zeros elsewhere.
+///
+/// One bad page fails a whole read or cuts it short, so such a read is repeated page by page.
+/// The last error of a page that fails again is returned.
+pub(crate) fn read_salvaging(file: &dyn File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    if let Ok(bytes) = file.read(buffer, offset)
+        && (bytes == buffer.len()
+            || file
+                .length()
+                .is_ok_and(|length| offset + bytes as u64 >= length))
+    {
+        buffer[bytes..].fill(0);
+        return Ok(());
+    }
+
+    let mut result = Ok(());
+    for (page, offset) in buffer
+        .chunks_mut(PAGE_BYTES)
+        .zip((offset..).step_by(PAGE_BYTES))
+    {
+        let bytes = file.read(page, offset).unwrap_or_else(|error| {
+            result = Err(error);
+            0
+        });
+        page[bytes..].fill(0);
+    }
+    result
+}
+
+pub(crate) struct LocalFiles(pub PathBuf);
+
+impl Files for LocalFiles {
+    fn open(&self, name: &str, durability: Durability) -> io::Result<Arc<dyn File>> {
+        // The flag comes from libc, because `DSYNC` in rustix is really `O_SYNC`. That also waits
+        // for the file's times, and takes twice as long.
+        let sync_flag = if durability == Durability::OnWrite {
+            libc::O_DSYNC
+        } else {
+            0
+        };
+        let open = |flags| {
+            let mut options = OpenOptions::new();
+            options
+                .read(true)
+                .write(true)
+                .create(true)
+                .mode(0o600)
+                .custom_flags(flags)
+                .open(self.0.join(name))
+        };
+
+        let file = match open(libc::O_DIRECT | sync_flag) {
+            Err(error) if error.kind() == ErrorKind::InvalidInput => {
+                tracing::warn!(
+                    "the file system of {} has no direct I/O, so the store is slower, \
+                     and a scrub may read the page cache instead of the disk\n\
+                     hint: use ext4 or XFS",
+                    self.0.join(name).display()
+                );
+                open(sync_flag)?
+            }
+            direct => direct?,
+        };
+
+        // The next start waits for this lock, which lasts as long as any transfer of the file does.
+        file.lock_shared()?;
+        Ok(Arc::new(file))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        fs::File::open(&self.0)?.sync_all()
+    }
+
+    fn total_bytes(&self) -> u64 {
+        let status = rustix::fs::statvfs(&self.0);
+        status.map_or(0, |status| status.f_blocks.saturating_mul(status.f_frsize))
+    }
+
+    /// Stores that share a file system must not each promise the same free bytes.
+    fn available_bytes(&self) -> u64 {
+        let status = rustix::fs::statvfs(&self.0);
+        let bytes = status.map_or(0, |status| status.f_bavail.saturating_mul(status.f_frsize));
+        bytes / directory::count_stores_beside(&self.0)
+    }
+}
+
+impl File for fs::File {
+    fn read(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        Ok(rustix::io::retry_on_intr(|| {
+            rustix::io::pread(self, &mut *buffer, offset)
+        })?)
+    }
+
+    fn write(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
+        self.write_all_at(buffer, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+
+    fn length(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn occupied_bytes(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.blocks() * 512)
+    }
+
+    fn allocate(&self, offset: u64, bytes: u64) -> io::Result<()> {
+        fallocate(self, FallocateFlags::empty(), offset, bytes)
+    }
+
+    fn punch(&self, offset: u64, bytes: u64) -> io::Result<()> {
+        fallocate(
+            self,
+            FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
+            offset,
+            bytes,
+        )
+    }
+
+    fn is_hole(&self, offset: u64) -> io::Result<bool> {
+        match rustix::fs::seek(self, SeekFrom::Data(offset)) {
+            Ok(data) => Ok(data >= offset + PAGE_BYTES as u64),
+            Err(Errno::NXIO) => Ok(true),
+            Err(Errno::INVAL | Errno::OPNOTSUPP) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn descriptor(&self) -> Option<RawFd> {
+        Some(self.as_raw_fd())
+    }
+}
+
+/// The store is correct without `fallocate`, so a file system that lacks it is not an error.
+fn fallocate(file: &fs::File, flags: FallocateFlags, offset: u64, bytes: u64) -> io::Result<()> {
+    match rustix::io::retry_on_intr(|| rustix::fs::fallocate(file, flags, offset, bytes)) {
+        Err(Errno::OPNOTSUPP) => Ok(()),
+        result => Ok(result?),
+    }
+}

@@ -1,0 +1,183 @@
+//! The queue that runs tasks, so that the loop need not wait for the disk.
+//!
+//! Transfers go through io_uring where the kernel allows that, and everything else goes through
+//! threads. A task that ends makes the queue's file descriptor readable, which wakes the loop.
+
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Mutex};
+use std::thread::JoinHandle;
+
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd};
+
+use super::ring::Ring;
+use super::task::{Direction, Done, Task};
+
+/// One thread syncs the slots and one allocates space, so that neither waits for the other. The
+/// rest look into transfers that have failed.
+const BLOCKING_THREADS: usize = 4;
+/// The threads that do the transfers if io_uring does not.
+const TRANSFER_THREADS: usize = 8;
+
+/// Runs tasks in any order. Its callers bound their number. Dropping the queue waits for the tasks
+/// that have started.
+pub(crate) trait Queue: AsRawFd + Send {
+    fn push(&mut self, task: Task);
+    /// Starts what was pushed, with one system call for all.
+    fn start(&mut self);
+    fn pop(&mut self) -> Option<Done>;
+    /// Sleeps until a task ends, or for a moment.
+    fn wait(&mut self);
+}
+
+enum Transfers {
+    Ring(Box<Ring>),
+    Threads(Threads),
+}
+
+/// The queue of a store on real files.
+pub(crate) struct SystemQueue {
+    transfers: Transfers,
+    blocking: Threads,
+    finished: Receiver<Done>,
+    waker: Arc<OwnedFd>,
+}
+
+impl SystemQueue {
+    pub fn new(io_uring: bool) -> io::Result<Self> {
+        let waker = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
+        let (finish, finished) = mpsc::channel();
+        let refused = |error: &io::Error| {
+            tracing::warn!(
+                "io_uring is not available, so threads do its work, more slowly: {error}\n\
+                 hint: allow it with the sysctl kernel.io_uring_disabled, or in the container"
+            )
+        };
+        let transfers = match io_uring.then(|| Ring::new(waker.as_raw_fd()).inspect_err(refused)) {
+            Some(Ok(ring)) => Transfers::Ring(Box::new(ring)),
+            _ => Transfers::Threads(Threads::new(TRANSFER_THREADS, &finish, &waker)?),
+        };
+        let blocking = Threads::new(BLOCKING_THREADS, &finish, &waker)?;
+        Ok(Self {
+            transfers,
+            blocking,
+            finished,
+            waker,
+        })
+    }
+
+    fn ring(&mut self) -> Option<&mut Ring> {
+        match &mut self.transfers {
+            Transfers::Ring(ring) => Some(ring),
+            Transfers::Threads(_) => None,
+        }
+    }
+}
+
+impl Queue for SystemQueue {
+    fn push(&mut self, task: Task) {
+        match (task, &mut self.transfers) {
+            (Task::Transfer(transfer), Transfers::Ring(ring)) => ring.push(transfer),
+            (task @ Task::Transfer(..), Transfers::Threads(threads)) => threads.push(task),
+            (task, _) => self.blocking.push(task),
+        }
+    }
+
+    fn start(&mut self) {
+        if !self.ring().is_none_or(Ring::start) {
+            // The kernel has not taken every transfer, so the loop must come round and try again.
+            wake(&self.waker);
+        }
+    }
+
+    fn pop(&mut self) -> Option<Done> {
+        while let Some((transfer, moved)) = self.ring().and_then(Ring::pop) {
+            let result = match moved {
+                Ok(bytes) if bytes == transfer.buffer.len() => Ok(()),
+                Err(error) if transfer.direction == Direction::Write => Err(error),
+                // A short write does not say why, and a failed read does not say which pages. A
+                // thread finds out.
+                _ => {
+                    self.blocking.push(Task::Transfer(transfer));
+                    continue;
+                }
+            };
+            return Some(Done {
+                id: transfer.id,
+                buffer: transfer.buffer,
+                result,
+            });
+        }
+        self.finished.try_recv().ok()
+    }
+
+    fn wait(&mut self) {
+        let moment = Timespec {
+            tv_sec: 0,
+            tv_nsec: 10_000_000,
+        };
+        _ = rustix::event::poll(
+            &mut [PollFd::new(&self.waker, PollFlags::IN)],
+            Some(&moment),
+        );
+        _ = rustix::io::read(&self.waker, &mut [0; 8]);
+    }
+}
+
+impl AsRawFd for SystemQueue {
+    fn as_raw_fd(&self) -> RawFd {
+        self.waker.as_raw_fd()
+    }
+}
+
+fn wake(waker: &OwnedFd) {
+    _ = rustix::io::write(waker, &1u64.to_ne_bytes());
+}
+
+/// A pool of threads that take tasks from one channel.
+struct Threads {
+    tasks: Option<Sender<Task>>,
+    handles: Vec<JoinHandle<()>>,
+}
+
+impl Threads {
+    fn new(count: usize, finish: &Sender<Done>, waker: &Arc<OwnedFd>) -> io::Result<Self> {
+        let (tasks, waiting) = mpsc::channel::<Task>();
+        let waiting = Arc::new(Mutex::new(waiting));
+        let spawn = |_| {
+            let waiting = waiting.clone();
+            let finish = finish.clone();
+            let waker = waker.clone();
+            std::thread::Builder::new()
+                .name("store".into())
+                .spawn(move || {
+                    while let Some(task) =
+                        waiting.lock().ok().and_then(|waiting| waiting.recv().ok())
+                    {
+                        _ = finish.send(task.run());
+                        wake(&waker);
+                    }
+                })
+        };
+        Ok(Self {
+            tasks: Some(tasks),
+            handles: (0..count).map(spawn).collect::<io::Result<_>>()?,
+        })
+    }
+
+    fn push(&self, task: Task) {
+        if let Some(tasks) = &self.tasks {
+            tasks
+                .send(task)
+                .expect("the threads run until the sender is dropped");
+        }
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.tasks = None;
+        self.handles.drain(..).for_each(|handle| _ = handle.join());
+    }
+}

@@ -1,0 +1,211 @@
+//! Reading everything now and then, so that rot is found while the peers can still mend it.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::ops::Bound;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use stonework_map::SLOT_BYTES;
+use stonework_storage::Damage;
+use stonework_task::Signal;
+
+use crate::contents::Contents;
+use crate::io::Lane;
+use crate::journal::Journal;
+use crate::options::ScrubProgress;
+use crate::parts::PartStore;
+use crate::rows::Rows;
+use crate::space::Space;
+
+/// A pass at full speed reads about this many parts at once.
+const BATCH_PARTS: usize = 32;
+
+/// The damage that reads and scrubs have found.
+#[derive(Default)]
+pub(crate) struct Findings {
+    unpolled: RefCell<VecDeque<Damage>>,
+    count: Cell<u64>,
+    rotten_chunk: Cell<Option<u64>>,
+}
+
+impl Findings {
+    pub fn report(&self, damage: Damage) {
+        self.unpolled.borrow_mut().push_back(damage);
+        self.count.update(|count| count + 1);
+    }
+
+    pub fn poll(&self) -> Option<Damage> {
+        self.unpolled.borrow_mut().pop_front()
+    }
+
+    /// Notes that a page of the journal has rotted, in this chunk or an earlier one.
+    pub fn note_rot(&self, chunk: u64) {
+        self.rotten_chunk.update(|highest| highest.max(Some(chunk)));
+    }
+
+    /// The highest chunk that has been given to [`Findings::note_rot`].
+    pub fn rotten_chunk(&self) -> Option<u64> {
+        self.rotten_chunk.get()
+    }
+}
+
+/// A pass has been asked for, so the one under way ends.
+struct Superseded;
+
+pub(crate) struct Scrub {
+    journal: Rc<Journal>,
+    contents: Rc<RefCell<Contents>>,
+    rows: Rc<Rows>,
+    parts: Rc<PartStore>,
+    space: Rc<Space>,
+    findings: Rc<Findings>,
+    interval: Duration,
+    /// Whether a pass has been asked for and has not begun, and whether such a pass is under way.
+    is_asked: Cell<bool>,
+    is_hurried: Cell<bool>,
+    /// The bytes that a pass in the background may read now.
+    credit_bytes: Cell<f64>,
+    read_bytes: Cell<u64>,
+    changed: Signal,
+}
+
+impl Scrub {
+    pub fn new(
+        (journal, contents): (Rc<Journal>, Rc<RefCell<Contents>>),
+        (rows, parts): (Rc<Rows>, Rc<PartStore>),
+        space: Rc<Space>,
+        findings: Rc<Findings>,
+        interval: Duration,
+    ) -> Self {
+        Self {
+            journal,
+            contents,
+            rows,
+            parts,
+            space,
+            findings,
+            interval,
+            is_asked: Cell::default(),
+            is_hurried: Cell::default(),
+            credit_bytes: Cell::default(),
+            read_bytes: Cell::default(),
+            changed: Signal::default(),
+        }
+    }
+
+    pub fn ask(&self) {
+        self.is_asked.set(true);
+        self.read_bytes.set(0);
+        self.changed.notify();
+    }
+
+    pub fn progress(&self) -> ScrubProgress {
+        ScrubProgress {
+            running: self.is_asked.get() || self.is_hurried.get(),
+            permille: (self.read_bytes.get() * 1000 / self.total_bytes()).min(999) as u16,
+            damaged: self.findings.count.get(),
+        }
+    }
+
+    pub fn tick(&self, elapsed: Duration) {
+        // Credit that a busy disk could not use is not saved up.
+        let earned = self.total_bytes() as f64 * elapsed.div_duration_f64(self.interval).min(1.0);
+        self.credit_bytes.update(|credit| credit.min(0.0) + earned);
+        self.changed.notify();
+    }
+
+    fn total_bytes(&self) -> u64 {
+        let chunks = self.journal.chunks();
+        self.space.used_slots() * SLOT_BYTES
+            + (chunks.end - chunks.start) * self.journal.chunk_bytes()
+    }
+
+    pub async fn run(self: Rc<Self>) {
+        // A server that restarts often would otherwise never reach the last pieces. The journal
+        // has just been read.
+        let skipped = rand::random_range(0..=self.contents.borrow().pieces().len());
+        _ = self.scrub_parts(skipped).await;
+        loop {
+            self.is_hurried.set(self.is_asked.replace(false));
+            self.read_bytes.set(0);
+            if self.scrub_journal().await.is_ok() {
+                _ = self.scrub_parts(0).await;
+            }
+        }
+    }
+
+    /// Waits until so many bytes may be read.
+    async fn pace(&self, bytes: u64) -> Result<(), Superseded> {
+        let may_go =
+            || self.is_asked.get() || self.is_hurried.get() || self.credit_bytes.get() > 0.0;
+        self.changed.until(may_go).await;
+        if self.is_asked.get() {
+            return Err(Superseded);
+        }
+        if !self.is_hurried.get() {
+            self.credit_bytes.update(|credit| credit - bytes as f64);
+        }
+        self.read_bytes.update(|read| read + bytes);
+        Ok(())
+    }
+
+    /// The cleaner mends what this finds, by copying all that is live up to there.
+    async fn scrub_journal(&self) -> Result<(), Superseded> {
+        let chunk_pages = self.journal.chunk_pages;
+        for chunk in self.journal.chunks() {
+            self.pace(self.journal.chunk_bytes()).await?;
+            let pages =
+                chunk * chunk_pages..self.journal.durable_pages().min((chunk + 1) * chunk_pages);
+            if chunk < self.journal.chunks().start || pages.is_empty() {
+                continue;
+            }
+            if !self.rows.read_pages(Lane::Bulk, pages).await.are_all_sound {
+                self.findings.note_rot(chunk);
+                while self.journal.chunks().start <= chunk {
+                    self.journal.progress.next().await;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn scrub_parts(&self, skipped: usize) -> Result<(), Superseded> {
+        let last_skipped = skipped
+            .checked_sub(1)
+            .and_then(|index| self.contents.borrow().pieces().keys().nth(index).copied());
+        let mut from = last_skipped.map_or(Bound::Unbounded, Bound::Excluded);
+        loop {
+            let wanted = if self.is_hurried.get() {
+                BATCH_PARTS
+            } else {
+                1
+            };
+            let mut batch = Vec::new();
+            for (&segment, piece) in self
+                .contents
+                .borrow()
+                .pieces()
+                .range((from, Bound::Unbounded))
+            {
+                batch.extend(piece.parts.iter().map(|part| (segment, part)));
+                from = Bound::Excluded(segment);
+                if batch.len() >= wanted {
+                    break;
+                }
+            }
+            if batch.is_empty() {
+                return Ok(());
+            }
+
+            self.pace(batch.len() as u64 * SLOT_BYTES).await?;
+            join_all(
+                batch
+                    .into_iter()
+                    .map(|(segment, part)| self.parts.read(segment, part, None)),
+            )
+            .await;
+        }
+    }
+}

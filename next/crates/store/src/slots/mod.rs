@@ -1,0 +1,95 @@
+//! The slots, each of which holds one part: a proof page, and then up to 16 leaves.
+
+mod allocator;
+mod cache;
+mod proof_page;
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+pub(crate) use allocator::Allocator;
+pub(crate) use cache::ProofCache;
+pub(crate) use proof_page::{PartName, ProofPage};
+use stonework_map::SLOT_BYTES;
+
+use crate::io::{Durability, File, Files, Place};
+
+pub(crate) const FILE_PREFIX: &str = "slots-";
+
+/// A slot's number, through all files.
+pub(crate) type Slot = u32;
+
+/// The files of slots, laid end to end.
+#[derive(Clone)]
+pub(crate) struct SlotFiles {
+    files: Arc<[Arc<dyn File>]>,
+    file_slots: u32,
+}
+
+impl SlotFiles {
+    /// Opens enough files for so many slots.
+    pub fn open(files: &dyn Files, slots: u64, file_slots: u32) -> io::Result<Self> {
+        let count = slots
+            .div_ceil(file_slots.into())
+            .clamp(1, (Slot::MAX / file_slots).into());
+        let open = |index| files.open(&format!("{FILE_PREFIX}{index}"), Durability::OnSync);
+        Ok(Self {
+            files: (0..count).map(open).collect::<io::Result<_>>()?,
+            file_slots,
+        })
+    }
+
+    /// The number of slots that the files could hold.
+    pub fn max_slots(&self) -> u64 {
+        self.files.len() as u64 * u64::from(self.file_slots)
+    }
+
+    pub fn place_of(&self, slot: Slot) -> Place {
+        let file = self.files[(slot / self.file_slots) as usize].clone();
+        (file, u64::from(slot % self.file_slots) * SLOT_BYTES)
+    }
+
+    /// Whether `next` lies directly behind `slot`.
+    pub fn adjoin(&self, slot: Slot, next: Slot) -> bool {
+        slot + 1 == next && !next.is_multiple_of(self.file_slots)
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.files.iter().try_for_each(|file| file.sync())
+    }
+
+    pub fn occupied_bytes(&self) -> io::Result<u64> {
+        self.files.iter().map(|file| file.occupied_bytes()).sum()
+    }
+
+    /// The number of slots up to the end of the last file that has any.
+    pub fn extent(&self) -> io::Result<u64> {
+        let mut extent = 0;
+        for (index, file) in (0..).zip(self.files.iter()) {
+            let slots = file
+                .length()?
+                .div_ceil(SLOT_BYTES)
+                .min(self.file_slots.into());
+            if slots > 0 {
+                extent = index * u64::from(self.file_slots) + slots;
+            }
+        }
+        Ok(extent)
+    }
+
+    /// Calls `act` with the file, the offset and the length of these runs, which are in order and
+    /// each within one file. Runs that adjoin are taken together.
+    pub fn for_runs(
+        &self,
+        runs: &[Range<Slot>],
+        act: impl Fn(&dyn File, u64, u64) -> io::Result<()>,
+    ) -> io::Result<()> {
+        for joined in runs.chunk_by(|run, next| self.adjoin(run.end - 1, next.start)) {
+            let (first, end) = (joined[0].start, joined[joined.len() - 1].end);
+            let (file, offset) = self.place_of(first);
+            act(&*file, offset, u64::from(end - first) * SLOT_BYTES)?;
+        }
+        Ok(())
+    }
+}

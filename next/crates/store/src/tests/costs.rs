@@ -1,0 +1,71 @@
+//! How many disk operations the common requests take.
+
+use stonework_map::Rows;
+
+use super::*;
+use crate::io::Task;
+
+#[test]
+fn small_batches_of_one_turn_share_one_write_of_one_page() {
+    let rig = Rig::new();
+    rig.settle();
+    let before = rig.traffic();
+    rig.apply(vec![put(1, noise(1, 1800))]);
+    rig.commit(vec![put(2, noise(2, 1800))]);
+    let after = rig.traffic();
+    assert_eq!(
+        (
+            after.writes - before.writes,
+            after.written_bytes - before.written_bytes
+        ),
+        (1, 4096)
+    );
+}
+
+#[test]
+fn a_batch_does_not_wait_for_parts() {
+    let rig = Rig::new();
+    rig.settle();
+    let _write = rig.write_parts(
+        segment(1),
+        DESCRIPTOR,
+        COLUMN,
+        images(segment(1), Parts::first(4)),
+    );
+    rig.apply(vec![put(1, noise(1, 100))]);
+    rig.turn();
+    while rig
+        .disk
+        .step_if(|task| matches!(task, Task::Transfer(write) if write.is_urgent))
+    {
+        rig.turn();
+    }
+    assert_eq!(
+        (rig.position(), rig.piece(segment(1)).unwrap().held),
+        (1, Parts(0))
+    );
+}
+
+#[test]
+fn a_column_is_one_write_and_one_record_and_a_leaf_is_one_read() {
+    let rig = Rig::new();
+    rig.settle();
+    let before = rig.traffic();
+    rig.write(1, 5).unwrap();
+    assert_eq!(rig.traffic().writes - before.writes, 2);
+
+    let reads_of_a_leaf = |rig: &Rig| {
+        let before = rig.traffic();
+        rig.block_on(rig.read_part(segment(1), 2, Some(Rows(1 << 12))))
+            .unwrap()
+            .unwrap();
+        (
+            rig.traffic().reads - before.reads,
+            rig.traffic().read_bytes - before.read_bytes,
+        )
+    };
+    assert_eq!(reads_of_a_leaf(&rig), (1, 4096));
+    let rig = rig.restart();
+    assert_eq!(reads_of_a_leaf(&rig), (2, 8192));
+    assert_eq!(reads_of_a_leaf(&rig), (1, 4096));
+}

@@ -1,0 +1,84 @@
+//! The store on the file system, with io_uring and with threads.
+
+use std::fs;
+
+use super::*;
+use crate::OpenError;
+
+#[test]
+fn rows_and_parts_outlive_the_process() {
+    for io_uring in [true, false] {
+        let directory = tempfile::tempdir().unwrap();
+        let options = Options {
+            io_uring,
+            capacity_bytes: Some(128 << 20),
+            ..Options::default()
+        };
+        let store = Store::open(directory.path(), &options).unwrap();
+        assert!(matches!(
+            Store::open(directory.path(), &options),
+            Err(OpenError::InUse(_))
+        ));
+
+        // This is more than the journal holds, so that it is recycled.
+        let value = noise(0, 1 << 20);
+        for round in 0..40 {
+            store.apply(vec![put(round.min(3), value.slice(round as usize..))]);
+            store.block_on(store.sync()).unwrap();
+        }
+        let write = store.write_parts(
+            segment(1),
+            DESCRIPTOR,
+            COLUMN,
+            images(segment(1), Parts::first(64)),
+        );
+        store.block_on(write).unwrap().unwrap();
+        drop(store);
+
+        let store = Store::open(directory.path(), &options).unwrap();
+        assert_eq!((store.position(), store.has_lost_rows()), (40, false));
+        for (number, skipped) in [(0, 0), (3, 39)] {
+            assert!(
+                store.block_on(store.read_row(key(number))).unwrap() == Ok(value.slice(skipped..))
+            );
+        }
+        for part in 0..64 {
+            assert!(
+                store
+                    .block_on(store.read_part(segment(1), part, None))
+                    .unwrap()
+                    == Ok(image(segment(1), part))
+            );
+        }
+
+        assert!(!store.has_vanished());
+        fs::remove_dir_all(directory.path()).unwrap();
+        assert!(store.has_vanished());
+    }
+}
+
+#[test]
+fn a_directory_of_another_format_or_with_foreign_files_is_refused_untouched() {
+    for (name, message) in [
+        ("format-slots-8", "has the format \"slots-8\""),
+        ("photos", "it holds \"photos\""),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join(name), "").unwrap();
+        fs::write(directory.path().join(JOURNAL), "precious").unwrap();
+
+        let error = Store::open(directory.path(), &Options::default())
+            .err()
+            .unwrap()
+            .to_string();
+        assert!(
+            error.contains(message) && error.contains("hint:"),
+            "{error}"
+        );
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 2);
+        assert_eq!(
+            fs::read(directory.path().join(JOURNAL)).unwrap(),
+            b"precious"
+        );
+    }
+}

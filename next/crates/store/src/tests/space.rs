@@ -1,0 +1,111 @@
+//! What the store promises, takes and gives back.
+
+use futures::FutureExt;
+use stonework_map::SLOT_BYTES;
+
+use super::*;
+use crate::io::{Direction, Task};
+use crate::space::Layout;
+
+#[test]
+fn all_that_is_promised_fits_within_the_capacity_under_churn() {
+    let rig = Rig::with_capacity(8 << 20);
+    let usage = rig.usage();
+    let rows = usage.row_bytes / 2100;
+    (0..usage.slots).for_each(|number| rig.write(number, 1).unwrap());
+    assert_eq!(rig.write(usage.slots, 1), Err(Full));
+    assert_eq!(rig.piece(segment(usage.slots)), None);
+
+    for round in 0..10 * rows {
+        while rig.is_congested() {
+            rig.flush();
+            assert!(rig.disk.step());
+            rig.turn();
+        }
+        let number = if round < rows { round } else { round % 10 };
+        rig.apply(vec![put(number, noise(round, 2000))]);
+        if round % 16 == 0 {
+            let old = round / 16;
+            rig.free_parts(segment(old), Parts::first(1));
+            rig.write(old + usage.slots, 1).unwrap();
+        }
+        assert!(rig.disk.state().used_bytes() <= 8 << 20, "round {round}");
+    }
+    rig.settle();
+    assert_eq!(
+        (rig.rows().len() as u64, rig.check_parts() as u64),
+        (rows, usage.slots)
+    );
+}
+
+#[test]
+fn promised_space_stays_ours_when_the_file_system_fills() {
+    let rig = Rig::new();
+    rig.settle();
+    assert!(rig.disk.state().used_bytes() < 4 << 20);
+    rig.promise(160, 1 << 20);
+    rig.settle();
+    let used_bytes = rig.disk.state().used_bytes();
+    rig.disk.state().capacity_bytes = used_bytes;
+    rig.pass(20);
+
+    (0..10).for_each(|number| rig.write(number, 16).unwrap());
+    (0..2000).for_each(|round| rig.commit(vec![put(round % 400, noise(round, 2000))]));
+    assert_eq!(rig.write(10, 16), Err(Full));
+    assert_eq!(rig.restart().check_parts(), 160);
+}
+
+#[test]
+fn freed_space_goes_back_in_time_also_after_a_start() {
+    for restarts in [false, true] {
+        let rig = Rig::new();
+        (0..40).for_each(|number| rig.write(number, 8).unwrap());
+        (0..300).for_each(|number| rig.commit(vec![put(number, noise(number, 30_000))]));
+        (0..40)
+            .filter(|number| number % 8 != 7)
+            .for_each(|number| rig.free_parts(segment(number), Parts::first(8)));
+        rig.commit(vec![Change::Remove(key(1)..=key(300))]);
+        let rig = if restarts { rig.restart() } else { rig };
+
+        rig.pass(30);
+        let used_bytes = rig.disk.state().used_bytes();
+        assert!(used_bytes < 80 * SLOT_BYTES + (5 << 20), "{used_bytes}");
+        let rig = rig.restart();
+        assert_eq!((rig.check_parts(), rig.row(0)), (40, Ok(noise(0, 30_000))));
+    }
+}
+
+#[test]
+fn a_slot_is_not_reused_under_a_read() {
+    let rig = Rig::with_capacity(2 << 20);
+    let slots = rig.usage().slots as usize;
+    rig.write(1, slots).unwrap();
+    let read = rig.read_part(segment(1), 0, None);
+    rig.free_parts(segment(1), Parts::first(slots));
+    let mut write = rig.write_parts(
+        segment(2),
+        DESCRIPTOR,
+        COLUMN,
+        images(segment(2), Parts::first(slots)),
+    );
+
+    rig.turn();
+    while rig
+        .disk
+        .step_if(|task| !matches!(task, Task::Transfer(read) if read.direction == Direction::Read))
+    {
+        rig.turn();
+    }
+    assert!((&mut write).now_or_never().is_none());
+    assert!(rig.block_on(read).unwrap() == Ok(image(segment(1), 0)));
+    assert_eq!(rig.block_on(write).unwrap(), Ok(()));
+}
+
+#[test]
+fn the_smallest_and_the_largest_disks_have_room_for_their_logs() {
+    let small = Layout::new(128 << 20, 1 << 20);
+    assert!(small.slots > 1500 && small.row_bytes > 9 << 20);
+    let large = Layout::new(5 << 40, 1 << 20);
+    assert!(large.row_bytes / 4 * 3 >= 400 * (64 << 20));
+    assert!(large.slots * SLOT_BYTES > (5 << 40) / 100 * 98);
+}
