@@ -78,7 +78,10 @@ fn add_enums(fixture: &mut Fixture) {
         NodeRequest::Petition {
             attachment: AttachmentId(1),
             volume: VolumeId(3),
-            petition: Petition::Room { quota_parts: 2 },
+            petition: Petition::Room {
+                quota_parts: 2,
+                wished_parts: 4,
+            },
         },
         NodeRequest::Accuse(vec![accusation()]),
         NodeRequest::Traffic(Box::new(traffic())),
