@@ -1,0 +1,64 @@
+//! What all of a member's volumes share.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use async_lock::Semaphore;
+use stonework_catalog::NodeCache;
+use stonework_map::{Endpoint, MemberCounters, NodeKey};
+use stonework_segment::Peers;
+use stonework_storage::Storage;
+use stonework_task::Context;
+
+use crate::pace::{Pace, Throttle};
+use crate::records::Records;
+use crate::standing::Standing;
+
+/// Enough for the branches of the largest catalog, and the leaves that recent commits have touched.
+const NODE_CACHE_BYTES: usize = 32 << 20;
+
+/// The segments that are rebuilt side by side, each with up to 4 MiB on the network.
+const MAX_REBUILDS: usize = 8;
+
+pub struct Host {
+    pub context: Context,
+    pub key: Arc<NodeKey>,
+    pub storage: Rc<dyn Storage>,
+    pub records: Records,
+    pub standing: Standing,
+    pub counters: RefCell<MemberCounters>,
+    pub nodes: NodeCache,
+    pub peers: Peers,
+    /// For the work that follows a record, on which a full volume's writes wait.
+    pub prompt_pace: Pace,
+    /// For the work that only looks for what was missed.
+    pub idle_pace: Pace,
+    pub rebuilds: Semaphore,
+    pub throttle: Throttle,
+}
+
+impl Host {
+    /// Knows nothing of the disk yet.
+    pub fn new(context: &Context, key: NodeKey, storage: Rc<dyn Storage>) -> Self {
+        Self {
+            context: context.clone(),
+            key: Arc::new(key),
+            records: Records::new(context, &storage),
+            standing: Standing::new(context, &storage),
+            storage,
+            counters: RefCell::default(),
+            nodes: NodeCache::new(NODE_CACHE_BYTES),
+            peers: Peers::new(context),
+            prompt_pace: Pace::new(context),
+            idle_pace: Pace::new(context),
+            rebuilds: Semaphore::new(MAX_REBUILDS),
+            throttle: Throttle::new(context),
+        }
+    }
+
+    /// Whether the endpoint is this server's, under any key that it has had.
+    pub fn is_own(&self, endpoint: &Endpoint) -> bool {
+        self.standing.server() == Some(endpoint.server) || self.key.is_or_was(&endpoint.key)
+    }
+}

@@ -1,0 +1,155 @@
+//! Making the parts that a member lacks from those of its peers.
+//!
+//! It does not matter why a part is lacking: rot, an old or empty disk, a missed Put and a new seat are
+//! all alike. Reconciliation finds the parts, and never waits for this work, which may be throttled.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+use std::rc::Rc;
+
+use futures::future::join_all;
+use stonework_map::{BLOCK_BYTES, Line, Parts, SegmentId};
+use stonework_seal::PartImage;
+use stonework_task::Signal;
+
+use crate::pace::Backoff;
+use crate::pieces::Pieces;
+use crate::place::Place;
+
+/// One share's segments that are rebuilt side by side. It is below the server's limit, so that a share
+/// whose peers are silent does not hold up the others.
+const WINDOW: usize = 4;
+
+/// A column that is wanted.
+#[derive(Clone, Copy)]
+pub struct Lack {
+    /// The segment, with only the lacking parts live.
+    pub line: Line,
+    pub column: u8,
+}
+
+pub struct Rebuilder {
+    place: Rc<Place>,
+    pieces: Rc<Pieces>,
+    lacks: RefCell<BTreeMap<SegmentId, Lack>>,
+    lacking_parts: Cell<u64>,
+    added: Signal,
+}
+
+impl Rebuilder {
+    pub fn new(place: &Rc<Place>, pieces: &Rc<Pieces>) -> Self {
+        Self {
+            place: place.clone(),
+            pieces: pieces.clone(),
+            lacks: RefCell::default(),
+            lacking_parts: Cell::default(),
+            added: Signal::default(),
+        }
+    }
+
+    /// Says what is lacking of a segment, in place of what was said before.
+    pub fn set(&self, segment: SegmentId, lack: Option<Lack>) {
+        let parts = |lack: Option<Lack>| lack.map_or(0, |lack| lack.line.live.len() as u64);
+        let mut lacks = self.lacks.borrow_mut();
+        let before = match lack.filter(|lack| !lack.line.live.is_empty()) {
+            Some(lack) => {
+                self.added.notify();
+                lacks.insert(segment, lack)
+            }
+            None => lacks.remove(&segment),
+        };
+        (self.lacking_parts).update(|sum| sum + parts(lack) - parts(before));
+    }
+
+    pub fn clear(&self) {
+        self.lacks.take();
+        self.lacking_parts.set(0);
+    }
+
+    pub fn lacking_parts(&self) -> u64 {
+        self.lacking_parts.get()
+    }
+
+    /// Goes round the lacking segments for ever, so that one which cannot be had does not stop the rest.
+    pub async fn run(&self) {
+        let (mut after, mut backoff) = (Unbounded, Backoff::default());
+        loop {
+            self.added.until(|| self.lacking_parts() > 0).await;
+            let window: Vec<SegmentId> = {
+                let lacks = self.lacks.borrow();
+                let next = lacks.range((after, Unbounded)).take(WINDOW);
+                next.map(|(&segment, _)| segment).collect()
+            };
+            after = window.last().map_or(Unbounded, |&last| Excluded(last));
+
+            let outcomes = join_all(window.iter().map(|&segment| self.rebuild(segment))).await;
+            if outcomes.iter().any(Option::is_some) {
+                backoff = Backoff::default();
+            } else if !window.is_empty() {
+                self.place.host.context.sleep(backoff.next_wait()).await;
+            }
+        }
+    }
+
+    /// `None` means that the segment lacks as much as before.
+    async fn rebuild(&self, segment: SegmentId) -> Option<()> {
+        let host = &self.place.host;
+        let _permit = host.rebuilds.acquire().await;
+        let Some(Lack { line, .. }) = self.lack(segment) else {
+            return Some(());
+        };
+        let rows = line.live.iter().map(|part| line.shape.rows_in(part));
+        let bytes = rows.sum::<usize>() * BLOCK_BYTES;
+        host.throttle.admit(bytes as u64).await;
+
+        // Parts may die at every wait.
+        let Some(Lack { line, column }) = self.lack(segment) else {
+            return Some(());
+        };
+        let (peers, _) = self.place.peers()?;
+        let rebuilds = line.live.iter().map(async |part| {
+            let image = peers.rebuild(&line, part, column).await.ok()?;
+            Some((part, image))
+        });
+        let images = join_all(rebuilds).await.into_iter().flatten().collect();
+        self.store(segment, column, images).await
+    }
+
+    async fn store(
+        &self,
+        segment: SegmentId,
+        column: u8,
+        mut images: Vec<(u8, PartImage)>,
+    ) -> Option<()> {
+        let host = &self.place.host;
+        let Some(mut lack) = self.lack(segment).filter(|lack| lack.column == column) else {
+            return Some(());
+        };
+        images.retain(|&(part, _)| lack.line.live.contains(part));
+        if images.is_empty() {
+            return None;
+        }
+        let parts: Parts = images.iter().map(|&(part, _)| part).collect();
+        let bytes: usize = images.iter().map(|(_, image)| image.leaves.len()).sum();
+
+        // When the claim ends, reconciliation looks at the segment again.
+        let _claim = self.pieces.claim(segment)?;
+        let descriptor = lack.line.descriptor;
+        let written = (host.storage).write_parts(segment, descriptor, column, images);
+        written.await.ok()?;
+
+        if self.lack(segment).is_some() {
+            lack.line.live = lack.line.live.without(parts);
+            self.set(segment, Some(lack));
+        }
+        let mut counters = host.counters.borrow_mut();
+        counters.rebuilt_parts += parts.len() as u64;
+        counters.rebuilt_bytes += bytes as u64;
+        Some(())
+    }
+
+    fn lack(&self, segment: SegmentId) -> Option<Lack> {
+        self.lacks.borrow().get(&segment).copied()
+    }
+}

@@ -1,0 +1,160 @@
+//! What a server knows of itself: whether it is admitted, how far its disk has come, and which
+//! managers it no longer heeds. [`Admission`] says why a server that starts is not trusted.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stonework_map::{Admission, Incarnation, LogSeat, ServerId, Term};
+use stonework_mutant::mutant;
+use stonework_storage::{Key, Storage, Unreadable};
+use stonework_task::Context;
+
+use crate::rows::{self, SERVER, Table};
+
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Row {
+    server: Option<ServerId>,
+    promised: Term,
+    odometer: Odometer,
+}
+
+/// Turns the disk's count of batches into the position that the manager notes.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Odometer {
+    position: u64,
+    /// While the server is admitted, each batch beyond this count adds one.
+    running_since: Option<u64>,
+}
+
+impl Odometer {
+    fn read(self, storage: &dyn Storage) -> u64 {
+        let since = |since: u64| storage.position().saturating_sub(since);
+        self.position + self.running_since.map_or(0, since)
+    }
+}
+
+pub struct Standing {
+    context: Context,
+    storage: Rc<dyn Storage>,
+    incarnation: Incarnation,
+    row: Cell<Row>,
+    admission: Cell<Option<Admission>>,
+    /// Whether the server is admitted, and its odometer, as far as those are durable. If it reported
+    /// more, a crash would look like an old disk.
+    reported: Rc<Cell<(bool, Odometer)>>,
+}
+
+fn key() -> Key {
+    Table::Standing.key(SERVER, 0)
+}
+
+impl Standing {
+    pub fn new(context: &Context, storage: &Rc<dyn Storage>) -> Self {
+        Self {
+            context: context.clone(),
+            storage: storage.clone(),
+            incarnation: Incarnation(context.random()),
+            row: Cell::default(),
+            admission: Cell::default(),
+            reported: Rc::default(),
+        }
+    }
+
+    /// Stops the position, so that an old disk cannot catch up while it waits for admission. This must
+    /// be the first batch of the run.
+    pub async fn load(&self, has_unreadable_rows: bool) {
+        let read = rows::read::<Row>(&*self.storage, key()).await;
+        let has_lost_rows = has_unreadable_rows
+            || self.storage.has_lost_rows()
+            || matches!(read, Err(Unreadable::Damaged));
+
+        let row = read.unwrap_or_default();
+        let odometer = Odometer {
+            position: if has_lost_rows {
+                0
+            } else {
+                row.odometer.read(&*self.storage)
+            },
+            running_since: mutant!(admit_running_position).then(|| self.storage.position()),
+        };
+        self.row.set(Row { odometer, ..row });
+        self.reported.set((false, odometer));
+        self.save();
+    }
+
+    /// Takes an admission. A restored manager may admit one run a second time.
+    pub fn admit(&self, mut admission: Admission) {
+        if admission.incarnation != self.incarnation && !mutant!(admit_any_start) {
+            return;
+        }
+        self.promise(admission.term);
+        if let Some(earlier) = self.admission.get() {
+            if admission.start <= earlier.start {
+                return;
+            }
+            admission.sound_since = admission.sound_since.max(earlier.sound_since);
+        }
+        self.admission.set(Some(admission));
+
+        let odometer = Odometer {
+            position: self.position().max(admission.position) + 1,
+            running_since: Some(self.storage.position()),
+        };
+        self.row.update(|row| Row {
+            server: Some(admission.server),
+            odometer,
+            ..row
+        });
+        self.save();
+
+        let (durable, reported) = (self.storage.sync(), self.reported.clone());
+        let report = async move {
+            durable.await;
+            reported.set((true, odometer));
+        };
+        self.context.spawn(report).detach();
+    }
+
+    /// Refuses the proposals of lower terms from now on.
+    pub fn promise(&self, term: Term) {
+        if term > self.promised() {
+            self.row.update(|row| Row {
+                promised: term,
+                ..row
+            });
+            self.save();
+        }
+    }
+
+    pub fn promised(&self) -> Term {
+        self.row.get().promised
+    }
+
+    /// Writes the row, which also mends it.
+    pub fn save(&self) {
+        self.storage.apply(vec![rows::put(key(), &self.row.get())]);
+    }
+
+    /// Whether this run speaks for a log in which the server has this seat.
+    pub fn covers(&self, seat: LogSeat, is_from_the_manager: bool) -> bool {
+        (self.admission.get()).is_some_and(|admission| admission.covers(seat, is_from_the_manager))
+    }
+
+    /// The server's id, if any run on this disk has been admitted.
+    pub fn server(&self) -> Option<ServerId> {
+        self.row.get().server
+    }
+
+    pub fn incarnation(&self) -> Incarnation {
+        self.incarnation
+    }
+
+    pub fn is_admitted(&self) -> bool {
+        self.reported.get().0
+    }
+
+    pub fn position(&self) -> u64 {
+        self.reported.get().1.read(&*self.storage)
+    }
+}
