@@ -1,0 +1,412 @@
+//! The event loop, for one start of the member on one store.
+//!
+//! **Problem.** A system call or a sync for each request would cost more than the request itself.
+//! But a lone request must not wait for a batch to form.
+//!
+//! **Rule.** Each *turn* handles all the input that has arrived, runs the member's tasks, and then
+//! flushes the store and each link once. Batches thus form by themselves under load.
+
+use std::io;
+use std::net::IpAddr;
+use std::os::fd::AsRawFd;
+use std::rc::Rc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use mio::unix::SourceFd;
+use mio::{Events, Interest};
+use slab::Slab;
+use stonework_links::ServerLinks;
+use stonework_map::{Accusation, Incarnation, Misbehaviour, PublicKey, Suspect};
+use stonework_member::{Member, ReplyTo};
+use stonework_net::{Error as LinkError, Event, LinkId};
+use stonework_storage::Storage;
+use stonework_store::{Fault, Store};
+use stonework_task::Driver;
+use stonework_wire::{Refusal, Request, Response};
+
+use crate::admission::{AdmissionControl, cost_bytes};
+use crate::backlog::{Backlog, Class, Job, Verdict};
+use crate::node::{Node, STORE};
+use crate::relay;
+use crate::reports::Reporter;
+
+/// How often the loop looks for a shutdown, a vanished disk, and links that must be closed.
+const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(200);
+const EVENTS_PER_TURN: usize = 1024;
+
+/// Why the loop ended.
+pub(crate) enum Ending {
+    /// With the outcome of closing the store.
+    Shutdown(Result<(), Fault>),
+    Fault(Fault),
+    Vanished,
+}
+
+/// A request that has not been answered.
+struct Unanswered {
+    link: LinkId,
+    cost_bytes: usize,
+    /// Whether it counts as background work in progress.
+    is_background: bool,
+}
+
+pub(crate) struct Service<'a> {
+    node: &'a mut Node,
+    member: Member,
+    driver: Driver,
+    /// The links on which the member asks its peers.
+    peers: ServerLinks,
+    store: Rc<Store>,
+    admission: AdmissionControl,
+    backlog: Backlog,
+    /// By [`ReplyTo`].
+    unanswered: Slab<Unanswered>,
+    reporter: Reporter,
+    /// That of the member's reports, once it has made one.
+    incarnation: Option<Incarnation>,
+    /// The start of this turn.
+    now: Instant,
+    /// When the last piece of work ended. The time since then is counted against the next link.
+    worked_at: Instant,
+    kept_house_at: Instant,
+    /// A buffer in which each response is encoded, except for its payload.
+    head: Vec<u8>,
+}
+
+impl<'a> Service<'a> {
+    pub(crate) fn new(node: &'a mut Node, store: Store) -> io::Result<Self> {
+        let registry = node.poll.registry();
+        registry.register(&mut SourceFd(&store.as_raw_fd()), STORE, Interest::READABLE)?;
+        let (now, store) = (Instant::now(), Rc::new(store));
+        let workers = node.workers.clone();
+        let driver = Driver::with_offload(node.config.manager.key, rand::random(), move |job| {
+            workers.run(job)
+        });
+        Ok(Self {
+            member: Member::new(&driver, node.key.clone(), store.clone()),
+            driver,
+            peers: ServerLinks::new(registry, &node.key, now)?,
+            store,
+            admission: AdmissionControl::new(node.config.limits),
+            backlog: Backlog::new(node.config.limits.waiting_write_bytes),
+            unanswered: Slab::new(),
+            reporter: Reporter::default(),
+            incarnation: None,
+            now,
+            worked_at: now,
+            kept_house_at: now,
+            head: Vec::new(),
+            node,
+        })
+    }
+
+    /// Serves until a shutdown or the end of the store.
+    pub(crate) fn run(mut self, shutdown: &AtomicBool) -> io::Result<Ending> {
+        let mut events = Events::with_capacity(EVENTS_PER_TURN);
+        let ending = loop {
+            if let Err(ending) = self.turn() {
+                break ending;
+            }
+            self.wait(&mut events)?;
+            if shutdown.load(Ordering::Relaxed) {
+                break Ending::Shutdown(self.store.close());
+            }
+        };
+        let registry = self.node.poll.registry();
+        registry.deregister(&mut SourceFd(&self.store.as_raw_fd()))?;
+        Ok(ending)
+    }
+
+    /// Sleeps until there is input, or until the earliest timer is due.
+    fn wait(&mut self, events: &mut Events) -> io::Result<()> {
+        let releasable = self.backlog.can_release(|| self.store.is_congested());
+        let timers = [
+            self.peers.poll_timeout(&self.driver),
+            self.node.links.poll_timeout(),
+            releasable.map(|_| self.now),
+        ];
+        let due = timers
+            .into_iter()
+            .flatten()
+            .fold(self.kept_house_at + HOUSEKEEPING_INTERVAL, Instant::min);
+        let now = Instant::now();
+        self.node.metrics.count_turn(now - self.now);
+
+        // The end of a transfer first interrupts the wait, and only then signals the store's
+        // descriptor. Polling again picks that signal up, which would otherwise cause an empty
+        // turn.
+        let is_interruption = |error: &io::Error| error.kind() == io::ErrorKind::Interrupted;
+        let poll = &mut self.node.poll;
+        let polled = match poll.poll(events, Some(due.saturating_duration_since(now))) {
+            Err(error) if is_interruption(&error) => poll.poll(events, Some(Duration::ZERO)),
+            polled => polled,
+        };
+        match polled {
+            Err(error) if !is_interruption(&error) => return Err(error),
+            _ => {}
+        }
+
+        for event in events.iter() {
+            _ = self.node.links.handle_event(event) || self.peers.handle_event(event);
+        }
+        self.now = Instant::now();
+        Ok(())
+    }
+
+    fn turn(&mut self) -> Result<(), Ending> {
+        self.store.poll().map_err(Ending::Fault)?;
+        self.peers.receive(&self.driver, self.now);
+        self.poll_heartbeat();
+        if self.now >= self.kept_house_at + HOUSEKEEPING_INTERVAL {
+            self.keep_house()?;
+        }
+
+        // The time so far is not counted against any link.
+        self.worked_at = Instant::now();
+        self.node.links.take_handshake_time();
+        while let Some(event) = self.node.links.poll_event(self.now) {
+            self.handle_link_event(event);
+        }
+        while let Some((job, class)) = self.backlog.release(|| self.store.is_congested()) {
+            self.unanswered[job.reply_to as usize].is_background = class == Class::Background;
+            self.serve(job);
+        }
+
+        self.driver.run();
+        self.store.flush();
+        self.send_outputs();
+        self.admission.settle(&mut self.node.links);
+
+        let durable = self.store.position();
+        self.node
+            .metrics
+            .time_sync(durable + self.store.unsynced_batches(), durable, self.now);
+        self.report_if_due();
+        Ok(())
+    }
+
+    fn poll_heartbeat(&mut self) {
+        while let Some(answer) = self.node.heartbeat.poll() {
+            self.node.revoked.extend(answer.revoked);
+            if self.incarnation == Some(answer.incarnation) {
+                self.member.handle_orders(answer.orders);
+                self.reporter.handle_commands(answer.commands, &self.store);
+            }
+        }
+    }
+
+    /// Gives the heartbeat its next report, and publishes the metrics with it.
+    fn report_if_due(&mut self) {
+        let node = &mut *self.node;
+        if let Some(was_answered) = node.heartbeat.due()
+            && let Some(own) = self.member.report()
+        {
+            self.incarnation = Some(own.incarnation);
+            let mut report = self.reporter.report(own, &self.member, &self.store);
+            report.address = node.advertised.clone();
+            report.accusations = node.accusations.for_report(was_answered);
+
+            node.metrics.set_traffic(self.store.traffic());
+            node.metrics
+                .publish(&report, &node.accusations.misbehaviours, was_answered);
+            node.heartbeat.report(report);
+        }
+    }
+
+    fn handle_link_event(&mut self, event: Event) {
+        match event {
+            Event::Frame {
+                link, key, frame, ..
+            } => self.handle_frame(link, key, frame),
+            // A link under this server's own key may be a relay, which only its first frame tells.
+            Event::Up { key, .. } if key == self.node.key.public() => {}
+            Event::Up {
+                link, key, address, ..
+            } => self.admit(link, key, Some(address.ip())),
+            Event::Partial { link } => self.spend(link, 0),
+            Event::Down {
+                link,
+                error: LinkError::FrameTooLong { .. },
+                ..
+            } => self.reject_garbage(link),
+            Event::Down { link, .. } => {
+                self.spend(link, 0);
+                self.admission.close(link, &mut self.node.links);
+            }
+        }
+    }
+
+    fn admit(&mut self, link: LinkId, key: PublicKey, source: Option<IpAddr>) {
+        let knows = |key: &_| knows(&self.member, &self.node.revoked, key);
+        self.admission
+            .admit((link, key), source, &mut self.node.links, knows, self.now);
+    }
+
+    /// Decodes a caller's request, charges its link, and serves it unless it must wait. `shown` is the
+    /// key of the link's handshake.
+    fn handle_frame(&mut self, link: LinkId, shown: PublicKey, frame: Bytes) {
+        // A link without an account has been closed, or is under this server's own key and has sent
+        // its first frame.
+        let caller = match self.admission.key(link) {
+            Some(key) => key,
+            None if shown != self.node.key.public() => return,
+            None => {
+                let relayed = relay::decode(&frame);
+                self.admit(link, relayed.unwrap_or(shown), None);
+                if relayed.is_some() {
+                    return;
+                }
+                shown
+            }
+        };
+
+        let frame_bytes = frame.len();
+        let Ok(request) = Request::decode(frame) else {
+            return self.reject_garbage(link);
+        };
+        self.node.metrics.count_request(&request.body, frame_bytes);
+        let cost_bytes = cost_bytes(&request.body, frame_bytes);
+        self.admission
+            .charge(link, cost_bytes, &mut self.node.links);
+        let reply_to = self.unanswered.insert(Unanswered {
+            link,
+            cost_bytes,
+            is_background: false,
+        }) as ReplyTo;
+        let job = Job {
+            reply_to,
+            caller,
+            request,
+            cost_bytes,
+        };
+
+        if self.node.revoked.contains(&caller) {
+            self.refuse(job, Refusal::Unauthorized);
+        } else if self.is_unknown_peer(link) {
+            // It must not take a place in the backlog, and it pays for the check of its records.
+            self.serve(job);
+            self.driver.run();
+        } else {
+            let class = Class::of(&job.request);
+            match self.backlog.admit(job, class, || self.store.is_congested()) {
+                Verdict::Serve(job) => self.serve(job),
+                Verdict::Waits => {}
+                Verdict::Refuse(job) => self.refuse(job, Refusal::Busy),
+            }
+        }
+        self.spend(link, cost_bytes);
+    }
+
+    fn serve(&mut self, job: Job) {
+        self.member
+            .handle_request(job.reply_to, job.caller, job.request);
+    }
+
+    fn refuse(&mut self, job: Job, refusal: Refusal) {
+        let response = Response {
+            id: job.request.id,
+            result: Err(refusal),
+            payload: Bytes::new(),
+        };
+        self.respond(job.reply_to, &response);
+    }
+
+    /// A frame that a full link drops is like one that the network loses, and the request is sent again.
+    fn respond(&mut self, reply_to: ReplyTo, response: &Response) {
+        let Unanswered {
+            link,
+            cost_bytes,
+            is_background,
+        } = self.unanswered.remove(reply_to as usize);
+        self.admission.discharge(link, cost_bytes);
+        if is_background {
+            self.backlog.finish_background(cost_bytes);
+        }
+        self.head.clear();
+        let payload = response.encode(&mut self.head);
+        let _ = self.node.links.send(link, &self.head, payload);
+    }
+
+    fn send_outputs(&mut self) {
+        while let Some((reply_to, response)) = self.member.poll_response() {
+            self.respond(reply_to, &response);
+        }
+        self.node.links.flush(self.now);
+        self.peers.send(&self.driver, self.now);
+        while let Some(accusation) = self.driver.poll_accusation() {
+            self.accuse(accusation);
+        }
+    }
+
+    fn is_unknown_peer(&mut self, link: LinkId) -> bool {
+        let knows = |key: &_| knows(&self.member, &self.node.revoked, key);
+        self.admission
+            .is_unknown_peer(link, &mut self.node.links, knows)
+    }
+
+    /// Counts the time since the last piece of work, and `bytes`, against the share of a link's
+    /// key.
+    fn spend(&mut self, link: LinkId, bytes: usize) {
+        // Time for handshakes is counted against nobody. A flood of them would otherwise use up the
+        // share of whichever link came next.
+        let since = std::mem::replace(&mut self.worked_at, Instant::now())
+            + self.node.links.take_handshake_time();
+        // This moves a link that has just shown a record to its own key, which then pays for that.
+        self.is_unknown_peer(link);
+        self.admission
+            .spend(link, self.worked_at - since, bytes, &mut self.node.links);
+    }
+
+    /// Closes a link that has sent something other than a request, and accuses its key.
+    fn reject_garbage(&mut self, link: LinkId) {
+        if let Some(key) = self.admission.key(link) {
+            self.accuse(Accusation {
+                suspect: Suspect::Caller(key),
+                misbehaviour: Misbehaviour::Malformed,
+            });
+        }
+        self.admission.close(link, &mut self.node.links);
+    }
+
+    fn accuse(&mut self, accusation: Accusation) {
+        match accusation.suspect {
+            Suspect::Caller(key) if !self.member.knows(&key) => {
+                self.node.accusations.add_against_unknown_peer(accusation)
+            }
+            _ => self.node.accusations.add(accusation),
+        }
+    }
+
+    fn keep_house(&mut self) -> Result<(), Ending> {
+        let last = std::mem::replace(&mut self.kept_house_at, self.now);
+        let (slots, log_bytes) = self.member.promised();
+        self.store.promise(slots, log_bytes);
+        self.store.tick(self.now - last);
+
+        let knows = |key: &_| knows(&self.member, &self.node.revoked, key);
+        self.admission
+            .close_expired_unknown_peers(&mut self.node.links, knows, self.now);
+        for key in self
+            .admission
+            .close_slow_consumers(&mut self.node.links, self.now)
+        {
+            self.accuse(Accusation {
+                suspect: Suspect::Caller(key),
+                misbehaviour: Misbehaviour::Flooding,
+            });
+        }
+        self.node.accusations.review(self.now);
+
+        if self.store.has_vanished() {
+            Err(Ending::Vanished)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+fn knows(member: &Member, revoked: &std::collections::HashSet<PublicKey>, key: &PublicKey) -> bool {
+    member.knows(key) && !revoked.contains(key)
+}
