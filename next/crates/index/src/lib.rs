@@ -1,22 +1,44 @@
 //! Where each block of a volume is, as of one commit; and the cleaner.
-#![allow(unused_variables)]
+//!
+//! The index is a radix tree of **pages**, which holders write copy-on-write into segments. Each
+//! page has a bounded **delta** of extents, which hides what its children say about those blocks. A
+//! commit puts its changes into the top page, and moves extents down only when a delta overflows. So
+//! a small commit writes one page, a trim of any size is one extent, and nothing has to stay in
+//! memory: opening a volume reads nothing, and every page can be evicted.
+//!
+//! A lying holder may have written the index. A pointer is therefore valid only if its part is live
+//! at the commit that is read, it lies within its segment, and that segment is no newer than the page
+//! which has the pointer. A segment that old can never be added, and a dead part never lives again,
+//! so what is invalid stays invalid until it is overwritten.
+//!
+//! The cleaner trusts no count. A **census** walks the index to find the dead parts and the emptiest
+//! ones, and later commits copy the live blocks out of those.
+
+mod backend;
+mod cache;
+mod census;
+mod cleaner;
+mod copy;
+mod encoding;
+mod extent;
+mod index;
+mod page;
+mod root;
+#[cfg(test)]
+mod tests;
+mod tree;
+mod walk;
+mod writer;
 
 use std::ops::Range;
 
-use stonework_catalog::Catalogs;
-use stonework_map::{CatalogChange, Certificate, Certified, Line, Mark, SegmentId};
-use stonework_segment::Segments;
+use stonework_map::{CatalogChange, Certificate, Certified, Line, SegmentId};
 
-/// The pages that one thread keeps in memory, for all its volumes. Cheap to clone.
-#[derive(Clone)]
-pub struct PageCache {}
+pub use cache::PageCache;
+pub use index::Index;
 
-impl PageCache {
-    /// A cache that takes at most about this much memory, the volumes' deltas included.
-    pub fn new(bytes: usize) -> Self {
-        unimplemented!()
-    }
-}
+/// The most segments in one commit's [`Changes`]. The rest of a catalog's additions are the index's.
+pub const MAX_CHANGED_SEGMENTS: usize = CatalogChange::MAX_ADDS - 900;
 
 /// What a run of the volume's blocks holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +63,7 @@ pub enum Target {
 }
 
 /// All that has changed since the last commit.
+#[derive(Default)]
 pub struct Changes {
     /// Ascending runs of blocks within the volume, none of which overlap.
     pub runs: Vec<(Range<u64>, Target)>,
@@ -49,12 +72,17 @@ pub struct Changes {
 }
 
 /// What a commit may do about space.
+///
+/// Any commit drops the dead parts once enough has changed to pay for a census. With the default, it
+/// does so only if that is quick.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Cleaning {
     /// The commit should try to gain this many parts, by dropping dead ones and then by copying.
     pub wanted_parts: u64,
-    /// The cleaner's copies may take at most this many parts.
+    /// The cleaner's copies, and what they add to the index, may take at most this many parts.
     pub allowed_parts: u64,
+    /// Whether to take a census even if the last one is still good, for an exact [`Usage`].
+    pub recount: bool,
 }
 
 /// A commit whose index is stored.
@@ -63,52 +91,16 @@ pub struct Prepared {
     pub root: Vec<u8>,
     /// Each catalog's change, with the certificates of its additions.
     pub catalogs: Vec<(CatalogChange, Vec<Certificate>)>,
+    /// Whether another commit with the same [`Cleaning`] would get further, even with no changes.
+    pub has_more: bool,
 }
 
 /// What the last commit holds. A liar can falsify it for its own volume, so only space depends on it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
-    /// At least the number of blocks that hold data. It is exact after a census.
+    /// At least the number of blocks that hold data. It is exact after a census during which nothing
+    /// more was written.
     pub live_blocks: u64,
-    /// The parts that the index takes.
+    /// The parts that the index takes at most, once its garbage has been cleaned.
     pub index_parts: u64,
-}
-
-/// One process's index of one volume. Cheap to clone.
-///
-/// It always shows the commit of the session's newest record. Its calls wait while servers are away,
-/// and start again if that commit changes under them.
-#[derive(Clone)]
-pub struct Index {}
-
-impl Index {
-    /// Reads nothing yet.
-    pub fn new(segments: &Segments, catalogs: &Catalogs, cache: &PageCache) -> Self {
-        unimplemented!()
-    }
-
-    /// Consecutive runs from the start of the range on, each with its number of blocks, as of a commit
-    /// that was the session's during the call. They cover the whole range if it has at most 8,192 blocks,
-    /// and at least one block otherwise.
-    pub async fn lookup(&self, blocks: Range<u64>) -> Vec<(u64, Found)> {
-        unimplemented!()
-    }
-
-    /// What the last commit holds.
-    pub async fn usage(&self) -> Usage {
-        unimplemented!()
-    }
-
-    /// The most parts that [`Index::prepare`] takes for the index, given so many runs and no cleaning.
-    pub fn commit_parts(&self, runs: usize) -> u64 {
-        unimplemented!()
-    }
-
-    /// Stores the index that has these changes, in segments with this mark, and cleans.
-    ///
-    /// Lookups go on meanwhile, and see the result once the session has the record of this commit. One
-    /// commit is prepared at a time, and it is either committed or the generation ends.
-    pub async fn prepare(&self, mark: Mark, changes: Changes, cleaning: Cleaning) -> Prepared {
-        unimplemented!()
-    }
 }

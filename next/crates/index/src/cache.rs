@@ -1,0 +1,168 @@
+//! The memory that all of a thread's indexes share.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use quick_cache::Weighter;
+use quick_cache::unsync::{Cache, DefaultLifecycle};
+use rustc_hash::FxBuildHasher;
+use stonework_map::{Line, SegmentId};
+
+use crate::census::Census;
+use crate::page::{Page, Pointer};
+
+/// What the cache's own tables take for an item, with their unused room.
+const ITEM_OVERHEAD_BYTES: usize = 256;
+
+/// One commit of a volume, and those which one [`Index`](crate::Index) has prepared after it.
+///
+/// Our own commits leave every page that can still be reached as valid as it was. Anybody else's may
+/// have dropped a part that it still points at, so nothing that was cached before it may be used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Lineage(u64);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Key {
+    Page {
+        lineage: Lineage,
+        segment: SegmentId,
+        site: (u8, u32, u32),
+    },
+    Line(Lineage, SegmentId),
+}
+
+impl Key {
+    fn page(lineage: Lineage, Pointer { segment, site }: &Pointer) -> Self {
+        Self::Page {
+            lineage,
+            segment: *segment,
+            site: (site.level, site.offset, site.length),
+        }
+    }
+}
+
+enum Item {
+    /// `None` if the page is invalid.
+    Page(Option<Rc<Page>>),
+    /// `None` if the catalog lacks the segment.
+    Line(Option<Line>),
+}
+
+#[derive(Clone)]
+struct ByMemory;
+
+impl Weighter<Key, Item> for ByMemory {
+    fn weight(&self, _: &Key, item: &Item) -> u64 {
+        match item {
+            Item::Page(Some(page)) => (ITEM_OVERHEAD_BYTES + page.memory_bytes()) as u64,
+            _ => ITEM_OVERHEAD_BYTES as u64,
+        }
+    }
+}
+
+struct State {
+    budget_bytes: usize,
+    /// The cache resists scans, so a census does not evict the guests' pages.
+    items: Cache<Key, Item, ByMemory, FxBuildHasher>,
+    /// Each with its bytes, the least recently used first. They take at most half of the budget.
+    censuses: VecDeque<(Lineage, Census, usize)>,
+    last_lineage: u64,
+}
+
+impl State {
+    fn census_bytes(&self) -> usize {
+        self.censuses.iter().map(|(_, _, bytes)| bytes).sum()
+    }
+
+    fn resize(&mut self) {
+        let left = self.budget_bytes.saturating_sub(self.census_bytes());
+        self.items.set_capacity(left as u64);
+    }
+}
+
+/// The pages that one thread keeps in memory, for all its volumes. Cheap to clone.
+#[derive(Clone)]
+pub struct PageCache(Rc<RefCell<State>>);
+
+impl PageCache {
+    /// A cache that takes at most about this much memory, the volumes' deltas and censuses included.
+    pub fn new(bytes: usize) -> Self {
+        let lifecycle = DefaultLifecycle::default();
+        Self(Rc::new(RefCell::new(State {
+            budget_bytes: bytes,
+            items: Cache::with(bytes as u64, ByMemory, FxBuildHasher, lifecycle),
+            censuses: VecDeque::new(),
+            last_lineage: 0,
+        })))
+    }
+
+    /// The memory that is in use.
+    pub fn used_bytes(&self) -> usize {
+        let state = self.0.borrow();
+        state.items.weight() as usize + state.census_bytes()
+    }
+
+    pub(crate) fn budget_bytes(&self) -> usize {
+        self.0.borrow().budget_bytes
+    }
+
+    pub(crate) fn new_lineage(&self) -> Lineage {
+        let mut state = self.0.borrow_mut();
+        state.last_lineage += 1;
+        Lineage(state.last_lineage)
+    }
+
+    pub(crate) fn page(&self, lineage: Lineage, pointer: &Pointer) -> Option<Option<Rc<Page>>> {
+        match self.0.borrow().items.get(&Key::page(lineage, pointer))? {
+            Item::Page(page) => Some(page.clone()),
+            Item::Line(_) => unreachable!("a page's key has a page"),
+        }
+    }
+
+    pub(crate) fn keep_page(&self, lineage: Lineage, pointer: &Pointer, page: Option<Rc<Page>>) {
+        let items = &mut self.0.borrow_mut().items;
+        items.insert(Key::page(lineage, pointer), Item::Page(page));
+    }
+
+    pub(crate) fn forget_page(&self, lineage: Lineage, pointer: &Pointer) {
+        let items = &mut self.0.borrow_mut().items;
+        items.remove(&Key::page(lineage, pointer));
+    }
+
+    pub(crate) fn line(&self, lineage: Lineage, segment: SegmentId) -> Option<Option<Line>> {
+        match self.0.borrow().items.get(&Key::Line(lineage, segment))? {
+            Item::Line(line) => Some(*line),
+            Item::Page(_) => unreachable!("a line's key has a line"),
+        }
+    }
+
+    pub(crate) fn keep_line(&self, lineage: Lineage, segment: SegmentId, line: Option<Line>) {
+        let items = &mut self.0.borrow_mut().items;
+        items.insert(Key::Line(lineage, segment), Item::Line(line));
+    }
+
+    pub(crate) fn forget_line(&self, lineage: Lineage, segment: SegmentId) {
+        let items = &mut self.0.borrow_mut().items;
+        items.remove(&Key::Line(lineage, segment));
+    }
+
+    pub(crate) fn take_census(&self, lineage: Lineage) -> Option<Census> {
+        let state = &mut *self.0.borrow_mut();
+        let position = (state.censuses.iter()).position(|(owner, ..)| *owner == lineage)?;
+        let (_, census, _) = state.censuses.remove(position)?;
+        state.resize();
+        Some(census)
+    }
+
+    /// Keeps a census until the volume's next commit, unless others need the room.
+    pub(crate) fn keep_census(&self, lineage: Lineage, census: Census) {
+        let state = &mut *self.0.borrow_mut();
+        let bytes = census.memory_bytes();
+        state.censuses.push_back((lineage, census, bytes));
+        while state.censuses.len() > 1 && state.census_bytes() > state.budget_bytes / 2 {
+            state.censuses.pop_front();
+        }
+        state.resize();
+    }
+}

@@ -1,0 +1,304 @@
+//! Decides what one commit does about garbage.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use stonework_map::{CatalogChange, Certified, Mark, Parts, SegmentId, Volume};
+use stonework_wire::Priority;
+
+use crate::Cleaning;
+use crate::census::{Census, ENTRY_BYTES, Goal, Survey, Victim};
+use crate::copy::copy;
+use crate::extent::Extent;
+use crate::tree::Tree;
+use crate::walk::{Place, Sight, Walk};
+use crate::writer;
+
+/// A census is due when a block has changed for so many bytes of the index, or so many parts. Its two
+/// walks then read an eighth of what the guest has written.
+const INDEX_BYTES_PER_CHANGE: u64 = 256;
+const PARTS_PER_CHANGE: u64 = 16;
+
+/// A commit that must be quick takes a census only if it costs less than this, which is an index of
+/// about a MiB.
+const MAX_QUICK_COST: u64 = 4096;
+
+const MAX_COPIED_BLOCKS: u64 = 1 << 18;
+const MAX_DATA_VICTIMS: usize = CatalogChange::MAX_DROPS / 4;
+const MAX_PAGE_VICTIMS: usize = 256;
+
+/// Bounds on the cleaner's work and memory.
+#[derive(Clone, Copy)]
+pub(crate) struct Limits {
+    /// The extents that a census walks in one commit.
+    pub steps: u64,
+    pub window_bytes: usize,
+    pub victim_bytes: usize,
+    /// The segments in which one commit drops dead parts.
+    pub dead_segments: usize,
+}
+
+impl Limits {
+    pub fn new(cache_bytes: usize) -> Self {
+        Self {
+            steps: 1 << 22,
+            window_bytes: (cache_bytes / 4).max(256 << 10),
+            victim_bytes: (cache_bytes / 8).max(256 << 10),
+            dead_segments: CatalogChange::MAX_DROPS / 2,
+        }
+    }
+}
+
+/// What a volume remembers even if its census is evicted.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Progress {
+    /// The next census begins after this segment, if the last one did not reach the end.
+    window_start: Option<SegmentId>,
+    is_surveying: bool,
+}
+
+/// What cleaning adds to a commit.
+#[derive(Default)]
+pub(crate) struct Cleaned {
+    /// The blocks that were copied, in order, and the segments that have them now.
+    pub extents: Vec<Extent>,
+    pub segments: Vec<Certified>,
+    /// The pages that must be written again, in order.
+    pub pages: Vec<Place>,
+    /// The parts that the index then does not name. Some may be dead already.
+    pub drops: BTreeMap<SegmentId, Parts>,
+    pub has_begun_census: bool,
+    /// At least the number of live blocks, if a census has ended.
+    pub live_blocks: Option<u64>,
+    pub has_more: bool,
+}
+
+/// The cleaning of one commit.
+pub(crate) struct Cleaner<'a> {
+    pub tree: &'a Rc<Tree>,
+    pub volume: &'a Volume,
+    pub mark: Mark,
+    pub changes: &'a [Extent],
+    /// The root's count, with the changes.
+    pub churn_blocks: u64,
+    pub cleaning: Cleaning,
+    pub limits: Limits,
+}
+
+impl Cleaner<'_> {
+    pub async fn run(&self, census: &mut Census, progress: &mut Progress) -> Cleaned {
+        let mut cleaned = Cleaned::default();
+        self.survey(census, progress, &mut cleaned).await;
+
+        let kept = (census.dead.len()).saturating_sub(self.limits.dead_segments);
+        let mut gained = 0;
+        for (segment, parts) in census.dead.split_off(kept) {
+            gained += self.worth(segment, parts);
+            cleaned.drop_parts(segment, parts);
+        }
+        census.dead.shrink_to_fit();
+
+        let wanted = self.cleaning.wanted_parts.saturating_sub(gained);
+        gained += self.evacuate(census, wanted, &mut cleaned).await;
+
+        // Moving one part's pages into another part gains nothing, unless that is written anyway.
+        let is_writing = !self.changes.is_empty() || !cleaned.extents.is_empty();
+        if is_writing || census.page_victims.len() > 1 {
+            let count = census.page_victims.len().min(MAX_PAGE_VICTIMS);
+            (census.page_victims.drain(..count)).for_each(|victim| cleaned.drop_victim(victim));
+        }
+        cleaned.pages.sort_unstable();
+
+        // What this commit writes leaves garbage which only the next one can see.
+        let is_short = self.cleaning.allowed_parts > 0 && gained < self.cleaning.wanted_parts;
+        cleaned.has_more = progress.is_surveying
+            || progress.window_start.is_some()
+            || !census.dead.is_empty()
+            || is_short && is_writing;
+        cleaned
+    }
+
+    /// The churn that pays for one census.
+    fn census_cost(&self) -> u64 {
+        let catalogs = self.tree.view().catalogs.iter();
+        let parts: u64 = catalogs.map(|(_, catalog)| catalog.parts).sum();
+        let windows = 1 + parts / 16 / (self.limits.window_bytes / ENTRY_BYTES).max(1) as u64;
+        let walks = (self.tree.root.tree_bytes() / INDEX_BYTES_PER_CHANGE).saturating_mul(windows);
+        walks.saturating_add(parts / PARTS_PER_CHANGE)
+    }
+
+    fn pinned_through(&self) -> Option<Mark> {
+        self.volume.pins.iter().map(|pin| pin.view.mark).max()
+    }
+
+    /// The parts that dropping these gives back. What is live now was live at every earlier pin that
+    /// had its segment.
+    fn worth(&self, segment: SegmentId, parts: Parts) -> u64 {
+        let is_pinned = Some(segment.mark) <= self.pinned_through();
+        if is_pinned { 0 } else { parts.len() as u64 }
+    }
+
+    fn needs_census(&self, census: &Census, progress: &Progress) -> bool {
+        let Cleaning {
+            wanted_parts,
+            allowed_parts,
+            recount,
+        } = self.cleaning;
+        let cost = self.census_cost();
+        let is_due = self.churn_blocks > cost;
+        if !census.dead.is_empty() {
+            return false;
+        }
+        if recount {
+            return true;
+        }
+        if allowed_parts == 0 {
+            let has_time = wanted_parts > 0 || cost <= MAX_QUICK_COST;
+            return has_time && (is_due || progress.window_start.is_some());
+        }
+
+        let blocks: u64 = census.data_victims.iter().map(Victim::blocks).sum();
+        let parts = blocks.div_ceil(self.tree.part_blocks());
+        let gain = (census.data_victims.len() as u64).saturating_sub(parts);
+        let has_enough = gain > 0 && (gain >= wanted_parts || parts >= self.copy_parts());
+        is_due || !has_enough
+    }
+
+    async fn survey(&self, census: &mut Census, progress: &mut Progress, cleaned: &mut Cleaned) {
+        // A volume that needs space must get there even if others keep evicting its census.
+        let was_evicted = progress.is_surveying && census.survey.is_none();
+        let steps = if was_evicted && self.cleaning.allowed_parts > 0 {
+            u64::MAX
+        } else {
+            self.limits.steps
+        };
+
+        let mut survey = match census.survey.take() {
+            Some(survey) => survey,
+            None if was_evicted || self.needs_census(census, progress) => {
+                cleaned.has_begun_census = progress.window_start.is_none();
+                Survey::begin(self.tree, progress.window_start, self.limits.window_bytes).await
+            }
+            None => return,
+        };
+
+        let may_copy = self.cleaning.allowed_parts > 0;
+        let goal = Goal {
+            parts: self.cleaning.wanted_parts * u64::from(may_copy),
+            blocks: self.census_cost().saturating_mul(2),
+            memory_bytes: self.limits.victim_bytes,
+            pinned_through: self.pinned_through(),
+        };
+        let walks = survey.advance(self.tree, self.changes, goal, steps, census);
+        cleaned.live_blocks = walks.await;
+        progress.is_surveying = cleaned.live_blocks.is_none();
+        if progress.is_surveying {
+            census.survey = Some(survey);
+        } else {
+            progress.window_start = survey.window_end();
+        }
+    }
+
+    /// The parts that copies may take, so that the allowance also covers their extents.
+    fn copy_parts(&self) -> u64 {
+        let (part_blocks, runs) = (self.tree.part_blocks(), self.changes.len() as u64);
+        let index_parts = |runs| writer::max_parts(self.tree, self.volume, runs);
+        let (allowed, base) = (self.cleaning.allowed_parts, index_parts(runs));
+        let fits = |parts: &u64| parts + index_parts(runs + parts * part_blocks) - base <= allowed;
+        let most = allowed.min(MAX_COPIED_BLOCKS / part_blocks);
+        (1..=most).rev().find(fits).unwrap_or(0)
+    }
+
+    /// Copies the blocks of the emptiest victims until it has gained the wanted parts, and returns the
+    /// gain. The last new part is filled from one more victim, so one free part is enough for progress.
+    async fn evacuate(&self, census: &mut Census, wanted: u64, cleaned: &mut Cleaned) -> u64 {
+        let part_blocks = self.tree.part_blocks();
+        let max_blocks = self.copy_parts() * part_blocks;
+        let (mut victims, mut blocks, mut room) = (Vec::new(), 0u64, max_blocks);
+        while blocks < room && victims.len() < MAX_DATA_VICTIMS {
+            if (victims.len() as u64).saturating_sub(blocks.div_ceil(part_blocks)) >= wanted {
+                room = blocks.next_multiple_of(part_blocks);
+            }
+            let Some(victim) = census.data_victims.pop_front_if(|_| blocks < room) else {
+                break;
+            };
+            blocks += victim.blocks();
+            victims.push(victim);
+        }
+
+        let live = self.live_extents(&victims).await;
+        let (mut extents, mut emptied) = (Vec::new(), Vec::new());
+        for (mut victim, live) in victims.into_iter().zip(live) {
+            victim.runs.clear();
+            for extent in live {
+                let end = extent.end.min(extent.start + room);
+                room -= end - extent.start;
+                extents.extend((extent.start < end).then(|| extent.within(extent.start..end)));
+                victim
+                    .runs
+                    .extend((end < extent.end).then_some(end..extent.end));
+            }
+            if victim.runs.is_empty() {
+                emptied.push(victim);
+            } else {
+                census.data_victims.push_front(victim);
+            }
+        }
+
+        extents.sort_unstable_by_key(|extent| extent.source().map(|(id, run)| (id, run.start)));
+        let mut copies = copy(self.tree, self.mark, self.volume.shares.len(), &extents).await;
+        emptied.retain(|victim| !copies.unread.contains(&victim.segment));
+        let taken: usize = (copies.segments.iter().map(|s| s.line.shape.parts())).sum();
+        let gain = emptied.len().saturating_sub(taken) as u64;
+
+        emptied.into_iter().for_each(|v| cleaned.drop_victim(v));
+        copies.extents.sort_unstable_by_key(|extent| extent.start);
+        (cleaned.extents, cleaned.segments) = (copies.extents, copies.segments);
+        gain
+    }
+
+    /// For each victim, the extents that still point into it and that this commit does not change.
+    async fn live_extents(&self, victims: &[Victim]) -> Vec<Vec<Extent>> {
+        let mut runs = Vec::new();
+        for (index, victim) in victims.iter().enumerate() {
+            for run in &victim.runs {
+                let first = self.changes.partition_point(|e| e.end <= run.start);
+                let count = self.changes[first..].partition_point(|e| e.start < run.end);
+                let unchanged = crate::extent::gaps(&self.changes[first..][..count], run.clone());
+                runs.extend(unchanged.into_iter().map(|run| (run, index)));
+            }
+        }
+        runs.sort_unstable_by_key(|(run, _)| run.start);
+        let (ranges, owners): (Vec<_>, Vec<_>) = runs.into_iter().unzip();
+
+        let mut live = vec![Vec::new(); victims.len()];
+        let mut walk = Walk::new(self.tree, &ranges, Priority::Background);
+        let mut next = 0;
+        while !walk.is_finished() {
+            walk.advance(|sight| {
+                let Sight::Extent(extent) = sight else { return };
+                let owner: usize = owners[next];
+                next += usize::from(extent.end == ranges[next].end);
+                if (extent.source()).is_some_and(|(segment, _)| segment == victims[owner].segment) {
+                    live[owner].push(extent);
+                }
+            })
+            .await;
+            self.tree.pause().await;
+        }
+        live
+    }
+}
+
+impl Cleaned {
+    fn drop_parts(&mut self, segment: SegmentId, parts: Parts) {
+        let dropped = self.drops.entry(segment).or_default();
+        *dropped = dropped.union(parts);
+    }
+
+    /// Drops a victim whose blocks have all been copied.
+    fn drop_victim(&mut self, victim: Victim) {
+        self.drop_parts(victim.segment, Parts::from_iter([victim.part]));
+        self.pages.extend(victim.pages);
+    }
+}

@@ -1,0 +1,379 @@
+//! One process's index of one volume: lookups, and the preparing of commits.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+
+use smallvec::SmallVec;
+use stonework_catalog::Catalogs;
+use stonework_map::{
+    CatalogChange, Certificate, Certified, Line, Mark, Parts, SegmentId, View, Volume,
+};
+use stonework_segment::Segments;
+use stonework_task::{Session, first};
+use stonework_wire::Priority;
+
+use crate::backend::{Backend, Servers};
+use crate::cleaner::{Cleaner, Limits, Progress};
+use crate::extent::{Extent, Value, overlay};
+use crate::page::Pointer;
+use crate::root::Root;
+use crate::tree::{Tree, is_live};
+use crate::walk::{Sight, Walk};
+use crate::writer::{self, Writer};
+use crate::{Changes, Cleaning, Found, PageCache, Prepared, Target, Usage};
+
+/// A lookup of at most this many blocks covers them all.
+const MAX_WHOLE_LOOKUP: u64 = 8192;
+
+/// A commit that was prepared, and is not in the record yet.
+struct Pending {
+    mark: Mark,
+    root: Vec<u8>,
+    /// The lines that it adds or changes.
+    lines: Vec<Line>,
+    replaced: Vec<Pointer>,
+}
+
+struct State {
+    session: Session,
+    limits: Limits,
+    tree: RefCell<Rc<Tree>>,
+    pending: RefCell<Option<Pending>>,
+    progress: Cell<Progress>,
+}
+
+impl Drop for State {
+    fn drop(&mut self) {
+        let tree = self.tree.get_mut();
+        tree.cache.take_census(tree.lineage);
+    }
+}
+
+/// One process's index of one volume. Cheap to clone.
+///
+/// It always shows the commit of the session's newest record. Its calls wait while servers are away,
+/// and lookups start again if that commit changes under them.
+#[derive(Clone)]
+pub struct Index(Rc<State>);
+
+impl Index {
+    /// Reads nothing yet.
+    pub fn new(segments: &Segments, catalogs: &Catalogs, cache: &PageCache) -> Self {
+        let servers = Servers {
+            segments: segments.clone(),
+            catalogs: catalogs.clone(),
+        };
+        let limits = Limits::new(cache.budget_bytes());
+        Self::with_backend(segments.session(), Rc::new(servers), cache, limits)
+    }
+
+    pub(crate) fn with_backend(
+        session: &Session,
+        backend: Rc<dyn Backend>,
+        cache: &PageCache,
+        limits: Limits,
+    ) -> Self {
+        let context = session.context().clone();
+        let tree = Tree::new(context, backend, cache.clone(), session.volume());
+        Self(Rc::new(State {
+            session: session.clone(),
+            limits,
+            tree: Rc::new(tree).into(),
+            pending: Default::default(),
+            progress: Default::default(),
+        }))
+    }
+
+    /// Consecutive runs from the start of the range on, each with its number of blocks, as of a commit
+    /// that was the session's during the call. They cover the whole range if it has at most 8,192 blocks,
+    /// and at least one block otherwise.
+    pub async fn lookup(&self, blocks: Range<u64>) -> Vec<(u64, Found)> {
+        if blocks.is_empty() {
+            return Vec::new();
+        }
+        let session = &self.0.session;
+        loop {
+            let tree = self.tree();
+            let is_outdated = || session.volume().view.commit != tree.view().commit;
+            let outdated = async {
+                session.changed().until(is_outdated).await;
+                None
+            };
+            let runs = first(async { Some(find(&tree, &blocks).await) }, outdated).await;
+
+            // An answer that outlasted its commit may have used the lines of the next one.
+            if let Some(runs) = runs.filter(|_| !is_outdated()) {
+                return runs;
+            }
+        }
+    }
+
+    /// What the last commit holds.
+    pub async fn usage(&self) -> Usage {
+        let tree = self.tree();
+        let bytes = tree.root.tree_bytes().saturating_mul(2);
+        let by_size = writer::max_parts(&tree, &self.0.session.volume(), u64::MAX);
+        Usage {
+            live_blocks: tree.root.live_blocks,
+            index_parts: bytes.div_ceil(tree.part_bytes()).min(2 * by_size),
+        }
+    }
+
+    /// The most parts that [`Index::prepare`] takes for the index, given so many runs and no cleaning.
+    pub fn commit_parts(&self, runs: usize) -> u64 {
+        writer::max_parts(&self.tree(), &self.0.session.volume(), runs as u64)
+    }
+
+    /// Stores the index that has these changes, in segments with this mark, and cleans. It stores
+    /// nothing if nothing has changed or is worth cleaning, but every commit must take its root from here.
+    ///
+    /// Lookups go on meanwhile, and see the result once the session has the record of this commit. One
+    /// commit is prepared at a time, and it is either committed or the generation ends. The call may
+    /// then never end.
+    pub async fn prepare(&self, mark: Mark, changes: Changes, cleaning: Cleaning) -> Prepared {
+        let (tree, volume) = (self.tree(), self.0.session.volume());
+        assert!(mark > tree.view().mark);
+        let (extents, mut adds) = take_in(changes, &volume);
+
+        // A census has left out what its commits changed, so it is wrong if one of them has failed.
+        let has_failed = self.0.pending.take().is_some();
+        let census = tree.cache.take_census(tree.lineage);
+        let mut census = census.filter(|_| !has_failed).unwrap_or_default();
+        let mut progress = self.0.progress.get();
+
+        let mut root = count_changes(tree.root, &extents, volume.blocks());
+        let cleaner = Cleaner {
+            tree: &tree,
+            volume: &volume,
+            mark,
+            changes: &extents,
+            churn_blocks: root.churn_blocks,
+            cleaning,
+            limits: self.0.limits,
+        };
+        let cleaned = cleaner.run(&mut census, &mut progress).await;
+        adds.extend(cleaned.segments);
+        if cleaned.has_begun_census {
+            root.churn_blocks = 0;
+        }
+
+        let extents = overlay(cleaned.extents, &extents);
+        let mut replaced = Vec::new();
+        if !extents.is_empty() || !cleaned.pages.is_empty() {
+            let writer = Writer::new(&tree, &volume, mark);
+            let written = writer.write(&extents, &cleaned.pages).await;
+            let parts: usize = (written.segments.iter().map(|s| s.line.shape.parts())).sum();
+            root.churn_blocks =
+                (root.churn_blocks).saturating_add(parts as u64 * tree.part_blocks());
+            (root.top, root.blocks, replaced) = (written.top, volume.blocks(), written.replaced);
+            adds.extend(written.segments);
+        }
+        root.live_blocks = (cleaned.live_blocks.unwrap_or(root.live_blocks)).min(root.blocks);
+
+        let mut lines: Vec<_> = adds.iter().map(|added| added.line).collect();
+        let drops = still_live(&tree, cleaned.drops, &mut lines).await;
+        if !census.is_empty() {
+            tree.cache.keep_census(tree.lineage, census);
+        }
+        self.0.progress.set(progress);
+        self.0.pending.replace(Some(Pending {
+            mark,
+            root: root.encode(),
+            lines,
+            replaced,
+        }));
+        Prepared {
+            root: root.encode(),
+            catalogs: by_group(tree.view(), mark, adds, drops),
+            has_more: cleaned.has_more,
+        }
+    }
+
+    /// The tree of the session's commit.
+    pub(crate) fn tree(&self) -> Rc<Tree> {
+        let (record, mut tree) = (self.0.session.volume(), self.0.tree.borrow_mut());
+        let view = &record.view;
+        if view.commit != tree.view().commit {
+            let is_ours = |pending: &Pending| {
+                view.commit == tree.view().commit + 1
+                    && (view.mark, &view.root) == (pending.mark, &pending.root)
+            };
+            *tree = Rc::new(match self.0.pending.take().filter(is_ours) {
+                Some(pending) => {
+                    for pointer in &pending.replaced {
+                        tree.cache.forget_page(tree.lineage, pointer);
+                    }
+                    tree.heir(record, &pending.lines)
+                }
+                None => tree.stranger(record),
+            });
+        }
+        tree.clone()
+    }
+}
+
+async fn find(tree: &Rc<Tree>, blocks: &Range<u64>) -> Vec<(u64, Found)> {
+    let mut extents = SmallVec::<[Extent; 2]>::new();
+    let mut walk = Walk::new(tree, std::slice::from_ref(blocks), Priority::Guest);
+    let is_whole = blocks.end - blocks.start <= MAX_WHOLE_LOOKUP;
+    while !walk.is_finished() && (is_whole || extents.is_empty()) {
+        walk.advance(|sight| {
+            if let Sight::Extent(extent) = sight {
+                extents.push(extent);
+            }
+        })
+        .await;
+    }
+
+    if let Some(runs) = judge(&extents, |segment| tree.cached_line(segment)) {
+        return runs;
+    }
+    let segments = extents.iter().filter_map(|extent| Some(extent.source()?.0));
+    let lines = Box::pin(tree.lines(segments)).await;
+    judge(&extents, |segment| Some(lines.get(&segment).copied())).expect("every line is known")
+}
+
+/// What the extents hold, or `None` if `line_of` does not know about one of their segments.
+fn judge(
+    extents: &[Extent],
+    line_of: impl Fn(SegmentId) -> Option<Option<Line>>,
+) -> Option<Vec<(u64, Found)>> {
+    let mut runs = Vec::with_capacity(extents.len());
+    for extent in extents {
+        let line = match extent.value {
+            Value::Hole => {
+                push_run(&mut runs, extent.len(), Found::Hole);
+                continue;
+            }
+            Value::Invalid => None,
+            Value::Data { segment, .. } => line_of(segment)?,
+        };
+
+        // Each block is judged by itself, so that cutting an extent changes nothing.
+        let mut position = extent.start;
+        if let Some(line) = line {
+            for (part, piece) in extent.by_part(line.shape) {
+                let found = match piece.value {
+                    Value::Data { first, .. } if is_live(&line, part) => {
+                        Found::Data { line, first }
+                    }
+                    _ => Found::Invalid,
+                };
+                push_run(&mut runs, piece.len(), found);
+                position = piece.end;
+            }
+        }
+        if position < extent.end {
+            push_run(&mut runs, extent.end - position, Found::Invalid);
+        }
+    }
+    Some(runs)
+}
+
+fn push_run(runs: &mut Vec<(u64, Found)>, blocks: u64, found: Found) {
+    let continues = |&&mut (length, last): &&mut (u64, Found)| match (last, found) {
+        (Found::Data { line: a, first: at }, Found::Data { line: b, first }) => {
+            a.segment == b.segment && u64::from(at) + length == first.into()
+        }
+        _ => last == found,
+    };
+    match runs.last_mut().filter(continues) {
+        Some((length, _)) => *length += blocks,
+        None => runs.push((blocks, found)),
+    }
+}
+
+/// The changes as extents, and the segments that those name, with only the named parts live.
+fn take_in(changes: Changes, volume: &Volume) -> (Vec<Extent>, Vec<Certified>) {
+    let mut segments = BTreeMap::new();
+    for mut certified in changes.segments {
+        certified.line.live = Parts::default();
+        segments.insert(certified.line.segment, certified);
+    }
+
+    let mut extents: Vec<Extent> = Vec::with_capacity(changes.runs.len());
+    for (blocks, target) in changes.runs {
+        assert!(extents.last().is_none_or(|last| last.end <= blocks.start));
+        assert!(blocks.end <= volume.blocks());
+        let value = match target {
+            Target::Hole => Value::Hole,
+            Target::Data { segment, first } => Value::Data {
+                segment,
+                first,
+                commit: volume.view.commit + 1,
+            },
+        };
+        let extent = Extent::new(blocks, value);
+        if let Some((segment, blocks)) = extent.source() {
+            let certified = segments.get_mut(&segment);
+            let line = &mut certified.expect("the changes have every segment").line;
+            assert!(blocks.end <= line.shape.blocks());
+            let parts = extent.by_part(line.shape).map(|(part, _)| part);
+            line.live = line.live.union(parts.collect());
+        }
+        extents.push(extent);
+    }
+
+    let named = segments.into_values().filter(|s| !s.line.live.is_empty());
+    (extents, named.collect())
+}
+
+/// Nothing is looked up for the hints. Each changed block may be new, and may have replaced an old one.
+fn count_changes(mut root: Root, changes: &[Extent], blocks: u64) -> Root {
+    let changed: u64 = changes.iter().map(Extent::len).sum();
+    let written = changes.iter().filter(|extent| extent.source().is_some());
+    root.live_blocks = blocks.min(root.live_blocks + written.map(Extent::len).sum::<u64>());
+    root.churn_blocks = root.churn_blocks.saturating_add(changed);
+    root
+}
+
+/// Those of the parts that are live. Their lines without them are added to `lines`.
+async fn still_live(
+    tree: &Tree,
+    drops: BTreeMap<SegmentId, Parts>,
+    lines: &mut Vec<Line>,
+) -> Vec<(SegmentId, Parts)> {
+    let present = tree.lines(drops.keys().copied()).await;
+    let drops = drops.into_iter().filter_map(|(segment, parts)| {
+        let line = *present.get(&segment)?;
+        let live = line.live.without(parts);
+        lines.push(Line { live, ..line });
+        (live != line.live).then(|| (segment, line.live.without(live)))
+    });
+    drops.collect()
+}
+
+fn by_group(
+    view: &View,
+    mark: Mark,
+    mut adds: Vec<Certified>,
+    drops: Vec<(SegmentId, Parts)>,
+) -> Vec<(CatalogChange, Vec<Certificate>)> {
+    let unchanged = |segment: SegmentId| {
+        let change = CatalogChange {
+            group: segment.group,
+            after: view.commit,
+            mark,
+            adds: Vec::new(),
+            drops: Vec::new(),
+        };
+        (change, Vec::new())
+    };
+
+    let mut groups = BTreeMap::new();
+    adds.sort_by_key(|added| added.line.segment);
+    for Certified { line, certificate } in adds {
+        let entry = groups.entry(line.segment.group);
+        let (change, certificates) = entry.or_insert_with(|| unchanged(line.segment));
+        change.adds.push(line);
+        certificates.push(certificate);
+    }
+    for (segment, parts) in drops {
+        let entry = groups.entry(segment.group);
+        let (change, _) = entry.or_insert_with(|| unchanged(segment));
+        change.drops.push((segment, parts));
+    }
+    groups.into_values().collect()
+}

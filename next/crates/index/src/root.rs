@@ -1,0 +1,89 @@
+//! What a volume's record says about the index.
+//!
+//! ```text
+//! root = format (1), blocks, live blocks, churn, kind of the top page or 0, its pointer
+//! ```
+//!
+//! An empty root is that of an empty volume.
+
+use stonework_map::{BLOCK_BYTES, SegmentId, View, VolumeId};
+
+use crate::encoding::{Input, put_number};
+use crate::page::{Child, Link, MAX_LEVEL, Site};
+
+const FORMAT: u8 = 1;
+const NO_PAGE: u8 = 0;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Root {
+    /// The tree speaks of the blocks below this. The others are holes, whatever it says.
+    pub blocks: u64,
+    /// A hint: at least the number of blocks that hold data.
+    pub live_blocks: u64,
+    /// A hint: at least the number of blocks that have become garbage since the last census began.
+    pub churn_blocks: u64,
+    pub top: Option<Child>,
+}
+
+impl Root {
+    /// The root of a commit. If it is malformed, every block that the volume then had is invalid.
+    pub fn of(volume: VolumeId, view: &View) -> Self {
+        if view.root.is_empty() {
+            return Self::default();
+        }
+        let blocks = view.size_bytes / BLOCK_BYTES as u64;
+        let root = Self::parse(volume, view).filter(|root| root.blocks <= blocks);
+        root.unwrap_or(Self {
+            blocks,
+            live_blocks: 0,
+            churn_blocks: blocks,
+            top: Some(Child::Invalid),
+        })
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut pointer = Vec::new();
+        let kind = (self.top).map_or(NO_PAGE, |top| Link::put(&mut pointer, Link::Stored(top)));
+
+        let mut bytes = vec![FORMAT];
+        put_number(&mut bytes, self.blocks);
+        put_number(&mut bytes, self.live_blocks);
+        put_number(&mut bytes, self.churn_blocks);
+        bytes.push(kind);
+        bytes.extend(pointer);
+        bytes
+    }
+
+    pub fn site(&self) -> Option<Site> {
+        self.top?.site()
+    }
+
+    /// A hint: the bytes of all pages.
+    pub fn tree_bytes(&self) -> u64 {
+        self.site().map_or(0, |site| site.tree_bytes)
+    }
+
+    fn parse(volume: VolumeId, view: &View) -> Option<Self> {
+        let mut input = Input(&view.root);
+        input.byte().filter(|&format| format == FORMAT)?;
+        let (blocks, live_blocks, churn_blocks) =
+            (input.number()?, input.number()?, input.number()?);
+
+        // The root is judged like a page that has the commit's mark.
+        let own = SegmentId {
+            volume,
+            mark: view.mark,
+            ..SegmentId::default()
+        };
+        let top = match input.byte()? {
+            NO_PAGE => input.finish(None)?,
+            kind => Some(Child::parse(kind, input, own, MAX_LEVEL + 1)?),
+        };
+        Some(Self {
+            blocks,
+            live_blocks: u64::min(live_blocks, blocks),
+            churn_blocks,
+            top,
+        })
+    }
+}
