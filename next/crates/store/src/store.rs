@@ -280,6 +280,16 @@ impl Store {
     }
 }
 
+#[cfg(test)]
+impl Store {
+    /// Adds a piece to the table without writing its slots, so that a test can have millions.
+    pub(crate) fn pretend(&self, piece: journal::PieceRecord) {
+        let record = journal::Record::Piece(piece);
+        let at = self.journal.append(&record, &[]);
+        self.contents.borrow_mut().apply(at, record);
+    }
+}
+
 impl AsRawFd for Store {
     fn as_raw_fd(&self) -> RawFd {
         self.disk.descriptor()

@@ -4,6 +4,7 @@ use std::fs;
 
 use super::*;
 use crate::OpenError;
+use crate::journal::{PieceRecord, SlotList};
 
 #[test]
 fn rows_and_parts_outlive_the_process() {
@@ -81,4 +82,49 @@ fn a_directory_of_another_format_or_with_foreign_files_is_refused_untouched() {
             b"precious"
         );
     }
+}
+
+/// The table is that of 5 TB of slots, in which every other segment is scattered.
+#[test]
+#[ignore = "it takes 1 GB of disk and 1.5 GB of memory; run it alone"]
+fn five_million_segments_take_under_two_gigabytes() {
+    const SEGMENTS: u32 = 5_000_000;
+    let directory = tempfile::tempdir().unwrap();
+    let store = Store::open(directory.path(), &Options::default()).unwrap();
+    for number in 0..SEGMENTS {
+        let mut segment = segment(number.into());
+        segment.volume = VolumeId(u64::from(number) % 400);
+        let slots = match number % 2 {
+            0 => SlotList::Run(number * 16),
+            _ => SlotList::Scattered((number * 16..number * 16 + 16).rev().collect()),
+        };
+        store.pretend(PieceRecord {
+            segment,
+            descriptor: DESCRIPTOR,
+            column: COLUMN,
+            parts: Parts::first(16),
+            slots,
+        });
+        if number % 50_000 == 0 {
+            store.close().unwrap();
+        }
+    }
+    store.close().unwrap();
+    drop(store);
+
+    let started = std::time::Instant::now();
+    let store = Store::open(directory.path(), &Options::default()).unwrap();
+    let status = fs::read_to_string("/proc/self/status").unwrap();
+    let peak = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmHWM:"))
+        .unwrap();
+    let peak_kib: u64 = peak.trim_end_matches("kB").trim().parse().unwrap();
+    println!(
+        "opened in {:?}, with at most {} MiB",
+        started.elapsed(),
+        peak_kib >> 10
+    );
+    assert_eq!(store.usage().used_slots, u64::from(SEGMENTS) * 16);
+    assert!(peak_kib << 10 < 2_000_000_000);
 }
