@@ -1,7 +1,7 @@
 //! A disk in memory, on which a test decides when work ends and what a crash keeps.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
@@ -29,6 +29,7 @@ struct State {
     pieces: BTreeMap<SegmentId, StoredPiece>,
     writes: Vec<(SegmentId, Parts, oneshot::Sender<()>)>,
     damage: VecDeque<Damage>,
+    rotten_rows: BTreeSet<Key>,
 }
 
 /// A [`Storage`] of unlimited size. Nothing becomes durable until [`Memory::finish`].
@@ -84,6 +85,7 @@ impl Memory {
             durable_rows,
             position,
             pieces,
+            rotten_rows: state.rotten_rows.clone(),
             ..State::default()
         }))
     }
@@ -95,6 +97,13 @@ impl Memory {
             .borrow_mut()
             .damage
             .push_back(Damage::Part(segment, part));
+    }
+
+    /// Makes a row unreadable until it is put again, as a scrub would that found it rotten.
+    pub fn rot_row(&self, key: Key) {
+        let mut state = self.0.borrow_mut();
+        state.rotten_rows.insert(key);
+        state.damage.push_back(Damage::Row(key));
     }
 }
 
@@ -119,6 +128,12 @@ impl Storage for Memory {
     fn apply(&self, batch: Vec<Change>) {
         let mut state = self.0.borrow_mut();
         apply_to(&mut state.rows, &batch);
+        for change in &batch {
+            state.rotten_rows.retain(|rotten| match change {
+                Change::Put(key, ..) => rotten != key,
+                Change::Remove(range) => !range.contains(rotten),
+            });
+        }
         state.unsynced.push(batch);
     }
 
@@ -148,6 +163,9 @@ impl Storage for Memory {
     }
 
     fn read_row(&self, key: Key) -> Pending<Result<Bytes, Unreadable>> {
+        if self.0.borrow().rotten_rows.contains(&key) {
+            return ready(Err(Unreadable::Damaged)).boxed_local();
+        }
         let value = self.0.borrow().rows.get(&key).cloned();
         ready(value.ok_or(Unreadable::Absent)).boxed_local()
     }

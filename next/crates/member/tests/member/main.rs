@@ -1,0 +1,11 @@
+//! Members on disks in memory, asked directly and through the client's code.
+
+mod admission;
+mod hostile;
+mod log;
+mod pieces;
+mod proposals;
+mod reading;
+mod reconcile;
+mod rig;
+mod votes;
