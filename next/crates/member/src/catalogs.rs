@@ -27,8 +27,11 @@ use crate::rows::{self, Table};
 /// A long change or copy waits for the disk after each so many nodes, which bounds its memory.
 const NODES_PER_SYNC: usize = 1024;
 
+/// Making a node takes as long as so many looks at one.
+const STEPS_PER_SAVE: usize = 8;
+
 /// The keys that a sweep looks at in one go.
-const SWEEP_PAGE: usize = 512;
+const SWEEP_PAGE: usize = 256;
 
 /// Garbage may take up to this fraction of what is reachable. Catalogs with few nodes have none.
 const GARBAGE_DIVISOR: usize = 4;
@@ -193,6 +196,7 @@ impl NodeStore for Catalogs {
         if self.churn.get().is_multiple_of(NODES_PER_SYNC) {
             host.storage.sync().await;
         }
+        host.prompt_pace.spend(STEPS_PER_SAVE).await;
         name
     }
 }

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_lock::Semaphore;
 use stonework_catalog::NodeCache;
@@ -21,6 +22,11 @@ const NODE_CACHE_BYTES: usize = 32 << 20;
 /// The segments that are rebuilt side by side, each with up to 4 MiB on the network.
 const MAX_REBUILDS: usize = 8;
 
+/// A look at one segment takes about 2 µs. So work that somebody waits for gets half of the thread, and
+/// other work a twentieth.
+const BRISK_STEP: Duration = Duration::from_micros(4);
+const IDLE_STEP: Duration = Duration::from_micros(40);
+
 pub struct Host {
     pub context: Context,
     pub key: Arc<NodeKey>,
@@ -32,6 +38,8 @@ pub struct Host {
     pub peers: Peers,
     /// For the work that follows a record, on which a full volume's writes wait.
     pub prompt_pace: Pace,
+    /// For the scans that follow a start.
+    pub start_pace: Pace,
     /// For the work that only looks for what was missed.
     pub idle_pace: Pace,
     pub rebuilds: Semaphore,
@@ -50,8 +58,9 @@ impl Host {
             counters: RefCell::default(),
             nodes: NodeCache::new(NODE_CACHE_BYTES),
             peers: Peers::new(context),
-            prompt_pace: Pace::new(context),
-            idle_pace: Pace::new(context),
+            prompt_pace: Pace::new(context, BRISK_STEP),
+            start_pace: Pace::new(context, BRISK_STEP),
+            idle_pace: Pace::new(context, IDLE_STEP),
             rebuilds: Semaphore::new(MAX_REBUILDS),
             throttle: Throttle::new(context),
         }

@@ -5,29 +5,29 @@ use std::time::Duration;
 
 use stonework_task::{Context, Signal, Time};
 
-/// The time that is allowed for a look at one segment or node. A look takes a fraction of it.
-const STEP: Duration = Duration::from_micros(4);
-
 /// Work goes on without a pause until it is this far ahead of its pace.
-const BURST: Duration = Duration::from_millis(2);
+const BURST: Duration = Duration::from_millis(1);
 
 /// Spreads long scans out, so that the requests on the same thread never wait long.
 pub struct Pace {
     context: Context,
+    step: Duration,
     paid_until: Cell<Time>,
 }
 
 impl Pace {
-    pub fn new(context: &Context) -> Self {
+    /// Allows this long for each step, which is a look at one segment or node.
+    pub fn new(context: &Context, step: Duration) -> Self {
         Self {
             context: context.clone(),
+            step,
             paid_until: Cell::default(),
         }
     }
 
     /// Accounts for so many steps, and waits if the work of all shares is ahead of the pace.
     pub async fn spend(&self, steps: usize) {
-        let paid_until = self.paid_until.get().max(self.context.now()) + STEP * steps as u32;
+        let paid_until = self.paid_until.get().max(self.context.now()) + self.step * steps as u32;
         self.paid_until.set(paid_until);
         (self.context.sleep_until(paid_until.saturating_sub(BURST))).await;
     }

@@ -173,7 +173,11 @@ impl Reconciler {
             progress.scan = Some(self.place.end_of(Mark::default()));
         }
         if let Some(after) = progress.scan {
-            progress.scan = self.scan_page(seated, after, &host.idle_pace).await?;
+            let pace = match progress.next_scan {
+                None => &host.start_pace,
+                Some(_) => &host.idle_pace,
+            };
+            progress.scan = self.scan_page(seated, after, pace).await?;
             if progress.scan.is_none() {
                 let interval = SCAN_INTERVAL.mul_f64(1.0 + host.context.random::<f64>());
                 progress.next_scan = Some(host.context.now() + interval);
