@@ -31,6 +31,15 @@ pub struct Fragment {
 impl EntrySeal {
     /// Codes `payload`, laid end to end, into the t fragments.
     pub fn new(code: LogCode, payload: &[&[u8]]) -> (Self, Vec<Bytes>) {
+        Self::with_hashes(code, payload, |_, fragment| hash::hash_fragment(fragment))
+    }
+
+    /// Seals what `hash` gives for each position and fragment.
+    pub(crate) fn with_hashes(
+        code: LogCode,
+        payload: &[&[u8]],
+        hash: impl Fn(Position, &[u8]) -> Hash,
+    ) -> (Self, Vec<Bytes>) {
         let payload_bytes = payload.iter().map(|piece| piece.len()).sum();
         let fragment_bytes = Self::fragment_bytes(code, payload_bytes);
         let mut all = Vec::with_capacity(code.width() * fragment_bytes);
@@ -47,9 +56,9 @@ impl EntrySeal {
         let all = Bytes::from(all);
         let mut seal = Self {
             payload_bytes: u32::try_from(payload_bytes).expect("a payload is at most a few MiB"),
-            hashes: all
-                .chunks(fragment_bytes)
-                .map(hash::hash_fragment)
+            hashes: (0..)
+                .zip(all.chunks(fragment_bytes))
+                .map(|(at, bytes)| hash(at, bytes))
                 .collect(),
             fingerprints: Vec::new(),
         };

@@ -21,6 +21,8 @@ mod erasure;
 mod field;
 mod hash;
 mod kernel;
+#[cfg(any(test, feature = "lies"))]
+pub mod lies;
 mod part;
 mod proof;
 mod segment;

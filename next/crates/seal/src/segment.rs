@@ -55,8 +55,25 @@ impl SealedSegment {
     /// Codes and seals `data`, which laid end to end is the shape's blocks. Each item is a whole
     /// number of blocks. `name` is the segment's id.
     pub fn new(name: &[u8], shape: Shape, data: &[Bytes]) -> Self {
-        let code = shape.code();
         let (columns, lists) = encode(shape, data);
+        Draft::new(name, shape, columns, lists).finish()
+    }
+}
+
+/// All that a writer works out, before it is divided among the members.
+pub(crate) struct Draft {
+    pub shape: Shape,
+    pub columns: Vec<Vec<u8>>,
+    pub lists: Vec<Vec<Hash>>,
+    pub list_hashes: Vec<Hash>,
+    pub seed: Hash,
+    pub table: Vec<u8>,
+    pub roots: Vec<Hash>,
+}
+
+impl Draft {
+    pub fn new(name: &[u8], shape: Shape, columns: Vec<Vec<u8>>, lists: Vec<Vec<Hash>>) -> Self {
+        let code = shape.code();
         let list_hashes = (0..)
             .zip(&lists)
             .map(|(column, list)| hash_list(column, list));
@@ -72,27 +89,43 @@ impl SealedSegment {
                 row[column] = fingerprint.to_le_bytes();
             }
         }
-        let table = table.as_flattened();
+        let table = table.into_flattened();
 
         let mut roots = Vec::with_capacity(shape.parts() * code.width());
         for part in parts(shape) {
-            let tree = |(column, list): (u8, &Vec<_>)| row_tree(shape, part, column, list, table);
+            let tree = |(column, list): (u8, &Vec<_>)| row_tree(shape, part, column, list, &table);
             roots.extend((0..).zip(&lists).map(|column| tree(column).root()));
         }
+        Self {
+            shape,
+            columns,
+            lists,
+            list_hashes,
+            seed,
+            table,
+            roots,
+        }
+    }
 
+    pub fn part_seals(&self) -> Vec<PartSeal> {
+        part_seals(self.shape, self.seed, &self.table, &self.roots)
+    }
+
+    pub fn finish(self) -> SealedSegment {
+        let descriptor = self.part_seals()[0].digest;
         let column = |(column, leaves): (u8, Vec<u8>)| {
-            let mut fields = vec![list_hashes.as_flattened(), roots.as_flattened()];
-            fields
-                .extend(neighbours(shape, column).map(|at| lists[usize::from(at)].as_flattened()));
-            fields.push(table);
+            let lists = neighbours(self.shape, column).map(|at| &self.lists[usize::from(at)]);
+            let hashes = [&self.list_hashes, &self.roots].into_iter().chain(lists);
+            let mut fields: Vec<_> = hashes.map(|hashes| hashes.as_flattened()).collect();
+            fields.push(&self.table);
             Column {
                 evidence: fields.concat().into(),
                 leaves: leaves.into(),
             }
         };
-        Self {
-            descriptor: part_seals(shape, seed, table, &roots)[0].digest,
-            columns: (0..).zip(columns).map(column).collect(),
+        SealedSegment {
+            descriptor,
+            columns: (0..).zip(self.columns).map(column).collect(),
         }
     }
 }
@@ -185,7 +218,7 @@ impl<'a> Evidence<'a> {
 
 /// The n columns and their lists of leaf hashes. It goes part by part, so that each byte is coded and
 /// hashed while it is in the cache.
-fn encode(shape: Shape, data: &[Bytes]) -> (Vec<Vec<u8>>, Vec<Vec<Hash>>) {
+pub(crate) fn encode(shape: Shape, data: &[Bytes]) -> (Vec<Vec<u8>>, Vec<Vec<Hash>>) {
     let (code, rows) = (shape.code(), shape.rows());
     assert!(
         data.iter()
@@ -219,7 +252,7 @@ fn encode(shape: Shape, data: &[Bytes]) -> (Vec<Vec<u8>>, Vec<Vec<Hash>>) {
     (columns, lists)
 }
 
-fn hash_list(column: u8, list: &[Hash]) -> Hash {
+pub(crate) fn hash_list(column: u8, list: &[Hash]) -> Hash {
     // With the list first, BLAKE3 hashes its chunks side by side.
     Domain::List.hash(&[list.as_flattened(), &[column]])
 }
@@ -240,7 +273,7 @@ fn coded_fingerprints(
     table.map(move |row| erasure::coded_fingerprint(field::symbols(row), column.into()))
 }
 
-fn row_tree(shape: Shape, part: u8, column: u8, list: &[Hash], table: &[u8]) -> Tree {
+pub(crate) fn row_tree(shape: Shape, part: u8, column: u8, list: &[Hash], table: &[u8]) -> Tree {
     let rows = shape.rows_of(part);
     let fingerprints = coded_fingerprints(shape, rows.clone(), column, table);
     Tree::new(

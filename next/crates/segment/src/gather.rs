@@ -12,7 +12,7 @@ use stonework_seal::{Inconsistent, MAX_WIDTH, Part, Unusable};
 use stonework_task::{Answer, Round, Session, Time, Unavailable};
 use stonework_wire::{Body, Refusal, Reply};
 
-use crate::peers::{Class, Peers, Standing};
+use crate::peers::{self, Class, Peers, Standing};
 
 /// How long a part is asked for.
 const DEADLINE: Duration = Duration::from_secs(5);
@@ -139,8 +139,10 @@ pub(crate) struct Gather<'a> {
     wanted_rows: Rows,
     /// The consistent leaves that have come.
     held: Grid,
-    /// The rows that each source has been asked for. One that has failed is asked for nothing more.
+    /// The rows that each source has been asked for, which are all for one that has failed.
     asked: [Rows; MAX_WIDTH + 1],
+    /// A bit for each source that has refused, or whose answer was of no use.
+    failed: u32,
     /// A bit for each column of which a server has a substitute.
     substitutes: u32,
     round: Round,
@@ -165,6 +167,7 @@ impl<'a> Gather<'a> {
             wanted_rows: Rows::default(),
             held: Grid::default(),
             asked: Default::default(),
+            failed: 0,
             substitutes: 0,
             round: reader.session.round(reader.class.priority()),
             requests: Vec::new(),
@@ -245,7 +248,7 @@ impl<'a> Gather<'a> {
 
     /// Whether the consistent leaves suffice.
     pub fn is_done(&self) -> bool {
-        self.short_rows(&self.held).is_empty()
+        self.short_rows(&self.held, 0).is_empty()
     }
 
     pub fn has_met_substitute(&self) -> bool {
@@ -297,6 +300,7 @@ impl<'a> Gather<'a> {
         let request = &mut self.requests[index];
         request.state = State::Ended;
         self.asked[request.source.index] = Rows::first(Rows::MAX);
+        self.failed |= 1 << request.source.index;
         let rounds = request.rounds + 1;
         self.plan(rounds);
     }
@@ -311,10 +315,13 @@ impl<'a> Gather<'a> {
         };
 
         // Nobody waits for a background read, so it leaves the budget to the guests.
-        let has_budget = self.reader.class != Class::Background && peers.may_hedge();
+        let has_budget = self.reader.class != Class::Background
+            && peers.may_hedge(now - oldest.sent >= peers::limit(patience));
         let overdue = oldest.sent + OVERDUE.max(OVERDUE_PATIENCES * patience).min(DEADLINE / 4);
         if !has_budget && now < overdue {
-            self.next_hedge = overdue.min(now + (now - oldest.sent));
+            let age = now - oldest.sent;
+            let limit = peers::limit(patience);
+            self.next_hedge = overdue.min(oldest.sent + if age < limit { limit } else { 2 * age });
             return;
         }
 
@@ -351,7 +358,7 @@ impl<'a> Gather<'a> {
                 peers.probe(session, source.server, class, self.body(rows));
             }
         }
-        if self.short_rows(&expected).is_empty() {
+        if self.short_rows(&expected, 0).is_empty() {
             return;
         }
 
@@ -362,14 +369,40 @@ impl<'a> Gather<'a> {
             .flat_map(|column| self.reader.sources(column));
         let mut sources: Vec<_> = sources.collect();
         sources.sort_by_cached_key(|source| self.reader.peers.standing(source.server));
+        let spares = if rounds > 1 { self.spares() } else { 0 };
         for source in sources {
-            let rows = self.short_rows(&expected);
+            let rows = self.short_rows(&expected, spares);
             let rows =
                 rows.without(expected[usize::from(source.column)].union(self.asked[source.index]));
             if !rows.is_empty() {
                 self.ask(source, rows, rounds, &mut expected);
             }
         }
+    }
+
+    /// How many columns beyond m a guest's second round asks, so that it needs no third: one for each
+    /// faulty server that has not yet shown itself.
+    fn spares(&self) -> usize {
+        if self.reader.class == Class::Background {
+            return 0;
+        }
+        let is_troubled = |source: Source| {
+            let is_late = |request: &Request| {
+                request.source.index == source.index && request.state == State::Late
+            };
+            self.failed >> source.index & 1 == 1
+                || self.requests.iter().any(is_late)
+                || self.reader.peers.standing(source.server) != Standing::Good
+        };
+        let troubled = self
+            .reader
+            .columns()
+            .filter(|&column| self.reader.sources(column).any(is_troubled));
+        self.part
+            .shape
+            .code()
+            .faults()
+            .saturating_sub(troubled.count())
     }
 
     /// The best source of a column that has been asked for none of these rows.
@@ -429,7 +462,7 @@ impl<'a> Gather<'a> {
         for column in (0..MAX_WIDTH).filter(|column| self.substitutes >> column & 1 == 1) {
             possible[column] = Rows::first(self.part.rows());
         }
-        self.requests.iter().any(is_open) && self.short_rows(&possible).is_empty()
+        self.requests.iter().any(is_open) && self.short_rows(&possible, 0).is_empty()
     }
 
     /// The leaves that are held, or that these requests are for.
@@ -442,8 +475,8 @@ impl<'a> Gather<'a> {
         grid
     }
 
-    /// The rows in which these leaves neither include nor decode the wanted ones.
-    fn short_rows(&self, leaves: &Grid) -> Rows {
+    /// The rows in which these leaves lack a wanted one, and have fewer than m columns and `spares`.
+    fn short_rows(&self, leaves: &Grid, spares: usize) -> Rows {
         let lacking = self
             .wanted
             .iter()
@@ -451,7 +484,7 @@ impl<'a> Gather<'a> {
             .map(|(wanted, &rows)| wanted.without(rows));
         let columns_in = |row| leaves.iter().filter(|rows| rows.contains(row)).count();
         let rows = lacking.fold(self.wanted_rows, Rows::union).iter();
-        rows.filter(|&row| columns_in(row) < self.part.shape.code().data())
+        rows.filter(|&row| columns_in(row) < self.part.shape.code().data() + spares)
             .collect()
     }
 }

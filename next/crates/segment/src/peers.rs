@@ -7,10 +7,12 @@
 //! - A read's **patience** is what the median server needs, so it grows when all are slow, and no
 //!   minority can stretch it.
 //! - **Hedges** have a budget, which ordinary requests earn.
-//! - A server is **avoided** only when hedges keep beating it. Probes that no guest waits for then
-//!   find out when it is well again.
+//! - A server is **avoided** only when it is late far more often than the median server.
+//!   Probes that no guest waits for then find out when it is well again.
 
 use std::cell::RefCell;
+use std::cmp::Ordering;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -31,11 +33,18 @@ const MAX_CREDITS: i64 = 512 * HEDGE_CREDITS;
 /// Time earns credits too, so that a light load can hedge every read.
 const CREDIT_INTERVAL: Duration = Duration::from_micros(500);
 
-/// A timely answer takes one off a server's lateness, and a late one adds this. So lateness builds up
-/// in a server that is late more than once in 17 times, and three times in a row have it avoided.
-const LATENESS_STEP: u32 = 16;
-const AVOIDED_LATENESS: u32 = 40;
-const MAX_LATENESS: u32 = 96;
+/// A timely answer takes one off a server's lateness, and a late one adds up to this. So where others
+/// are never late, lateness builds up in a server that is late more than once in 17 times, and three
+/// times in a row have it avoided.
+const MAX_LATENESS_STEP: f32 = 16.0;
+const AVOIDED_LATENESS: f32 = 40.0;
+const MAX_LATENESS: f32 = 96.0;
+
+/// Where all servers are often late, a server must be this many times as often late as the median one.
+const OUTLIER_FACTOR: f32 = 4.0;
+
+/// The answers over which a server's share of late ones is averaged.
+const LATE_SHARE_WINDOW: f32 = 128.0;
 
 /// How long a server is avoided after a false answer.
 const DISTRUST: Duration = Duration::from_secs(60);
@@ -93,6 +102,8 @@ pub struct Peers {
 struct State {
     servers: FxHashMap<ServerId, Peer>,
     patience: [Patience; CLASSES],
+    /// What a late answer adds to a server's lateness.
+    lateness_step: f32,
     /// It may be negative, since a hedge is paid for after it has been sent.
     credits: i64,
     credited_at: Time,
@@ -108,9 +119,11 @@ struct Patience {
 #[derive(Default)]
 struct Peer {
     round_trips: [Option<RoundTrip>; CLASSES],
-    lateness: u32,
-    /// When it was last beaten. One pause makes many requests late, and counts once.
-    beaten_at: Time,
+    /// A moving average of whether its answers outlast the patience.
+    late_share: f32,
+    lateness: f32,
+    /// When its lateness last rose for a read.
+    late_at: Time,
     distrusted_until: Time,
     next_probe: Time,
     /// Since when every probe has been late, and how many have.
@@ -144,12 +157,33 @@ impl RoundTrip {
 }
 
 impl Peer {
-    fn judge(&mut self, is_timely: bool) {
-        self.lateness = match is_timely {
-            true => self.lateness.saturating_sub(1),
-            false => (self.lateness + LATENESS_STEP).min(MAX_LATENESS),
-        };
+    fn count(&mut self, is_late: bool) {
+        self.late_share += (f32::from(is_late) - self.late_share) / LATE_SHARE_WINDOW;
     }
+
+    /// One pause makes many requests late, and counts once.
+    fn note_late(&mut self, wait: Range<Time>, step: f32) {
+        if wait.start >= self.late_at {
+            self.late_at = wait.end;
+            self.add_lateness(step);
+        }
+    }
+
+    fn add_lateness(&mut self, change: f32) {
+        self.lateness = (self.lateness + change).clamp(0.0, MAX_LATENESS);
+    }
+}
+
+/// The time beyond which an answer counts against its server.
+pub(crate) fn limit(patience: Duration) -> Duration {
+    patience * 4 / 3
+}
+
+/// The middle one of at least one value.
+fn median<T: Copy>(values: impl Iterator<Item = T>, order: impl Fn(&T, &T) -> Ordering) -> T {
+    let mut values: Vec<_> = values.collect();
+    let middle = (values.len() - 1) / 2;
+    *values.select_nth_unstable_by(middle, order).1
 }
 
 impl Peers {
@@ -162,6 +196,7 @@ impl Peers {
         let state = State {
             servers: FxHashMap::default(),
             patience: [patience; CLASSES],
+            lateness_step: MAX_LATENESS_STEP,
             credits: MAX_CREDITS,
             credited_at: context.now(),
         };
@@ -185,15 +220,17 @@ impl Peers {
         self.state.borrow().patience[class as usize].duration
     }
 
-    /// Whether the budget allows a hedge.
-    pub(crate) fn may_hedge(&self) -> bool {
+    /// Whether the budget allows a hedge. Half of it is kept for requests that are past the [`limit`].
+    /// Otherwise a server could use it up by answering a little late, at no cost to its standing, and
+    /// then stall.
+    pub(crate) fn may_hedge(&self, is_past_limit: bool) -> bool {
         let (mut state, now) = (self.state.borrow_mut(), self.context.now());
         let earned = (now - state.credited_at).div_duration_f64(CREDIT_INTERVAL) as i64;
         if earned > 0 {
             state.credits = state.credits.saturating_add(earned).min(MAX_CREDITS);
             state.credited_at = now;
         }
-        state.credits > 0
+        state.credits > if is_past_limit { 0 } else { MAX_CREDITS / 2 }
     }
 
     pub(crate) fn note_requests(&self, count: usize, are_hedges: bool) {
@@ -208,32 +245,32 @@ impl Peers {
         let (patience, elapsed) = (&mut state.patience[class], self.context.now() - sent);
         let peer = state.servers.entry(server).or_default();
         peer.round_trips[class] = Some(RoundTrip::with(peer.round_trips[class], elapsed));
+        peer.count(elapsed > patience.duration);
         if elapsed <= patience.duration {
-            peer.judge(true);
+            peer.add_lateness(-1.0);
             peer.late_probes = None;
+        } else if elapsed > limit(patience.duration) {
+            peer.note_late(sent..self.context.now(), state.lateness_step);
         }
 
         if let Some(answers_left) = patience.answers_left.checked_sub(1) {
             patience.answers_left = answers_left;
             return;
         }
-        let round_trips = state
-            .servers
-            .values()
-            .filter_map(|peer| peer.round_trips[class]);
-        let mut all: Vec<_> = round_trips.map(RoundTrip::patience).collect();
-        let middle = (all.len() - 1) / 2;
-        patience.duration = *all.select_nth_unstable(middle).1;
-        patience.answers_left = all.len();
+        let peers = state.servers.values();
+        let round_trips = peers.clone().filter_map(|peer| peer.round_trips[class]);
+        patience.duration = median(round_trips.map(RoundTrip::patience), Duration::cmp);
+        patience.answers_left = state.servers.len();
+        let late_share = median(peers.map(|peer| peer.late_share), f32::total_cmp);
+        state.lateness_step = 1.0 / (1.0 / MAX_LATENESS_STEP + OUTLIER_FACTOR * late_share);
     }
 
     /// A hedge has ended a read while this server had not answered the request that was sent then.
     pub(crate) fn note_beaten(&self, server: ServerId, sent: Time) {
+        let step = self.state.borrow().lateness_step;
         self.with_peer(server, |peer| {
-            if sent >= peer.beaten_at {
-                peer.beaten_at = self.context.now();
-                peer.judge(false);
-            }
+            peer.count(true);
+            peer.note_late(sent..self.context.now(), step);
         });
     }
 
@@ -265,10 +302,11 @@ impl Peers {
 
     fn end_probe(&self, server: ServerId, class: Class, sent: Time, has_answered: bool) {
         let (now, patience) = (self.context.now(), self.patience(class));
+        let step = self.state.borrow().lateness_step;
         self.with_peer(server, |peer| {
-            // A hedge would have had its answers after about twice the patience.
-            let is_timely = has_answered && now - sent <= 2 * patience;
-            peer.judge(is_timely);
+            let is_timely = has_answered && now - sent <= limit(patience);
+            peer.count(!is_timely);
+            peer.add_lateness(if is_timely { -1.0 } else { step });
             peer.next_probe = sent + patience;
 
             let (since, count) = peer.late_probes.take().unwrap_or((sent, 0));

@@ -1,0 +1,137 @@
+//! What late servers cost a stream of small reads, in simulated time and in requests.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use stonework_map::{Code, Line, Misbehaviour};
+use stonework_task::Time;
+use stonework_wire::Priority;
+
+use crate::fake::{Cluster, ROUND_TRIP};
+
+const DEPTH: usize = 16;
+
+type Delay = fn(Time, &mut ChaCha8Rng) -> Duration;
+
+#[derive(Debug)]
+struct Outcome {
+    /// The 99.9th percentile over the median.
+    tail: f64,
+    requests_per_read: f64,
+}
+
+/// A cluster whose reader knows how long an answer takes. Every member holds some of the data.
+fn warm(code: Code) -> (Cluster, Vec<Line>) {
+    let mut cluster = Cluster::new(code);
+    let lines: Vec<_> = (0..code.width())
+        .map(|_| cluster.put(code.data()))
+        .collect();
+    load(&mut cluster, &lines, 2000);
+    (cluster, lines)
+}
+
+fn load(cluster: &mut Cluster, lines: &[Line], reads: usize) -> Outcome {
+    let (segments, lines, before) = (cluster.segments.clone(), lines.to_vec(), cluster.requests());
+    let times = cluster.run(async move {
+        let context = segments.session().context();
+        let guest = async |_| {
+            let mut times = Vec::new();
+            for _ in 0..reads / DEPTH {
+                let line = &lines[usize::from(context.random::<u16>()) % lines.len()];
+                let (block, start) = (
+                    context.random::<u16>() % line.shape.blocks() as u16,
+                    context.now(),
+                );
+                segments
+                    .read(line, &[block], Priority::Guest)
+                    .await
+                    .unwrap();
+                times.push(context.now() - start);
+            }
+            times
+        };
+        join_all((0..DEPTH).map(guest)).await
+    });
+
+    let mut times = times.concat();
+    times.sort();
+    Outcome {
+        tail: times[times.len() * 999 / 1000].div_duration_f64(times[times.len() / 2]),
+        requests_per_read: (cluster.requests() - before) as f64 / times.len() as f64,
+    }
+}
+
+fn stall_if(is_stalled: bool) -> Duration {
+    if is_stalled {
+        100 * ROUND_TRIP
+    } else {
+        ROUND_TRIP
+    }
+}
+
+#[test]
+fn f_stalling_servers_leave_the_tail_within_three_medians() {
+    let stalls: [Delay; 9] = [
+        |_, _| Duration::from_secs(100),
+        |_, _| 4 * ROUND_TRIP,
+        |_, _| 2 * ROUND_TRIP,
+        // These two use up the budget with hedges that they win, and then stall.
+        |_, random| stall_if(random.random_ratio(1, 50)).max(ROUND_TRIP * 3 / 2),
+        |_, random| stall_if(random.random_ratio(1, 50)).max(ROUND_TRIP * 2),
+        |_, random| stall_if(random.random_ratio(1, 50)),
+        |_, random| stall_if(random.random_ratio(1, 12)),
+        |_, random| stall_if(random.random_ratio(1, 2)),
+        |now, _| stall_if(now.as_millis() % 50 < 10),
+    ];
+    for code in Code::ALL {
+        for (index, stall) in stalls.into_iter().enumerate() {
+            let (mut cluster, lines) = warm(code);
+            (0..code.faults()).for_each(|at| cluster.servers[at].delay = Box::new(stall));
+            let outcome = load(&mut cluster, &lines, 16_000);
+            assert!(outcome.tail <= 3.0, "{code}, stall {index}: {outcome:?}");
+        }
+    }
+}
+
+#[test]
+fn a_busy_cluster_gets_few_hedges_and_no_accusations() {
+    let loads: [Delay; 5] = [
+        |_, _| 50 * ROUND_TRIP,
+        |_, random| ROUND_TRIP.mul_f64(1.0 - 10.0 * random.random::<f64>().ln()),
+        |_, random| stall_if(random.random_ratio(1, 100)),
+        |_, random| stall_if(random.random_ratio(1, 10)),
+        |now, _| stall_if(now.as_millis() % 50 < 10),
+    ];
+    for code in Code::ALL {
+        for (index, delay) in loads.into_iter().enumerate() {
+            let (mut cluster, lines) = warm(code);
+            (cluster.servers.iter_mut()).for_each(|server| server.delay = Box::new(delay));
+            let outcome = load(&mut cluster, &lines, 16_000);
+            assert!(
+                outcome.requests_per_read <= 1.3,
+                "{code}, load {index}: {outcome:?}"
+            );
+            assert_eq!(cluster.accusations(), []);
+        }
+    }
+}
+
+#[test]
+fn a_late_server_is_accused_and_is_asked_again_once_it_is_well() {
+    for (delay_ms, misbehaviour) in [(20, Misbehaviour::Slow), (100_000, Misbehaviour::Silent)] {
+        let (mut cluster, lines) = warm(Code::default());
+        cluster.servers[2].delay = Box::new(move |_, _| Duration::from_millis(delay_ms));
+        for _ in 0..8 {
+            load(&mut cluster, &lines, 200);
+            cluster.wait(Duration::from_millis(600));
+        }
+        assert_eq!(cluster.accusations(), [(2, misbehaviour)]);
+
+        cluster.servers[2].delay = Box::new(|_, _| ROUND_TRIP);
+        cluster.wait(Duration::from_secs(2));
+        load(&mut cluster, &lines, 4000);
+        assert!(load(&mut cluster, &lines, 4000).requests_per_read < 1.01);
+    }
+}

@@ -1,0 +1,6 @@
+//! One volume's segments on a group of fake servers.
+
+mod fake;
+mod hedges;
+mod puts;
+mod reads;
