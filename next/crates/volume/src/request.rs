@@ -4,6 +4,21 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
+use stonework_map::BLOCK_BYTES;
+
+/// The most that [`zeros`] gives.
+pub(crate) const MAX_ZEROS_BYTES: usize = 128 << 10;
+
+/// So many zeros, which take no memory of their own.
+pub(crate) fn zeros(bytes: usize) -> Bytes {
+    static ZEROS: [u8; MAX_ZEROS_BYTES] = [0; MAX_ZEROS_BYTES];
+    Bytes::from_static(&ZEROS[..bytes])
+}
+
+/// The blocks that these bytes touch.
+pub(crate) fn blocks_of(bytes: &Range<u64>) -> Range<u64> {
+    bytes.start / BLOCK_BYTES as u64..bytes.end.div_ceil(BLOCK_BYTES as u64)
+}
 
 /// Something to do to a range of bytes. It is atomic for each block that it touches, and not across
 /// blocks.

@@ -35,15 +35,15 @@ pub struct Tuning {
 }
 
 impl Tuning {
-    /// For volumes of a few blocks, in which a dozen writes cause packs, commits and cleaning.
+    /// For volumes of about 1 MiB, in which a few dozen writes cause packs, commits and cleaning.
     pub fn tiny() -> Self {
         Self {
-            entry_blocks: 4,
+            entry_blocks: 8,
             entries_in_flight: 3,
-            direct_blocks: 3,
-            pack_blocks: 4,
+            direct_blocks: 32,
+            pack_blocks: 16,
             pack_when_idle: Duration::from_secs(1),
-            commit_blocks: 24,
+            commit_blocks: 128,
             commit_after: Duration::from_secs(3),
             cleaning_blocks: 1024,
             growth_blocks: 16,

@@ -1,0 +1,298 @@
+//! The writes and trims that have no number yet.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use stonework_map::{BLOCK_BYTES, MAX_SEGMENT_BLOCKS};
+
+use crate::edges::{Edge, Edges};
+use crate::extents::{Extent, Extents, Place};
+use crate::request::zeros;
+use crate::ticket::Ticket;
+
+const BLOCK: u64 = BLOCK_BYTES as u64;
+
+/// A write or a trim is cut into at most three pieces: its whole blocks, and a patch at each end.
+pub enum Piece {
+    Whole(Extent),
+    /// Bytes for a part of one block.
+    Patch {
+        edge: Rc<Edge>,
+        offset: usize,
+        bytes: Bytes,
+        is_trim: bool,
+    },
+}
+
+pub type Pieces = SmallVec<[Piece; 3]>;
+
+impl Piece {
+    pub fn edge(&self) -> Option<&Edge> {
+        match self {
+            Self::Whole(_) => None,
+            Self::Patch { edge, .. } => Some(edge),
+        }
+    }
+
+    /// The number of blocks that get data, or `None` for a trim. Zeros in a part of a hole leave it a
+    /// hole, so that no trim needs new space.
+    fn data_blocks(&self) -> Option<u64> {
+        match self {
+            Self::Whole(extent) => (extent.place != Place::Zeros).then(|| extent.len()),
+            Self::Patch { edge, is_trim, .. } => (!(*is_trim && edge.is_hole())).then_some(1),
+        }
+    }
+
+    /// The whole blocks, given the changes that have begun so far.
+    fn merged(&self) -> Extent {
+        match self {
+            Self::Whole(extent) => extent.clone(),
+            Self::Patch {
+                edge,
+                offset,
+                bytes,
+                ..
+            } => Extent {
+                blocks: edge.block()..edge.block() + 1,
+                number: 0,
+                place: match self.data_blocks() {
+                    Some(_) => Place::Memory(edge.merge(*offset, bytes)),
+                    None => Place::Zeros,
+                },
+            },
+        }
+    }
+}
+
+struct Waiting {
+    piece: Piece,
+    /// How many of its blocks may have been holes.
+    new_blocks: u64,
+    ticket: Ticket,
+}
+
+/// What can take one number, from the front of the backlog.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Next {
+    /// So many blocks of small writes, in at most so many runs.
+    Data { blocks: u64, runs: u64 },
+    /// So many trims.
+    Trim { runs: u64 },
+    /// So many blocks of one large write.
+    Write { blocks: u64 },
+}
+
+/// What has been taken from the backlog for one number.
+#[derive(Default)]
+pub struct Batch {
+    pub extents: Extents,
+    pub new_blocks: u64,
+    pub tickets: Vec<Ticket>,
+}
+
+/// The changes take their numbers in the order of this queue, which outlasts a deposition.
+pub struct Backlog {
+    queue: VecDeque<Waiting>,
+    edges: Edges,
+    new_blocks: u64,
+    part_blocks: u64,
+    /// The fewest blocks that are worth a part of their own, which takes a whole slot.
+    direct_blocks: u64,
+}
+
+impl Backlog {
+    pub fn new(part_blocks: u64, direct_blocks: u64) -> Self {
+        Self {
+            queue: VecDeque::new(),
+            edges: Edges::default(),
+            new_blocks: 0,
+            part_blocks,
+            direct_blocks: direct_blocks.clamp(1, part_blocks - part_blocks / 16),
+        }
+    }
+
+    /// Cuts up a write of `data`, or else a trim. The patches' edges must then be filled.
+    pub fn cut(&self, bytes: Range<u64>, data: Option<Bytes>) -> Pieces {
+        let head_end = bytes.start.next_multiple_of(BLOCK).min(bytes.end);
+        let tail_start = (bytes.end - bytes.end % BLOCK).max(head_end);
+        let ranges = [
+            bytes.start..head_end,
+            head_end..tail_start,
+            tail_start..bytes.end,
+        ];
+
+        let pieces = ranges.into_iter().filter(|range| !range.is_empty());
+        let pieces = pieces.map(|range| {
+            let (skipped, length) = (range.start - bytes.start, range.end - range.start);
+            let own = skipped as usize..(skipped + length) as usize;
+            let data = data.as_ref().map(|data| data.slice(own));
+            if length < BLOCK {
+                return Piece::Patch {
+                    edge: self.edges.watch(range.start / BLOCK),
+                    offset: (range.start % BLOCK) as usize,
+                    is_trim: data.is_none(),
+                    bytes: data.unwrap_or_else(|| zeros(length as usize)),
+                };
+            }
+            Piece::Whole(Extent {
+                blocks: range.start / BLOCK..range.end / BLOCK,
+                number: 0,
+                place: data.map_or(Place::Zeros, Place::Memory),
+            })
+        });
+        pieces.collect()
+    }
+
+    /// Queues a request, of whose blocks at most `new_blocks` are holes.
+    pub fn push(&mut self, pieces: Pieces, mut new_blocks: u64, ticket: Ticket) {
+        for piece in pieces {
+            let own = new_blocks.min(piece.data_blocks().unwrap_or(0));
+            new_blocks -= own;
+            self.new_blocks += own;
+            self.queue.push_back(Waiting {
+                piece,
+                new_blocks: own,
+                ticket: ticket.share(),
+            });
+        }
+        ticket.finish();
+    }
+
+    /// Queues the changes that a deposition has interrupted, ahead of all others.
+    ///
+    /// Only each block's newest change is repeated. An older one may have shown through a merge or a
+    /// pack already, and would take effect twice.
+    pub fn repeat(&mut self, newest: Extents, tickets: Vec<Ticket>) {
+        let later = std::mem::take(&mut self.queue);
+        let all = Ticket::new(|| tickets.into_iter().for_each(Ticket::finish));
+        let pieces = newest.into_iter().map(|extent| {
+            Piece::Whole(Extent {
+                number: 0,
+                ..extent
+            })
+        });
+        self.push(pieces.collect(), u64::MAX, all);
+        self.queue.extend(later);
+    }
+
+    /// Drops everything, unacknowledged.
+    pub fn clear(&mut self) {
+        self.queue.clear();
+        self.new_blocks = 0;
+    }
+
+    /// At least the number of holes that the queued writes fill.
+    pub fn new_blocks(&self) -> u64 {
+        self.new_blocks
+    }
+
+    /// The most that can take the next number, with at most so many blocks or trims in the log.
+    pub fn peek(&self, max_blocks: u64) -> Option<Next> {
+        let mut pieces = (self.queue.iter()).map(|waiting| waiting.piece.data_blocks());
+        let Some(first) = pieces.next()? else {
+            let trims = pieces.take(max_blocks as usize - 1);
+            let runs = 1 + trims.take_while(Option::is_none).count() as u64;
+            return Some(Next::Trim { runs });
+        };
+        if first >= self.direct_blocks {
+            let blocks = self.direct_share(first);
+            return Some(Next::Write { blocks });
+        }
+
+        // A patch of zeros that has found a hole may get data from an earlier piece, never the reverse.
+        let (mut blocks, mut runs) = (first, 1);
+        while blocks < max_blocks
+            && let Some(Some(more)) = pieces.next()
+            && more < self.direct_blocks
+        {
+            blocks += more;
+            runs += 1;
+        }
+        let blocks = blocks.min(max_blocks);
+        Some(Next::Data { blocks, runs })
+    }
+
+    /// About half as much, unless it is the least already.
+    pub fn halve(&self, next: Next) -> Option<Next> {
+        match next {
+            Next::Data { blocks, runs } => (blocks > 1).then_some(Next::Data {
+                blocks: blocks / 2,
+                runs: runs.min(blocks / 2),
+            }),
+            Next::Trim { runs } => (runs > 1).then_some(Next::Trim { runs: runs / 2 }),
+            Next::Write { blocks } => (blocks > self.part_blocks).then_some(Next::Write {
+                blocks: (blocks / 2).next_multiple_of(self.part_blocks),
+            }),
+        }
+    }
+
+    /// How many of a large write's blocks go into its next segment.
+    fn direct_share(&self, blocks: u64) -> u64 {
+        let blocks = blocks.min(MAX_SEGMENT_BLOCKS as u64);
+        match blocks % self.part_blocks {
+            rest if rest < self.direct_blocks => blocks - rest,
+            _ => blocks,
+        }
+    }
+
+    /// Takes what `peek` or `halve` has offered. The caller gives it the next number at once.
+    pub fn take(&mut self, next: Next) -> Batch {
+        let mut batch = Batch::default();
+        match next {
+            Next::Data { mut blocks, .. } => {
+                while blocks > 0 {
+                    blocks -= self.take_front(blocks, &mut batch);
+                }
+            }
+            // A patch of zeros that has found data may find a hole after an earlier trim, never the
+            // reverse.
+            Next::Trim { runs } => {
+                (0..runs).for_each(|_| _ = self.take_front(u64::MAX, &mut batch))
+            }
+            Next::Write { blocks } => {
+                self.take_front(blocks, &mut batch);
+                self.detach_front();
+            }
+        }
+        batch
+    }
+
+    /// Moves at most so many blocks of the first piece into the batch, and says how many.
+    fn take_front(&mut self, max_blocks: u64, batch: &mut Batch) -> u64 {
+        let mut front = self.queue.pop_front().expect("it was offered");
+        let mut extent = front.piece.merged();
+        let new_blocks = front.new_blocks.min(max_blocks);
+
+        if extent.len() > max_blocks {
+            let cut = extent.blocks.start + max_blocks;
+            front.piece = Piece::Whole(extent.clip(&(cut..u64::MAX)));
+            front.new_blocks -= new_blocks;
+            extent = extent.clip(&(0..cut));
+            batch.tickets.push(front.ticket.share());
+            self.queue.push_front(front);
+        } else {
+            batch.tickets.push(front.ticket);
+        }
+
+        self.new_blocks -= new_blocks;
+        batch.new_blocks += new_blocks;
+        self.edges.overwrite(&extent);
+        let blocks = extent.len();
+        batch.extents.insert(extent);
+        blocks
+    }
+
+    /// The small rest of a large write stays in the buffer until a pack, and would keep the whole
+    /// write's memory.
+    fn detach_front(&mut self) {
+        if let Some(Piece::Whole(extent)) = self.queue.front_mut().map(|front| &mut front.piece)
+            && extent.len() < self.direct_blocks
+            && let Place::Memory(data) = &mut extent.place
+        {
+            *data = Bytes::copy_from_slice(data);
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! The close: turning what a fenced log holds into a commit.
+//!
+//! The last holder may have lied, so its entries are hostile input. An entry that a correct holder
+//! would not have written is skipped as a whole. Nothing is read from the volume before the commit has
+//! landed, since another closer may decide otherwise about an entry that was never acknowledged.
+
+use std::collections::BTreeSet;
+
+use stonework_index::Cleaning;
+use stonework_map::{
+    Afterwards, Credentials, MAX_SEGMENT_BLOCKS, Mark, Petition, Statement, Volume,
+};
+use stonework_mutant::mutant;
+use stonework_segment::part_blocks;
+use stonework_task::{Session, first};
+use stonework_wire::Priority;
+
+use crate::buffer::Layer;
+use crate::commit::{Committer, MAX_RUNS, MAX_SEGMENTS};
+use crate::entry::{Body, Payload, Placed};
+use crate::extents::Place;
+use crate::petitioner::Petitioner;
+use crate::space::quota_parts;
+use crate::{Resources, Tuning, pack};
+
+/// The numbers that a closer takes in its generation.
+const PACK_NUMBER: u64 = 1;
+const COMMIT_NUMBER: u64 = 2;
+
+/// What was amiss in a log.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Findings {
+    pub lost_entries: u64,
+    pub skipped_entries: u64,
+}
+
+/// The steward's work: opens the volume in the generation after that of these credentials, closes its
+/// log if that needs it, commits and releases it. It ends early if somebody else gets the volume.
+pub async fn settle(resources: Resources, tuning: Tuning, credentials: Credentials) {
+    let (context, after) = (&resources.context, credentials.volume.generation);
+    let manager = Petitioner::new(Session::new(context, credentials), tuning);
+
+    let work = async {
+        let steward = manager.new_user(context.manager_key());
+        if !manager.try_open(steward, after).await {
+            return;
+        }
+        let committer = Committer::new(&manager, &resources);
+        let release = async { _ = close(&committer, Afterwards::Release).await };
+        let refresh = async {
+            loop {
+                context.sleep(tuning.patience).await;
+                manager.ask(Petition::Refresh).await;
+            }
+        };
+        let deposed = manager.deposed(committer.generation);
+        first(deposed, first(release, refresh)).await;
+    };
+    first(manager.detached(), work).await;
+}
+
+/// Commits all that counts in the log of the session's record. It never ends if the closer is deposed.
+pub async fn close(committer: &Committer, afterwards: Afterwards) -> Findings {
+    let volume = committer.session().volume();
+    let (mut layer, findings) = match volume.log.is_fenced {
+        true => replay(committer, &volume).await,
+        false => Default::default(),
+    };
+    for segment in layer.segments.values() {
+        committer.segments.adopt(&segment.line);
+    }
+
+    let in_memory = (layer.extents.iter()).filter(|one| matches!(one.place, Place::Memory(_)));
+    let in_memory: Vec<_> = in_memory.cloned().collect();
+    let blocks: u64 = in_memory.iter().map(|extent| extent.len()).sum();
+    let runs = layer.extents.len() + blocks.div_ceil(MAX_SEGMENT_BLOCKS as u64) as usize;
+    let parts =
+        blocks.div_ceil(part_blocks(volume.code) as u64) + committer.index.commit_parts(runs);
+
+    let draft = committer.draft(COMMIT_NUMBER, afterwards);
+    let store = async {
+        let mark = committer.mark(PACK_NUMBER);
+        for placed in pack::store(&committer.segments, mark, in_memory, Priority::Guest).await {
+            layer.extents.extend(placed.extents(u64::MAX));
+            layer.add_segment(&placed.segment);
+        }
+        let (changes, cleaning) = (layer.into_changes(), Cleaning::default());
+        committer.index.prepare(draft.mark, changes, cleaning).await
+    };
+    let prepared = first(store, borrow_room(committer, parts)).await;
+    committer.land(draft, prepared, || ()).await;
+    findings
+}
+
+/// A correct holder has left room for its closer. A liar may have used it, even for segments that no
+/// notice names. So a closer whose Puts do not end asks for all its room on top of the quota.
+async fn borrow_room<Never>(committer: &Committer, parts: u64) -> Never {
+    let (session, manager) = (committer.session(), &committer.manager);
+    let needed = quota_parts(&session.volume()) + parts;
+    let mut is_short = committer.segments.free_parts() < parts;
+    loop {
+        if is_short && quota_parts(&session.volume()) < needed {
+            let (quota_parts, wished_parts) = (needed, needed);
+            let petition = Petition::Room {
+                quota_parts,
+                wished_parts,
+            };
+            manager.ask(petition).await;
+        }
+        session.context().sleep(manager.tuning().patience).await;
+        is_short = true;
+    }
+}
+
+/// Applies the entries that count, in order.
+async fn replay(committer: &Committer, volume: &Volume) -> (Layer, Findings) {
+    let recovered = stonework_log::recover(committer.session(), volume).await;
+    let found = recovered.len();
+    let entries: Vec<(u64, Payload)> = (recovered.into_iter())
+        .filter_map(|entry| {
+            Some((
+                entry.number,
+                Payload::parse(&entry.payload, volume.blocks())?,
+            ))
+        })
+        .collect();
+
+    // The holder may have had receipts from a member that joined after the closer's credentials were made.
+    let credentials = committer.session().credentials();
+    let is_ahead = |Placed { segment, .. }: &Placed| {
+        let group = credentials.group(segment.line.segment.group);
+        group.is_some_and(|group| segment.certificate.is_ahead_of(group))
+    };
+    let mut segments = entries.iter().flat_map(|(_, entry)| entry.body.segments());
+    if segments.any(is_ahead) && !mutant!(closes_with_old_group) {
+        committer.manager.insist(Petition::Refresh).await;
+    }
+
+    let credentials = committer.session().credentials();
+    let (mut layer, mut applied) = (Layer::default(), 0);
+    for (number, entry) in &entries {
+        let segments = entry.body.segments();
+        let mark = Mark {
+            generation: volume.mark.generation,
+            number: *number,
+        };
+        let is_within_bounds = (layer.segments.len() + segments.len()) as u64 <= MAX_SEGMENTS
+            && layer.extents.len() as u64 <= MAX_RUNS;
+        let is_proven = |placed| is_proven(placed, mark, &credentials);
+        if is_within_bounds && segments.iter().all(is_proven) {
+            applied += 1;
+            layer.extents.extend(entry.extents(applied));
+            (segments.iter()).for_each(|placed| layer.add_segment(&placed.segment));
+        }
+    }
+
+    let findings = Findings {
+        lost_entries: count_lost(&entries, volume.mark.number),
+        skipped_entries: found as u64 - applied,
+    };
+    report(findings, volume);
+    (layer, findings)
+}
+
+/// A notice counts only if its segment has the notice's own mark, for then no commit can have passed
+/// the segment over, and only with a certificate, without which the members would not add it.
+fn is_proven(Placed { segment, .. }: &Placed, mark: Mark, credentials: &Credentials) -> bool {
+    let (line, volume) = (&segment.line, &credentials.volume);
+    let is_its_own = line.segment.mark == mark || mutant!(any_notice);
+    mutant!(late_pack_number => let is_its_own = true);
+    mutant!(late_write_number => let is_its_own = true);
+    let is_certified = credentials.group(line.segment.group).is_some_and(|group| {
+        (segment.certificate).proves(&Statement::receipt(line), group, volume)
+            || mutant!(uncertified_notices)
+    });
+    line.segment.volume == volume.id
+        && line.shape.code() == volume.code
+        && is_its_own
+        && is_certified
+}
+
+/// The entries above `mark` that later ones say were acknowledged, but that were not found. Data
+/// entries below a pack may have been dropped, so they are not missed.
+fn count_lost(entries: &[(u64, Payload)], mark: u64) -> u64 {
+    let found: BTreeSet<u64> = entries.iter().map(|(number, _)| *number).collect();
+    let histories = entries.iter().map(|(_, entry)| entry.history);
+    let acknowledged_below = histories.clone().map(|one| one.acknowledged_below).max();
+    let packs = (entries.iter()).filter(|(_, entry)| matches!(entry.body, Body::Pack(_)));
+    let last_pack = packs.map(|(number, _)| *number).max().unwrap_or(0);
+
+    let named = histories.flat_map(|history| {
+        let previous = Some(history.previous).filter(|&number| number > last_pack);
+        previous.into_iter().chain([history.previous_notice])
+    });
+    let lost = named.filter(|&number| {
+        number > mark && Some(number) < acknowledged_below && !found.contains(&number)
+    });
+    lost.collect::<BTreeSet<_>>().len() as u64
+}
+
+fn report(findings: Findings, volume: &Volume) {
+    if findings.lost_entries > 0 {
+        tracing::error!(
+            volume = %volume.id,
+            entries = findings.lost_entries,
+            "acknowledged writes are missing from the log: more servers have failed than the \
+             volume's code tolerates, or the host that wrote them is faulty"
+        );
+    }
+    if findings.skipped_entries > 0 {
+        tracing::warn!(
+            volume = %volume.id,
+            entries = findings.skipped_entries,
+            "the host that last held the volume is faulty: its invalid writes are skipped"
+        );
+    }
+}

@@ -1,0 +1,94 @@
+//! Making a commit, for a holder or a closer.
+
+use futures::future::join_all;
+use stonework_catalog::Catalogs;
+use stonework_index::{Index, Prepared};
+use stonework_map::{Afterwards, CatalogChange, Commit, Generation, Mark, Petition};
+use stonework_segment::Segments;
+use stonework_task::{Session, first};
+
+use crate::Resources;
+use crate::petitioner::Petitioner;
+
+/// The most segments that a holder leaves uncommitted. The rest of what a commit may add is for a
+/// closer's pack, the index and the cleaner.
+pub const MAX_SEGMENTS: u64 = CatalogChange::MAX_ADDS as u64 / 4 * 3;
+
+/// The most runs that a holder leaves uncommitted, which bounds a closer's memory.
+pub const MAX_RUNS: u64 = 1 << 21;
+
+/// One generation's access to the volume's segments, catalogs and index.
+pub struct Committer {
+    pub manager: Petitioner,
+    pub generation: Generation,
+    pub segments: Segments,
+    pub index: Index,
+    catalogs: Catalogs,
+}
+
+impl Committer {
+    /// For the generation of the session's record.
+    pub fn new(manager: &Petitioner, resources: &Resources) -> Self {
+        let segments = Segments::new(manager.session(), &resources.peers);
+        let catalogs = Catalogs::new(manager.session(), &resources.nodes);
+        Self {
+            manager: manager.clone(),
+            generation: manager.session().volume().generation,
+            index: Index::new(&segments, &catalogs, &resources.pages),
+            segments,
+            catalogs,
+        }
+    }
+
+    pub fn session(&self) -> &Session {
+        self.manager.session()
+    }
+
+    pub fn mark(&self, number: u64) -> Mark {
+        let generation = self.generation;
+        Mark { generation, number }
+    }
+
+    /// A commit that changes nothing yet, at the moment when it takes its number. It must not name an
+    /// epoch or a pin of which the user learns later, since it would lack the writes in between.
+    pub fn draft(&self, number: u64, afterwards: Afterwards) -> Commit {
+        let credentials = self.session().credentials();
+        let groups = credentials.groups.iter();
+        Commit {
+            after: credentials.volume.view.commit,
+            mark: self.mark(number),
+            root: credentials.volume.view.root.clone(),
+            catalogs: Vec::new(),
+            epochs: groups.map(|group| (group.id, group.epoch)).collect(),
+            pins: credentials.demands.pins.clone(),
+            afterwards,
+        }
+    }
+
+    /// Ends when the session has the commit's record, and never if the generation ends without it.
+    /// `on_petition` is called before each petition, from the first of which on the commit may land.
+    ///
+    /// A petition that has had no answer may still take effect, and the members keep only the first
+    /// change that they are asked for. So a commit is repeated, and never replaced.
+    pub async fn land(&self, mut commit: Commit, prepared: Prepared, on_petition: impl Fn()) {
+        let (session, mark) = (self.session(), commit.mark);
+        commit.root = prepared.root;
+
+        let landed = (session.changed()).until(|| session.volume().view.mark == mark);
+        let repeat = async {
+            let mut backoff = self.manager.backoff();
+            loop {
+                // The votes are taken anew after a refusal, since a voter may have been replaced.
+                let changes = prepared.catalogs.iter();
+                let votes = changes.map(|(change, proofs)| self.catalogs.amend(change, proofs));
+                commit.catalogs = join_all(votes).await;
+
+                on_petition();
+                let petition = Petition::Commit(Box::new(commit.clone()));
+                self.manager.insist(petition).await;
+                backoff.pause().await;
+            }
+        };
+        first(landed, repeat).await;
+    }
+}

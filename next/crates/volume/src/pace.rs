@@ -1,0 +1,38 @@
+//! Spreading the guest's writes over a cleaning.
+
+use std::time::Duration;
+
+use stonework_task::Time;
+
+/// The share of its blocks that the guest may write at once, and the share that is kept back.
+const BURST: f64 = 0.125;
+const KEPT: f64 = 0.25;
+
+/// Space comes back only when a commit lands. A guest that took its share at full speed would then
+/// stand still until that moment, so its writes are spread over the time that the commit should take.
+/// The last of them are spread over as long again, in case the commit is late.
+pub struct Pace {
+    began: Time,
+    expected: Duration,
+    blocks: u64,
+}
+
+impl Pace {
+    /// For a commit during which the guest may write so many blocks.
+    pub fn new(began: Time, expected: Duration, blocks: u64) -> Self {
+        Self {
+            began,
+            expected,
+            blocks,
+        }
+    }
+
+    /// When a guest that has written so many blocks may write more.
+    pub fn due(&self, written_blocks: u64) -> Time {
+        let used = written_blocks as f64 / self.blocks.max(1) as f64;
+        let steady = (used - BURST) / (1.0 - BURST - KEPT);
+        let late = (used - (1.0 - KEPT)) / KEPT;
+        let share = steady.clamp(0.0, 1.0) + late.clamp(0.0, 1.0);
+        self.began + self.expected.mul_f64(share)
+    }
+}

@@ -1,0 +1,149 @@
+//! A user's way to the manager.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use stonework_map::{Declined, Generation, Incarnation, Petition, PublicKey, User};
+use stonework_task::{Context, Session, Sleep};
+
+use crate::{Error, Tuning};
+
+/// The pauses between the attempts at one thing, which double.
+pub struct Backoff {
+    context: Context,
+    next: Duration,
+    longest: Duration,
+}
+
+impl Backoff {
+    pub fn pause(&mut self) -> Sleep {
+        let pause = self.next;
+        self.next = (pause * 2).min(self.longest);
+        self.context.sleep(pause)
+    }
+}
+
+/// Sends a volume's petitions, and tells when its user has lost it. Cheap to clone.
+#[derive(Clone)]
+pub struct Petitioner {
+    session: Session,
+    tuning: Tuning,
+    is_detached: Rc<Cell<bool>>,
+}
+
+impl Petitioner {
+    pub fn new(session: Session, tuning: Tuning) -> Self {
+        Self {
+            session,
+            tuning,
+            is_detached: Rc::default(),
+        }
+    }
+
+    pub fn session(&self) -> &Session {
+        &self.session
+    }
+
+    pub fn tuning(&self) -> &Tuning {
+        &self.tuning
+    }
+
+    pub fn backoff(&self) -> Backoff {
+        Backoff {
+            context: self.session.context().clone(),
+            next: self.tuning.retry,
+            longest: self.tuning.patience,
+        }
+    }
+
+    /// Sends a petition once, and says whether a manager has answered.
+    pub async fn ask(&self, petition: Petition) -> bool {
+        let verdict = self.session.petition(petition).await;
+        if verdict == Err(Declined::Detached) {
+            self.is_detached.set(true);
+            self.session.changed().notify();
+        }
+        verdict.is_ok()
+    }
+
+    /// Repeats a petition until a manager has answered.
+    pub async fn insist(&self, petition: Petition) {
+        let mut backoff = self.backoff();
+        while !self.ask(petition.clone()).await {
+            backoff.pause().await;
+        }
+    }
+
+    /// Ends when the manager has said that the attachment has ended.
+    pub async fn detached(&self) {
+        let changed = self.session.changed();
+        changed.until(|| self.is_detached.get()).await;
+    }
+
+    /// Whether the generation is the newest that is known.
+    pub fn is_current(&self, generation: Generation) -> bool {
+        self.session.newest().generation == generation
+    }
+
+    /// Ends when a later generation is known.
+    pub async fn deposed(&self, generation: Generation) {
+        let changed = self.session.changed();
+        changed.until(|| !self.is_current(generation)).await;
+    }
+
+    /// Becomes the volume's user, and gives the incarnation. The session's record is then the user's.
+    ///
+    /// `previous` is the incarnation in which this process was deposed. Its caller goes on as if it
+    /// had held the volume throughout, so there must have been no other writer.
+    pub async fn open(
+        &self,
+        key: PublicKey,
+        mut previous: Option<Incarnation>,
+    ) -> Result<Incarnation, Error> {
+        loop {
+            let seen = self.session.newest();
+            let has_another_written = previous.is_some_and(|own| own != seen.last_writer);
+            if seen.is_deleted || has_another_written && !stonework_mutant::mutant!(holder_retries)
+            {
+                return Err(Error::Fenced);
+            }
+
+            let user = self.new_user(key);
+            if self.try_open(user, seen.generation).await {
+                return Ok(user.incarnation);
+            }
+            // The petition may have taken effect, and the steward may have deposed it since.
+            if self.session.newest().last_writer == user.incarnation {
+                previous = Some(user.incarnation);
+            }
+        }
+    }
+
+    /// A user that has never had a generation.
+    pub fn new_user(&self, key: PublicKey) -> User {
+        let incarnation = Incarnation(self.session.context().random());
+        User { key, incarnation }
+    }
+
+    /// Asks for the generation after this one until somebody has it, and says whether `user` has it now.
+    pub async fn try_open(&self, user: User, after: Generation) -> bool {
+        let petition = Petition::Open {
+            incarnation: user.incarnation,
+            after,
+        };
+        let is_decided = || {
+            let volume = self.session.volume();
+            volume.generation > after || volume.is_deleted
+        };
+
+        let mut backoff = self.backoff();
+        while !is_decided() {
+            self.ask(petition.clone()).await;
+            if !is_decided() {
+                backoff.pause().await;
+            }
+        }
+        self.session.volume().user == Some(user)
+    }
+}

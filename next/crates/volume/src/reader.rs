@@ -1,0 +1,210 @@
+//! Reads: from the buffer, or else through the index.
+//!
+//! A commit may land at any point of a read. The buffer is looked at first and in one step, and lets
+//! go of a change only once the index has it, so the two together miss nothing. A part may be freed
+//! before its blocks have been fetched, and the read then starts again.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use stonework_index::Found;
+use stonework_map::{BLOCK_BYTES, Line};
+use stonework_task::{Signal, Unavailable};
+use stonework_wire::Priority;
+
+use crate::commit::Committer;
+use crate::extents::{Extent, Extents, Place};
+use crate::request::{MAX_ZEROS_BYTES, blocks_of, zeros};
+use crate::shared::Shared;
+use crate::writer::Writer;
+use crate::{Data, Error, Reply, Span};
+
+const BLOCK: u64 = BLOCK_BYTES as u64;
+
+/// The most extents that one look at the buffer takes, which bounds the work of a block status.
+const MAX_EXTENTS: usize = 8192;
+
+/// A block of a segment, and its place among the items of a read.
+struct Wanted {
+    line: Rc<Line>,
+    block: u16,
+    item: usize,
+}
+
+/// Reads what a tenure has acknowledged. The caller runs the fence check.
+pub struct Reader<'a> {
+    pub shared: &'a Shared,
+    pub committer: &'a Committer,
+    pub writer: &'a RefCell<Writer>,
+    /// Is notified when the writer's changes have come further.
+    pub progress: &'a Signal,
+}
+
+impl Reader<'_> {
+    /// Reads a range that is not empty.
+    pub async fn read(&self, bytes: Range<u64>) -> Result<Reply, Error> {
+        let (mut items, rounds) = self.load(blocks_of(&bytes)).await?;
+
+        let last = items.last_mut().expect("the range is not empty");
+        last.truncate(last.len() - (bytes.end.next_multiple_of(BLOCK) - bytes.end) as usize);
+        drop(items[0].split_to((bytes.start % BLOCK) as usize));
+        let data = Data(items.into());
+        Ok(Reply::Read { data, rounds })
+    }
+
+    /// Tells holes from data, from the start of a range that is not empty.
+    pub async fn status(&self, bytes: Range<u64>) -> Reply {
+        let mut spans: Vec<Span> = Vec::new();
+        for extent in self.locate_settled(blocks_of(&bytes)).await {
+            let start = (extent.blocks.start * BLOCK).max(bytes.start);
+            let length = (extent.blocks.end * BLOCK).min(bytes.end) - start;
+            let hole = extent.place == Place::Zeros;
+            match spans.last_mut() {
+                Some(last) if last.hole == hole => last.length += length,
+                _ => spans.push(Span { length, hole }),
+            }
+        }
+        Reply::Status(spans)
+    }
+
+    /// A block after every change that has begun, in memory or as zeros.
+    pub async fn newest(&self, block: u64) -> Result<Place, Error> {
+        let blocks = block..block + 1;
+        let begun = {
+            let writer = self.writer.borrow();
+            let found = writer.buffer().unacknowledged().overlapping(&blocks).next();
+            found.map(|extent| extent.clip(&blocks).place)
+        };
+        if let Some(place) = begun.filter(|_| !stonework_mutant::mutant!(merges_acknowledged)) {
+            return Ok(place);
+        }
+        if self.count_holes(blocks.clone()).await == 1 {
+            return Ok(Place::Zeros);
+        }
+        let (mut items, _) = self.load(blocks).await?;
+        Ok(Place::Memory(items.remove(0)))
+    }
+
+    /// How many of the blocks take no space, as far as is acknowledged.
+    pub async fn count_holes(&self, mut blocks: Range<u64>) -> u64 {
+        let mut holes = 0;
+        while !blocks.is_empty() {
+            for extent in self.locate(blocks.clone()).await {
+                holes += u64::from(extent.place == Place::Zeros) * extent.len();
+                blocks.start = extent.blocks.end;
+            }
+        }
+        holes
+    }
+
+    /// The blocks laid end to end, and the round trips that the slowest took.
+    async fn load(&self, blocks: Range<u64>) -> Result<(Vec<Bytes>, u32), Error> {
+        let mut backoff = None;
+        loop {
+            let (mut items, mut wanted) = (Vec::new(), Vec::new());
+            let mut next = blocks.start;
+            while next < blocks.end {
+                for extent in self.locate_settled(next..blocks.end).await {
+                    next = extent.blocks.end;
+                    lay_out(extent, &mut items, &mut wanted)?;
+                }
+            }
+
+            if let Ok(rounds) = self.fetch(&mut wanted, &mut items).await {
+                return Ok((items, rounds));
+            }
+            self.shared.count(|counters| counters.read_retries += 1);
+            match &mut backoff {
+                None => backoff = Some(self.shared.manager.backoff()),
+                Some(backoff) => backoff.pause().await,
+            }
+        }
+    }
+
+    /// Asks each segment once for all its blocks.
+    async fn fetch(&self, wanted: &mut [Wanted], items: &mut [Bytes]) -> Result<u32, Unavailable> {
+        wanted.sort_unstable_by_key(|one| (one.line.segment, one.line.live.0, one.block));
+        let by_segment = wanted.chunk_by(|a, b| a.line == b.line);
+
+        // A lying holder's index may give one block of a segment to several of the volume's.
+        let reads = by_segment.clone().map(|same| async {
+            let mut blocks: Vec<u16> = same.iter().map(|one| one.block).collect();
+            blocks.dedup();
+            let segments = &self.committer.segments;
+            segments.read(&same[0].line, &blocks, Priority::Guest).await
+        });
+
+        let mut rounds = 1;
+        for (same, read) in by_segment.zip(try_join_all(reads).await?) {
+            rounds = rounds.max(read.rounds);
+            for (aliases, data) in same.chunk_by(|a, b| a.block == b.block).zip(read.data) {
+                aliases
+                    .iter()
+                    .for_each(|one| items[one.item] = data.clone());
+            }
+        }
+        Ok(rounds)
+    }
+
+    /// Like [`Self::locate`], but never older than what a commit may have shown.
+    async fn locate_settled(&self, blocks: Range<u64>) -> Extents {
+        let is_settled = || !self.writer.borrow().is_in_doubt(&blocks);
+        self.progress.until(is_settled).await;
+        self.locate(blocks).await
+    }
+
+    /// Where the blocks are, without a gap from the first one on, and for at least that one.
+    async fn locate(&self, blocks: Range<u64>) -> Extents {
+        let (mut found, blocks) = (self.writer.borrow().buffer()).acknowledged(blocks, MAX_EXTENTS);
+        if found.blocks() == blocks.end - blocks.start {
+            return found;
+        }
+
+        let mut next = blocks.start;
+        for (length, committed) in self.committer.index.lookup(blocks.clone()).await {
+            let place = match committed {
+                Found::Hole => Place::Zeros,
+                Found::Invalid => Place::Invalid,
+                Found::Data { line, first } => Place::Stored {
+                    line: Rc::new(line),
+                    first,
+                },
+            };
+            found.insert(Extent {
+                blocks: next..next + length,
+                number: 0,
+                place,
+            });
+            next += length;
+        }
+        if next < blocks.end {
+            found.remove_through(&(next..blocks.end), u64::MAX);
+        }
+        found
+    }
+}
+
+/// Appends the extent's bytes to `items`, with an empty item for each block that must be fetched.
+fn lay_out(extent: Extent, items: &mut Vec<Bytes>, wanted: &mut Vec<Wanted>) -> Result<(), Error> {
+    let blocks = extent.len() as usize;
+    match extent.place {
+        Place::Invalid => return Err(Error::Invalid),
+        Place::Memory(data) => items.push(data),
+        Place::Zeros => {
+            let bytes = blocks * BLOCK_BYTES;
+            let starts = (0..bytes).step_by(MAX_ZEROS_BYTES);
+            items.extend(starts.map(|start| zeros((bytes - start).min(MAX_ZEROS_BYTES))));
+        }
+        Place::Stored { line, first } => {
+            for block in first..first + blocks as u16 {
+                let (line, item) = (line.clone(), items.len());
+                wanted.push(Wanted { line, block, item });
+                items.push(Bytes::new());
+            }
+        }
+    }
+    Ok(())
+}

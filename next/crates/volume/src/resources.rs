@@ -1,0 +1,40 @@
+//! What the volumes of one thread share.
+
+use std::rc::Rc;
+
+use stonework_catalog::NodeCache;
+use stonework_index::PageCache;
+use stonework_segment::Peers;
+use stonework_task::Context;
+
+use crate::budget::Budget;
+
+/// What all the volumes of one thread share: caches, and a budget for unpacked writes. Cheap to clone.
+#[derive(Clone)]
+pub struct Resources {
+    pub(crate) context: Context,
+    pub(crate) peers: Peers,
+    pub(crate) pages: PageCache,
+    pub(crate) nodes: NodeCache,
+    pub(crate) budget: Rc<Budget>,
+}
+
+impl Resources {
+    /// The volumes take at most about this much memory, beside the requests in flight.
+    pub fn new(context: &Context, memory_bytes: usize) -> Self {
+        // Two sixteenths are left for the parity of the packs in flight.
+        let sixteenth = memory_bytes / 16;
+        Self {
+            context: context.clone(),
+            peers: Peers::new(context),
+            pages: PageCache::new(5 * sixteenth),
+            nodes: NodeCache::new(sixteenth),
+            budget: Budget::new(8 * sixteenth),
+        }
+    }
+
+    /// The memory that the volumes' unpacked and uncommitted writes take.
+    pub fn buffered_bytes(&self) -> usize {
+        self.budget.used_bytes()
+    }
+}

@@ -1,0 +1,68 @@
+//! What outlasts a holder's generations.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use stonework_map::Credentials;
+use stonework_segment::part_blocks;
+use stonework_task::{Context, Session, Signal, Time};
+
+use crate::backlog::Backlog;
+use crate::petitioner::Petitioner;
+use crate::watchdog::Watchdog;
+use crate::{Counters, Resources, Tuning};
+
+/// What a [`Holder`](crate::Holder) lends to each of its tenures.
+pub struct Shared {
+    pub resources: Resources,
+    pub manager: Petitioner,
+    pub backlog: RefCell<Backlog>,
+    pub watchdog: Rc<Watchdog>,
+    /// Is notified when there may be something to begin.
+    pub work: Rc<Signal>,
+    /// Is notified when the holder opens, changes its log, is deposed or ends. Reads then start again.
+    pub interrupt: Signal,
+    /// Whether the next commit is to leave the volume idle. No request is in progress.
+    pub may_release: Cell<bool>,
+    counters: RefCell<Counters>,
+}
+
+impl Shared {
+    pub fn new(resources: &Resources, tuning: Tuning, credentials: Credentials) -> Self {
+        let part_blocks = part_blocks(credentials.volume.code) as u64;
+        Self {
+            resources: resources.clone(),
+            manager: Petitioner::new(Session::new(&resources.context, credentials), tuning),
+            backlog: Backlog::new(part_blocks, tuning.direct_blocks).into(),
+            watchdog: Rc::default(),
+            work: Rc::default(),
+            interrupt: Signal::default(),
+            may_release: Cell::new(false),
+            counters: RefCell::default(),
+        }
+    }
+
+    pub fn session(&self) -> &Session {
+        self.manager.session()
+    }
+
+    pub fn context(&self) -> &Context {
+        &self.resources.context
+    }
+
+    pub fn now(&self) -> Time {
+        self.context().now()
+    }
+
+    pub fn tuning(&self) -> &Tuning {
+        self.manager.tuning()
+    }
+
+    pub fn count(&self, change: impl FnOnce(&mut Counters)) {
+        change(&mut self.counters.borrow_mut());
+    }
+
+    pub fn counters(&self) -> Counters {
+        *self.counters.borrow()
+    }
+}

@@ -1,0 +1,485 @@
+//! The policy of space: what a holder may store, when it cleans, and how much room it asks for.
+//!
+//! Nothing is overwritten in place, so even an overwrite, a trim or a close needs free parts, and only
+//! a commit makes any. Two rules keep a volume from being stuck with a full quota.
+//!
+//! - **Reserves.** A change begins only if the quota then still has room for the holder to pack and
+//!   commit, for a closer to do the same again should the holder die at any point, and for the cleaner.
+//! - **A tenth for garbage.** A block that was a hole is taken only while the data fill at most nine
+//!   tenths of the rest. The cleaner then always finds parts that are worth copying.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use stonework_index::{Cleaning, Index, Usage};
+use stonework_map::{BLOCK_BYTES, Code, MAX_SEGMENT_BLOCKS, Petition, Volume};
+use stonework_segment::{Segments, part_blocks};
+use stonework_task::Time;
+
+use crate::Tuning;
+use crate::commit::Committer;
+use crate::pace::Pace;
+use crate::writer::Load;
+
+/// With a tenth of garbage, copying this many parts gains at least one.
+const MIN_CLEANING_PARTS: u64 = 16;
+
+/// About what the index takes for each block, once random overwrites have left no runs.
+const INDEX_BYTES_PER_BLOCK: u64 = 24;
+
+/// The least quota with which a holder takes so many blocks of data, on one group. The index of
+/// scattered blocks in a large volume may need a little more.
+pub fn least_quota_parts(code: Code, live_blocks: u64) -> u64 {
+    quota_with_index(part_blocks(code) as u64, live_blocks, 0)
+}
+
+fn quota_with_index(part_blocks: u64, live_blocks: u64, index_parts: u64) -> u64 {
+    let data = live_blocks.div_ceil(part_blocks);
+    let aged = (data * INDEX_BYTES_PER_BLOCK).div_ceil(BLOCK_BYTES as u64);
+    let index = index_parts.max(aged).max(1);
+
+    // The index has as much garbage as pages, and the holder and a closer may each write it anew. Each
+    // of the two also packs a part, and one more is being written.
+    data + data.div_ceil(9) + 4 * index + 3 + min_cleaning_parts(data)
+}
+
+/// The least room in which the cleaner can gain a part, which for little data is room for all of it.
+fn min_cleaning_parts(data_parts: u64) -> u64 {
+    MIN_CLEANING_PARTS.min(data_parts + 1)
+}
+
+/// The sum of the volume's quotas.
+pub fn quota_parts(volume: &Volume) -> u64 {
+    volume.shares.iter().map(|share| share.quota_parts).sum()
+}
+
+/// What a commit is to do about space.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Effort {
+    /// Nothing, since the guest waits.
+    #[default]
+    None,
+    /// It drops the parts that are found dead.
+    Drop,
+    /// It also counts the live blocks.
+    Count,
+    /// It also copies the live blocks out of the emptiest parts.
+    Clean,
+}
+
+/// Whether a write may fill its holes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Yes,
+    /// The manager's answer or a count of the live blocks will tell.
+    Wait,
+    Full,
+}
+
+/// Orders the events that decide whether a volume is full.
+pub type Moment = u64;
+
+/// A petition for room that has been sent.
+#[derive(Clone, Copy)]
+pub struct Asking {
+    needed: u64,
+    wished: u64,
+    /// The quota when it was sent.
+    quota: u64,
+    sent_at: Moment,
+}
+
+impl Asking {
+    pub fn petition(&self) -> Petition {
+        Petition::Room {
+            quota_parts: self.needed,
+            wished_parts: self.wished,
+        }
+    }
+}
+
+/// What the last commit has done about space.
+#[derive(Default)]
+struct LastCommit {
+    effort: Effort,
+    /// Whether another commit would get further.
+    has_more: bool,
+    /// Whether it has cleaned, and gained nothing.
+    was_futile: bool,
+    /// When another may follow, although nothing has changed.
+    next_due: Time,
+}
+
+/// The commit in flight.
+struct Committing {
+    effort: Effort,
+    began: (Moment, Time),
+    new_blocks: u64,
+    free_parts: u64,
+    /// While the index is being stored: the most parts that the volume may then take, apart from what
+    /// is begun above the commit.
+    ceiling_parts: Option<u64>,
+    copied_parts: u64,
+    pace: Option<Pace>,
+    has_more: bool,
+}
+
+/// One generation's account of its space.
+pub struct Space {
+    segments: Segments,
+    index: Index,
+    tuning: Tuning,
+    part_blocks: u64,
+    usage: Usage,
+    /// At least the holes that have been filled above the commit in flight.
+    new_blocks: u64,
+    committing: Option<Committing>,
+
+    now: Moment,
+    /// When the number of live blocks last became uncertain, and when they were last counted.
+    uncertain_at: Moment,
+    counted: Range<Moment>,
+    wants_count: bool,
+
+    /// What is to be asked of the manager: the parts that are needed, and those that are wished for.
+    wanted_room: Option<(u64, u64)>,
+    /// When the last petition was sent to which the manager has answered that it has no more.
+    refused_at: Moment,
+    /// No room is asked for before this, unless a write waits for the answer.
+    ask_after: Time,
+
+    last: LastCommit,
+    /// How long the last cleaning took for each part that it was allowed.
+    time_per_part: Duration,
+}
+
+impl Space {
+    pub fn new(committer: &Committer, usage: Usage) -> Self {
+        Self {
+            segments: committer.segments.clone(),
+            index: committer.index.clone(),
+            tuning: *committer.manager.tuning(),
+            part_blocks: part_blocks(committer.session().volume().code) as u64,
+            usage,
+            new_blocks: 0,
+            committing: None,
+            now: 1,
+            uncertain_at: 1,
+            counted: 0..0,
+            wants_count: false,
+            wanted_room: None,
+            refused_at: 0,
+            ask_after: Time::ZERO,
+            last: LastCommit::default(),
+            time_per_part: Duration::from_micros(500),
+        }
+    }
+
+    pub fn part_blocks(&self) -> u64 {
+        self.part_blocks
+    }
+
+    /// A moment after all earlier ones.
+    pub fn moment(&mut self) -> Moment {
+        self.now += 1;
+        self.now
+    }
+
+    fn time(&self) -> Time {
+        self.segments.session().context().now()
+    }
+
+    fn quota(&self) -> u64 {
+        quota_parts(&self.segments.session().volume())
+    }
+
+    fn parts(&self, blocks: u64) -> u64 {
+        blocks.div_ceil(self.part_blocks)
+    }
+
+    /// At least the blocks that hold data, given so many new ones that have not begun.
+    fn live_blocks(&self, more: u64) -> u64 {
+        let frozen = (self.committing.as_ref()).map_or(0, |commit| commit.new_blocks);
+        let live = (self.usage.live_blocks).saturating_add(frozen + self.new_blocks + more);
+        live.min(self.segments.session().volume().blocks())
+    }
+
+    fn cleaners_parts(&self) -> u64 {
+        min_cleaning_parts(self.parts(self.live_blocks(0)))
+    }
+
+    /// A segment lies in one group, so all the others may be left with almost a segment's room.
+    fn stranded_parts(&self) -> u64 {
+        let others = self.segments.session().volume().shares.len() as u64 - 1;
+        others * (self.parts(MAX_SEGMENT_BLOCKS as u64) - 1)
+    }
+
+    /// The quota in which so many blocks can be overwritten for ever.
+    fn quota_for(&self, live_blocks: u64) -> u64 {
+        let index_parts = self.index.commit_parts(0);
+        quota_with_index(self.part_blocks, live_blocks, index_parts) + self.stranded_parts()
+    }
+
+    /// How far ahead of its data the volume's quota should be.
+    fn growth_blocks(&self) -> u64 {
+        let growth = (self.live_blocks(0) / 8).min(self.tuning.commit_blocks);
+        growth.max(self.tuning.growth_blocks)
+    }
+
+    /// Whether there is plenty of room for so many new blocks, so that a write need not find out how
+    /// many of its blocks are holes.
+    pub fn has_plenty_for(&self, new_blocks: u64) -> bool {
+        self.quota_for(self.live_blocks(new_blocks + self.growth_blocks() / 2)) <= self.quota()
+    }
+
+    /// Whether a write that has waited since `arrival` may fill holes. `new_blocks` counts them and
+    /// those of the backlog. A write fails only on a refusal and a count that are newer than it is.
+    pub fn judge(&mut self, new_blocks: u64, arrival: Moment) -> Verdict {
+        if self.quota_for(self.live_blocks(new_blocks)) <= self.quota() {
+            if !self.has_plenty_for(new_blocks) && self.time() >= self.ask_after {
+                self.want_growth(new_blocks);
+            }
+            Verdict::Yes
+        } else if self.refused_at < arrival.max(self.counted.end) {
+            self.want_growth(new_blocks);
+            Verdict::Wait
+        } else if self.counted.start < self.uncertain_at.min(arrival) {
+            self.wants_count = true;
+            Verdict::Wait
+        } else {
+            Verdict::Full
+        }
+    }
+
+    /// A change has begun that fills at most so many holes, or that makes some.
+    pub fn note_change(&mut self, new_blocks: u64, is_trim: bool) {
+        self.new_blocks += new_blocks;
+        if new_blocks > 0 || is_trim {
+            self.uncertain_at = self.moment();
+        }
+    }
+
+    fn want_growth(&mut self, new_blocks: u64) {
+        // A volume that is being filled doubles its room, so that it outlasts a manager's restart.
+        let doubled = self.live_blocks(0).min(self.tuning.commit_blocks);
+        let [needed, wished] = [self.growth_blocks(), doubled]
+            .map(|ahead| self.quota_for(self.live_blocks(new_blocks + ahead)));
+        self.want(needed, wished);
+    }
+
+    fn want(&mut self, needed: u64, wished: u64) {
+        let (old_needed, old_wished) = self.wanted_room.unwrap_or_default();
+        self.wanted_room = Some((needed.max(old_needed), wished.max(old_wished).max(needed)));
+    }
+
+    /// Whether there is a petition for room to send.
+    pub fn wants_room(&self) -> bool {
+        (self.wanted_room).is_some_and(|(_, wished)| wished > self.quota())
+    }
+
+    /// The petition for room, which is sent now.
+    pub fn take_petition(&mut self) -> Asking {
+        let (needed, wished) = self.wanted_room.take().expect("room is wanted");
+        self.ask_after = self.time() + self.tuning.patience;
+        Asking {
+            needed,
+            wished,
+            quota: self.quota(),
+            sent_at: self.moment(),
+        }
+    }
+
+    /// A manager has answered this petition. Says whether it has given anything.
+    pub fn note_answer(&mut self, asking: Asking) -> bool {
+        let has_risen = self.quota() > asking.quota;
+        if has_risen {
+            self.ask_after = self.time();
+        } else if self.quota() < asking.needed {
+            self.refused_at = asking.sent_at;
+        }
+        has_risen
+    }
+
+    /// The free parts, less those that the commit in flight may still take.
+    fn free_parts(&self, load: &Load, begun_parts: u64) -> u64 {
+        let free = (self.segments.free_parts()).saturating_sub(load.active.parts - begun_parts);
+        let ceiling = (self.committing.as_ref()).and_then(|commit| commit.ceiling_parts);
+        let promised = ceiling.map_or(0, |ceiling| ceiling + load.active.parts);
+        free.min(self.quota().saturating_sub(promised))
+    }
+
+    /// What the holder's next pack and commit take, and then a closer's.
+    ///
+    /// A closer cannot use a pack whose notice is missing, so it needs room for those blocks again. It
+    /// needs none if the log is empty, so a volume that a close has left short can still be cleaned.
+    fn reserved_parts(&self, load: &Load) -> u64 {
+        let unpacked = self.parts(load.unpacked_blocks);
+        let runs = load.frozen.runs + load.active_runs();
+        let holders = unpacked + self.index.commit_parts(runs as usize);
+        let closers = match runs {
+            0 => 0,
+            _ => holders + load.packing_parts,
+        };
+        holders + closers + self.stranded_parts()
+    }
+
+    /// What the guest and the cleaner can share.
+    fn room(&self, load: &Load) -> u64 {
+        let free = self.free_parts(load, load.active.parts);
+        free.saturating_sub(self.reserved_parts(load))
+    }
+
+    /// Whether the load may go from `present` to `next`.
+    pub fn allows(&self, present: &Load, next: &Load) -> bool {
+        // A cleaning in flight has its room already, and gives at least as much back.
+        let is_cleaning = (self.committing.as_ref()).is_some_and(|commit| commit.copied_parts > 0);
+        let is_trim = next.active.written_blocks == present.active.written_blocks;
+        let cleaners = match is_cleaning || is_trim {
+            true => 0,
+            false => self.cleaners_parts(),
+        };
+        self.free_parts(next, present.active.parts) >= self.reserved_parts(next) + cleaners
+    }
+
+    /// The blocks at which the buffer is packed: whole parts, and so few that their reserve is small.
+    pub fn pack_blocks(&self) -> u64 {
+        let parts = (self.quota() / 256).max(1);
+        self.tuning.pack_blocks.min(parts * self.part_blocks)
+    }
+
+    /// Cleaning begins when there is less room than this. Room that is kept free cannot hold garbage,
+    /// which makes each copy gain less, but a commit of few copies is mostly overhead.
+    fn target_room(&self) -> u64 {
+        let live_blocks = self.live_blocks(0);
+        let taken = self
+            .parts(live_blocks)
+            .saturating_add(self.usage.index_parts);
+        let target = self.quota().saturating_sub(taken) / 3;
+        let least = self.cleaners_parts() + 2;
+        target
+            .min(self.parts(self.tuning.cleaning_blocks))
+            .max(least)
+    }
+
+    /// When a commit should begin for the sake of space, and what it should do. `is_starved` says that
+    /// a change waits for space.
+    pub fn commit_due(&self, load: &Load, is_starved: bool) -> Option<(Time, Effort)> {
+        let (room, last) = (self.room(load), &self.last);
+        let is_short = room < self.target_room() && load.active.parts > room / 8;
+        let cleaning = match is_starved {
+            true if last.was_futile && load.active.since.is_none() => Some(last.next_due),
+            _ => (is_starved || is_short).then_some(Time::ZERO),
+        };
+
+        // Counts and cleanings take turns, so that neither keeps the other waiting.
+        let has_counted = last.effort == Effort::Count && !last.has_more;
+        if self.wants_count && !(has_counted && cleaning == Some(Time::ZERO)) {
+            return Some((Time::ZERO, Effort::Count));
+        }
+        let rest = last.has_more.then_some((last.next_due, Effort::Drop));
+        cleaning.map(|due| (due, Effort::Clean)).or(rest)
+    }
+
+    /// A change waits for space. If cleaning has not helped, pins or padding hold the quota.
+    pub fn note_starvation(&mut self) {
+        if self.last.was_futile && self.time() >= self.ask_after {
+            let needed = self.quota() + self.target_room();
+            self.want(needed, needed);
+        }
+    }
+
+    /// A commit is about to take its number, with this load, all of which is in packs.
+    pub fn begin_commit(&mut self, load: &Load, effort: Effort) -> Cleaning {
+        assert!(self.committing.is_none() && load.unpacked_blocks == 0);
+        let changed = (load.active.written_blocks).saturating_add(load.active.trimmed_blocks);
+        let (cleaning, pace) = match effort {
+            Effort::None => Default::default(),
+            Effort::Drop | Effort::Count => {
+                let cleaning = Cleaning {
+                    wanted_parts: self.parts(changed).max(1),
+                    allowed_parts: 0,
+                    recount: effort == Effort::Count,
+                };
+                (cleaning, None)
+            }
+            Effort::Clean => self.plan_cleaning(load),
+        };
+
+        let free_parts = self.segments.free_parts();
+        let index_parts = self.index.commit_parts(load.active.runs as usize);
+        let taken = self.quota().saturating_sub(free_parts);
+        self.committing = Some(Committing {
+            effort,
+            began: (self.moment(), self.time()),
+            new_blocks: std::mem::take(&mut self.new_blocks),
+            free_parts,
+            ceiling_parts: Some(taken + index_parts + cleaning.allowed_parts),
+            copied_parts: cleaning.allowed_parts,
+            pace,
+            has_more: false,
+        });
+        cleaning
+    }
+
+    /// Divides the room between the cleaner and the guest, who goes on meanwhile. The guest's share
+    /// falls with the room, until the guest takes just what the cleaner gains.
+    fn plan_cleaning(&mut self, load: &Load) -> (Cleaning, Option<Pace>) {
+        let (room, target) = (self.room(load), self.target_room());
+        let plenty = 2 * self.quota_for(self.live_blocks(0));
+        if room < target && plenty > self.quota() / 8 * 9 && self.time() >= self.ask_after {
+            self.want(0, plenty);
+        }
+
+        let level = (room as f64 / target as f64).min(1.0);
+        let guests = (room as f64 * level * level / 2.0) as u64;
+        let least = self.cleaners_parts();
+        let allowed_parts = (room - guests).clamp(least.min(room), target);
+
+        let cleaning = Cleaning {
+            wanted_parts: (target + target / 2).saturating_sub(room).max(1),
+            allowed_parts,
+            recount: false,
+        };
+        let expected = self.time_per_part.mul_f64(allowed_parts as f64);
+        let blocks = (room - allowed_parts + load.packing_parts) * self.part_blocks;
+        (cleaning, Some(Pace::new(self.time(), expected, blocks)))
+    }
+
+    /// When the guest may write more, given what it has written during the commit in flight.
+    pub fn next_write_due(&self, load: &Load) -> Time {
+        let pace = (self.committing.as_ref()).and_then(|commit| commit.pace.as_ref());
+        pace.map_or(Time::ZERO, |pace| pace.due(load.active.written_blocks))
+    }
+
+    /// The commit in flight has stored all that it will.
+    pub fn note_prepared(&mut self, has_more: bool) {
+        let now = self.time();
+        let commit = self.committing.as_mut().expect("a commit is in flight");
+        commit.ceiling_parts = None;
+        commit.has_more = has_more;
+
+        // The time that the manager then takes is left out, since it may be away.
+        if commit.copied_parts > 0 {
+            let took = (now - commit.began.1).min(10 * self.tuning.patience);
+            self.time_per_part = took.div_f64(commit.copied_parts as f64);
+        }
+    }
+
+    /// The commit in flight has landed, and this is its usage.
+    pub fn end_commit(&mut self, load: &Load, usage: Usage) {
+        let commit = self.committing.take().expect("a commit is in flight");
+        self.usage = usage;
+        if commit.effort == Effort::Count && !commit.has_more {
+            self.counted = commit.began.0..self.moment();
+            self.wants_count = false;
+        }
+
+        let has_gained = self.segments.free_parts() + load.active.parts > commit.free_parts;
+        self.last = LastCommit {
+            effort: commit.effort,
+            has_more: commit.has_more,
+            was_futile: commit.effort == Effort::Clean && !has_gained,
+            next_due: self.time() + self.tuning.patience,
+        };
+    }
+}

@@ -1,0 +1,302 @@
+//! One generation of a holder, from the end of its close until it is deposed.
+
+use std::cell::{Cell, RefCell};
+use std::future::{pending, poll_fn};
+use std::ops::Range;
+use std::rc::Rc;
+
+use stonework_log::FenceCheck;
+use stonework_map::{Afterwards, Mark};
+use stonework_mutant::mutant;
+use stonework_task::{Signal, Time, first};
+
+use crate::Error;
+use crate::commit::Committer;
+use crate::reader::Reader;
+use crate::shared::Shared;
+use crate::space::{Effort, Space, Verdict};
+use crate::throttle::Throttle;
+use crate::writer::Writer;
+
+/// Runs one generation's writes, commits and petitions for room, side by side.
+pub struct Tenure {
+    shared: Rc<Shared>,
+    committer: Committer,
+    writer: RefCell<Writer>,
+    space: RefCell<Space>,
+    throttle: RefCell<Throttle>,
+    fence: RefCell<FenceCheck>,
+    /// Is notified when changes have begun, or have come further.
+    progress: Signal,
+    /// Is notified when the manager has answered about room, or a commit has landed.
+    decided: Signal,
+    /// The mark of the commit in flight, if that leaves the log, and what follows it.
+    leaving: Cell<Option<(Mark, Afterwards)>>,
+    /// The number of the last commit, and the highest number that a caller wants committed.
+    committed: Cell<u64>,
+    wanted: Cell<u64>,
+}
+
+impl Tenure {
+    /// For the holder of the committer's generation, whose log is open. It never ends if that holder
+    /// has been deposed.
+    pub async fn new(shared: &Rc<Shared>, committer: Committer) -> Self {
+        let usage = committer.index.usage().await;
+        if !shared.manager.is_current(committer.generation) {
+            return pending().await;
+        }
+
+        let writer = Writer::new(&committer.segments);
+        Self {
+            shared: shared.clone(),
+            space: Space::new(&committer, usage).into(),
+            throttle: Throttle::new(shared).into(),
+            fence: FenceCheck::new(shared.session(), writer.log()).into(),
+            progress: Signal::default(),
+            decided: Signal::default(),
+            leaving: Cell::new(None),
+            committed: Cell::new(writer.book().last_number()),
+            wanted: Cell::new(0),
+            writer: writer.into(),
+            committer,
+        }
+    }
+
+    /// Whether no later generation is known.
+    pub fn is_current(&self) -> bool {
+        self.shared.manager.is_current(self.committer.generation)
+    }
+
+    /// Whether a request may begin. Nobody fences a log that its holder leaves, so a fence check would
+    /// not notice a takeover of the next one.
+    pub fn may_serve(&self) -> bool {
+        self.is_current() && (self.leaving.get().is_none() || mutant!(reads_during_move))
+    }
+
+    /// Whether the generation has ended with the holder's own release.
+    pub fn is_released(&self) -> bool {
+        let mark = self.shared.session().newest().view.mark;
+        self.leaving.get() == Some((mark, Afterwards::Release))
+    }
+
+    /// Gives the changes that are not acknowledged back to the backlog. The tenure must not run again.
+    pub fn abandon(&self) {
+        let (newest, tickets) = self.writer.borrow_mut().abandon();
+        self.shared.backlog.borrow_mut().repeat(newest, tickets);
+    }
+
+    /// The blocks whose newest change is not acknowledged, trimmed ones included.
+    pub fn unacknowledged_blocks(&self) -> u64 {
+        self.writer.borrow().buffer().unacknowledged().blocks()
+    }
+
+    pub fn reader(&self) -> Reader<'_> {
+        Reader {
+            shared: &self.shared,
+            committer: &self.committer,
+            writer: &self.writer,
+            progress: &self.progress,
+        }
+    }
+
+    /// The result of a read, once it is known that nobody had taken the volume when the read arrived.
+    pub async fn checked<T>(&self, read: impl Future<Output = T>) -> T {
+        if mutant!(no_fence_check) {
+            return read.await;
+        }
+        let check = self.fence.borrow().check();
+        futures::future::join(check, read).await.1
+    }
+
+    /// Whether a write of so many blocks may be queued as if all of them were holes.
+    pub fn has_plenty_for(&self, blocks: u64) -> bool {
+        let queued = self.shared.backlog.borrow().new_blocks();
+        self.space.borrow().has_plenty_for(queued + blocks)
+    }
+
+    /// Waits until a write may be queued, which must then happen at once. Gives at least the number
+    /// of its blocks that are holes.
+    pub async fn make_room(&self, blocks: Range<u64>) -> Result<u64, Error> {
+        if self.has_plenty_for(blocks.end - blocks.start) {
+            return Ok(blocks.end - blocks.start);
+        }
+
+        let arrival = self.space.borrow_mut().moment();
+        loop {
+            let holes = self.reader().count_holes(blocks.clone()).await;
+            if holes == 0 {
+                return Ok(0);
+            }
+            let queued = self.shared.backlog.borrow().new_blocks();
+            let verdict = self.space.borrow_mut().judge(queued + holes, arrival);
+            self.progress.notify();
+            match verdict {
+                Verdict::Yes => return Ok(holes),
+                Verdict::Wait => {
+                    first(self.decided.next(), self.shared.session().changed().next()).await
+                }
+                Verdict::Full => return Err(Error::Full),
+            }
+        }
+    }
+
+    /// Begins a pack, unless nothing may begin.
+    pub fn pack(&self) {
+        if self.leaving.get().is_none() {
+            self.throttle.borrow().pack(&mut self.writer.borrow_mut());
+            self.shared.work.notify();
+        }
+    }
+
+    /// Ends once all that has begun so far is committed.
+    pub async fn commit_all(&self) {
+        let number = self.writer.borrow().book().last_number();
+        self.wanted.update(|wanted| wanted.max(number));
+        self.progress.notify();
+        self.decided.until(|| self.committed.get() >= number).await;
+    }
+
+    /// Does the generation's work, until it is dropped.
+    pub async fn run<Never>(&self) -> Never {
+        first(self.write(), first(self.commit(), self.ask_for_room())).await
+    }
+
+    async fn write<Never>(&self) -> Never {
+        let (shared, context) = (&self.shared, self.shared.context());
+        loop {
+            context.quiet().await;
+            let woken = first(shared.work.next(), shared.session().changed().next());
+
+            // A write above a commit that leaves the log would be left behind in it.
+            let may_begin = self.leaving.get().is_none() || mutant!(writes_during_move);
+            let due = may_begin.then(|| {
+                let (writer, space) = (&mut self.writer.borrow_mut(), &mut self.space.borrow_mut());
+                self.throttle.borrow_mut().advance(writer, space)
+            });
+            self.progress.notify();
+
+            let answered = poll_fn(|task| self.writer.borrow_mut().poll(task));
+            first(answered, first(woken, self.sleep_until(due.flatten()))).await;
+        }
+    }
+
+    async fn sleep_until(&self, due: Option<Time>) {
+        match due {
+            Some(due) => self.shared.context().sleep_until(due).await,
+            None => pending().await,
+        }
+    }
+
+    async fn commit<Never>(&self) -> Never {
+        loop {
+            match self.next_commit() {
+                Ok((afterwards, effort)) => self.commit_once(afterwards, effort).await,
+                Err(due) => first(self.progress.next(), self.sleep_until(due)).await,
+            }
+        }
+    }
+
+    /// The commit that is due, or else when one will be.
+    fn next_commit(&self) -> Result<(Afterwards, Effort), Option<Time>> {
+        let (credentials, writer) = (self.shared.session().credentials(), self.writer.borrow());
+        let (volume, demands) = (&credentials.volume, &credentials.demands);
+        if self.shared.may_release.get() {
+            return Ok((Afterwards::Release, Effort::Drop));
+        }
+        if demands.retire == Some(writer.log().id) {
+            return Ok((Afterwards::NewLog, Effort::None));
+        }
+
+        let is_pinned = |id| volume.pins.iter().any(|pin| pin.id == id);
+        let is_demanded = demands.pins.iter().any(|&id| !is_pinned(id))
+            || (volume.shares.iter()).any(|share| {
+                (credentials.group(share.group)).is_some_and(|group| group.epoch > share.epoch)
+            });
+        match (self.throttle.borrow()).commit_due(&writer, &self.space.borrow()) {
+            Some((due, effort)) if due <= self.shared.now() => Ok((Afterwards::Continue, effort)),
+            _ if is_demanded || self.wanted.get() > self.committed.get() => {
+                Ok((Afterwards::Continue, Effort::Drop))
+            }
+            later => Err(later.map(|(due, _)| due)),
+        }
+    }
+
+    async fn commit_once(&self, afterwards: Afterwards, effort: Effort) {
+        let (shared, committer) = (&self.shared, &self.committer);
+        let _busy = shared.watchdog.begin();
+
+        let (number, cleaning) = {
+            let (writer, throttle) = (
+                &mut self.writer.borrow_mut(),
+                &mut self.throttle.borrow_mut(),
+            );
+            throttle.pack(writer);
+            throttle.note_commit();
+            let cleaning = self.space.borrow_mut().begin_commit(&writer.load(), effort);
+            (writer.freeze(), cleaning)
+        };
+        let draft = committer.draft(number, afterwards);
+        if afterwards != Afterwards::Continue {
+            self.leaving.set(Some((draft.mark, afterwards)));
+        }
+        shared.work.notify();
+
+        let is_stored = || self.writer.borrow().is_stored_below(number);
+        self.progress.until(is_stored).await;
+        let changes = self.writer.borrow().changes_below(number);
+        let prepared = committer.index.prepare(draft.mark, changes, cleaning).await;
+        self.space.borrow_mut().note_prepared(prepared.has_more);
+        shared.work.notify();
+
+        let on_petition = || self.writer.borrow_mut().note_petition(number);
+        committer.land(draft, prepared, on_petition).await;
+        shared.count(|counters| {
+            counters.commits += 1;
+            counters.cleanings += u64::from(effort == Effort::Clean);
+            counters.new_logs += u64::from(afterwards == Afterwards::NewLog);
+        });
+        if !self.is_current() {
+            return pending().await;
+        }
+        self.retire(number);
+
+        let usage = committer.index.usage().await;
+        (self.space.borrow_mut()).end_commit(&self.writer.borrow().load(), usage);
+        self.throttle.borrow_mut().forget_shortage();
+        self.committed.set(number);
+        self.decided.notify();
+        shared.work.notify();
+    }
+
+    /// The session has the record of the commit with this number.
+    fn retire(&self, number: u64) {
+        let session = self.shared.session();
+        let log = &session.volume().log;
+        self.writer.borrow_mut().retire(number, log);
+        if self.leaving.take().is_some() {
+            self.fence.replace(FenceCheck::new(session, log));
+            self.shared.interrupt.notify();
+        }
+        self.shared.work.notify();
+    }
+
+    async fn ask_for_room<Never>(&self) -> Never {
+        let mut backoff = self.shared.manager.backoff();
+        loop {
+            self.progress
+                .until(|| self.space.borrow().wants_room())
+                .await;
+            let asking = self.space.borrow_mut().take_petition();
+            let is_answered = self.shared.manager.ask(asking.petition()).await;
+            let is_granted = is_answered && self.space.borrow_mut().note_answer(asking);
+            self.decided.notify();
+
+            if is_answered {
+                backoff = self.shared.manager.backoff();
+            }
+            if !is_granted {
+                backoff.pause().await;
+            }
+        }
+    }
+}
