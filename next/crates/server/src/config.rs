@@ -10,6 +10,9 @@ use stonework_store::Options;
 
 use crate::error::Error;
 
+/// The smallest journal, and room for a hundred parts.
+const MIN_CAPACITY_BYTES: u64 = 32 << 20;
+
 /// A server's configuration. Its name and its failure domain are given to the manager, when it is
 /// added.
 ///
@@ -128,6 +131,17 @@ impl Config {
             return refuse(
                 problem,
                 "move it out, so that the server keeps its identity when its disk is replaced",
+            );
+        }
+
+        if let Some(bytes) = self
+            .store
+            .capacity_bytes
+            .filter(|&bytes| bytes < MIN_CAPACITY_BYTES)
+        {
+            return refuse(
+                format!("`store.capacity_bytes` is {bytes}, which the journal alone would fill"),
+                "raise it to 134217728 (128 MiB) or more, or leave it out to use the whole disk",
             );
         }
 

@@ -6,6 +6,7 @@
 //! **Rule.** Each *turn* handles all the input that has arrived, runs the member's tasks, and then
 //! flushes the store and each link once. Batches thus form by themselves under load.
 
+use std::collections::HashSet;
 use std::io;
 use std::net::IpAddr;
 use std::os::fd::AsRawFd;
@@ -407,6 +408,6 @@ impl<'a> Service<'a> {
     }
 }
 
-fn knows(member: &Member, revoked: &std::collections::HashSet<PublicKey>, key: &PublicKey) -> bool {
+fn knows(member: &Member, revoked: &HashSet<PublicKey>, key: &PublicKey) -> bool {
     member.knows(key) && !revoked.contains(key)
 }

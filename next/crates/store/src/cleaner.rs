@@ -66,8 +66,11 @@ impl Cleaner {
         let live = self.contents.borrow().live_bytes().div_ceil(chunk_span);
         let limit = self.journal.room_chunks();
         let wished = (LAP_PER_LIVE_BYTE * live).max(MIN_LAP_CHUNKS);
+
+        // The cleaner wins nothing while it crosses a stretch that is all live, and batches must have
+        // room meanwhile.
         wished
-            .min(limit.saturating_sub(RESERVE_CHUNKS))
+            .min(limit.saturating_sub(RESERVE_CHUNKS + live / 4))
             .max(live + live / 4 + END_CHUNKS)
     }
 

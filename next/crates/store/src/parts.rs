@@ -4,8 +4,8 @@
 //! and the part is held once that record is durable. So a crash never leaves a held part torn.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::rc::Rc;
 
@@ -58,11 +58,13 @@ pub(crate) struct PartStore {
 /// Marks the slots of all pieces as used, and returns the parts that have no right to theirs.
 ///
 /// If the record that freed a slot has rotted, two pieces may name it. Its footer says whose it is.
+/// A file that has been cut short has lost the slots beyond its end.
 pub(crate) fn claim_slots(
     contents: &Contents,
     files: &SlotFiles,
     allocator: &mut Allocator,
-) -> Vec<(SegmentId, u8)> {
+) -> io::Result<Vec<(SegmentId, u8)>> {
+    let extent = files.extent()?;
     let placed = || {
         let pieces = contents.pieces().iter();
         pieces.flat_map(|(&id, piece)| {
@@ -71,13 +73,13 @@ pub(crate) fn claim_slots(
                 .map(move |(part, slot)| (id, piece, part, slot))
         })
     };
-    let is_on_disk = |slot| u64::from(slot) < files.max_slots();
+    let is_on_disk = |slot| u64::from(slot) < extent;
     let slots = placed().map(|(.., slot)| slot);
-    let disputed: std::collections::BTreeSet<_> = slots
+    let disputed: BTreeSet<_> = slots
         .filter(|&slot| !is_on_disk(slot) || !allocator.claim(slot))
         .collect();
     if disputed.is_empty() {
-        return Vec::new();
+        return Ok(Vec::new());
     }
 
     let (mut losers, mut unowned) = (Vec::new(), disputed.clone());
@@ -97,7 +99,7 @@ pub(crate) fn claim_slots(
         .into_iter()
         .filter(|&slot| is_on_disk(slot))
         .for_each(|slot| allocator.release(slot));
-    losers
+    Ok(losers)
 }
 
 fn name_of(segment: SegmentId, piece: &StoredPiece, part: u8) -> PartName {

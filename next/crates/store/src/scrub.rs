@@ -34,6 +34,15 @@ impl Findings {
     pub fn report(&self, damage: Damage) {
         self.unpolled.borrow_mut().push_back(damage);
         self.count.update(|count| count + 1);
+
+        // A dying disk has millions of bad parts, and the log must stay readable.
+        let count = self.count.get();
+        if count.is_power_of_two() {
+            tracing::warn!(
+                count,
+                "the disk has damaged data\nhint: replace it if this recurs"
+            );
+        }
     }
 
     pub fn poll(&self) -> Option<Damage> {
@@ -42,7 +51,10 @@ impl Findings {
 
     /// Notes that a page of the journal has rotted, in this chunk or an earlier one.
     pub fn note_rot(&self, chunk: u64) {
-        self.rotten_chunk.update(|highest| highest.max(Some(chunk)));
+        if self.rotten_chunk.get() < Some(chunk) {
+            tracing::warn!("the journal has a damaged page, so it is being rewritten");
+            self.rotten_chunk.set(Some(chunk));
+        }
     }
 
     /// The highest chunk that has been given to [`Findings::note_rot`].

@@ -19,7 +19,7 @@ use stonework_map::SLOT_BYTES;
 use stonework_task::Signal;
 
 use crate::cleaner::{Cleaner, END_CHUNKS, RESERVE_CHUNKS};
-use crate::io::{Disk, Files, is_out_of_space};
+use crate::io::{Disk, File, Files, is_out_of_space};
 use crate::journal::{Fence, Journal};
 use crate::options::Tuning;
 use crate::slots::{Allocator, Slot, SlotFiles};
@@ -68,18 +68,14 @@ fn with_garbage(live_bytes: u64) -> u64 {
 
 /// What the files take, and what the file system has beyond that.
 #[derive(Clone, Copy)]
-pub(crate) struct Measurement {
+struct Measurement {
     journal_bytes: u64,
     slots_bytes: u64,
     available_bytes: u64,
 }
 
 impl Measurement {
-    pub fn take(
-        files: &dyn Files,
-        journal: &dyn crate::io::File,
-        slots: &SlotFiles,
-    ) -> io::Result<Self> {
+    fn take(files: &dyn Files, journal: &dyn File, slots: &SlotFiles) -> io::Result<Self> {
         Ok(Self {
             journal_bytes: journal.occupied_bytes()?,
             slots_bytes: slots.occupied_bytes()?,

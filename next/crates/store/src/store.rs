@@ -91,7 +91,7 @@ impl Store {
         let mut contents = Contents::new(tuning.chunk_pages);
         let replay = journal::replay(&*file, tuning.chunk_pages, |record| contents.replay(record))?;
         let mut allocator = Allocator::default();
-        let dispossessed = claim_slots(&contents, &slot_files, &mut allocator);
+        let dispossessed = claim_slots(&contents, &slot_files, &mut allocator)?;
         let (batches, has_lost_rows) = (replay.next.batches, replay.next.has_lost_rows);
         if has_lost_rows {
             tracing::warn!(
@@ -143,6 +143,7 @@ impl Store {
         ));
         for (segment, part) in dispossessed {
             parts.forget(segment, Parts::from_iter([part]));
+            findings.report(Damage::Part(segment, part));
         }
 
         let executor = LocalExecutor::new();

@@ -113,6 +113,7 @@ fn each_bad_start_says_what_is_wrong() {
     assert!(refusal(&|config| config.advertise = Some("host".into())).contains("has no port"));
     assert!(refusal(&|config| config.data_dir.push("..")).contains("lies inside `data_dir`"));
     assert!(refusal(&|config| config.limits.link_bytes = 0).contains("`limits.link_bytes` is 0"));
+    assert!(refusal(&|config| config.store.capacity_bytes = Some(500)).contains("128 MiB"));
     assert!(refusal(&|config| config.key_file.set_file_name("missing")).contains("missing"));
     rig.client(1);
 }

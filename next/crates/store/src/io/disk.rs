@@ -23,8 +23,8 @@ use crate::error::Fault;
 use crate::options::Traffic;
 
 /// The most that the device is given of [`Lane::Bulk`] at once. More would only queue in front of
-/// the journal.
-const MAX_BULK_BYTES: usize = 4 << 20;
+/// the journal, whose sync also waits for all that the device has cached.
+const MAX_BULK_BYTES: usize = 1 << 20;
 
 /// How soon a transfer reaches the device.
 #[derive(Clone, Copy, PartialEq, Eq)]

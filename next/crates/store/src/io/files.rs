@@ -45,8 +45,8 @@ pub(crate) trait File: Send + Sync {
     fn allocate(&self, offset: u64, bytes: u64) -> io::Result<()>;
     /// Gives the space of a range back to the file system, if that can take it.
     fn punch(&self, offset: u64, bytes: u64) -> io::Result<()>;
-    /// Whether the page at `offset` has no data. A file system that cannot tell says that it has.
-    fn is_hole(&self, offset: u64) -> io::Result<bool>;
+    /// Whether a range has no data. A file system that cannot tell says that it has.
+    fn is_hole(&self, offset: u64, bytes: u64) -> io::Result<bool>;
     fn descriptor(&self) -> Option<RawFd>;
 }
 
@@ -179,9 +179,9 @@ impl File for fs::File {
         )
     }
 
-    fn is_hole(&self, offset: u64) -> io::Result<bool> {
+    fn is_hole(&self, offset: u64, bytes: u64) -> io::Result<bool> {
         match rustix::fs::seek(self, SeekFrom::Data(offset)) {
-            Ok(data) => Ok(data >= offset + PAGE_BYTES as u64),
+            Ok(data) => Ok(data >= offset + bytes),
             Err(Errno::NXIO) => Ok(true),
             Err(Errno::INVAL | Errno::OPNOTSUPP) => Ok(false),
             Err(error) => Err(error.into()),

@@ -124,9 +124,9 @@ fn in_parallel<I: Copy + Sync, O: Send>(inputs: &[I], work: impl Fn(I) -> O + Sy
 
 impl Survey {
     fn take(file: &dyn File, chunk_pages: u64, end: ChunkPlace) -> io::Result<Self> {
-        let mut written = Vec::new();
+        let (mut written, chunk_bytes) = (Vec::new(), chunk_pages * PAGE_BYTES as u64);
         for place in 0..end {
-            if !file.is_hole(place * chunk_pages * PAGE_BYTES as u64)? {
+            if !file.is_hole(place * chunk_bytes, chunk_bytes)? {
                 written.push(place);
             }
         }

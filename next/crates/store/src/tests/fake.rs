@@ -293,8 +293,8 @@ impl File for FakeFile {
         Ok(())
     }
 
-    fn is_hole(&self, offset: u64) -> io::Result<bool> {
-        Ok(self.with(|inode| !inode.pages.contains_key(&(offset / PAGE_BYTES as u64))))
+    fn is_hole(&self, offset: u64, bytes: u64) -> io::Result<bool> {
+        Ok(self.with(|inode| inode.pages.range(pages_of(offset, bytes)).next().is_none()))
     }
 
     fn descriptor(&self) -> Option<RawFd> {

@@ -111,6 +111,10 @@ fn five_million_segments_take_under_two_gigabytes() {
     }
     store.close().unwrap();
     drop(store);
+    let slots = fs::File::create(directory.path().join(SLOTS)).unwrap();
+    slots
+        .set_len(u64::from(SEGMENTS) * 16 * stonework_map::SLOT_BYTES)
+        .unwrap();
 
     let started = std::time::Instant::now();
     let store = Store::open(directory.path(), &Options::default()).unwrap();

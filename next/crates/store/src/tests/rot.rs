@@ -301,3 +301,19 @@ fn the_scrub_in_the_background_spreads_its_reading_over_the_interval() {
     rig.pass(160);
     assert_eq!((rig.damage().len(), rig.check_parts()), (1, 99));
 }
+
+#[test]
+fn a_start_finds_that_the_file_of_slots_is_gone() {
+    let rig = rig_with_rows();
+    rig.write(1, 3).unwrap();
+    rig.close().unwrap();
+    rig.disk.state().files.remove(SLOTS);
+
+    let rig = rig.crash(true);
+    assert_eq!(
+        (rig.piece(segment(1)), rig.damage().len(), rig.rows().len()),
+        (None, 3, 20)
+    );
+    rig.write(1, 3).unwrap();
+    assert_eq!(rig.restart().check_parts(), 3);
+}
