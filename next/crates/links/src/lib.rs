@@ -128,9 +128,14 @@ impl ServerLinks {
     /// When the next turn of the links or the driver is due, if the poll reports nothing. It may be in
     /// the past.
     pub fn poll_timeout(&self, driver: &Driver) -> Option<Instant> {
-        let tasks = (driver.poll_timeout()).and_then(|due| self.origin.checked_add(due));
+        let tasks = (driver.poll_timeout()).and_then(|due| self.instant_at(due));
         let links = self.lanes.iter().map(|lane| lane.links.poll_timeout());
         links.chain([tasks]).flatten().min()
+    }
+
+    /// The moment at which the driver's clock shows this time, if it ever does.
+    pub fn instant_at(&self, time: Duration) -> Option<Instant> {
+        self.origin.checked_add(time)
     }
 
     /// Treats exactly these servers as unreachable from now on.

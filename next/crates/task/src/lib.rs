@@ -16,6 +16,7 @@ mod round;
 mod session;
 mod signal;
 mod timers;
+mod token_bucket;
 
 pub use async_executor::Task;
 pub use context::Context;
@@ -24,6 +25,7 @@ pub use round::{Answer, Round};
 pub use session::Session;
 pub use signal::Signal;
 pub use timers::Sleep;
+pub use token_bucket::TokenBucket;
 
 /// A moment on a monotonic clock, as the time since any fixed origin.
 pub type Time = std::time::Duration;

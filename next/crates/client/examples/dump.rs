@@ -1,0 +1,1 @@
+../../../../crates/client/examples/dump.rs

@@ -1,0 +1,17 @@
+//! Totals over several holders.
+
+use stonework_volume::Counters;
+
+/// The sum of two holders' or threads' counters.
+pub fn add_counters(mut sum: Counters, more: Counters) -> Counters {
+    macro_rules! add {
+        ($($field:ident)*) => {
+            let Counters { $($field,)* .. } = more;
+            $(sum.$field += $field;)*
+        };
+    }
+    add!(openings closes lost_entries skipped_entries entries logged_blocks direct_blocks);
+    add!(merged_blocks repeated_blocks packs packed_blocks commits cleanings new_logs);
+    add!(read_retries log_waits memory_waits space_waits full_writes);
+    sum
+}

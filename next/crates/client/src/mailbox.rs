@@ -1,0 +1,60 @@
+//! How other threads reach a [`Network`](crate::network::Network).
+
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::task::Waker;
+
+use stonework_control as control;
+use stonework_map::{Credentials, Declined};
+use stonework_task::PetitionId;
+
+use crate::attachment::Attachment;
+use crate::open_error::OpenError;
+
+/// What has become of an attachment.
+pub(crate) enum Message {
+    Open,
+    /// It has ended, or has new credentials.
+    Changed,
+    /// The manager has news of it.
+    Stale,
+    /// It is to be released.
+    Close,
+    /// The outcome of one of the holder's petitions, or else of the network's own refresh.
+    Verdict(Option<PetitionId>, Result<Credentials, Declined>),
+}
+
+/// A network's address. The numbers of attachments and of their petitions bound its queue.
+#[derive(Clone)]
+pub struct Mailbox {
+    messages: Sender<(Attachment, Message)>,
+    waker: Waker,
+}
+
+impl Mailbox {
+    pub(crate) fn new(waker: Waker) -> (Self, Receiver<(Attachment, Message)>) {
+        let (messages, inbox) = mpsc::channel();
+        (Self { messages, waker }, inbox)
+    }
+
+    /// Has the network open a volume, in place of any earlier opening there. That deposes the
+    /// volume's holder. Requests may be started at once, and wait until the volume is ready.
+    pub fn open(
+        &self,
+        listed: &control::Attachment,
+        credentials: Credentials,
+    ) -> Result<Attachment, OpenError> {
+        if !listed.is_sole() {
+            return Err(OpenError::NotExclusive(listed.name.clone()));
+        }
+        let attachment = Attachment::new(listed, credentials, self.clone());
+        self.post(&attachment, Message::Open);
+        Ok(attachment)
+    }
+
+    /// A message for a network that is gone is dropped.
+    pub(crate) fn post(&self, attachment: &Attachment, message: Message) {
+        if self.messages.send((attachment.clone(), message)).is_ok() {
+            self.waker.wake_by_ref();
+        }
+    }
+}

@@ -1,0 +1,434 @@
+//! One thread's volumes, inside the caller's event loop.
+//!
+//! A [`Holder`] does no I/O. This module gives it all that it needs: links to the servers, a way to
+//! the manager for its petitions, and other threads for its sealing.
+//!
+//! **Invariant.** Every request ends exactly once, and every petition gets a verdict. The thread
+//! waits for neither.
+
+use std::cell::RefCell;
+use std::collections::{BTreeSet, VecDeque};
+use std::io;
+use std::rc::Rc;
+use std::sync::mpsc::Receiver;
+use std::task::Waker;
+use std::time::{Duration, Instant};
+
+use rustc_hash::FxHashMap;
+use stonework_links::ServerLinks;
+use stonework_map::{Credentials, Declined, Petition, ServerId, Suspect, VolumeId};
+use stonework_task::{Context, Driver, PetitionId, Task, Time};
+use stonework_volume::{Counters, Error, Holder, Reply, Request, Resources, Tuning};
+
+use crate::attachment::{Attachment, RELEASE_TIMEOUT, Stage};
+use crate::counters::add_counters;
+use crate::mailbox::{Mailbox, Message};
+use crate::rate_limit::RateLimiter;
+use crate::reporter::Reporter;
+use crate::uplink::Uplink;
+
+/// The pause before a refresh that no manager has answered is repeated.
+const REFRESH_PAUSE: Duration = Duration::from_millis(500);
+
+/// Names a request until it ends.
+pub type RequestId = u64;
+
+/// A request that has ended, and its result.
+pub type Ended = (RequestId, Result<Reply, Error>);
+
+/// A [`Network`] that can still move to the thread that will own it.
+pub struct NetworkBuilder {
+    links: ServerLinks,
+    uplink: Uplink,
+    waker: Waker,
+    mailbox: Mailbox,
+    inbox: Receiver<(Attachment, Message)>,
+    memory_bytes: usize,
+}
+
+impl NetworkBuilder {
+    /// The sockets are registered in the poll of `registry`, under tokens whose highest bit is set.
+    /// `waker` must cause a turn. The volumes share about `memory_bytes` for their caches and their
+    /// unpacked writes.
+    pub fn new(
+        registry: &mio::Registry,
+        uplink: &Uplink,
+        waker: Waker,
+        memory_bytes: usize,
+    ) -> io::Result<Self> {
+        let (mailbox, inbox) = Mailbox::new(waker.clone());
+        Ok(Self {
+            links: ServerLinks::new(registry, uplink.key(), Instant::now())?,
+            uplink: uplink.clone(),
+            waker,
+            mailbox,
+            inbox,
+            memory_bytes,
+        })
+    }
+
+    /// How any thread opens volumes on the network.
+    pub fn mailbox(&self) -> Mailbox {
+        self.mailbox.clone()
+    }
+
+    /// The numbers of its sets of links, one of which each of its tokens contains.
+    pub(crate) fn set_numbers(&self) -> [usize; 2] {
+        self.links.set_numbers()
+    }
+
+    /// Binds the network to this thread.
+    pub fn build(self) -> Network {
+        let (uplink, waker) = (self.uplink.clone(), self.waker);
+        let driver = Driver::with_offload(uplink.manager_key(), rand::random(), move |job| {
+            let waker = waker.clone();
+            uplink.compute(job, || waker.wake());
+        });
+        Network {
+            volumes: FxHashMap::default(),
+            resources: Resources::new(driver.context(), self.memory_bytes),
+            driver,
+            links: self.links,
+            reporter: self.uplink.reporter(),
+            uplink: self.uplink,
+            inbox: self.inbox,
+            avoided: BTreeSet::new(),
+            last_id: 0,
+            new_requests: Vec::new(),
+            timers: BTreeSet::new(),
+            outbox: Rc::default(),
+            past_counters: Counters::default(),
+        }
+    }
+}
+
+/// One key's volumes and its links to their servers, on one thread.
+///
+/// Each turn of the loop [polls](crate::poll) until [`Network::poll_timeout`], passes the poll's events to
+/// [`Network::handle_event`], starts the requests at hand, calls [`Network::turn`] once, and drains
+/// [`Network::poll_result`]. The caller bounds the number of requests.
+pub struct Network {
+    volumes: FxHashMap<VolumeId, HeldVolume>,
+    resources: Resources,
+    driver: Driver,
+    links: ServerLinks,
+    uplink: Uplink,
+    reporter: Reporter,
+    inbox: Receiver<(Attachment, Message)>,
+    avoided: BTreeSet<ServerId>,
+    last_id: RequestId,
+    /// These wait for the turn, in which the time is set and the mailbox is read first.
+    new_requests: Vec<(RequestId, Attachment, Request)>,
+    /// When to look at a volume again. An entry may outlast its reason.
+    timers: BTreeSet<(Time, VolumeId)>,
+    outbox: Rc<RefCell<Outbox>>,
+    /// The counters of the holders that are gone.
+    past_counters: Counters,
+}
+
+/// What the tasks tell their network.
+#[derive(Default)]
+struct Outbox {
+    results: VecDeque<Ended>,
+    /// The attachments whose holders have ended or are given up, and why.
+    ended: Vec<(Attachment, Error)>,
+}
+
+struct HeldVolume {
+    attachment: Attachment,
+    holder: Holder,
+    limiter: RateLimiter,
+    /// When to ask for the newest credentials, if the manager has news.
+    refresh_at: Option<Time>,
+    is_refreshing: bool,
+    _observer: Task<()>,
+    release: Option<Task<()>>,
+}
+
+impl Drop for HeldVolume {
+    fn drop(&mut self) {
+        self.attachment.note_end(Error::Closed);
+        self.attachment.advance(Stage::Gone);
+    }
+}
+
+impl Network {
+    /// Starts a request in the next turn. The attachment must have been opened on this network.
+    pub fn start(&mut self, attachment: &Attachment, request: Request) -> RequestId {
+        self.last_id += 1;
+        (self.new_requests).push((self.last_id, attachment.clone(), request));
+        self.last_id
+    }
+
+    /// Treats exactly these servers as unreachable from now on.
+    pub fn avoid(&mut self, servers: BTreeSet<ServerId>) {
+        self.links.avoid(&self.driver, servers.clone());
+        self.avoided = servers;
+    }
+
+    /// Takes note of an event from the poll. Returns false if it is for some other socket.
+    pub fn handle_event(&mut self, event: &mio::event::Event) -> bool {
+        self.links.handle_event(event)
+    }
+
+    /// Takes what has arrived and advances every request, so that results need not wait for the
+    /// rest of the turn.
+    pub fn receive(&mut self) {
+        self.links.receive(&self.driver, Instant::now());
+        while let Ok((attachment, message)) = self.inbox.try_recv() {
+            self.handle_message(attachment, message);
+        }
+
+        let now = self.context().now();
+        while let Some(&(_, volume)) = self.timers.first().filter(|(due, _)| *due <= now) {
+            self.timers.pop_first();
+            self.advance(volume);
+        }
+
+        let mut new_requests = std::mem::take(&mut self.new_requests);
+        for (id, attachment, request) in new_requests.drain(..) {
+            if let Some(error) = attachment.ended() {
+                (self.outbox.borrow_mut().results).push_back((id, Err(error)));
+                continue;
+            }
+            // The message that opens the attachment came before any request, and has been read.
+            let held = self
+                .held(&attachment)
+                .expect("it is open here until it ends");
+            held.limiter.push(id, request);
+            self.advance(attachment.volume());
+        }
+        self.new_requests = new_requests;
+
+        self.driver.run();
+        self.remove_ended_holders();
+    }
+
+    /// Takes what has arrived, advances every request, and writes each socket once.
+    pub fn turn(&mut self) {
+        self.receive();
+        let now = Instant::now();
+        self.links.send(&self.driver, now);
+        self.send_petitions();
+
+        while let Some(accusation) = self.driver.poll_accusation() {
+            let endpoint = match accusation.suspect {
+                Suspect::Server(server) if self.avoided.contains(&server) => continue,
+                Suspect::Server(server) => self.driver.endpoint(server),
+                Suspect::Caller(_) => None,
+            };
+            self.reporter.accuse(accusation, endpoint.as_deref(), now);
+        }
+    }
+
+    /// The next request that has ended.
+    pub fn poll_result(&mut self) -> Option<Ended> {
+        self.outbox.borrow_mut().results.pop_front()
+    }
+
+    /// When the next turn is due if the poll reports nothing. It may be in the past.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let own = (self.timers.first()).and_then(|&(due, _)| self.links.instant_at(due));
+        let links = self.links.poll_timeout(&self.driver);
+        own.into_iter().chain(links).min()
+    }
+
+    /// What has been done so far.
+    pub fn counters(&self) -> Counters {
+        let present = self.volumes.values().map(|held| held.holder.counters());
+        present.fold(self.past_counters, add_counters)
+    }
+
+    fn context(&self) -> &Context {
+        self.driver.context()
+    }
+
+    fn held(&mut self, attachment: &Attachment) -> Option<&mut HeldVolume> {
+        let held = self.volumes.get_mut(&attachment.volume());
+        held.filter(|held| held.attachment.is(attachment))
+    }
+
+    fn handle_message(&mut self, attachment: Attachment, message: Message) {
+        let (volume, now) = (attachment.volume(), self.context().now());
+        match (message, self.held(&attachment)) {
+            (Message::Open, _) => self.open(attachment),
+            (Message::Verdict(id, verdict), _) => self.handle_verdict(&attachment, id, verdict),
+            (_, None) => return,
+            (Message::Changed, Some(held)) => match attachment.ended() {
+                Some(error) => return self.remove(volume, error),
+                None => {
+                    let credentials = attachment.credentials();
+                    held.limiter.set_limits(credentials.volume.limits);
+                    held.holder.update(credentials);
+                }
+            },
+            (Message::Stale, Some(held)) => held.refresh_at = Some(now),
+            (Message::Close, Some(_)) => self.release(volume),
+        }
+        self.advance(volume);
+    }
+
+    fn open(&mut self, attachment: Attachment) {
+        let (volume, credentials) = (attachment.volume(), attachment.credentials());
+        self.remove(volume, Error::Fenced);
+
+        let limiter = RateLimiter::new(credentials.volume.limits);
+        let key = self.uplink.key().public();
+        let holder = Holder::start(&self.resources, Tuning::default(), key, credentials);
+
+        let (ready, ended) = (holder.ready(), holder.ended());
+        let (opened, outbox) = (attachment.clone(), self.outbox.clone());
+        let observer = self.context().spawn(async move {
+            if ready.await.is_ok() {
+                opened.advance(Stage::Ready);
+            }
+            let reason = ended.await;
+            outbox.borrow_mut().ended.push((opened, reason));
+        });
+        let held = HeldVolume {
+            attachment,
+            holder,
+            limiter,
+            refresh_at: None,
+            is_refreshing: false,
+            _observer: observer,
+            release: None,
+        };
+        self.volumes.insert(volume, held);
+    }
+
+    fn release(&mut self, volume: VolumeId) {
+        let context = self.context().clone();
+        let outbox = self.outbox.clone();
+        let Some(held) = self.volumes.get_mut(&volume) else {
+            return;
+        };
+        let abandoned = held.limiter.drain().map(|id| (id, Err(Error::Closed)));
+        outbox.borrow_mut().results.extend(abandoned);
+
+        let (release, attachment) = (held.holder.release(), held.attachment.clone());
+        held.release = Some(self.driver.context().spawn(async move {
+            context.timeout(RELEASE_TIMEOUT, release).await;
+            outbox.borrow_mut().ended.push((attachment, Error::Closed));
+        }));
+    }
+
+    /// Starts whatever is due for the volume, and sets a timer for the rest.
+    fn advance(&mut self, volume: VolumeId) {
+        let context = self.driver.context();
+        let Some(held) = self.volumes.get_mut(&volume) else {
+            return;
+        };
+
+        while let Some((id, request)) = held.limiter.poll(context.now()) {
+            let (call, outbox) = (held.holder.call(request), self.outbox.clone());
+            let deliver = async move {
+                let result = call.await;
+                outbox.borrow_mut().results.push_back((id, result));
+            };
+            context.spawn(deliver).detach();
+        }
+        self.timers
+            .extend(held.limiter.poll_timeout().map(|due| (due, volume)));
+
+        match held.refresh_at.filter(|_| !held.is_refreshing) {
+            Some(due) if due <= context.now() => {
+                (held.refresh_at, held.is_refreshing) = (None, true);
+                send_petition(&self.uplink, &held.attachment, None, Petition::Refresh);
+            }
+            due => self.timers.extend(due.map(|due| (due, volume))),
+        }
+    }
+
+    fn send_petitions(&mut self) {
+        while let Some((id, volume, petition)) = self.driver.poll_petition() {
+            match self.volumes.get(&volume) {
+                Some(held) => send_petition(&self.uplink, &held.attachment, Some(id), petition),
+                None => self.driver.handle_verdict(id, Err(Declined::Detached)),
+            }
+        }
+    }
+
+    fn handle_verdict(
+        &mut self,
+        attachment: &Attachment,
+        id: Option<PetitionId>,
+        verdict: Result<Credentials, Declined>,
+    ) {
+        if let Ok(credentials) = &verdict {
+            attachment.note_credentials(credentials);
+        }
+        if let Some(id) = id {
+            self.driver.handle_verdict(id, verdict.clone());
+            attachment.advance(Stage::Petitioned);
+        }
+
+        let now = self.context().now();
+        let Some(held) = self.held(attachment) else {
+            return;
+        };
+        held.is_refreshing &= id.is_some();
+        match verdict {
+            Ok(credentials) => {
+                (held.limiter).set_limits(attachment.credentials().volume.limits);
+                if id.is_none() {
+                    held.holder.update(credentials);
+                }
+            }
+            Err(Declined::Detached) => self.remove(attachment.volume(), Error::Fenced),
+            Err(_) if held.release.is_some() => self.remove(attachment.volume(), Error::Closed),
+            Err(_) if id.is_none() => held.refresh_at = Some(now + REFRESH_PAUSE),
+            Err(_) => {}
+        }
+    }
+
+    fn remove_ended_holders(&mut self) {
+        loop {
+            let Some((attachment, reason)) = self.outbox.borrow_mut().ended.pop() else {
+                return;
+            };
+            if self.held(&attachment).is_some() {
+                self.remove(attachment.volume(), reason);
+            }
+        }
+    }
+
+    /// Ends the volume's holder, if it has one, and all its requests.
+    fn remove(&mut self, volume: VolumeId, reason: Error) {
+        let Some(mut held) = self.volumes.remove(&volume) else {
+            return;
+        };
+        if held.attachment.note_end(reason) {
+            let name = held.attachment.name();
+            tracing::warn!(volume = name, error = %reason, "volume {name} is closed");
+        }
+        let reason = held.attachment.ended().unwrap_or(reason);
+
+        held.holder.end(reason);
+        self.driver.run();
+        let abandoned = held.limiter.drain().map(|id| (id, Err(reason)));
+        self.outbox.borrow_mut().results.extend(abandoned);
+        self.past_counters = add_counters(self.past_counters, held.holder.counters());
+
+        // The volume's next holder must not have this one's petitions sent in its name.
+        drop(held);
+        self.send_petitions();
+    }
+}
+
+fn send_petition(
+    uplink: &Uplink,
+    attachment: &Attachment,
+    id: Option<PetitionId>,
+    petition: Petition,
+) {
+    let attachment = attachment.clone();
+    uplink.call_aside(move |manager| {
+        let verdict = manager.petition(attachment.id(), attachment.volume(), petition);
+        let verdict = verdict.map_err(|error| {
+            tracing::debug!(volume = attachment.name(), %error, "a petition has failed");
+            error.declined()
+        });
+        attachment.post(Message::Verdict(id, verdict));
+    });
+}

@@ -1,0 +1,28 @@
+//! Why a node or a volume cannot be opened.
+
+use std::io;
+
+use stonework_control::{self as control, ConfigError, KeyFileError};
+
+/// Why a node or a volume cannot be opened.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// The configuration file is missing or wrong.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// The key file is missing or wrong.
+    #[error(transparent)]
+    Key(#[from] KeyFileError),
+    /// The manager is away, or the volume is not attached to this node.
+    #[error(transparent)]
+    Manager(#[from] control::Error),
+    /// The volume with this name is attached in a way that this release cannot open.
+    #[error(
+        "{0} is attached shared, read-only or as a standby, which this release cannot open\n\
+         hint: attach it exclusively"
+    )]
+    NotExclusive(String),
+    /// The system has no thread or descriptor to spare.
+    #[error("cannot start the client: {0}")]
+    System(#[from] io::Error),
+}

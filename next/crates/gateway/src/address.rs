@@ -1,0 +1,61 @@
+//! The URI of each attachment, which the gateway tells the manager and `volume attach` prints. The
+//! URI contains the attachment's capability, and so is a secret.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
+use stonework_control::{Attachment, ManagerAddress};
+
+use crate::sockets::Sockets;
+
+const ESCAPED_IN_PATHS: &AsciiSet = &NON_ALPHANUMERIC
+    .remove(b'/')
+    .remove(b'.')
+    .remove(b'-')
+    .remove(b'_');
+
+/// Where clients are sent. A gateway that listens in several ways prefers the first of these.
+pub(crate) enum Address {
+    OwnSocket(Arc<Sockets>),
+    Tcp(SocketAddr),
+    SharedSocket(PathBuf),
+}
+
+impl Address {
+    /// Nobody can dial 0.0.0.0, so a gateway that listens everywhere names the address that faces
+    /// the manager.
+    pub fn tcp(mut bound: SocketAddr, manager: &ManagerAddress) -> Self {
+        if bound.ip().is_unspecified() {
+            let loopback = if bound.is_ipv4() {
+                IpAddr::from(Ipv4Addr::LOCALHOST)
+            } else {
+                Ipv6Addr::LOCALHOST.into()
+            };
+            let facing = manager
+                .facing_ip()
+                .filter(|ip| ip.is_ipv4() || bound.is_ipv6());
+            bound.set_ip(facing.unwrap_or(loopback));
+        }
+        Self::Tcp(bound)
+    }
+
+    /// The attachment's URI. There is none while the attachment's own socket is missing.
+    pub fn uri(&self, listed: &Attachment, requires_tls: bool) -> Option<String> {
+        let scheme = if requires_tls { "nbds" } else { "nbd" };
+        let export = listed.capability.export_name();
+        let unix = |path: &Path| {
+            format!(
+                "{scheme}+unix:///{export}?socket={}",
+                percent_encode(path.as_os_str().as_bytes(), ESCAPED_IN_PATHS)
+            )
+        };
+        match self {
+            Self::OwnSocket(sockets) => sockets.path(listed.id).map(|path| unix(&path)),
+            Self::Tcp(address) => Some(format!("{scheme}://{address}/{export}")),
+            Self::SharedSocket(path) => Some(unix(path)),
+        }
+    }
+}

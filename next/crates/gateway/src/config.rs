@@ -1,0 +1,298 @@
+//! A gateway's TOML file.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustls::ServerConfig;
+use serde::{Deserialize, Serialize};
+use stonework_control::{ConfigError, ManagerAddress, beside, read_toml};
+use stonework_nbd::TlsPolicy;
+use stonework_net::pem;
+
+use crate::error::Error;
+
+/// Where a gateway that is told no other way to listen puts its sockets. Its systemd unit makes
+/// this directory.
+pub const DEFAULT_SOCKET_DIR: &str = "/run/stonework";
+
+/// Each worker has its own link to every server, and a host's cores belong to its guests.
+const MAX_WORKERS_BY_DEFAULT: usize = 8;
+
+/// The memory of the least gateway, without its worker and its shared budget: the allocator's spare
+/// pages, the buffers of [`MIN_CONNECTIONS`], and [`MIN_RESERVE_BYTES`].
+const PROCESS_BYTES: u64 = 384 << 20;
+const MIN_CONNECTIONS: usize = 256;
+const MIN_RESERVE_BYTES: u64 = 32 << 20;
+/// What each further connection can keep.
+const CONNECTION_BYTES: u64 = 100 << 10;
+/// A worker's least memory: [`MIN_VOLUME_BYTES`], the columns and TLS records in flight, and the
+/// queues of servers that have stalled.
+const WORKER_BYTES: u64 = 96 << 20;
+/// The least that a worker's volumes share, for their caches and their unpacked writes.
+const MIN_VOLUME_BYTES: u64 = 32 << 20;
+/// A request takes up to this many times what it is charged, in buffers that are partly used or not
+/// yet given back.
+const REQUEST_OVERHEAD_FACTOR: u64 = 2;
+const MIN_REQUEST_BYTES: u64 = 16 << 20;
+
+/// A gateway's TOML file. Paths are relative to it.
+///
+/// ```toml
+/// key_file = "gateway.key"
+/// socket_dir = "/run/stonework"
+///
+/// [manager]
+/// addresses = ["manager.example:7400"]
+/// key = "<64 hex digits>"
+///
+/// [tls]
+/// certificate_file = "server-cert.pem"
+/// key_file = "server-key.pem"
+/// client_ca_file = "ca-cert.pem"
+/// ```
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The node's private key.
+    pub key_file: PathBuf,
+    /// Where to make a Unix socket for each attachment. If none of this, `listen` and `unix_socket`
+    /// is given, `/run/stonework`.
+    pub socket_dir: Option<PathBuf>,
+    /// Where to serve all attachments over TCP: an address or a list.
+    #[serde(default, deserialize_with = "addresses")]
+    pub listen: Vec<SocketAddr>,
+    /// Where to serve all attachments over one Unix socket.
+    pub unix_socket: Option<PathBuf>,
+    /// The volumes that are listed, and that whoever reaches `listen` or `unix_socket` may open by
+    /// name, including a guest that was fenced. This is for trials, and by default there are none.
+    #[serde(default)]
+    pub named_volumes: Vec<String>,
+    /// Whether a proxy or a tunnel may stand between the gateway and its clients. Only an
+    /// attachment's newest connection may then write, and an older one that tries is hung up on.
+    /// By default, that is assumed of TCP and not of Unix sockets.
+    pub behind_proxy: Option<bool>,
+    /// Accepted for the sake of existing files. The gateway keeps nothing on its disk.
+    pub state_dir: Option<PathBuf>,
+    /// Where to serve Prometheus's metrics, to whoever asks. By default, nowhere.
+    pub metrics: Option<SocketAddr>,
+    /// The threads that serve. By default, one for each core up to 8, as far as `memory_bytes`
+    /// allows. Each volume is served by one of them, and one without volumes takes no CPU.
+    pub workers: Option<usize>,
+    /// The memory that the process keeps within, by making clients wait: 2 GiB by default, and 512
+    /// MiB at least. The systemd unit's `MemoryMax` must be raised with it.
+    #[serde(default = "default_memory_bytes")]
+    pub memory_bytes: u64,
+    /// With this many connections, a new one evicts one from whoever has most. By default, 4,096.
+    /// The gateway takes fewer if `memory_bytes` does not allow for so many.
+    #[serde(default = "default_max_connections")]
+    pub max_connections: usize,
+    /// How long a write to a new block waits for room on full disks, before it fails with ENOSPC.
+    /// By default 20 s, which is less than a Linux guest allows a SCSI command.
+    #[serde(default = "default_wait_for_room_seconds")]
+    pub wait_for_room_seconds: u64,
+    /// The manager.
+    pub manager: ManagerAddress,
+    /// TLS for NBD clients. Without it, their data and their capabilities travel in the clear.
+    pub tls: Option<TlsConfig>,
+}
+
+/// The `[tls]` table. Each file is PEM.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsConfig {
+    /// The gateway's certificate, followed by any intermediates.
+    pub certificate_file: PathBuf,
+    /// Its private key.
+    pub key_file: PathBuf,
+    /// If given, a client must show a certificate from one of these authorities.
+    pub client_ca_file: Option<PathBuf>,
+    /// Whether clients that do not ask for TLS are refused. By default, they are.
+    #[serde(default = "yes")]
+    pub require: bool,
+}
+
+fn addresses<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<SocketAddr>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(
+        untagged,
+        expecting = "give an address such as \"127.0.0.1:10809\", or a list of them"
+    )]
+    enum Addresses {
+        One(SocketAddr),
+        Many(Vec<SocketAddr>),
+    }
+    Ok(match Addresses::deserialize(deserializer)? {
+        Addresses::One(address) => vec![address],
+        Addresses::Many(addresses) => addresses,
+    })
+}
+
+fn default_memory_bytes() -> u64 {
+    2 << 30
+}
+
+fn default_max_connections() -> usize {
+    4096
+}
+
+fn default_wait_for_room_seconds() -> u64 {
+    20
+}
+
+fn yes() -> bool {
+    true
+}
+
+impl Config {
+    /// The defaults.
+    pub fn new(key_file: PathBuf, manager: ManagerAddress) -> Self {
+        Self {
+            key_file,
+            socket_dir: None,
+            listen: Vec::new(),
+            unix_socket: None,
+            named_volumes: Vec::new(),
+            behind_proxy: None,
+            state_dir: None,
+            metrics: None,
+            workers: None,
+            memory_bytes: default_memory_bytes(),
+            max_connections: default_max_connections(),
+            wait_for_room_seconds: default_wait_for_room_seconds(),
+            manager,
+            tls: None,
+        }
+    }
+
+    /// Reads the file, and resolves its paths against it.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = read_toml(path)?;
+        let mut files = vec![&mut config.key_file];
+        files.extend(config.socket_dir.iter_mut().chain(&mut config.unix_socket));
+        files.extend(&mut config.state_dir);
+        if let Some(tls) = &mut config.tls {
+            files.extend(
+                [&mut tls.certificate_file, &mut tls.key_file]
+                    .into_iter()
+                    .chain(&mut tls.client_ca_file),
+            );
+        }
+        files
+            .into_iter()
+            .for_each(|file| *file = beside(path, file));
+        Ok(config)
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Error> {
+        let problem = if !(1..=64).contains(&self.worker_count()) {
+            "`workers` must be from 1 to 64, since a server takes only so many links from \
+             one node"
+        } else if self.memory_bytes < self.min_memory_bytes() {
+            "`memory_bytes` must be at least 512 MiB (536870912), and 96 MiB more for each \
+             worker after the first"
+        } else if self.max_connections == 0 {
+            "`max_connections` must be at least 1"
+        } else if self
+            .tls
+            .as_ref()
+            .is_some_and(|tls| tls.client_ca_file.is_some() && !tls.require)
+        {
+            "`client_ca_file` keeps nobody out unless `require` is true"
+        } else {
+            return Ok(());
+        };
+        Err(Error::Config(problem))
+    }
+
+    pub(crate) fn socket_dir(&self) -> Option<&Path> {
+        let has_no_other_way = self.listen.is_empty() && self.unix_socket.is_none();
+        self.socket_dir
+            .as_deref()
+            .or(has_no_other_way.then_some(Path::new(DEFAULT_SOCKET_DIR)))
+    }
+
+    pub(crate) fn requires_tls(&self) -> bool {
+        self.tls_policy() == TlsPolicy::Required
+    }
+
+    pub(crate) fn worker_count(&self) -> usize {
+        let cores = || std::thread::available_parallelism().map_or(1, usize::from);
+        let affordable = (self.memory_bytes.saturating_sub(PROCESS_BYTES) / 2 / WORKER_BYTES)
+            .clamp(1, MAX_WORKERS_BY_DEFAULT as u64);
+        self.workers
+            .unwrap_or_else(|| cores().min(affordable as usize))
+    }
+
+    fn min_memory_bytes(&self) -> u64 {
+        PROCESS_BYTES
+            + self.worker_count() as u64 * WORKER_BYTES
+            + MIN_REQUEST_BYTES * REQUEST_OVERHEAD_FACTOR
+    }
+
+    /// The memory beyond the least. Further connections get up to half of it, the reserve gets a
+    /// sixteenth, and the volumes and the shared budget get half of the rest each.
+    fn spare_bytes(&self) -> u64 {
+        self.memory_bytes.saturating_sub(self.min_memory_bytes())
+    }
+
+    pub(crate) fn connection_limit(&self) -> usize {
+        let affordable = MIN_CONNECTIONS + (self.spare_bytes() / 2 / CONNECTION_BYTES) as usize;
+        self.max_connections.min(affordable)
+    }
+
+    /// The [reserve](crate::budget) for requests and replies.
+    pub(crate) fn reserve_bytes(&self) -> u64 {
+        MIN_RESERVE_BYTES + self.spare_bytes() / 16 / REQUEST_OVERHEAD_FACTOR
+    }
+
+    fn rest_bytes(&self) -> u64 {
+        let connections = self.connection_limit().saturating_sub(MIN_CONNECTIONS) as u64;
+        self.spare_bytes() - self.spare_bytes() / 16 - connections * CONNECTION_BYTES
+    }
+
+    /// The [shared budget](crate::budget) for requests and replies.
+    pub(crate) fn request_bytes(&self) -> u64 {
+        MIN_REQUEST_BYTES + self.rest_bytes() / 2 / REQUEST_OVERHEAD_FACTOR
+    }
+
+    /// What the volumes of one worker share, for their caches and their unpacked writes.
+    pub(crate) fn volume_bytes(&self) -> usize {
+        (MIN_VOLUME_BYTES + self.rest_bytes() / 2 / self.worker_count() as u64) as usize
+    }
+
+    pub(crate) fn tls_policy(&self) -> TlsPolicy {
+        match &self.tls {
+            None => TlsPolicy::Off,
+            Some(tls) if tls.require => TlsPolicy::Required,
+            Some(_) => TlsPolicy::Optional,
+        }
+    }
+}
+
+impl TlsConfig {
+    pub(crate) fn load(&self) -> Result<Arc<ServerConfig>, Error> {
+        Ok(pem::server_config(
+            &self.certificate_file,
+            &self.key_file,
+            self.client_ca_file.as_deref(),
+        )?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stonework_control::Attachments;
+
+    use super::*;
+    use crate::budget::Budget;
+
+    /// The manager counts on this for a gateway that it has not heard from.
+    #[test]
+    fn the_least_memory_serves_as_many_volumes_as_the_manager_expects() {
+        let budget = Budget::new(MIN_REQUEST_BYTES, MIN_RESERVE_BYTES);
+        assert_eq!(budget.max_volumes(), Attachments::MIN_SERVED);
+    }
+}

@@ -1,0 +1,274 @@
+//! The attachments on offer. The watcher changes them, and workers look them up when a client names
+//! an export.
+//!
+//! **Problem.** Whoever can reach the gateway must not be able to open another guest's volume, and
+//! a guest that was fenced must not be able to connect again.
+//!
+//! **Rule.** An export's name is its attachment's secret [`Capability`](control::Capability). A
+//! volume's own name opens nothing, unless the configuration says so.
+//!
+//! **Invariant.** A name that a client sent may be a capability, so no refusal and no log repeats
+//! it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
+
+use stonework_client::{Attachment, Error};
+use stonework_control::{self as control, AttachmentId};
+
+use crate::budget::{Account, Budget};
+use crate::disconnects::{Claims, Path};
+
+pub(crate) const TOO_MANY_VOLUMES: &str =
+    "the gateway has as many volumes as its `memory_bytes` allows; raise that, or detach one";
+
+pub(crate) const NOT_EXCLUSIVE: &str =
+    "this release serves no shared, read-only or standby attachment; attach the volume exclusively";
+
+/// An open volume.
+pub(crate) struct Export {
+    pub block_bytes: usize,
+    pub attachment: Attachment,
+    /// The worker that owns the volume, and so serves all its connections.
+    pub worker: usize,
+    pub account: Account,
+    pub claims: Claims,
+}
+
+impl Export {
+    /// The export as a client that connects now sees it. NBD has no way to tell a client that is
+    /// already connected of a new size.
+    pub fn describe(&self, path: Path) -> stonework_nbd::Export {
+        let volume = self.attachment.credentials().volume;
+        stonework_nbd::Export {
+            size_bytes: volume.size_bytes,
+            read_only: false,
+            multi_connection: path == Path::Direct,
+            minimum_block_bytes: 1,
+            preferred_block_bytes: volume.block_bytes,
+        }
+    }
+}
+
+pub(crate) enum Lookup {
+    Open(Arc<Export>),
+    /// The volume is attached and not yet open, or the manager has yet to say what is attached, or
+    /// which volume has the name.
+    Opening,
+    /// There is no such export. The text is for the client's user.
+    Missing(String),
+}
+
+/// An attachment, and its export once it is open.
+struct Entry {
+    id: AttachmentId,
+    name: String,
+    export: Option<Arc<Export>>,
+    /// Why the attachment is not to be opened.
+    refusal: Option<&'static str>,
+}
+
+impl Entry {
+    fn is_usable(&self) -> bool {
+        let is_live = |export: &Arc<Export>| export.attachment.ended().is_none();
+        self.export.as_ref().map_or(self.refusal.is_none(), is_live)
+    }
+}
+
+/// The entries by the hash of the export's name, so that the time of a lookup says nothing of how
+/// near a guess was.
+type Table = BTreeMap<[u8; 32], Entry>;
+
+fn key_of(export_name: &str) -> [u8; 32] {
+    blake3::hash(export_name.as_bytes()).into()
+}
+
+pub(crate) struct Exports {
+    /// Absent until the manager has said what is attached.
+    table: Mutex<Option<Table>>,
+    named_volumes: Vec<String>,
+    budget: Arc<Budget>,
+    /// When an export was last retired, and so the record of its connections was lost.
+    retired_at: Mutex<Option<Instant>>,
+    closed: AtomicBool,
+}
+
+impl Exports {
+    pub fn new(budget: Arc<Budget>, named_volumes: Vec<String>) -> Self {
+        Self {
+            table: Mutex::default(),
+            named_volumes,
+            budget,
+            retired_at: Mutex::default(),
+            closed: AtomicBool::new(false),
+        }
+    }
+
+    /// The attachments that the memory allows for, and the rest. The list is in order of age, so a
+    /// new attachment never takes the place of an older one. But one that is open keeps its place,
+    /// since a manager that has been restored can list older ones again.
+    pub fn split_at_limit<'a>(
+        &self,
+        list: &'a [control::Attachment],
+        is_open: impl Fn(AttachmentId) -> bool,
+    ) -> (Vec<&'a control::Attachment>, Vec<&'a control::Attachment>) {
+        let open = list.iter().filter(|it| is_open(it.id)).count();
+        let mut places = open..self.budget.max_volumes();
+        list.iter()
+            .partition(|it| is_open(it.id) || places.next().is_some())
+    }
+
+    /// Offers these attachments and no others.
+    pub fn replace(
+        &self,
+        list: &[control::Attachment],
+        export_of: impl Fn(AttachmentId) -> Option<Arc<Export>>,
+    ) {
+        let (allowed, refused) = self.split_at_limit(list, |id| export_of(id).is_some());
+        let entry = |listed: &control::Attachment, refusal: Option<_>| {
+            let entry = Entry {
+                id: listed.id,
+                name: listed.name.clone(),
+                export: export_of(listed.id),
+                refusal: refusal.or((!listed.is_sole()).then_some(NOT_EXCLUSIVE)),
+            };
+            (key_of(&listed.capability.export_name()), entry)
+        };
+        let allowed = allowed.into_iter().map(|it| entry(it, None));
+        let refused = refused
+            .into_iter()
+            .map(|it| entry(it, Some(TOO_MANY_VOLUMES)));
+        *self.table() = Some(allowed.chain(refused).collect());
+    }
+
+    /// Offers a listed attachment that has just been opened on this worker.
+    pub fn insert(
+        &self,
+        listed: &control::Attachment,
+        attachment: Attachment,
+        worker: usize,
+    ) -> Arc<Export> {
+        let export = Arc::new(Export {
+            block_bytes: attachment.credentials().volume.block_bytes as usize,
+            attachment,
+            worker,
+            account: Account::new(self.budget.clone()),
+            claims: Claims::new(*lock(&self.retired_at)),
+        });
+        let entry = Entry {
+            id: listed.id,
+            name: listed.name.clone(),
+            export: Some(export.clone()),
+            refusal: None,
+        };
+        let key = key_of(&listed.capability.export_name());
+        self.table().get_or_insert_default().insert(key, entry);
+        export
+    }
+
+    /// Ends an export. That must come before another is made for its volume.
+    pub fn retire(&self, export: &Export, reason: Error) {
+        export.attachment.end(reason);
+        *lock(&self.retired_at) = Some(Instant::now());
+    }
+
+    /// How many attachments are on offer.
+    pub fn count(&self) -> usize {
+        self.offered().len()
+    }
+
+    pub fn offered(&self) -> BTreeSet<AttachmentId> {
+        self.table()
+            .iter()
+            .flat_map(Table::values)
+            .filter(|entry| entry.is_usable())
+            .map(|entry| entry.id)
+            .collect()
+    }
+
+    /// The volumes that a client may open by name. There are none for a client that came by the
+    /// socket of `only` one attachment.
+    fn named_volumes(&self, only: Option<AttachmentId>) -> &[String] {
+        if only.is_some() {
+            &[]
+        } else {
+            &self.named_volumes
+        }
+    }
+
+    /// The names to list, once they are known.
+    pub fn names(&self, only: Option<AttachmentId>) -> Option<Vec<String>> {
+        let named = self.named_volumes(only);
+        if named.is_empty() {
+            return Some(Vec::new());
+        }
+
+        let table = self.table();
+        let listed = table
+            .as_ref()?
+            .values()
+            .filter(|entry| named.contains(&entry.name) && entry.is_usable());
+        let names: BTreeSet<_> = listed.map(|entry| entry.name.clone()).collect();
+        Some(names.into_iter().collect())
+    }
+
+    /// Looks an export up for a client, which may have come by the socket of `only` one attachment.
+    pub fn find(&self, export_name: &str, only: Option<AttachmentId>) -> Lookup {
+        let key = key_of(export_name);
+        let volume = match self.named_volumes(only) {
+            [sole] if export_name.is_empty() => Some(sole),
+            named => named.iter().find(|name| *name == export_name),
+        };
+
+        let table = self.table();
+        let Some(table) = &*table else {
+            return Lookup::Opening;
+        };
+        let mut named = (volume.into_iter())
+            .flat_map(|name| table.values().filter(move |entry| entry.name == *name));
+        let entry = table.get(&key).or_else(|| named.next());
+        // After a restore two volumes may have one name, and the client may mean either.
+        if !table.contains_key(&key) && named.next().is_some() {
+            return Lookup::Opening;
+        }
+
+        match entry
+            .filter(|entry| only.is_none_or(|only| entry.id == only))
+            .map(|entry| (&entry.export, entry.refusal))
+        {
+            None => Lookup::Missing(
+                "no attachment has this address; use the URI that `volume attach` prints".into(),
+            ),
+            Some((None, Some(refusal))) => Lookup::Missing(refusal.into()),
+            Some((None, None)) => Lookup::Opening,
+            Some((Some(export), _)) => match export.attachment.ended() {
+                None => Lookup::Open(export.clone()),
+                Some(reason) => Lookup::Missing(reason.to_string()),
+            },
+        }
+    }
+
+    /// Ends every export, because the gateway is stopping, and waits briefly for the volumes' releases.
+    pub fn close(&self) {
+        self.closed.store(true, Ordering::SeqCst);
+        let attachments: Vec<_> = (self.table().iter().flat_map(Table::values))
+            .filter_map(|entry| Some(entry.export.as_ref()?.attachment.clone()))
+            .collect();
+        attachments.iter().for_each(Attachment::close);
+        Attachment::await_releases(&attachments);
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closed.load(Ordering::SeqCst)
+    }
+
+    fn table(&self) -> MutexGuard<'_, Option<Table>> {
+        lock(&self.table)
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,229 @@
+//! What all the workers have done, for Prometheus and for the manager.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use stonework_client::reporter::AccusationSender;
+use stonework_client::{Counters, add_counters};
+use stonework_control::{RequestStats, Traffic};
+use stonework_observe::{MetricsEncoder, MisbehaviourCounts, http, serve_metrics};
+
+use crate::exports::Exports;
+use crate::metrics::{KINDS, Stats};
+use crate::worker_handle::WorkerHandle;
+
+/// A report to the manager covers at least this long. That is many of the workers' snapshots, so
+/// the rates are steady.
+const MIN_SPAN: Duration = Duration::from_millis(500);
+
+/// The latest snapshot of every worker.
+struct MetricsReport(Vec<Arc<Stats>>);
+
+impl MetricsReport {
+    fn read(workers: &[WorkerHandle]) -> Self {
+        Self(workers.iter().map(|handle| handle.stats.read()).collect())
+    }
+
+    fn requests(&self, kind: usize) -> RequestStats {
+        let mut sum = RequestStats::default();
+        self.0
+            .iter()
+            .for_each(|stats| sum.add(&stats.requests[kind]));
+        sum
+    }
+
+    fn sum(&self, part: impl Fn(&Stats) -> u64) -> u64 {
+        self.0.iter().map(|stats| part(stats)).sum()
+    }
+
+    fn oldest_request(&self) -> Duration {
+        self.0
+            .iter()
+            .filter_map(|stats| stats.oldest_started_at)
+            .min()
+            .map_or(Duration::ZERO, |at| at.elapsed())
+    }
+}
+
+/// The totals at the last report to the manager.
+pub(crate) struct TrafficReporter {
+    at: Instant,
+    reads: RequestStats,
+    writes: RequestStats,
+}
+
+impl TrafficReporter {
+    pub fn new() -> Self {
+        Self {
+            at: Instant::now(),
+            reads: RequestStats::default(),
+            writes: RequestStats::default(),
+        }
+    }
+
+    /// The traffic since the last report, unless that was only a moment ago.
+    pub fn take_report(&mut self, workers: &[WorkerHandle]) -> Option<Traffic> {
+        let span = self.at.elapsed();
+        if span < MIN_SPAN {
+            return None;
+        }
+
+        let report = MetricsReport::read(workers);
+        let before = std::mem::replace(
+            self,
+            Self {
+                at: self.at + span,
+                reads: report.requests(0),
+                writes: report.requests(1),
+            },
+        );
+
+        let ms = |time: Duration| time.as_millis().try_into().unwrap_or(u32::MAX);
+        Some(Traffic {
+            span_ms: ms(span),
+            reads: self.reads.since(&before.reads),
+            writes: self.writes.since(&before.writes),
+            oldest_request_ms: ms(report.oldest_request()),
+        })
+    }
+}
+
+pub(crate) fn serve(
+    address: SocketAddr,
+    workers: Arc<[WorkerHandle]>,
+    exports: Arc<Exports>,
+    accusation_sender: AccusationSender,
+) -> Result<http::Server, http::Error> {
+    serve_metrics(address, "gateway", move |_, encoder| {
+        let report = MetricsReport::read(&workers);
+        fill_requests(encoder, &report);
+        fill_holders(encoder, &report);
+        let connections = workers.iter().map(WorkerHandle::connections).sum::<usize>();
+        encoder.gauge(
+            "gateway_connections",
+            "NBD connections.",
+            &[],
+            connections as u64,
+        );
+        encoder.gauge(
+            "gateway_volumes",
+            "Volumes on offer.",
+            &[],
+            exports.count() as u64,
+        );
+        let mut lies = MisbehaviourCounts::default();
+        accusation_sender
+            .counts()
+            .into_iter()
+            .for_each(|(accusation, times)| lies.add(accusation, times));
+        encoder.lies(&lies);
+        true
+    })
+}
+
+fn fill_requests(encoder: &mut MetricsEncoder, report: &MetricsReport) {
+    for (index, kind) in KINDS.into_iter().enumerate() {
+        let requests = report.requests(index);
+        let labels = [("op", kind)];
+        let help = "The time from taking a guest's request to having its answer.";
+        encoder.histogram(
+            "gateway_request_duration_seconds",
+            help,
+            &labels,
+            &requests.durations,
+        );
+        encoder.counter(
+            "gateway_request_bytes_total",
+            "The data in guests' requests and answers.",
+            &labels,
+            requests.bytes,
+        );
+    }
+    for reason in ["full", "refused", "corrupt", "detached", "invalid"] {
+        let count = report.sum(|stats| stats.failures.get(reason).copied().unwrap_or(0));
+        encoder.counter(
+            "gateway_failures_total",
+            "Guests' requests that failed.",
+            &[("reason", reason)],
+            count,
+        );
+    }
+    encoder.gauge(
+        "gateway_requests_in_progress",
+        "Unfinished requests.",
+        &[],
+        report.sum(|it| it.unfinished),
+    );
+    let oldest = report.oldest_request().as_secs_f64();
+    encoder.fraction(
+        "gateway_oldest_request_seconds",
+        "The age of the oldest unfinished request.",
+        &[],
+        oldest,
+    );
+}
+
+fn fill_holders(encoder: &mut MetricsEncoder, report: &MetricsReport) {
+    let each = report.0.iter().map(|stats| stats.holders);
+    let all = each.fold(Counters::default(), add_counters);
+
+    let mut count = |name, help, value| encoder.counter(name, help, &[], value);
+    count(
+        "gateway_openings_total",
+        "Times that a volume was opened, or opened again.",
+        all.openings,
+    );
+    count(
+        "gateway_closes_total",
+        "Logs that were closed, to take a volume over.",
+        all.closes,
+    );
+    count(
+        "gateway_lost_entries_total",
+        "Acknowledged entries that closes missed. Any means that too many servers have failed.",
+        all.lost_entries,
+    );
+    count(
+        "gateway_entries_total",
+        "Entries appended to logs.",
+        all.entries,
+    );
+    count(
+        "gateway_commits_total",
+        "Commits, apart from those of closes.",
+        all.commits,
+    );
+    count(
+        "gateway_cleanings_total",
+        "Commits that cleaned because space was short.",
+        all.cleanings,
+    );
+    count(
+        "gateway_new_logs_total",
+        "Commits that moved to a new log.",
+        all.new_logs,
+    );
+    count(
+        "gateway_read_retries_total",
+        "Reads that were repeated because too few servers had the blocks.",
+        all.read_retries,
+    );
+
+    let help = "Blocks of 4 KiB that were written, by the way that they took.";
+    for (way, blocks) in [
+        ("logged", all.logged_blocks),
+        ("direct", all.direct_blocks),
+        ("packed", all.packed_blocks),
+    ] {
+        encoder.counter("gateway_blocks_total", help, &[("way", way)], blocks);
+    }
+    let help = "Times that a volume's writes began to wait, by what they lacked.";
+    for (lack, waits) in [
+        ("log", all.log_waits),
+        ("memory", all.memory_waits),
+        ("space", all.space_waits),
+    ] {
+        encoder.counter("gateway_write_waits_total", help, &[("lack", lack)], waits);
+    }
+}

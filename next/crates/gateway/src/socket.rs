@@ -1,0 +1,300 @@
+//! An NBD client's socket, with or without TLS.
+
+use std::io::{self, IoSlice, Read, Write};
+use std::os::fd::{AsFd, AsRawFd};
+use std::sync::Arc;
+use std::time::Duration;
+
+use mio::net::{TcpStream, UnixStream};
+use mio::{Interest, Registry, Token};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustls::{ServerConfig, ServerConnection};
+use socket2::{SockRef, TcpKeepalive};
+
+const INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
+
+/// TCP keep-alive begins after this, so that a host which has vanished loses its connections.
+const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
+
+/// A keep-alive that has been asked for is sent once the host has been silent for this long.
+pub(crate) const KEEPALIVE_DELAY: Duration = Duration::from_secs(6);
+
+/// What the kernel knows at this moment of a connection's other end, whether or not the poll has
+/// reported it.
+pub(crate) trait Delivery {
+    /// How much has been written to the socket so far.
+    fn sent_bytes(&self) -> u64;
+
+    /// Whether more than the first `bytes` have reached the client's host.
+    fn has_delivered_more_than(&self, bytes: u64) -> bool;
+
+    /// Whether the client will send nothing beyond what has already arrived.
+    fn has_hung_up(&self) -> bool;
+
+    /// Whether the socket has refused output, and has had no room since.
+    fn is_full(&self) -> bool;
+
+    /// Has one keep-alive sent within [`KEEPALIVE_DELAY`], unless a packet comes first. The kernel
+    /// ends a connection after a few that are unanswered, so each shortens the cut that it survives.
+    fn ask_for_keepalive(&self);
+
+    /// Whether the client's host has left a keep-alive unanswered for this long, given that those
+    /// have been asked for all that time.
+    fn ignores_keepalives_for(&self, span: Duration) -> bool;
+}
+
+pub(crate) enum Stream {
+    Tcp(TcpStream),
+    Unix(UnixStream),
+}
+
+impl Stream {
+    pub fn tcp(stream: TcpStream) -> Self {
+        // These fail only on a socket that is already dead, which the first read finds out.
+        let _ = stream.set_nodelay(true);
+        let _ = SockRef::from(&stream)
+            .set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER));
+        // Loopback cannot be congested. A congestion control that paces packets, such as BBR, would
+        // only cost a timer for each packet. Any process may choose Reno.
+        if stream.peer_addr().is_ok_and(|peer| peer.ip().is_loopback()) {
+            let _ = SockRef::from(&stream).set_tcp_congestion(b"reno");
+        }
+        Self::Tcp(stream)
+    }
+
+    fn source(&mut self) -> &mut dyn mio::event::Source {
+        match self {
+            Self::Tcp(stream) => stream,
+            Self::Unix(stream) => stream,
+        }
+    }
+}
+
+/// A stream that remembers what the poll said of it, and so makes no system call that is bound to
+/// fail.
+struct PlainSocket {
+    stream: Stream,
+    readable: bool,
+    writable: bool,
+    hung_up: bool,
+    sent_bytes: u64,
+}
+
+impl Read for PlainSocket {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if !self.readable {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        let result = match &mut self.stream {
+            Stream::Tcp(stream) => stream.read(buffer),
+            Stream::Unix(stream) => stream.read(buffer),
+        };
+        self.readable = match &result {
+            // A short read has emptied the socket, so more data will bring a new event. The end of
+            // the stream has already had its event, and must still be read.
+            Ok(count) => *count == buffer.len() || self.hung_up,
+            Err(error) => error.kind() != io::ErrorKind::WouldBlock,
+        };
+        result
+    }
+}
+
+impl Write for PlainSocket {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        if !self.writable {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        let result = match &mut self.stream {
+            Stream::Tcp(stream) => stream.write_vectored(slices),
+            Stream::Unix(stream) => stream.write_vectored(slices),
+        };
+        self.writable = !result
+            .as_ref()
+            .is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock);
+        result.inspect(|&count| self.sent_bytes += count as u64)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+pub(crate) struct Socket {
+    plain: PlainSocket,
+    tls: Option<Box<ServerConnection>>,
+}
+
+impl Socket {
+    pub fn register(mut stream: Stream, registry: &Registry, token: Token) -> io::Result<Self> {
+        registry.register(stream.source(), token, INTEREST)?;
+        Ok(Self {
+            plain: PlainSocket {
+                stream,
+                readable: false,
+                writable: true,
+                hung_up: false,
+                sent_bytes: 0,
+            },
+            tls: None,
+        })
+    }
+
+    /// Takes the socket out of its worker's poll, for another worker to [rejoin](Self::rejoin).
+    pub fn leave(&mut self, registry: &Registry) -> io::Result<()> {
+        registry.deregister(self.plain.stream.source())
+    }
+
+    /// The new poll reports whatever the socket is ready for.
+    pub fn rejoin(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(self.plain.stream.source(), token, INTEREST)
+    }
+
+    pub fn handle_event(&mut self, event: &mio::event::Event) {
+        self.plain.hung_up |= event.is_read_closed() || event.is_error();
+        self.plain.readable |= event.is_readable() || self.plain.hung_up;
+        self.plain.writable |= event.is_writable() || event.is_write_closed() || event.is_error();
+    }
+
+    /// Whether the poll has said that the client will send nothing beyond what has already arrived.
+    pub fn has_reported_hang_up(&self) -> bool {
+        self.plain.hung_up
+    }
+
+    /// Whether the client may have sent something that has not been read.
+    pub fn may_have_input(&self) -> bool {
+        self.plain.readable || self.tls.as_ref().is_some_and(|tls| !tls.wants_read())
+    }
+
+    /// Whether the client can die without the socket's being closed.
+    pub fn is_remote(&self) -> bool {
+        matches!(self.plain.stream, Stream::Tcp(_))
+    }
+
+    pub fn start_tls(&mut self, config: Arc<ServerConfig>) -> io::Result<()> {
+        self.tls = Some(Box::new(
+            ServerConnection::new(config).map_err(io::Error::other)?,
+        ));
+        Ok(())
+    }
+
+    /// Tells a TLS client that the stream ends on purpose, if the socket has room.
+    pub fn send_close_notify(&mut self) {
+        if let Some(tls) = &mut self.tls {
+            tls.send_close_notify();
+        }
+        let _ = self.flush();
+    }
+}
+
+impl Delivery for Socket {
+    fn sent_bytes(&self) -> u64 {
+        self.plain.sent_bytes
+    }
+
+    fn has_delivered_more_than(&self, bytes: u64) -> bool {
+        // Nothing is ever on its way between the ends of a Unix socket, and neither is a hang-up.
+        let Stream::Tcp(stream) = &self.plain.stream else {
+            return true;
+        };
+        let later_bytes = self.plain.sent_bytes - bytes;
+        later_bytes > 0 && unacknowledged_bytes(stream).is_some_and(|it| it < later_bytes)
+    }
+
+    fn has_hung_up(&self) -> bool {
+        let descriptor = match &self.plain.stream {
+            Stream::Tcp(stream) => stream.as_fd(),
+            Stream::Unix(stream) => stream.as_fd(),
+        };
+        let mut polled = [PollFd::new(&descriptor, PollFlags::RDHUP)];
+        rustix::io::retry_on_intr(|| poll(&mut polled, Some(&Timespec::default()))) != Ok(0)
+    }
+
+    fn is_full(&self) -> bool {
+        !self.plain.writable
+    }
+
+    fn ask_for_keepalive(&self) {
+        // Setting the idle time restarts the kernel's timer. Later keep-alives keep the host's interval.
+        if let Stream::Tcp(stream) = &self.plain.stream {
+            let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_DELAY);
+            let _ = SockRef::from(stream).set_tcp_keepalive(&keepalive);
+        }
+    }
+
+    fn ignores_keepalives_for(&self, span: Duration) -> bool {
+        let Stream::Tcp(stream) = &self.plain.stream else {
+            return false;
+        };
+        // TCP sends no keep-alive while it has data to deliver.
+        time_since_last_packet(stream).is_some_and(|it| it >= KEEPALIVE_DELAY + span)
+            && unacknowledged_bytes(stream) == Some(0)
+    }
+}
+
+fn time_since_last_packet(stream: &TcpStream) -> Option<Duration> {
+    // SAFETY: the structure has only integers, for which zero is a value.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    let (descriptor, place) = (stream.as_raw_fd(), (&raw mut info).cast());
+    // SAFETY: the descriptor is borrowed for the call, which writes at most `length` bytes.
+    let result = unsafe {
+        libc::getsockopt(
+            descriptor,
+            libc::SOL_TCP,
+            libc::TCP_INFO,
+            place,
+            &mut length,
+        )
+    };
+    let silence_ms = info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv);
+    (result == 0).then(|| Duration::from_millis(silence_ms.into()))
+}
+
+fn unacknowledged_bytes(stream: &TcpStream) -> Option<u64> {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the descriptor is borrowed for the call, and this request writes one `c_int`.
+    let result = unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ, &mut bytes) };
+    u64::try_from(bytes).ok().filter(|_| result == 0)
+}
+
+impl Read for Socket {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Some(tls) = &mut self.tls else {
+            return self.plain.read(buffer);
+        };
+        match tls.reader().read(buffer) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            result => return result,
+        }
+        tls.read_tls(&mut self.plain)?;
+        tls.process_new_packets()
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        // The caller reads again, and counts this read against the connection's share of the turn.
+        Err(io::ErrorKind::Interrupted.into())
+    }
+}
+
+impl Write for Socket {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        self.flush()?;
+        match &mut self.tls {
+            Some(tls) => tls.writer().write_vectored(slices),
+            None => self.plain.write_vectored(slices),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        while let Some(tls) = self.tls.as_mut().filter(|tls| tls.wants_write()) {
+            tls.write_tls(&mut self.plain)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,388 @@
+//! The threads that serve guests.
+//!
+//! **Problem.** A system call or a wake-up for each request would cost more than the request
+//! itself, but a request that comes alone must not wait for others to form a batch.
+//!
+//! **Rule.** A worker runs in turns. Each turn reads every socket that has input, starts all the
+//! new requests together, and then writes the sockets. So batches form by themselves under load.
+//!
+//! **Invariant.** Every request that a session has handed over comes back to that session exactly
+//! once. A session is kept until all its requests have come back.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
+
+use mio::Token;
+use rustc_hash::FxHashMap;
+use stonework_client::network::{Network, RequestId};
+use stonework_client::{Error, Reply, Request};
+
+use crate::busy_poll::BusyPoll;
+use crate::connections::{ConnectionPermit, WAKER};
+use crate::metrics::{Metrics, RequestStart};
+use crate::session::{RequestTicket, Session, SessionContext, log_dropped_client};
+use crate::socket::{Socket, Stream};
+use crate::worker_handle::{WorkerCommand, WorkerHandle, WorkerSeed};
+
+/// The fewest reads that are worth two frames to each server.
+const MIN_READS_TO_SPLIT: usize = 24;
+
+/// A guest that gets ENOSPC is paused, or remounts its file system read-only, so even a passing refusal
+/// is an outage. A write that finds the disks full is therefore tried again at this interval, for the
+/// configured time.
+const ROOM_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// What the worker keeps of a request until it ends, so that the reply finds its way back.
+struct InFlightRequest {
+    session: Token,
+    ticket: RequestTicket,
+    start: RequestStart,
+    /// When it first found the disks full.
+    refused_at: Option<Instant>,
+}
+
+struct SessionEntry {
+    session: Session,
+    /// The time under which the session is in the worker's timers.
+    timer: Option<Instant>,
+    /// Whether the session is in the worker's `active`.
+    is_active: bool,
+    /// Whether the session is in the count of connections in the worker's handle.
+    is_counted: bool,
+}
+
+pub(crate) struct Worker {
+    index: usize,
+    workers: Arc<[WorkerHandle]>,
+    poll: mio::Poll,
+    commands: Receiver<WorkerCommand>,
+    context: Arc<SessionContext>,
+    network: Network,
+    /// Tokens are never reused.
+    sessions: FxHashMap<Token, SessionEntry>,
+    in_flight_requests: FxHashMap<RequestId, InFlightRequest>,
+    /// The writes that have found the disks full, in the order of their next attempts.
+    waiting_for_room: VecDeque<(Instant, InFlightRequest)>,
+    /// The new requests of this turn: the reads, and all others. Both are empty between turns.
+    new_reads: Vec<InFlightRequest>,
+    new_others: Vec<InFlightRequest>,
+    /// The sessions that take part in this turn. The others cost nothing.
+    active: Vec<Token>,
+    timers: BTreeSet<(Instant, Token)>,
+    metrics: Metrics,
+    is_winding_down: bool,
+}
+
+impl Worker {
+    pub fn new(
+        index: usize,
+        workers: Arc<[WorkerHandle]>,
+        seed: WorkerSeed,
+        context: Arc<SessionContext>,
+    ) -> Self {
+        Self {
+            metrics: Metrics::new(workers[index].stats.clone()),
+            index,
+            workers,
+            poll: seed.poll,
+            commands: seed.commands,
+            context,
+            network: seed.network.build(),
+            sessions: FxHashMap::default(),
+            in_flight_requests: FxHashMap::default(),
+            waiting_for_room: VecDeque::new(),
+            new_reads: Vec::new(),
+            new_others: Vec::new(),
+            active: Vec::new(),
+            timers: BTreeSet::new(),
+            is_winding_down: false,
+        }
+    }
+
+    pub fn run(mut self) {
+        let mut events = mio::Events::with_capacity(1024);
+        let mut busy_poll = BusyPoll::new();
+        loop {
+            let due = self.poll_timeout();
+            let requests = self.in_flight_requests.len();
+            let now = match busy_poll.wait(&mut self.poll, &mut events, due, requests) {
+                Ok(now) => now,
+                Err(error) => return tracing::error!("cannot wait for the network: {error}"),
+            };
+
+            for event in &events {
+                if event.token() != WAKER {
+                    self.handle_socket_event(event);
+                    continue;
+                }
+                let flow = self.handle_commands(now);
+                if flow.is_break() {
+                    return;
+                }
+            }
+            self.handle_timers(now);
+            self.turn(now);
+        }
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        let timeouts = [
+            self.timers.first().map(|&(due, _)| due),
+            self.waiting_for_room.front().map(|&(due, _)| due),
+            self.network.poll_timeout(),
+            self.metrics.poll_timeout(),
+        ];
+        timeouts.into_iter().flatten().min()
+    }
+
+    fn turn(&mut self, now: Instant) {
+        // Requests that the servers have answered get their replies first, so that they do not wait
+        // while new writes are sealed.
+        if !self.active.is_empty() {
+            self.network.receive();
+            self.handle_results(now);
+            self.send_replies(now);
+        }
+
+        self.receive_requests(now);
+        self.network.turn();
+        self.handle_results(now);
+        self.end_session_turns(now);
+
+        let is_to_publish = self.metrics.end_turn(now);
+        if is_to_publish {
+            let waiting = self.waiting_for_room.iter().map(|(_, in_flight)| in_flight);
+            let unfinished = (self.in_flight_requests.values().chain(waiting)).map(|it| &it.start);
+            self.metrics.publish(self.network.counters(), unfinished);
+        }
+    }
+
+    /// The socket is either a link to a server, or a session's.
+    fn handle_socket_event(&mut self, event: &mio::event::Event) {
+        let is_link = self.network.handle_event(event);
+        if !is_link && let Some(session) = self.activate(event.token()) {
+            session.handle_event(event);
+        }
+    }
+
+    fn handle_timers(&mut self, now: Instant) {
+        while let Some(&(due, token)) = self.timers.first()
+            && due <= now
+        {
+            self.timers.pop_first();
+            if let Some(entry) = self.sessions.get_mut(&token) {
+                entry.timer = None;
+            }
+            self.activate(token);
+        }
+        while let Some((_, write)) = self.waiting_for_room.pop_front_if(|(due, _)| *due <= now) {
+            self.start([write]);
+        }
+    }
+
+    /// Breaks if the worker is to stop.
+    fn handle_commands(&mut self, now: Instant) -> ControlFlow<()> {
+        self.workers[self.index].acknowledge_wake();
+        while let Ok(command) = self.commands.try_recv() {
+            match command {
+                WorkerCommand::Serve(stream, permit) => self.serve(stream, permit, now),
+                WorkerCommand::Evict(token) => {
+                    if let Some(session) = self.activate(token) {
+                        session.evict();
+                    }
+                }
+                WorkerCommand::Adopt(token, mut session) => {
+                    session.arrive(self.index, self.poll.registry());
+                    self.insert(token, *session);
+                }
+                WorkerCommand::ExportsChanged => self.handle_exports_changed(),
+                WorkerCommand::WindDown => {
+                    self.is_winding_down = true;
+                    for token in Vec::from_iter(self.sessions.keys().copied()) {
+                        self.activate(token);
+                    }
+                }
+                WorkerCommand::Stop => return ControlFlow::Break(()),
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn serve(&mut self, stream: Stream, permit: ConnectionPermit, now: Instant) {
+        let token = permit.token;
+        match Socket::register(stream, self.poll.registry(), token) {
+            Ok(socket) => {
+                let session = Session::new(socket, permit, self.index, &self.context, now);
+                self.insert(token, session);
+            }
+            Err(error) => {
+                self.workers[self.index].remove_connection();
+                log_dropped_client(&error);
+            }
+        }
+    }
+
+    /// The session must be in the count of this worker's connections.
+    fn insert(&mut self, token: Token, session: Session) {
+        let entry = SessionEntry {
+            session,
+            timer: None,
+            is_active: false,
+            is_counted: true,
+        };
+        self.sessions.insert(token, entry);
+        self.activate(token);
+    }
+
+    /// Has the session take part in this turn.
+    fn activate(&mut self, token: Token) -> Option<&mut Session> {
+        let entry = self.sessions.get_mut(&token)?;
+        if !entry.is_active {
+            entry.is_active = true;
+            self.active.push(token);
+        }
+        Some(&mut entry.session)
+    }
+
+    /// Reads the active sessions' requests, and starts them.
+    fn receive_requests(&mut self, now: Instant) {
+        if self.active.is_empty() {
+            return;
+        }
+        let mut reads = std::mem::take(&mut self.new_reads);
+        let mut others = std::mem::take(&mut self.new_others);
+
+        for &token in &self.active {
+            let Some(entry) = self.sessions.get_mut(&token) else {
+                continue;
+            };
+            if self.is_winding_down {
+                entry.session.wind_down();
+            }
+            let mut route = |ticket: RequestTicket| {
+                let in_flight = InFlightRequest {
+                    session: token,
+                    start: RequestStart::new(&ticket.request, now),
+                    ticket,
+                    refused_at: None,
+                };
+                match in_flight.ticket.request {
+                    Request::Read { .. } => reads.push(in_flight),
+                    _ => others.push(in_flight),
+                }
+            };
+            entry.session.receive(&self.context, now, &mut route);
+        }
+
+        // Requests that leave together come back together. If they are most of what the guests have
+        // in flight, the worker would be idle while the servers work, and the other way round. So
+        // half of the reads are sent ahead.
+        if reads.len() >= MIN_READS_TO_SPLIT && reads.len() > 2 * self.in_flight_requests.len() {
+            self.start(reads.drain(..reads.len() / 2));
+            self.network.turn();
+        }
+        self.start(reads.drain(..));
+        self.start(others.drain(..));
+        self.new_reads = reads;
+        self.new_others = others;
+    }
+
+    fn start(&mut self, requests: impl IntoIterator<Item = InFlightRequest>) {
+        for in_flight in requests {
+            let session = &self.sessions[&in_flight.session].session;
+            let attachment = session.attachment();
+            let attachment = attachment.expect("a session with requests has a volume");
+            let id = self
+                .network
+                .start(attachment, in_flight.ticket.request.clone());
+            self.in_flight_requests.insert(id, in_flight);
+        }
+    }
+
+    fn handle_results(&mut self, now: Instant) {
+        while let Some((id, result)) = self.network.poll_result() {
+            let in_flight = self.in_flight_requests.remove(&id);
+            self.finish(in_flight.expect("a request ends exactly once"), result, now);
+        }
+    }
+
+    /// Gives a result to the session that the request came from, unless it is to wait for room.
+    fn finish(
+        &mut self,
+        mut in_flight: InFlightRequest,
+        result: Result<Reply, Error>,
+        now: Instant,
+    ) {
+        if matches!(result, Err(Error::Full))
+            && now - *in_flight.refused_at.get_or_insert(now) < self.context.wait_for_room
+            && !in_flight.ticket.is_unwanted()
+        {
+            return (self.waiting_for_room).push_back((now + ROOM_RETRY_INTERVAL, in_flight));
+        }
+
+        self.metrics.record(&in_flight.start, &result, now);
+        let session = self.activate(in_flight.session);
+        let session = session.expect("a session outlasts its requests");
+        session.finish(in_flight.ticket, result, now);
+    }
+
+    /// Gives a turn to the sessions that wait for an export.
+    fn handle_exports_changed(&mut self) {
+        for (&token, entry) in &mut self.sessions {
+            if entry.session.has_pending_option() && !entry.is_active {
+                entry.is_active = true;
+                self.active.push(token);
+            }
+        }
+    }
+
+    fn send_replies(&mut self, now: Instant) {
+        for token in &self.active {
+            if let Some(entry) = self.sessions.get_mut(token) {
+                entry.session.send(&self.context, now);
+            }
+        }
+    }
+
+    /// Sends each active session's replies, sets its timer, and removes it if it has finished or
+    /// belongs to another worker.
+    fn end_session_turns(&mut self, now: Instant) {
+        for token in self.active.drain(..) {
+            let Some(entry) = self.sessions.get_mut(&token) else {
+                continue;
+            };
+            entry.is_active = false;
+            entry.session.send(&self.context, now);
+
+            let destination = entry.session.destination();
+            let due = entry
+                .session
+                .poll_timeout()
+                .filter(|_| destination.is_none());
+            if due != entry.timer {
+                if let Some(old) = entry.timer {
+                    self.timers.remove(&(old, token));
+                }
+                self.timers.extend(due.map(|due| (due, token)));
+                entry.timer = due;
+            }
+
+            if entry.is_counted && !entry.session.is_connected() {
+                entry.is_counted = false;
+                self.workers[self.index].remove_connection();
+            }
+            if entry.session.is_finished() {
+                self.sessions.remove(&token);
+            } else if let Some(owner) = destination {
+                let mut session = self.sessions.remove(&token).expect("it is there").session;
+                session.leave(self.poll.registry());
+                self.workers[owner].add_connection();
+                self.workers[self.index].remove_connection();
+                self.workers[owner].send(WorkerCommand::Adopt(token, session.into()));
+            }
+        }
+    }
+}
