@@ -29,8 +29,7 @@ impl Standing {
         }
 
         if report.incarnation != self.incarnation {
-            // The term keeps the numbers rising even if this standing is from a back-up.
-            self.start = Start((self.start.0 + 1).max(term.0 << 16));
+            self.start = Start(self.latest(term).0 + 1);
             self.incarnation = report.incarnation;
             if report.position < self.position || report.position == 0 {
                 self.sound_since = self.start;
@@ -55,16 +54,20 @@ impl Standing {
     }
 
     /// The server's seat in a new log.
-    pub fn seat(&self, server: ServerId) -> LogSeat {
-        LogSeat {
-            server,
-            start: self.start,
-        }
+    pub fn seat(&self, server: ServerId, term: Term) -> LogSeat {
+        let start = self.latest(term);
+        LogSeat { server, start }
+    }
+
+    /// A number that no admitted run is above. This standing may be from a back-up, and so miss runs
+    /// that were admitted in earlier terms.
+    fn latest(&self, term: Term) -> Start {
+        self.start.max(Start(term.0 << 16))
     }
 
     /// Whether the server has started since it took this seat, so that the log should be retired soon.
     pub fn has_restarted_since(&self, seat: LogSeat) -> bool {
-        seat.start != self.start
+        seat.start < self.start
     }
 
     /// Whether the server may have forgotten what it stored in this seat, and so says nothing about the log.

@@ -36,7 +36,7 @@ impl Admission {
         use stonework_mutant::mutant;
         let is_sound = seat.start >= self.sound_since || mutant!(admit_all);
         let is_present = is_from_the_manager || mutant!(admit_retired_logs);
-        seat.start == self.start || is_sound && is_present
+        seat.start >= self.start || is_sound && is_present
     }
 }
 

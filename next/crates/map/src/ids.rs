@@ -47,7 +47,7 @@ number! {
     Incarnation(u128)
 }
 number! {
-    /// Counts the runs of one server that the manager has admitted.
+    /// Rises with each run of one server that the manager admits.
     Start(u64)
 }
 

@@ -93,7 +93,7 @@ impl Log {
 pub struct LogSeat {
     /// The server.
     pub server: ServerId,
-    /// The server's last admitted run when the log was made. See [`Admission`](crate::Admission).
+    /// The runs up to this one were admitted before the log was made. See [`Admission`](crate::Admission).
     pub start: Start,
 }
 

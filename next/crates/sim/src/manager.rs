@@ -275,7 +275,7 @@ impl Manager {
                 .get(&server)
                 .copied()
                 .unwrap_or_default()
-                .seat(server)
+                .seat(server, self.term)
         };
         let members = servers
             .into_iter()
