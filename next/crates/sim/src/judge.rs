@@ -69,6 +69,9 @@ pub struct Judge {
     /// Whether a liar has been a user since the last commit.
     is_tainted: bool,
     openers: BTreeMap<Incarnation, NodeId>,
+    /// The processes that have used a log. One whose first opening was overtaken has sent nothing yet,
+    /// and may open again.
+    holders: BTreeSet<NodeId>,
     /// The judge's own copy of each catalog that a member has voted for.
     catalogs: BTreeMap<Digest, Rc<Lines>>,
     amendments: BTreeMap<(NodeId, u64), CatalogChange>,
@@ -88,6 +91,7 @@ impl Judge {
             records,
             is_tainted: false,
             openers,
+            holders: BTreeSet::new(),
             catalogs,
             amendments,
             violation: None,
@@ -154,9 +158,14 @@ impl Judge {
     }
 
     pub(crate) fn handle_request(&mut self, from: NodeId, request: &Request) {
-        if let Body::Amend { change, .. } = &request.body {
-            self.amendments
-                .insert((from, request.id), (**change).clone());
+        match &request.body {
+            Body::Amend { change, .. } => {
+                _ = self
+                    .amendments
+                    .insert((from, request.id), (**change).clone())
+            }
+            Body::Append { .. } | Body::Confirm { .. } => _ = self.holders.insert(from),
+            _ => {}
         }
     }
 
@@ -251,13 +260,8 @@ impl Judge {
     fn handle_commit(&mut self, record: &Volume) {
         // Only the last writer may repeat a write. Anybody else's had their last chance in this commit.
         let writer = self.openers.get(&record.last_writer).copied();
-        let has_written: BTreeSet<_> = self
-            .records
-            .values()
-            .filter_map(|record| self.openers.get(&record.last_writer))
-            .collect();
         self.history
-            .end_attempts(|node| has_written.contains(&node) && Some(node) != writer);
+            .end_attempts(|node| self.holders.contains(&node) && Some(node) != writer);
 
         let committer = self
             .records
