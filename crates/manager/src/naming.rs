@@ -9,11 +9,17 @@
 //! Such a naming still has the hash of the old name, so any manager that has the record knows which
 //! name is waiting. The volume can have another name only after the confirmation.
 //!
+//! **Doubt.** A manager that this one knows nothing of may have given any name to another volume, on
+//! servers that this one does not hear. No record can show that. So after a recovery, nothing is done to
+//! a volume by its name until the admin has [confirmed](confirm) which id the name means. Gateways go on
+//! serving, since a guest's URI names an attachment.
+//!
 //! **Invariant.** A volume's name is in its record, unless that name is `recovered-volume-ID`.
 
 use stonework_control::{Refusal, RefusalKind};
 use stonework_map::VolumeId;
 
+use crate::audit::audit;
 use crate::liveness::Liveness;
 use crate::registry::Registry;
 use crate::{confirmation, staleness};
@@ -62,6 +68,7 @@ pub(crate) fn rename(
     let (naming, old) = (registry.volume(id).naming, &registry.volumes[&id].name);
     if naming.is_of(&name) || naming.is_of(old) {
         registry.rename_volume(id, name);
+        registry.confirm_name(id);
         return Ok(());
     }
 
@@ -71,6 +78,26 @@ pub(crate) fn rename(
     registry.give_up_name(id);
     Err(Refusal::new(RefusalKind::Unconfirmed, message)
         .hint("see `stonework status`, and run the command again; or give it its last name"))
+}
+
+/// Ends the doubt about a name, if it means the volume that the admin expects.
+pub(crate) fn confirm(registry: &mut Registry, name: &str, id: VolumeId) -> Result<(), Refusal> {
+    let found = registry.find_volume(name)?;
+    if found != id {
+        let message = format!("the volume named {name} has the id {found}, and not {id}");
+        return Err(Refusal::new(RefusalKind::Invalid, message).hint(
+            "check the id; if it is right, bring back that volume's servers, or restore a back-up \
+             that has it, and see `stonework volume list`",
+        ));
+    }
+    audit!(
+        INFO,
+        volume = name,
+        volume_id = id.0,
+        "confirmed the name of a volume"
+    );
+    registry.confirm_name(id);
+    Ok(())
 }
 
 /// Takes the old name out of the record of each volume whose servers have confirmed that it gives that up.

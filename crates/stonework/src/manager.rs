@@ -9,6 +9,7 @@ use clap::{Args, Subcommand};
 use serde_json::json;
 use stonework_control::{ManagerClient, NodeConfig, Recovered, RefusalKind, load_key};
 use stonework_manager::{Config, Contents};
+use stonework_map::VolumeId;
 
 use crate::admin::Admin;
 use crate::output::say;
@@ -19,8 +20,8 @@ use crate::roles;
 pub struct Arguments {
     #[command(subcommand)]
     command: Option<Command>,
-    /// The manager's configuration file; without a subcommand, that manager is run. `resume` and
-    /// `rename` take an admin's file instead [env: STONEWORK_CONFIG]
+    /// The manager's configuration file; without a subcommand, that manager is run. `resume`,
+    /// `confirm` and `rename` take an admin's file instead [env: STONEWORK_CONFIG]
     #[arg(long, value_name = "FILE", global = true, display_order = 100)]
     config: Option<PathBuf>,
     /// Print JSON
@@ -52,6 +53,12 @@ enum Command {
         /// How long to wait for the servers' records
         #[arg(long, default_value_t = 60, value_name = "SECONDS")]
         wait: u64,
+    },
+    /// After a restore, say which volume a name means. Until then, commands refuse the name
+    Confirm {
+        /// A volume's name, and the id that you expect it to have. `volume show` prints the id
+        #[arg(required = true, value_name = "NAME=ID", value_parser = parse_name_and_id)]
+        volumes: Vec<(String, VolumeId)>,
     },
     /// Give its name back to a volume, a server or a node that was made after the back-up
     Rename {
@@ -121,6 +128,16 @@ pub fn run(
             }
             admin.print(&resume(&mut admin.connect()?, force, wait)?, show)
         }
+        Some(Command::Confirm { volumes }) => {
+            let mut manager = admin.connect()?;
+            for (name, id) in &volumes {
+                manager.confirm_name(name, *id)?;
+            }
+            let names: Vec<_> = volumes.into_iter().map(|(name, _)| name).collect();
+            admin.print(&json!({ "confirmed": names }), |_| {
+                say!("confirmed {}", names.join(", "))
+            })
+        }
         Some(Command::Rename { old, new, domain }) => {
             admin.connect()?.rename(&old, &new, domain.as_deref())?;
             admin.print(&json!({ "old": old, "name": new }), |_| {
@@ -128,6 +145,12 @@ pub fn run(
             })
         }
     }
+}
+
+fn parse_name_and_id(text: &str) -> Result<(String, VolumeId), &'static str> {
+    text.split_once('=')
+        .and_then(|(name, id)| Some((name.into(), VolumeId(id.parse().ok()?))))
+        .ok_or("write the name and the id, as in web1=17")
 }
 
 fn describe(contents: &Contents) -> String {
@@ -164,6 +187,9 @@ fn show(recovered: &Recovered) {
     for name in &recovered.unheard_servers {
         say!("{name} has not sent its records, and will when it is back");
     }
+    say!(
+        "commands refuse a volume's name until you confirm it: see `stonework manager confirm --help`"
+    );
     say!(
         "revoked keys stay revoked; but if any node or admin was only removed after the back-up, \
          remove it again"

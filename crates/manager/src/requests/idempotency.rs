@@ -43,6 +43,7 @@ pub(crate) fn subject(request: &AdminRequest) -> Option<Subject> {
         | AdminRequest::RemoveNode { .. }
         | AdminRequest::Revoke { .. }
         | AdminRequest::Rename { .. }
+        | AdminRequest::ConfirmName { .. }
         | AdminRequest::SetRebuildRate { .. } => Subject::Nothing,
         _ => return None,
     })
@@ -63,6 +64,7 @@ pub(crate) fn targets(registry: &Registry, request: &AdminRequest) -> Vec<Target
         ResizeVolume { name, .. }
         | LimitVolume { name, .. }
         | DeleteVolume { name, .. }
+        | ConfirmName { name, .. }
         | Detach {
             volume: name,
             node: None,

@@ -73,7 +73,7 @@ pub(crate) fn resize(
     size_bytes: u64,
     force: bool,
 ) -> Result<VolumeId, Refusal> {
-    let id = registry.find_volume(name)?;
+    let id = registry.find_confirmed_volume(name)?;
     let volume = registry.volume(id);
     check_size(size_bytes, volume.block_bytes)?;
     if size_bytes < volume.size_bytes {
@@ -153,7 +153,7 @@ pub(crate) fn set_limits(
     name: &str,
     limits: Limits,
 ) -> Result<VolumeId, Refusal> {
-    let id = registry.find_volume(name)?;
+    let id = registry.find_confirmed_volume(name)?;
     if limits != registry.volume(id).limits {
         audit!(
             INFO,
@@ -174,15 +174,14 @@ pub(crate) fn delete(
     name: &str,
     force: bool,
 ) -> Result<VolumeId, Refusal> {
-    let id =
-        registry.find_volume(name).map_err(
-            |refusal| match confirmation::has_unconfirmed_deletion(registry, liveness, name) {
-                true => {
-                    refusal.hint("it is being deleted, but too few servers have confirmed that yet")
-                }
-                false => refusal,
-            },
-        )?;
+    let id = registry.find_confirmed_volume(name).map_err(|refusal| {
+        match confirmation::has_unconfirmed_deletion(registry, liveness, name) {
+            true => {
+                refusal.hint("it is being deleted, but too few servers have confirmed that yet")
+            }
+            false => refusal,
+        }
+    })?;
     if !force && registry.attached(id).next().is_some() {
         let nodes = names::list(registry.attached(id).map(|(_, entry)| entry.node.as_str()));
         return Err(

@@ -9,7 +9,7 @@ use stonework_map::{Access, Group, Signed, Volume, VolumeId};
 
 use super::recovery::{
     count_discarding, delete_by_force, forget, is_recovering, pause_all_but, pause_servers,
-    prove_attachment, resume,
+    prove_attachment, resume, resume_without_confirming,
 };
 use super::schedules::Rows;
 use super::world::{GIB, GRACE, SECOND, World};
@@ -1107,8 +1107,8 @@ fn a_name_is_free_once_the_liar_that_showed_its_orphan_is_removed() {
     assert!(refusal.is_none(), "one liar has taken a name for good");
 }
 
-/// N1221: two managers give one name, on copies that have no server in common. Each hears every server
-/// that it knows, so neither can tell that there is another.
+/// N1221: two managers give one name, on copies that have no server in common. The last is not restored
+/// but started on its copy, and hears every server that it knows. So it sees only a restart.
 #[test]
 #[should_panic(expected = "the name means the volume that had it first")]
 fn a_name_means_its_last_volume_though_two_copies_share_no_server() {
@@ -1122,6 +1122,86 @@ fn a_name_means_its_last_volume_though_two_copies_share_no_server() {
         meaning_of_v(&world) != Some(old),
         "the name means the volume that had it first"
     );
+}
+
+/// The same, but the last manager knows that it has been restored.
+#[test]
+fn after_a_restore_a_name_is_refused_until_it_is_confirmed_by_id() {
+    let attach_a_client = |world: &mut World| {
+        NEW_SERVERS.for_each(|index| drop(world.remove(index, true).unwrap()));
+        world.run(10 * SECOND);
+        let (name, role) = ("library".to_owned(), stonework_control::Role::Client);
+        let key = super::world::key(&name);
+        world
+            .admin(AdminRequest::AddNode { name, key, role })
+            .unwrap();
+        for node in ["library", "b"] {
+            world.attach(node, Access::Shared, false).unwrap();
+        }
+    };
+    let (mut world, old, opened) = lose_the_new_v(attach_a_client, create_v);
+    world.restore_manager();
+    resume_without_confirming(&mut world, false).unwrap();
+    world.restart_manager(SECOND);
+    world.run(10 * SECOND);
+
+    let v = || "v".to_owned();
+    let requests = [
+        AdminRequest::LimitVolume {
+            name: v(),
+            limits: Default::default(),
+        },
+        AdminRequest::ResizeVolume {
+            name: v(),
+            size_bytes: 64 * GIB,
+            force: true,
+        },
+        AdminRequest::Attach {
+            volume: v(),
+            node: "c".into(),
+            access: Access::Exclusive,
+            force: true,
+        },
+        AdminRequest::AttachStandby {
+            volume: v(),
+            node: "a".into(),
+            force: true,
+        },
+        AdminRequest::Detach {
+            volume: v(),
+            node: None,
+        },
+        AdminRequest::DeleteVolume {
+            name: v(),
+            force: true,
+        },
+    ];
+    let confirm = |id| AdminRequest::ConfirmName { name: v(), id };
+    world.admin(confirm(opened.volume.claim().id)).unwrap_err();
+    for request in requests.clone() {
+        let hint = world.admin(request).unwrap_err().hint.unwrap();
+        assert!(hint.contains(&format!("confirm v={old}")), "{hint}");
+    }
+    assert_eq!(
+        super::recovery::open(&mut world, "library").err(),
+        Some(RefusalKind::Invalid)
+    );
+    super::recovery::open(&mut world, "b").unwrap();
+    assert!(
+        world
+            .status()
+            .notes
+            .iter()
+            .any(|it| it.ends_with("confirm`: v"))
+    );
+
+    world.admin(confirm(old)).unwrap();
+    world.restart_manager(SECOND);
+    world.run(10 * SECOND);
+    super::recovery::open(&mut world, "library").unwrap();
+    for request in requests {
+        world.admin(request).unwrap();
+    }
 }
 
 /// Twelve servers, of which the first six have every group. The others are paused.
@@ -1158,7 +1238,7 @@ fn check_v_is_not(mut world: World, (old, copy): (VolumeId, Rows)) {
     world.run(5 * SECOND);
     pause_all_but(&mut world, 6..12);
     world.restart_manager_on(copy);
-    resume(&mut world, true).unwrap();
+    resume_without_confirming(&mut world, true).unwrap();
     world.run(5 * SECOND);
     let is_attached = world.attach("a", Access::Exclusive, false).is_ok();
     assert!(
@@ -1243,7 +1323,6 @@ fn it_gives_names_at_once_beside_a_dead_server_that_it_was_forced_past() {
 
 /// N1221: the second manager sees just what the one in the next test sees.
 #[test]
-#[should_panic(expected = "the name means the volume that had it first")]
 fn a_name_means_its_last_volume_though_the_first_is_on_servers_that_seemed_idle() {
     let mut world = beside_idle_servers();
     let lost = lose_v_with_the_last_servers(&mut world);

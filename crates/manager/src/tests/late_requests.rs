@@ -243,6 +243,7 @@ fn a_late_delete_is_refused_though_a_restore_has_set_the_count_back() {
         world.deliver("admin", resumption.clone()).unwrap();
     }
     world.run(5 * SECOND);
+    super::recovery::confirm_names(&mut world);
     world.command(delete());
     world.create("v", "4+2", GIB).unwrap();
 
@@ -464,6 +465,7 @@ fn nor_a_second_one_from_the_same_back_up() {
         let late = world.stamp(AdminRequest::Resume { force: true });
         world.deliver("admin", late.clone()).unwrap();
         world.run(5 * SECOND);
+        super::recovery::confirm_names(&mut world);
         let opened = open_on_a_new_host(&mut world);
         world.run(3 * SECOND);
         world.next_seed = Some(second_seed);

@@ -14,7 +14,20 @@ use super::deletions::{NEW_SERVERS, OLD_SERVERS, create_v, lose_the_new_v, sign_
 use super::world::{GIB, GRACE, HOLDER_GRACE, SECOND, World, key, manager_key, new_rows};
 use crate::registry::TERM_SPAN;
 
+/// Resumes, and confirms every name as it stands.
 pub fn resume(world: &mut World, force: bool) -> Response {
+    let response = resume_without_confirming(world, force)?;
+    confirm_names(world);
+    Ok(response)
+}
+
+pub fn confirm_names(world: &mut World) {
+    for (name, id) in world.manager.registry().volume_names().clone() {
+        world.admin(AdminRequest::ConfirmName { name, id }).unwrap();
+    }
+}
+
+pub fn resume_without_confirming(world: &mut World, force: bool) -> Response {
     world.run(5 * SECOND);
     if force {
         world.vouch_for("admin");
@@ -744,6 +757,7 @@ fn a_manager_that_has_resumed_on_links_that_were_reset_signs_nothing_without_the
     // Real servers need only a moment for all that.
     world.now = reset_at + SECOND;
     world.admin(AdminRequest::Resume { force: false }).unwrap();
+    confirm_names(&mut world);
     assert_eq!(world.volume().size_bytes, 4 * GIB);
     let attach = |world: &mut World| world.attach("a", Access::Exclusive, false).is_ok();
     for _ in 0..20 {
@@ -1330,6 +1344,7 @@ fn a_server_that_has_not_heard_the_end_of_a_recovery_shows_its_records_again() {
     pause_servers(&mut world, true);
     world.run(2 * SECOND);
     world.admin(AdminRequest::Resume { force: false }).unwrap();
+    confirm_names(&mut world);
 
     world.restart_manager(SECOND);
     (world.servers.iter_mut()).for_each(|server| server.take(lost.clone()));
