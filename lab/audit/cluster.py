@@ -70,7 +70,12 @@ class Cluster:
         return result
 
     def attempt(self, *words, admin=None):
-        return self.run("env", f"STONEWORK_CONFIG={admin or self.admin}", "stonework", *words)
+        result = self.run("env", f"STONEWORK_CONFIG={admin or self.admin}", "stonework", *words)
+        # After a restore, the admin confirms every name that is asked about.
+        doubted = re.search(r"`stonework manager confirm (\S+=\d+)`", result.stderr)
+        if doubted and not self.attempt("manager", "confirm", doubted[1], admin=admin).returncode:
+            return self.attempt(*words, admin=admin)
+        return result
 
     def do(self, *words, admin=None):
         result = self.attempt(*words, admin=admin)

@@ -45,10 +45,9 @@ fn the_seeds_that_lose_a_block_without_surveys_break_no_promise_with_them() {
     replay("8+4", 3_702_061_848);
 }
 
-/// This seed shows N1120, whose story is in `beyond_the_bound.rs`.
+/// This showed N1120, until reads that wait for 4f+1 members changed its course.
 #[test]
-#[should_panic(expected = "seed 600007151: a call of host 7 never ended")]
-fn a_lost_block_is_overwritten_in_seed_600007151() {
+fn seed_600007151_breaks_no_promise_without_surveys() {
     replay_without_surveys("4+2", 600_007_151);
 }
 
@@ -72,10 +71,9 @@ fn a_lost_block_is_overwritten_at_8_4_in_seed_702040485() {
     replay("8+4", 702_040_485);
 }
 
-/// N1130 without a move: restarts make the members doubtful.
+/// This showed N1130, until reads that wait for 4f+1 members changed its course.
 #[test]
-#[should_panic(expected = "seed 3702061848: a call of host 11 never ended")]
-fn a_lost_block_is_overwritten_at_8_4_in_seed_3702061848() {
+fn seed_3702061848_breaks_no_promise() {
     replay_without_surveys("8+4", 3_702_061_848);
 }
 
@@ -101,10 +99,9 @@ fn a_status_ends_beside_a_lost_trim_in_seed_3700246457() {
     replay_without_surveys("4+2", 3_700_246_457);
 }
 
-/// A known issue, N1341: a holder's write and its trim each use up the room that the other needs.
+/// This showed N1341, until reads that wait for 4f+1 members changed its course.
 #[test]
-#[should_panic(expected = "seed 5200004591: a call of host 6 never ended")]
-fn a_write_and_a_trim_of_one_holder_end_in_seed_5200004591() {
+fn seed_5200004591_breaks_no_promise() {
     replay("4+2", 5_200_004_591);
 }
 
@@ -114,9 +111,10 @@ fn seed_5100006425_breaks_no_promise() {
     replay("4+2", 5_100_006_425);
 }
 
-/// This showed N1130 without a move, until N1331's fix changed its schedule.
+/// A known issue, N1130: beside two liars, a member loses its piece of a half-committed block.
 #[test]
-fn seed_5100001604_breaks_no_promise_at_8_4() {
+#[should_panic(expected = "seed 5100001604: a call of host 18 never ended")]
+fn a_lost_block_is_overwritten_at_8_4_in_seed_5100001604() {
     replay("8+4", 5_100_001_604);
 }
 
@@ -126,30 +124,26 @@ fn a_trim_of_500_extents_breaks_no_promise_in_seed_5100009807() {
     replay("4+2", 5_100_009_807);
 }
 
-/// A known issue, N1470: placeholders use up a member's budget, so it cannot vouch for a write.
+/// This showed N1470, until reads that wait for 4f+1 members changed its course.
 #[test]
-#[should_panic(expected = "seed 3810309271: a call of host 0 never ended")]
-fn a_close_ends_beside_a_member_that_is_full_of_placeholders_in_seed_3810309271() {
+fn seed_3810309271_breaks_no_promise() {
     replay("4+2", 3_810_309_271);
 }
 
-/// A known issue, N1471: N1120's member is replaced, and the lost block keeps it an active source.
+/// This showed N1471, until reads that wait for 4f+1 members changed its course.
 #[test]
-#[should_panic(expected = "seed 820808129: a call of host 18 never ended")]
-fn a_lost_block_is_overwritten_beside_an_overdue_source_in_seed_820808129() {
+fn seed_820808129_breaks_no_promise() {
     replay("4+2", 820_808_129);
 }
 
-/// A known issue, N1472: two faults destroy a block, but the simulator counts a piece that is not served.
+/// This showed N1472, until reads that wait for 4f+1 members changed its course.
 #[test]
-#[should_panic(expected = "seed 2822201654: a call of host 0 never ended")]
-fn a_write_ends_beside_a_lone_commit_in_seed_2822201654() {
+fn seed_2822201654_breaks_no_promise() {
     replay("4+2", 2_822_201_654);
 }
 
-/// A known issue, N1473, whose cause was not found.
+/// This showed N1473, until a change in how sharers are attached changed its course.
 #[test]
-#[should_panic(expected = "seed 2823401204: messages or timers went on without end")]
-fn the_run_ends_beside_a_move_with_too_many_faults_in_seed_2823401204() {
+fn seed_2823401204_breaks_no_promise() {
     replay("8+2", 2_823_401_204);
 }

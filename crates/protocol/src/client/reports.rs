@@ -253,6 +253,12 @@ impl Tally {
         None
     }
 
+    /// Whether a vote of m members would stand even if f of them had claimed the commit falsely.
+    pub fn is_lasting(&mut self, vote: &Vote) -> bool {
+        self.believed(vote.voters) >= self.code.lasting_quorum()
+            || Incarnations::are_lasting(self.code, vote.voters, |it| &self.of(it).incarnations)
+    }
+
     /// How many of `voters` count: see [`Incarnations::believed`].
     fn believed(&mut self, voters: Positions) -> usize {
         if self.memo.0 != voters {

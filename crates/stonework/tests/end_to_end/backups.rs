@@ -121,6 +121,19 @@ fn a_restore_loses_no_data_reuses_no_number_and_costs_a_guest_nothing() {
     cluster
         .command("manager rename recovered-server-7 server-6 --domain rack-6")
         .succeeds();
+    let [ended_id, grown_id] = ["ended", "grown"].map(|name| show(&cluster, name).id);
+    for line in [
+        "volume attach ended",
+        "volume delete ended",
+        "volume export ended -",
+    ] {
+        let hint = format!("stonework manager confirm ended={ended_id}");
+        cluster.command(line).fails_with(&hint);
+    }
+    let confirm = |words: String| cluster.command(&format!("manager confirm {words}"));
+    confirm("ended".into()).fails_with("the name and the id");
+    confirm(format!("ended={grown_id}")).fails_with(&format!("has the id {ended_id}"));
+    confirm(format!("ended={ended_id} grown={grown_id}")).succeeds();
 
     cluster
         .command("volume show doomed")

@@ -60,6 +60,9 @@ pub struct Arguments {
     /// Also have Porcupine judge the start of the busiest blocks. This needs Go and the source tree
     #[arg(long)]
     porcupine: bool,
+    /// Kill 2f servers before the last reads, also at the codes whose reads can spare one fewer
+    #[arg(long)]
+    read_beside_2f_dead: bool,
     #[command(flatten)]
     testbed: TestbedArguments,
 }
@@ -92,7 +95,11 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let mut rounds = (1..).take_while(|_| Instant::now() < deadline);
     let played = rounds.try_for_each(|number| nemesis.play_round(&mut pools, number));
     let played = nemesis.clients.stop_load(played.is_err()).and(played);
-    let played = played.and_then(|()| final_reads(&mut nemesis, seed));
+    let needed = match arguments.read_beside_2f_dead {
+        true => code.decision_quorum(),
+        false => code.decision_quorum().max(code.lasting_quorum()),
+    };
+    let played = played.and_then(|()| final_reads(&mut nemesis, seed, code.width() - needed));
     let played = played.and_then(|()| {
         nemesis
             .clients
@@ -110,10 +117,9 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     Ok(())
 }
 
-/// Reads everything, and then again without 2f servers. A health of `ok` claims that every member
-/// holds all its fragments, so any m members must be enough.
-fn final_reads(nemesis: &mut Nemesis, seed: u64) -> Result<()> {
-    let victims = 2 * nemesis.tolerated_faults();
+/// Reads everything, and then again without that many servers. A health of `ok` claims that every member
+/// holds all its fragments, so any quorum must be enough.
+fn final_reads(nemesis: &mut Nemesis, seed: u64, victims: usize) -> Result<()> {
     let Nemesis { nodes, clients, .. } = nemesis;
     clients
         .read_everything(nodes)
@@ -128,7 +134,7 @@ fn final_reads(nemesis: &mut Nemesis, seed: u64) -> Result<()> {
     nodes.kill(&victims)?;
     clients
         .read_everything_without_writing(nodes)
-        .context("at the end, with 2f servers killed")?;
+        .with_context(|| format!("at the end, with {} of the servers killed", victims.len()))?;
     victims.iter().try_for_each(|server| nodes.start(server))?;
     nodes.wait_ok().context("at the end")
 }

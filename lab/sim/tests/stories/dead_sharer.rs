@@ -141,7 +141,12 @@ fn false_tags(incarnations: Incarnations) -> ResponseBody {
     }
 }
 
-fn change_beside_a_liar(
+fn change_beside_a_liar(group: Group, dead: &RunVersion, is_trim: bool, joiners: [u32; 2]) {
+    change_while_holders_lag(SECOND / 10, group, dead, is_trim, joiners);
+}
+
+fn change_while_holders_lag(
+    lag: std::time::Duration,
     mut group: Group,
     dead: &RunVersion,
     is_trim: bool,
@@ -187,7 +192,7 @@ fn change_beside_a_liar(
     let liar = group.compromise(4);
 
     let survivor = group.attach(Access::Shared);
-    group.delay(SECOND / 10, move |it| {
+    group.delay(lag, move |it| {
         it.requester.node == survivor.node() && (2..=3).contains(&it.server.0)
     });
     let acknowledged = if is_trim {
@@ -291,6 +296,11 @@ fn nor_does_a_write_fall_below_it_if_no_joiner_had_room() {
 /// two had one rank, the joiners' committed trim would pass for a placeholder.
 #[test]
 fn nor_if_a_trim_took_the_rank_of_the_dead_write() {
+    trim_after_a_trim_of_the_same_rank(SECOND / 10);
+    trim_after_a_trim_of_the_same_rank(SECOND / 1000);
+}
+
+fn trim_after_a_trim_of_the_same_rank(lag: std::time::Duration) {
     let mut group = Group::new("4+2");
     let [fast, writer, trimmer] = [Access::Shared; 3].map(|access| group.attach(access));
     group.skew(fast, 3600);
@@ -326,7 +336,7 @@ fn nor_if_a_trim_took_the_rank_of_the_dead_write() {
     group.reform(4);
     group.wait_until_in_sync();
     let joiners = replace_two(&mut group, &|_| ());
-    change_beside_a_liar(group, &dead, true, joiners);
+    change_while_holders_lag(lag, group, &dead, true, joiners);
 }
 
 /// Members 0 and 1 hold a write of another, unwritten block, and the overfilled `heirs` inherit its

@@ -1,7 +1,7 @@
 //! Liars say that they have committed a version, and are correct again before others lie (N1376). Where m is 4f, a write
 //! therefore waits for one more commit. It must still end beside f faulty servers.
 
-use stonework_lab_sim::story::{Access, Envelope, Flaws, Group, Host, Kind, Node};
+use stonework_lab_sim::story::{Access, Envelope, Flaws, Group, Host, Kind, Node, Value};
 use stonework_protocol::Positions;
 use stonework_protocol::wire::{Request, RequestBody, ResponseBody};
 
@@ -33,6 +33,10 @@ fn report(group: &mut Group, first_liar: u32, reports: Vec<ResponseBody>) {
 /// A change reaches m-f members, and f more acknowledge it falsely. If it still waits, it reaches f others. Then f of
 /// the first report the old value, and the reader hears the rest of those last.
 fn read_after_false_acknowledgements(code: &str, begin: fn(&mut Group, Host)) {
+    prepare_to_read_after_false_acknowledgements(code, begin).read();
+}
+
+fn prepare_to_read_after_false_acknowledgements(code: &str, begin: fn(&mut Group, Host)) -> Group {
     let mut group = Group::new(code);
     let (m, f) = m_and_f(&group);
     group.write();
@@ -63,10 +67,80 @@ fn read_after_false_acknowledgements(code: &str, begin: fn(&mut Group, Host)) {
     group.delay(SECOND, move |it| {
         is_a_hosts_read(it) && (f..m - f).contains(&it.server.0)
     });
-    group.read();
+    group
 }
 
 #[test]
+fn a_read_after_false_acknowledgements_is_right_once_commits_get_through() {
+    for code in ["4+2", "8+2", "8+4", "16+4"] {
+        for begin in [
+            |group: &mut Group, writer| _ = group.begin_write(writer),
+            Group::begin_trim,
+        ] {
+            let mut group = prepare_to_read_after_false_acknowledgements(code, begin);
+            let reader = group.attach(Access::ReadOnly);
+            group.begin_read(reader);
+            group.wait(10 * SECOND);
+            group.heal();
+            group.end_read(reader);
+        }
+    }
+}
+
+/// The last 2f servers are dead. Only the holder knows that its write has had 4f+1 commits.
+#[test]
+fn m_reports_are_enough_for_what_cannot_rest_on_a_false_commit() {
+    for code in ["4+2", "8+2", "8+4", "16+4"] {
+        for is_written in [false, true] {
+            let mut group = Group::new(code);
+            let (m, f) = m_and_f(&group);
+            let holder = group.attach(Access::Exclusive);
+            let value = is_written.then(|| group.write_as(holder).unwrap());
+            group.wait(SECOND);
+            (m..m + 2 * f).for_each(|server| group.silence(server));
+            assert_eq!(
+                group.read_as(holder),
+                value.unwrap_or(Value::Zeros),
+                "{code}"
+            );
+        }
+    }
+}
+
+#[test]
+fn they_are_not_for_a_holders_write_that_has_not_succeeded() {
+    let mut group = Group::new("4+2");
+    let holder = group.attach(Access::Exclusive);
+    group.wait(SECOND);
+    lose_commits_from(&mut group, 4);
+    group.begin_write(holder);
+    group.wait(SECOND);
+    group.begin_read(holder);
+    group.wait(5 * SECOND);
+    assert_eq!(group.open_calls(holder), 2);
+    group.heal();
+    group.end(holder).unwrap();
+}
+
+/// Four members say that a dead writer's trim is committed, and one of them may be lying.
+#[test]
+fn nor_to_call_a_trimmed_block_a_hole() {
+    for extents in [1, 3] {
+        let mut group = Group::with_extents("4+2", extents);
+        group.write();
+        group.wait(SECOND);
+        let (writer, reader) = (group.attach(Access::Shared), group.attach(Access::Shared));
+        lose_commits_from(&mut group, 4);
+        group.begin_trim(writer);
+        group.wait(SECOND);
+        group.crash(writer);
+        assert!(!group.is_hole_for(reader), "{extents} extents");
+    }
+}
+
+/// A known issue, N1376's price: the read waits for 4f+1 members.
+#[test]
+#[should_panic(expected = "the call never ended")]
 fn no_read_misses_a_falsely_acknowledged_write_or_trim_at_any_code() {
     for code in ["4+2", "8+2", "8+4", "16+4"] {
         read_after_false_acknowledgements(code, |group, writer| _ = group.begin_write(writer));
@@ -119,9 +193,8 @@ fn read_twice_beside_liars_in_turn(meanwhile: fn(&mut Group)) {
     assert!(group.read() == value, "a later read has returned less");
 }
 
-/// A known issue, N1376. The first reader cannot tell this from a run in which servers 4 and 5 are dead.
+/// The first reader cannot tell this from a run in which servers 4 and 5 are dead.
 #[test]
-#[should_panic(expected = "a later read has returned less")]
 fn a_value_stays_that_was_read_on_a_former_liars_word() {
     read_twice_beside_liars_in_turn(|_| {});
 }

@@ -5,7 +5,7 @@
 
 use std::cell::Cell;
 
-use stonework_lab_sim::story::{Access, Flaws, Group, Kind, Node};
+use stonework_lab_sim::story::{Access, Flaws, Group, Kind, Node, Value};
 use stonework_map::ServerId;
 use stonework_protocol::Positions;
 use stonework_protocol::wire::{Refusal, ResponseBody};
@@ -137,13 +137,19 @@ fn withhold_the_record(hider: u32) {
 /// It may then hear of it only from the manager. Server 2 begins to lie when server 4 is in sync again.
 #[test]
 fn nor_one_that_has_lost_that_record_with_its_disk() {
-    lose_the_record(2);
-    lose_the_record(1);
+    for is_written in [true, false] {
+        lose_the_record(2, is_written);
+        lose_the_record(1, is_written);
+    }
 }
 
-fn lose_the_record(hider: u32) {
+fn lose_the_record(hider: u32, is_written: bool) {
     let mut group = Group::new("4+2");
-    let old = group.write();
+    let old = if is_written {
+        group.write()
+    } else {
+        Value::Zeros
+    };
     let flaws = Flaws {
         skipped: Positions::from_iter([2, 4, 5]),
         ..Flaws::default()
