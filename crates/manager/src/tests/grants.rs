@@ -338,6 +338,7 @@ fn a_change_of_mode_takes_a_generation_and_repeating_an_attach_takes_none() {
     world.attach("a", Exclusive, false).unwrap();
     assert!(world.attach("a", Shared, false).is_err());
     assert!(world.is_good(&exclusive));
+    world.attach("a", Shared, true).unwrap();
     let shared = world.attach_and_open("a", Shared);
     assert!(!world.is_good(&exclusive) && world.is_good(&shared));
 }
