@@ -109,3 +109,25 @@ fn the_smallest_and_the_largest_disks_have_room_for_their_logs() {
     assert!(large.row_bytes / 4 * 3 >= 400 * (64 << 20));
     assert!(large.slots * SLOT_BYTES > (5 << 40) / 100 * 98);
 }
+
+#[test]
+fn a_chunk_is_not_recycled_under_a_read() {
+    let rig = Rig::new();
+    rig.commit(vec![put(0, noise(0, 100))]);
+    let read = rig.read_row(key(0));
+    let first_read = std::cell::OnceCell::new();
+    let is_that_read = |task: &Task| match task {
+        Task::Transfer(read) if read.direction == Direction::Read => {
+            read.id == *first_read.get_or_init(|| read.id)
+        }
+        _ => false,
+    };
+    for round in 0..100 {
+        rig.apply(vec![put(1, noise(round, 50_000))]);
+        rig.turn();
+        while rig.disk.step_if(|task| !is_that_read(task)) {
+            rig.turn();
+        }
+    }
+    assert_eq!(rig.block_on(read).unwrap(), Ok(noise(0, 100)));
+}
