@@ -4,6 +4,7 @@ mod bench;
 mod deb;
 mod docs;
 mod mutants;
+mod next;
 mod packages;
 
 use std::path::{Path, PathBuf};
@@ -22,6 +23,8 @@ enum Task {
         /// Run only the tests whose names contain this
         filter: Option<String>,
     },
+    /// Lint and test the second engine, and run the black-box tests that it passes; `test` does too
+    Next,
     /// Check formatting, clippy's lints and the documentation's links
     Lint,
     /// Check that the files, tests and mutants which the design documents name exist; `lint` does too
@@ -154,7 +157,8 @@ fn test(filter: Option<String>) -> Result<()> {
         return Ok(());
     }
     test_python()?;
-    mutants::run(&[], None)
+    mutants::run(&[], None)?;
+    next::check()
 }
 
 /// Short runs of the model and of the audit, which no compiler keeps from decaying.
@@ -182,6 +186,7 @@ fn test_python() -> Result<()> {
 fn main() -> ExitCode {
     let done = match Task::parse() {
         Task::Test { filter } => test(filter),
+        Task::Next => next::check(),
         Task::Lint => lint(),
         Task::Docs => docs::check(),
         Task::Deny { checks } => deny(&checks),

@@ -7,9 +7,17 @@ use std::sync::atomic::AtomicBool;
 
 use rustix::process::Signal;
 
-/// Where `stonework` is, if it was built along with the running program.
+/// The `stonework` that `STONEWORK_BINARY` names, or else `default`.
+pub fn binary_or(default: impl Into<PathBuf>) -> PathBuf {
+    std::env::var_os("STONEWORK_BINARY").map_or_else(|| default.into(), PathBuf::from)
+}
+
+/// Where `stonework` is, if it was built along with the running program. `STONEWORK_BINARY` names
+/// another.
 pub fn binary_beside_this() -> io::Result<PathBuf> {
-    Ok(std::env::current_exe()?.with_file_name("stonework"))
+    Ok(binary_or(
+        std::env::current_exe()?.with_file_name("stonework"),
+    ))
 }
 
 /// A flag that these signals set in place of ending this process, so that it can stop what it has

@@ -4,7 +4,7 @@ use std::fs;
 
 use stonework_dev::Signal;
 
-use crate::harness::{BINARY, Load, MIB, Region, Run, TestCluster, eventually, tool};
+use crate::harness::{Load, MIB, Region, Run, TestCluster, binary, eventually, tool};
 
 /// With as many servers as the code is wide, every server is in every group.
 const NARROW: &str = "--code 4+2 --servers 6 --size 64M";
@@ -126,7 +126,7 @@ fn a_server_whose_writes_fail_opens_its_store_again_and_catches_up() {
     cluster.stop(&server.name).unwrap();
     let start = r#"trap "" XFSZ; exec "$0" dev start server-0 --dir "$1""#;
     tool("sh")
-        .args(["-c", start, BINARY])
+        .args(["-c", start, binary()])
         .arg(cluster.path("cluster"))
         .succeeds();
     let pid = server.pid().unwrap();

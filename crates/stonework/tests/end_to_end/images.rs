@@ -9,7 +9,7 @@ use rand::Rng;
 use stonework_control::Role;
 use stonework_dev::Signal;
 
-use crate::harness::{BINARY, MIB, Region, Run, TestCluster, eventually, tool};
+use crate::harness::{MIB, Region, Run, TestCluster, binary, eventually, tool};
 
 fn random(len: u64) -> Vec<u8> {
     let mut data = vec![0; len as usize];
@@ -25,7 +25,7 @@ fn shell(cluster: &TestCluster, line: &str) -> Command {
         "pipefail",
         "-ec",
         &format!(r#"volume() {{ "$0" volume "$@"; }}; {line}"#),
-        BINARY,
+        binary(),
     ]);
     command
         .current_dir(cluster.path(""))
@@ -35,7 +35,7 @@ fn shell(cluster: &TestCluster, line: &str) -> Command {
 
 /// The command itself, with nothing around it to catch a signal.
 fn start(cluster: &TestCluster, words: &str) -> Child {
-    let mut command = Command::new(BINARY);
+    let mut command = Command::new(binary());
     command
         .args(words.split(' '))
         .current_dir(cluster.path(""))

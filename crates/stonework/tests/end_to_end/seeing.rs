@@ -8,7 +8,7 @@ use std::process::Command;
 
 use stonework_dev::Node;
 
-use crate::harness::{BINARY, MIB, Run, TestCluster, eventually, stonework, tool};
+use crate::harness::{MIB, Run, TestCluster, binary, eventually, stonework, tool};
 
 const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
@@ -232,7 +232,7 @@ fn the_page_is_for_this_machine_alone_unless_it_has_a_login() {
         .current_dir(cluster.directory())
         .succeeds();
     let login = tool("sh")
-        .args(["-c", r#"echo open-sesame | "$0" login ann"#, BINARY])
+        .args(["-c", r#"echo open-sesame | "$0" login ann"#, binary()])
         .succeeds();
     assert!(!login.contains("sesame"));
     let files = "certificate_file = '../page.pem'\nkey_file = '../page.key'";
@@ -268,7 +268,7 @@ fn a_manager_that_does_not_lead_says_so_and_logs_json_if_asked() {
     manager
         .configure(|table| table.extend(absent.parse::<toml::Table>().unwrap()))
         .unwrap();
-    let mut command = Command::new(BINARY);
+    let mut command = Command::new(binary());
     command
         .args(["manager", "--config"])
         .arg(&manager.config)
@@ -329,7 +329,7 @@ fn top_follows_the_cluster_in_a_terminal_of_any_size() {
         |words: &str| eventually(words, || tmux("capture-pane -p").succeeds().contains(words));
     let top = r#"timeout --foreground 300 "$0" top --config "$1"; echo $? > "$2""#;
     tmux("new-session -d -x 100 -y 30 sh -c")
-        .args([top, BINARY])
+        .args([top, binary()])
         .args([cluster.admin_config(), cluster.path("status")])
         .succeeds();
     shows("servers 7/7");

@@ -132,7 +132,7 @@ impl<'a> Machine<'a> {
         config.insert("data_dir".into(), name.into());
         config.insert("listen".into(), listen.to_string().into());
         self.write_files(name, &config)?;
-        let program = std::env::current_exe()?.with_file_name("stonework");
+        let program = stonework_dev::binary_beside_this()?;
         let mut command = Command::new(&program);
         command
             .arg(role)

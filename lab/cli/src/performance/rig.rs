@@ -108,7 +108,7 @@ impl<'a> Rig<'a> {
     /// This build at 4+2, with one volume and four connections.
     pub fn one_volume(&self, block_bytes: u32) -> Shape {
         Shape {
-            binary: self.lab.with_file_name("stonework"),
+            binary: stonework_dev::binary_or(self.lab.with_file_name("stonework")),
             code: "4+2".into(),
             block_bytes,
             volumes: 1,

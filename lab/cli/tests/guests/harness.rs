@@ -29,7 +29,9 @@ impl Site {
 
     /// The same, with another of the scripts in `image` for the guest to run.
     pub fn with_init(init: &str) -> Self {
-        let mut cluster = Fixture::for_test(Path::new(LAB).with_file_name("stonework"));
+        let mut cluster = Fixture::for_test(stonework_dev::binary_or(
+            Path::new(LAB).with_file_name("stonework"),
+        ));
         cluster
             .create(Shape {
                 servers: Some(6),

@@ -29,7 +29,9 @@ impl Lab {
         let code: Code = code.parse().unwrap();
         let servers = Some(code.width() as u16 + spares);
 
-        let mut cluster = Fixture::for_test(Path::new(LAB).with_file_name("stonework"));
+        let mut cluster = Fixture::for_test(stonework_dev::binary_or(
+            Path::new(LAB).with_file_name("stonework"),
+        ));
         cluster
             .create(Shape {
                 code: Some(code),

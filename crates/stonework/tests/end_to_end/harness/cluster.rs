@@ -9,7 +9,7 @@ use std::process::Command;
 use stonework_dev::{Shape, VOLUME};
 use stonework_lab_harness::Fixture;
 
-use super::command::BINARY;
+use super::command::binary;
 use super::{Disk, Run, TIMEOUT, connect, export_name, stonework};
 
 /// Dereferences to the [`Fixture`], and through that to the cluster, which starts, kills and pauses
@@ -43,7 +43,7 @@ impl TestCluster {
 
     /// Reserves only a directory and ports, for a test that runs `dev up` itself.
     pub fn empty() -> Self {
-        Self(Fixture::for_test(BINARY))
+        Self(Fixture::for_test(binary()))
     }
 
     /// Learns what `stonework dev` has made of the directory.

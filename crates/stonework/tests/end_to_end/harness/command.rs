@@ -1,11 +1,18 @@
 //! Running programs, and judging how they ended.
 
 use std::ffi::OsStr;
+use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::LazyLock;
 
 use super::TIMEOUT;
 
-pub const BINARY: &str = env!("CARGO_BIN_EXE_stonework");
+/// The command under test: this package's, unless `STONEWORK_BINARY` names another.
+pub fn binary() -> &'static str {
+    static PATH: LazyLock<PathBuf> =
+        LazyLock::new(|| stonework_dev::binary_or(env!("CARGO_BIN_EXE_stonework")));
+    PATH.to_str().unwrap()
+}
 
 /// A program that is ended if it hangs.
 pub fn tool(program: impl AsRef<OsStr>) -> Command {
@@ -20,7 +27,7 @@ pub fn tool(program: impl AsRef<OsStr>) -> Command {
 
 /// The command under test, with these arguments.
 pub fn stonework(words: &str) -> Command {
-    let mut command = tool(BINARY);
+    let mut command = tool(binary());
     command.args(words.split_whitespace());
     command
 }

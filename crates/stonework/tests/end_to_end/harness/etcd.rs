@@ -6,7 +6,7 @@ use std::time::Duration;
 use stonework_control::{ManagerClient, NodeConfig};
 use toml::{Table, Value};
 
-use super::{BINARY, Run, TestCluster, eventually, stonework, tool};
+use super::{Run, TestCluster, binary, eventually, stonework, tool};
 
 pub const MANAGERS: [&str; 3] = ["manager", "manager-1", "manager-2"];
 pub const MEMBERS: [&str; 3] = ["etcd-0", "etcd-1", "etcd-2"];
@@ -92,7 +92,7 @@ impl TestCluster {
     }
 
     pub fn start_manager(&self, name: &str) {
-        let mut command = Command::new(BINARY);
+        let mut command = Command::new(binary());
         command
             .args(["manager", "--config"])
             .arg(self.manager().config.with_file_name(format!("{name}.toml")));

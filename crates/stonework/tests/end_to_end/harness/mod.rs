@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 pub use cluster::TestCluster;
-pub use command::{BINARY, Background, Run, stonework, tool};
+pub use command::{Background, Run, binary, stonework, tool};
 pub use etcd::{MANAGERS, MEMBERS};
 pub use load::Load;
 pub use site::Site;

@@ -11,7 +11,7 @@ use stonework_control::{ManagerAddress, ManagerClient, NodeConfig, load_key};
 use stonework_map::NodeKey;
 
 use super::{
-    BINARY, Background, Run, TIMEOUT, TestCluster, eventually, export_name, stonework, tool,
+    Background, Run, TIMEOUT, TestCluster, binary, eventually, export_name, stonework, tool,
 };
 
 /// The machine `first` has the manager and the admin, `store` the servers `s0`, `s1`, …, and `host`
@@ -169,7 +169,7 @@ impl Site {
             "g" => ("gateway", "host/gateway.toml".into()),
             _ => ("server", format!("store/servers/{name}.toml")),
         };
-        let mut command = tool(BINARY);
+        let mut command = tool(binary());
         command.args([role, "--config"]).arg(self.path(&config));
         command
     }

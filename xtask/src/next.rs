@@ -1,0 +1,77 @@
+//! Checks the second engine, which is a workspace of its own in `next/`.
+//!
+//! The first engine's black-box tests run whichever command `STONEWORK_BINARY` names.
+//! `next/passing-tests.txt` lists those that the second engine passes, and may only grow.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::{cargo, output, packages, root, run};
+
+const PASSING_TESTS: &str = "next/passing-tests.txt";
+
+pub fn check() -> Result<()> {
+    packages::install_for_tests()?;
+    packages::install_linters()?;
+
+    run(&mut cargo_in_next("fmt --check"))?;
+    run(&mut cargo_in_next(
+        "clippy --workspace --all-targets -- -D warnings",
+    ))?;
+    run(cargo_in_next("doc --workspace --no-deps --lib").env("RUSTDOCFLAGS", "-D warnings"))?;
+    // This builds the command too, since its package has tests that run it.
+    run(&mut cargo_in_next("test --workspace --no-fail-fast"))?;
+
+    let list = fs::read_to_string(root().join(PASSING_TESTS))?;
+    for (target, names) in parse(&list)? {
+        run_black_box_tests(target, &names)?;
+    }
+    Ok(())
+}
+
+/// Both workspaces make a `stonework`, so they must not share a target directory.
+fn cargo_in_next(arguments: &str) -> Command {
+    let mut command = cargo(arguments);
+    command
+        .current_dir(root().join("next"))
+        .env("CARGO_TARGET_DIR", root().join("next/target"))
+        .env("PATH", packages::path());
+    command
+}
+
+/// The names of the tests, by their target.
+fn parse(list: &str) -> Result<BTreeMap<&str, Vec<&str>>> {
+    let mut targets = BTreeMap::<_, Vec<_>>::new();
+    for line in list.lines() {
+        let (target, name) = line.split_once(' ').with_context(|| {
+            format!("{PASSING_TESTS} has the line `{line}`\nhint: write a test target and a name")
+        })?;
+        targets.entry(target).or_default().push(name);
+    }
+    Ok(targets)
+}
+
+fn run_black_box_tests(target: &str, names: &[&str]) -> Result<()> {
+    let test = || cargo(&format!("test --workspace --test {target} --"));
+
+    // A name that matches nothing would pass in silence.
+    let known = output(test().arg("--list"))?;
+    for name in names {
+        ensure!(
+            (known.lines()).any(|line| line.strip_suffix(": test") == Some(name)),
+            "{PASSING_TESTS} names `{name}`, and {target} has no such test"
+        );
+    }
+
+    run(test()
+        .arg("--exact")
+        .args(names)
+        .env(
+            "STONEWORK_BINARY",
+            root().join("next/target/debug/stonework"),
+        )
+        .env("PATH", packages::path()))
+}
