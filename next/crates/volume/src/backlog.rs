@@ -37,6 +37,13 @@ impl Piece {
         }
     }
 
+    fn blocks(&self) -> Range<u64> {
+        match self {
+            Self::Whole(extent) => extent.blocks.clone(),
+            Self::Patch { edge, .. } => edge.block()..edge.block() + 1,
+        }
+    }
+
     /// The number of blocks that get data, or `None` for a trim. Zeros in a part of a hole leave it a
     /// hole, so that no trim needs new space.
     fn data_blocks(&self) -> Option<u64> {
@@ -56,7 +63,7 @@ impl Piece {
                 bytes,
                 ..
             } => Extent {
-                blocks: edge.block()..edge.block() + 1,
+                blocks: self.blocks(),
                 number: 0,
                 place: match self.data_blocks() {
                     Some(_) => Place::Memory(edge.merge(*offset, bytes)),
@@ -189,30 +196,36 @@ impl Backlog {
         self.new_blocks
     }
 
-    /// The most that can take the next number, with at most so many blocks or trims in the log.
-    pub fn peek(&self, max_blocks: u64) -> Option<Next> {
-        let mut pieces = (self.queue.iter()).map(|waiting| waiting.piece.data_blocks());
-        let Some(first) = pieces.next()? else {
-            let trims = pieces.take(max_blocks as usize - 1);
-            let runs = 1 + trims.take_while(Option::is_none).count() as u64;
-            return Some(Next::Trim { runs });
-        };
-        if first >= self.direct_blocks {
-            let blocks = self.direct_share(first);
-            return Some(Next::Write { blocks });
+    /// The most that can take the next number, with at most so many blocks or trims in the log. A data
+    /// entry ends where `unpacked` reaches `pack_blocks`, so that the pack has only whole parts.
+    pub fn peek(&self, max_blocks: u64, unpacked: &Extents, pack_blocks: u64) -> Option<Next> {
+        let pieces = self.queue.iter().map(|waiting| &waiting.piece);
+        match self.queue.front()?.piece.data_blocks() {
+            None => {
+                let trims = pieces.take_while(|piece| piece.data_blocks().is_none());
+                let runs = trims.take(max_blocks as usize).count() as u64;
+                Some(Next::Trim { runs })
+            }
+            Some(blocks) if blocks >= self.direct_blocks => Some(Next::Write {
+                blocks: self.direct_share(blocks),
+            }),
+            Some(_) => {
+                let is_small = |blocks: u64| blocks < self.direct_blocks;
+                let mut small =
+                    pieces.take_while(|piece| piece.data_blocks().is_some_and(is_small));
+                let (mut blocks, mut runs, mut room) = (0, 0, pack_blocks - unpacked.blocks());
+                while blocks < max_blocks
+                    && room > 0
+                    && let Some(own) = small.next().map(Piece::blocks)
+                {
+                    let known = unpacked.blocks_in(&own);
+                    let taken = (own.end - own.start).min(known + room);
+                    (blocks, runs, room) = (blocks + taken, runs + 1, room - (taken - known));
+                }
+                let blocks = blocks.min(max_blocks);
+                Some(Next::Data { blocks, runs })
+            }
         }
-
-        // A patch of zeros that has found a hole may get data from an earlier piece, never the reverse.
-        let (mut blocks, mut runs) = (first, 1);
-        while blocks < max_blocks
-            && let Some(Some(more)) = pieces.next()
-            && more < self.direct_blocks
-        {
-            blocks += more;
-            runs += 1;
-        }
-        let blocks = blocks.min(max_blocks);
-        Some(Next::Data { blocks, runs })
     }
 
     /// About half as much, unless it is the least already.
@@ -239,6 +252,8 @@ impl Backlog {
     }
 
     /// Takes what `peek` or `halve` has offered. The caller gives it the next number at once.
+    ///
+    /// No piece changes its kind meanwhile, since data entries make no holes, and trims fill none.
     pub fn take(&mut self, next: Next) -> Batch {
         let mut batch = Batch::default();
         match next {
@@ -247,8 +262,7 @@ impl Backlog {
                     blocks -= self.take_front(blocks, &mut batch);
                 }
             }
-            // A patch of zeros that has found data may find a hole after an earlier trim, never the
-            // reverse.
+
             Next::Trim { runs } => {
                 (0..runs).for_each(|_| _ = self.take_front(u64::MAX, &mut batch))
             }

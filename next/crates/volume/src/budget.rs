@@ -152,3 +152,67 @@ impl Drop for Account {
         self.budget.members.borrow_mut().remove(self.key);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+    use stonework_map::BLOCK_BYTES;
+
+    use super::*;
+
+    const LIMIT_BYTES: usize = 32 << 20;
+
+    fn loose(bytes: usize) -> Holding {
+        Holding {
+            bytes,
+            loose_bytes: bytes,
+        }
+    }
+
+    #[test]
+    fn four_hundred_volumes_stay_within_the_budget_although_half_are_stuck() {
+        let (budget, mut rng) = (Budget::new(LIMIT_BYTES), ChaCha8Rng::seed_from_u64(1));
+        let mut volumes: Vec<_> = (0..400)
+            .map(|_| (budget.join(Rc::default()), Holding::default()))
+            .collect();
+
+        for _ in 0..200_000 {
+            let index = rng.random_range(0..volumes.len());
+            let ((account, holding), is_stuck) = (&mut volumes[index], index % 2 == 0);
+            let may_take = account.may_take(BLOCK_BYTES);
+            assert!(
+                may_take || holding.bytes > 0,
+                "a volume that holds nothing must wait"
+            );
+
+            if account.take_pressure() || !may_take {
+                holding.loose_bytes = 0;
+                holding.bytes *= usize::from(is_stuck);
+            } else {
+                holding.bytes += BLOCK_BYTES;
+                holding.loose_bytes += BLOCK_BYTES;
+            }
+            account.hold(*holding);
+            assert!(budget.used_bytes() <= LIMIT_BYTES);
+        }
+
+        assert!(budget.used_bytes() > LIMIT_BYTES / 2);
+        drop(volumes);
+        assert_eq!(budget.used_bytes(), 0);
+    }
+
+    #[test]
+    fn the_fattest_volume_is_pressed() {
+        let budget = Budget::new(LIMIT_BYTES);
+        let accounts = [3, 7, 4].map(|mib| {
+            let account = budget.join(Rc::default());
+            account.hold(loose(mib << 20));
+            account
+        });
+        assert_eq!(
+            accounts.each_ref().map(Account::take_pressure),
+            [false, true, false]
+        );
+    }
+}

@@ -82,8 +82,9 @@ impl Buffer {
         mem::take(&mut self.unpacked)
     }
 
-    pub fn unpacked_blocks(&self) -> u64 {
-        self.unpacked.blocks()
+    /// What a pack would take now.
+    pub fn unpacked(&self) -> &Extents {
+        &self.unpacked
     }
 
     /// The change with this number is durable.

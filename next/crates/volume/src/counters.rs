@@ -30,6 +30,8 @@ pub struct Counters {
     pub commits: u64,
     /// Those of its commits that cleaned because space was short.
     pub cleanings: u64,
+    /// The parts that its commits have stored, for the index and the cleaner's copies.
+    pub commit_parts: u64,
     /// Those of its commits that brought a new log.
     pub new_logs: u64,
     /// The reads that were repeated because too few servers had the blocks.

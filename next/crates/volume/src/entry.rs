@@ -158,3 +158,109 @@ impl Payload {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+    use stonework_map::{Certificate, Epoch, Line, SeatSignature, Shape};
+
+    use super::*;
+
+    const VOLUME_BLOCKS: u64 = 100;
+
+    /// A segment of five blocks, with the longest certificate that counts.
+    fn placed(code: Code) -> Placed {
+        let signature = SeatSignature {
+            position: 0,
+            since: Epoch(1),
+            signature: [7; 64],
+        };
+        let line = Line {
+            segment: Default::default(),
+            descriptor: Default::default(),
+            shape: Shape::new(code, 16, 5).unwrap(),
+            live: Parts::first(1),
+        };
+        let certificate = Certificate(vec![signature; code.width() + 1]);
+        Placed {
+            segment: Certified { line, certificate },
+            runs: vec![3..5, 97..100],
+        }
+    }
+
+    fn payloads() -> [Vec<u8>; 4] {
+        let history = History {
+            previous: 3,
+            previous_notice: 2,
+            acknowledged_below: 1,
+        };
+        let head = |body| Payload::head(history, &body);
+        [
+            [
+                head(Body::Data(vec![1..2, 99..100])),
+                vec![9; 2 * BLOCK_BYTES],
+            ]
+            .concat(),
+            head(Body::Trim(vec![0..100, 4..5])),
+            head(Body::Write(vec![placed(Code::default())])),
+            head(Body::Pack(vec![placed(Code::default()); 2])),
+        ]
+    }
+
+    #[test]
+    fn the_bytes_of_a_trim_stay_as_they_are() {
+        let words = |words: &[u64]| words.iter().flat_map(|word| word.to_le_bytes()).collect();
+        let expected: [Vec<u8>; 3] = [
+            words(&[3, 2, 1]),
+            vec![1, 2, 0, 0, 0],
+            words(&[0, 100, 4, 5]),
+        ];
+        assert_eq!(payloads()[1], expected.concat());
+    }
+
+    #[test]
+    fn no_head_is_longer_than_the_log_was_charged_for() {
+        for code in Code::ALL {
+            let head = Payload::head(History::default(), &Body::Pack(vec![placed(code)]));
+            assert!(head.len() <= Payload::max_head_bytes(code, 2, 5));
+        }
+        assert!(payloads()[1].len() <= Payload::max_head_bytes(Code::default(), 2, 0));
+    }
+
+    #[test]
+    fn whatever_parses_stays_within_the_volume_and_its_segments() {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        for payload in payloads() {
+            assert!(Payload::parse(&payload.clone().into(), VOLUME_BLOCKS).is_some());
+            assert_eq!(
+                Payload::parse(&payload.clone().into(), VOLUME_BLOCKS - 1),
+                None
+            );
+
+            for _ in 0..20_000 {
+                let mut bytes = payload.clone();
+                for _ in 0..rng.random_range(1..4) {
+                    let at = rng.random_range(0..bytes.len().min(1400));
+                    bytes[at] = [0, 1, 255, rng.random()][rng.random_range(0..4)];
+                }
+                if rng.random_ratio(1, 8) {
+                    bytes.resize(rng.random_range(0..2 * bytes.len()), 0);
+                }
+
+                let parsed = Payload::parse(&bytes.into(), VOLUME_BLOCKS);
+                for extent in parsed.iter().flat_map(|parsed| parsed.extents(1)) {
+                    assert!(!extent.blocks.is_empty() && extent.blocks.end <= VOLUME_BLOCKS);
+                    let blocks = extent.len() as usize;
+                    match extent.place {
+                        Place::Memory(data) => assert_eq!(data.len(), blocks * BLOCK_BYTES),
+                        Place::Stored { line, first } => {
+                            assert!(usize::from(first) + blocks <= line.shape.blocks());
+                        }
+                        place => assert_eq!(place, Place::Zeros),
+                    }
+                }
+            }
+        }
+    }
+}

@@ -106,6 +106,13 @@ impl Extents {
         before.into_iter().chain(within).map(|(_, extent)| extent)
     }
 
+    /// How many of `blocks` are here.
+    pub fn blocks_in(&self, blocks: &Range<u64>) -> u64 {
+        let within =
+            |one: &Extent| one.blocks.end.min(blocks.end) - one.blocks.start.max(blocks.start);
+        self.overlapping(blocks).map(within).sum()
+    }
+
     /// Gives the extent those of its blocks that have no higher number.
     pub fn insert(&mut self, extent: Extent) {
         assert!(!extent.blocks.is_empty());
@@ -161,5 +168,61 @@ impl IntoIterator for Extents {
 
     fn into_iter(self) -> Self::IntoIter {
         self.by_start.into_values()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    const BLOCKS: usize = 24;
+
+    /// Each block's bytes tell the block and the step that wrote it.
+    fn extent(blocks: Range<u64>, number: u64, step: u8) -> Extent {
+        let bytes = |block| [block as u8, step].repeat(BLOCK_BYTES / 2);
+        let data: Vec<u8> = blocks.clone().flat_map(bytes).collect();
+        let place = Place::Memory(data.into());
+        Extent {
+            blocks,
+            number,
+            place,
+        }
+    }
+
+    #[test]
+    fn each_block_has_its_highest_number_in_any_order_of_insertion() {
+        for seed in 0..200 {
+            let mut rng = ChaCha8Rng::seed_from_u64(seed);
+            let (mut extents, mut model) = (Extents::default(), [None; BLOCKS]);
+            for step in 0..30 {
+                let start = rng.random_range(0..BLOCKS);
+                let (end, number) = (rng.random_range(start..BLOCKS) + 1, rng.random_range(0..12));
+                let (blocks, is_insertion) = (start as u64..end as u64, rng.random_ratio(3, 4));
+                match is_insertion {
+                    true => extents.insert(extent(blocks.clone(), number, step)),
+                    false => extents.remove_through(&blocks, number),
+                }
+                for old in &mut model[start..end] {
+                    if old.is_none_or(|(old, _)| old <= number) {
+                        *old = is_insertion.then_some((number, step));
+                    }
+                }
+
+                for (block, expected) in (0..).zip(model) {
+                    let one = block..block + 1;
+                    let found = extents
+                        .overlapping(&one)
+                        .next()
+                        .map(|found| found.clip(&one));
+                    assert!(found == expected.map(|(number, step)| extent(one, number, step)));
+                }
+                let count = |model: &[Option<_>]| model.iter().flatten().count() as u64;
+                assert_eq!(extents.blocks(), count(&model));
+                assert_eq!(extents.blocks_in(&blocks), count(&model[start..end]));
+            }
+        }
     }
 }

@@ -140,3 +140,29 @@ impl LogBook {
         self.notices.bytes
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn data_entries_stay_until_their_pack_and_every_earlier_notice_are_acknowledged() {
+        let mut book = LogBook::new(10);
+        let kinds = [Kind::Data, Kind::Write, Kind::Pack, Kind::Data];
+        let [data, write, pack, later] = kinds.map(|kind| book.begin(kind, 100).0);
+
+        for number in [data, later, pack] {
+            book.acknowledge(number);
+            assert_eq!((book.drop_through(), book.data_bytes()), (0, 200));
+        }
+        assert_eq!(book.acknowledged_below(), write);
+
+        book.acknowledge(write);
+        assert_eq!((book.drop_through(), book.data_bytes()), (pack, 100));
+        assert_eq!(book.notice_bytes(), 200);
+
+        let commit = book.take_number();
+        book.retire(commit);
+        assert_eq!((book.data_bytes(), book.notice_bytes()), (0, 0));
+    }
+}

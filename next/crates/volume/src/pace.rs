@@ -36,3 +36,22 @@ impl Pace {
         self.began + self.expected.mul_f64(share)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_guest_never_waits_long_for_one_block_nor_for_ever() {
+        let second = Duration::from_secs(1);
+        let pace = Pace::new(5 * second, second, 1000);
+        assert_eq!(pace.due(100), 5 * second);
+        for blocks in 0..2000 {
+            assert!(pace.due(blocks + 1) - pace.due(blocks) < second / 200);
+        }
+        assert_eq!(
+            (pace.due(750), pace.due(u64::MAX)),
+            (6 * second, 7 * second)
+        );
+    }
+}

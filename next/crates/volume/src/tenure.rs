@@ -248,10 +248,18 @@ impl Tenure {
         self.space.borrow_mut().note_prepared(prepared.has_more);
         shared.work.notify();
 
+        let adds = prepared
+            .catalogs
+            .iter()
+            .flat_map(|(change, _)| &change.adds);
+        let own = adds.filter(|line| line.segment.mark == draft.mark);
+        let parts: usize = own.map(|line| line.shape.parts()).sum();
+
         let on_petition = || self.writer.borrow_mut().note_petition(number);
         committer.land(draft, prepared, on_petition).await;
         shared.count(|counters| {
             counters.commits += 1;
+            counters.commit_parts += parts as u64;
             counters.cleanings += u64::from(effort == Effort::Clean);
             counters.new_logs += u64::from(afterwards == Afterwards::NewLog);
         });

@@ -87,9 +87,8 @@ impl Throttle {
                 self.pack(writer);
             }
 
-            // An entry ends where the buffer is full, so that the pack has only whole parts.
-            let until_pack = pack_blocks - writer.load().unpacked_blocks;
-            let Some(mut next) = backlog.peek(tuning.entry_blocks.min(until_pack)) else {
+            let unpacked = writer.buffer().unpacked();
+            let Some(mut next) = backlog.peek(tuning.entry_blocks, unpacked, pack_blocks) else {
                 return (None, None);
             };
             let is_small = !matches!(next, Next::Write { .. });

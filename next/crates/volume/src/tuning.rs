@@ -8,7 +8,7 @@ use std::time::Duration;
 /// them decides what a read returns.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
-    /// The most blocks in one data entry.
+    /// The most blocks in one data entry, which must fit its payload.
     pub entry_blocks: u64,
     /// The most entries of small writes or trims that wait for their quorum. Further writes gather
     /// meanwhile, and share the next entry.

@@ -217,7 +217,7 @@ impl Writer {
         }
 
         self.load = self.load.with(next, part_blocks(self.code) as u64);
-        self.load.unpacked_blocks = self.buffer.unpacked_blocks();
+        self.load.unpacked_blocks = self.buffer.unpacked().blocks();
         let active = &mut self.load.active;
         active.trimmed_blocks = active.trimmed_blocks.saturating_add(trimmed_blocks);
         (active.since).get_or_insert(self.segments.session().context().now());

@@ -1,0 +1,6 @@
+//! Stories about how a holder behaves: what it sends, what it waits for, and how it lives in its quota.
+
+mod closes;
+mod guest;
+mod requests;
+mod space;
