@@ -247,8 +247,8 @@ impl Manager {
                 || self.plan_log(),
             ),
             Petition::Commit(ref commit) => next::commit(present, &key, commit, || self.plan_log()),
-            Petition::Room { quota_parts, .. } => {
-                let each = quota_parts
+            Petition::Room { wished_parts, .. } => {
+                let each = wished_parts
                     .div_ceil(volume.shares.len() as u64)
                     .min(self.setup.max_quota_parts);
                 let mut next = next::copy(volume);
