@@ -133,6 +133,8 @@ pub struct Space {
     usage: Usage,
     /// At least the holes that have been filled above the commit in flight.
     new_blocks: u64,
+    /// Of the blocks that writes have lately looked up, the holes less the others.
+    filling: i64,
     committing: Option<Committing>,
 
     now: Moment,
@@ -162,6 +164,7 @@ impl Space {
             part_blocks: part_blocks(committer.session().volume().code) as u64,
             usage,
             new_blocks: 0,
+            filling: 0,
             committing: None,
             now: 1,
             uncertain_at: 1,
@@ -232,11 +235,18 @@ impl Space {
         self.quota_for(self.live_blocks(new_blocks + self.growth_blocks() / 2)) <= self.quota()
     }
 
+    /// A write of so many blocks has found so many holes. Until then every write has counted as new, so
+    /// room is asked for in advance only if most really are.
+    pub fn note_lookup(&mut self, blocks: u64, holes: u64) {
+        self.filling += holes as i64 - (blocks - holes) as i64;
+    }
+
     /// Whether a write that has waited since `arrival` may fill holes. `new_blocks` counts them and
     /// those of the backlog. A write fails only on a refusal and a count that are newer than it is.
     pub fn judge(&mut self, new_blocks: u64, arrival: Moment) -> Verdict {
         if self.quota_for(self.live_blocks(new_blocks)) <= self.quota() {
-            if !self.has_plenty_for(new_blocks) && self.time() >= self.ask_after {
+            let is_near = !self.has_plenty_for(new_blocks);
+            if is_near && self.filling > 0 && self.time() >= self.ask_after {
                 self.want_growth(new_blocks);
             }
             Verdict::Yes
@@ -261,7 +271,8 @@ impl Space {
 
     fn want_growth(&mut self, new_blocks: u64) {
         // A volume that is being filled doubles its room, so that it outlasts a manager's restart.
-        let doubled = self.live_blocks(0).min(self.tuning.commit_blocks);
+        let doubled =
+            u64::from(self.filling > 0) * self.live_blocks(0).min(self.tuning.commit_blocks);
         let [needed, wished] = [self.growth_blocks(), doubled]
             .map(|ahead| self.quota_for(self.live_blocks(new_blocks + ahead)));
         self.want(needed, wished);
@@ -294,6 +305,7 @@ impl Space {
         let has_risen = self.quota() > asking.quota;
         if has_risen {
             self.ask_after = self.time();
+            self.filling = 0;
         } else if self.quota() < asking.needed {
             self.refused_at = asking.sent_at;
         }
@@ -354,7 +366,7 @@ impl Space {
         let taken = self
             .parts(live_blocks)
             .saturating_add(self.usage.index_parts);
-        let target = self.quota().saturating_sub(taken) / 3;
+        let target = self.quota().saturating_sub(taken) / 5;
         let least = self.cleaners_parts() + 2;
         target
             .min(self.parts(self.tuning.cleaning_blocks))
@@ -425,10 +437,6 @@ impl Space {
     /// falls with the room, until the guest takes just what the cleaner gains.
     fn plan_cleaning(&mut self, load: &Load) -> (Cleaning, Option<Pace>) {
         let (room, target) = (self.room(load), self.target_room());
-        let plenty = 2 * self.quota_for(self.live_blocks(0));
-        if room < target && plenty > self.quota() / 8 * 9 && self.time() >= self.ask_after {
-            self.want(0, plenty);
-        }
 
         let level = (room as f64 / target as f64).min(1.0);
         let guests = (room as f64 * level * level / 2.0) as u64;
@@ -469,9 +477,17 @@ impl Space {
     pub fn end_commit(&mut self, load: &Load, usage: Usage) {
         let commit = self.committing.take().expect("a commit is in flight");
         self.usage = usage;
+        self.filling = 0;
         if commit.effort == Effort::Count && !commit.has_more {
             self.counted = commit.began.0..self.moment();
             self.wants_count = false;
+        }
+
+        // Only now is the number of live blocks not swollen by overwrites.
+        let plenty = 2 * self.quota_for(usage.live_blocks);
+        let is_cramped = commit.effort == Effort::Clean && plenty > self.quota() / 8 * 9;
+        if is_cramped && self.time() >= self.ask_after {
+            self.want(0, plenty);
         }
 
         let has_gained = self.segments.free_parts() + load.active.parts > commit.free_parts;

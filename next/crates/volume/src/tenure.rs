@@ -124,6 +124,9 @@ impl Tenure {
         let arrival = self.space.borrow_mut().moment();
         loop {
             let holes = self.reader().count_holes(blocks.clone()).await;
+            self.space
+                .borrow_mut()
+                .note_lookup(blocks.end - blocks.start, holes);
             if holes == 0 {
                 return Ok(0);
             }

@@ -136,7 +136,10 @@ fn writes_wait_and_never_fail_while_no_manager_runs() {
 fn overwrites_ask_for_no_more_than_twice_their_need() {
     let mut guest = Guest::new(limited(1024 * MIB, 4000));
     guest.fill(0..8 * MIB);
-    guest.overwrite(0..2048, 64, 600, 4);
+    for block in 2048..2148 {
+        guest.overwrite(0..2048, 64, 12, 4);
+        guest.write(block * BLOCK..(block + 1) * BLOCK).unwrap();
+    }
     let with_growth = 2048 + 2 * Tuning::default().growth_blocks;
     assert!(guest.quota_parts() <= 2 * least_quota_parts(Code::default(), with_growth));
     guest.check_all();
