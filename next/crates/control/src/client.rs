@@ -753,6 +753,12 @@ impl ManagerClient {
         reply!(self.admin(AdminRequest::Resume { force }), Recovered)
     }
 
+    /// For admins: succeeds if the name means this volume.
+    pub fn confirm_name(&mut self, name: &str, id: VolumeId) -> Result<(), Error> {
+        let name = name.into();
+        self.admin(AdminRequest::ConfirmName { name, id }).map(drop)
+    }
+
     /// For admins: names a volume, a node or a server that a recovery found without a name.
     pub fn rename(&mut self, old: &str, new: &str, domain: Option<&str>) -> Result<(), Error> {
         self.give_name(AdminRequest::Rename {

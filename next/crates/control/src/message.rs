@@ -192,6 +192,10 @@ pub enum AdminRequest {
     CheckRevocation(PublicKey),
     /// Names the change by the key of its [`Stamp`].
     CheckChange(u128),
+    ConfirmName {
+        name: String,
+        id: VolumeId,
+    },
 }
 
 impl AdminRequest {

@@ -174,6 +174,10 @@ fn add_enums(fixture: &mut Fixture) {
         AdminRequest::CheckDeletion(VolumeId(1)),
         AdminRequest::CheckRevocation(PublicKey([1; 32])),
         AdminRequest::CheckChange(1),
+        AdminRequest::ConfirmName {
+            name: "b".into(),
+            id: VolumeId(1),
+        },
     ]);
     fixture.add_variants([Kind::Server, Kind::Node(Role::Ephemeral)]);
     fixture.add_variants([Role::Gateway, Role::Client, Role::Admin, Role::Ephemeral]);

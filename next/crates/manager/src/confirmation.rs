@@ -1,0 +1,209 @@
+//! When a change is *confirmed*: it is in force at the servers, and not only in the manager's database.
+//!
+//! The servers go on by the old record until they hear of the new one. So a command that takes a right
+//! away asks until its change is confirmed.
+//!
+//! **Rule.** 3f+1 members must say that they have the change on their disks. Then 2f+1 do have it, so
+//! no quorum of the log can acknowledge a write without it, and a restored manager finds it.
+//!
+//! These are pure functions of the registry and of the servers' reports.
+
+use stonework_control::{Refusal, RefusalKind, Revocation};
+use stonework_map::{Code, PublicKey, ServerId, VolumeId};
+
+use crate::heartbeats::Heartbeats;
+use crate::liveness::{Liveness, ServerLiveness};
+use crate::registry::{Principal, Registry, log_members, members};
+
+fn has_quorum(
+    liveness: &Liveness,
+    code: Code,
+    servers: impl Iterator<Item = ServerId>,
+    has_it: impl Fn(ServerId, &ServerLiveness) -> bool,
+) -> bool {
+    let having = servers.filter(|&id| {
+        liveness
+            .get(id)
+            .is_some_and(|it| it.is_up() && has_it(id, it))
+    });
+    having.count() > 3 * code.faults()
+}
+
+/// Whether no host whose attachment has ended can finish a write any more.
+pub(crate) fn fence_holds(registry: &Registry, liveness: &Liveness, id: VolumeId) -> bool {
+    let entry = &registry.volumes[&id];
+    let volume = &entry.record;
+    let has_it = |_, server: &ServerLiveness| {
+        server
+            .volume(id)
+            .is_some_and(|it| it.revision >= entry.fenced_at)
+    };
+    !entry.needs_fence
+        && !entry.needs_relearning
+        && (volume.log.id.0 > entry.fenced_at
+            || has_quorum(liveness, volume.code, log_members(volume), has_it))
+}
+
+/// Refuses if the state is from before the change with this idempotency key. Such a state would
+/// confirm the volume's record from before the change.
+pub(crate) fn check_change(registry: &Registry, key: u128) -> Result<(), Refusal> {
+    let is_kept = registry.has_applied(key);
+    is_kept.then_some(()).ok_or_else(|| lost("change"))
+}
+
+/// Refuses unless the volume is deleted for good.
+pub(crate) fn check_deletion(
+    registry: &Registry,
+    liveness: &Liveness,
+    id: VolumeId,
+) -> Result<(), Refusal> {
+    let entry = registry.volumes.get(&id).ok_or_else(unknown_outcome)?;
+    let (name, volume) = (&entry.name, &entry.record);
+    if entry.needs_relearning {
+        return Err(unconfirmed(&format!(
+            "the manager has lost track of the deletion of {name}, and its outcome is unknown until the \
+             servers have answered"
+        )));
+    }
+    if !entry.is_deleted {
+        let message = "the deletion is not in force: the manager has lost it";
+        return Err(Refusal::new(RefusalKind::Overtaken, message).hint("run the command again"));
+    }
+
+    // A server that has discarded a volume no longer reports it.
+    let has_it = |_, server: &ServerLiveness| {
+        server
+            .volume(id)
+            .is_none_or(|it| it.revision >= volume.revision)
+    };
+    if volume.is_deleted && has_quorum(liveness, volume.code, log_members(volume), has_it) {
+        return Ok(());
+    }
+    Err(unconfirmed(&format!(
+        "{name} is deleted, but that is not safe yet: too few servers have confirmed it, so a host may \
+         still use the volume, and it could be back if the manager's database were lost now"
+    )))
+}
+
+/// The parts of the manager that say how far revocations have come.
+#[derive(Clone, Copy)]
+pub(crate) struct Revoked<'a> {
+    pub(crate) registry: &'a Registry,
+    pub(crate) liveness: &'a Liveness,
+    pub(crate) heartbeats: &'a Heartbeats,
+}
+
+impl Revoked<'_> {
+    /// Refuses unless the key is refused for good.
+    pub(crate) fn check_key(self, key: &PublicKey) -> Result<(), Refusal> {
+        let registry = self.registry;
+        if !registry.is_current() {
+            return Err(unconfirmed(
+                "the manager is recovering, and has yet to relearn the revocation",
+            ));
+        }
+        let is_signed = registry
+            .revocations
+            .values()
+            .any(|it| it.claim().key == *key);
+        let (name, server) = match (registry.retired_keys.get(key), registry.principal(key)) {
+            (Some(retired), _) if is_signed => (&retired.name, retired.server),
+            // A server that was revoked before is listed under a key that nobody has.
+            (_, Some(&Principal::Server(id))) if registry.is_revoked(id) => {
+                (&registry.servers[&id].name, Some(id))
+            }
+            _ => return Err(lost("revocation")),
+        };
+        self.check_revocations(name, |it| {
+            it.key == *key || it.name == *name || (server.is_some() && it.server == server)
+        })?;
+        server.map_or(Ok(()), |id| self.check_no_old_key_has_a_seat(id))
+    }
+
+    /// Refuses unless the revocations of the name's keys are confirmed.
+    pub(crate) fn check_old_keys(self, name: &str) -> Result<(), Refusal> {
+        self.check_revocations(name, |it| it.name == name)?;
+        let server = self.registry.find_server(name);
+        server.map_or(Ok(()), |id| self.check_no_old_key_has_a_seat(id))
+    }
+
+    /// A member has its rights from the group's record alone, and a group changes one seat at a time.
+    fn check_no_old_key_has_a_seat(self, server: ServerId) -> Result<(), Refusal> {
+        let Some(entry) = self.registry.servers.get(&server) else {
+            return Ok(());
+        };
+        let mut seats = self
+            .registry
+            .groups_of(server)
+            .flat_map(|group| &group.members);
+        if !seats.any(|it| it.endpoint.server == server && it.endpoint.key != entry.key) {
+            return Ok(());
+        }
+        Err(unconfirmed(&format!(
+            "an old key of {} is still a member of some groups, which must first end another replacement",
+            entry.name
+        )))
+    }
+
+    /// Refuses unless these revocations are confirmed in every group. A restore may have forgotten
+    /// what their keys have held, so the manager cannot tell which groups matter.
+    fn check_revocations(
+        self,
+        name: &str,
+        is_meant: impl Fn(&Revocation) -> bool,
+    ) -> Result<(), Refusal> {
+        let Self {
+            registry,
+            liveness,
+            heartbeats,
+        } = self;
+        let Some((&revision, _)) = registry
+            .revocations
+            .iter()
+            .rfind(|(_, it)| is_meant(it.claim()))
+        else {
+            return Ok(());
+        };
+        let has_it = |id, server: &ServerLiveness| {
+            server.revoked_through >= revision && heartbeats.has_sent_revocations(registry, id)
+        };
+        let is_confirmed = if registry.groups.is_empty() {
+            // A cluster that is being set up has no quorum, and no volume to guard. A server is stopped
+            // for the change of its own key.
+            let others =
+                (registry.servers.iter()).filter(|(_, it)| it.address.is_some() && it.name != name);
+            let (having, lacking): (Vec<_>, Vec<_>) =
+                others.partition(|&(&id, _)| has_it(id, &liveness[id]));
+            lacking.is_empty() || having.len() > lacking.len()
+        } else {
+            (registry.all_groups())
+                .all(|group| has_quorum(liveness, group.code, members(group), has_it))
+        };
+        if is_confirmed {
+            return Ok(());
+        }
+        Err(unconfirmed(&format!(
+            "the manager refuses the old key of {name}, but that is not safe yet: too few servers have \
+             confirmed it, so the key may still work there, and would be good again if the manager's \
+             database were lost now"
+        )))
+    }
+}
+
+pub(crate) fn unknown_outcome() -> Refusal {
+    let message = "the manager has lost track of the deletion, so its outcome is unknown";
+    Refusal::new(RefusalKind::Overtaken, message).hint("see `stonework volume list`")
+}
+
+fn unconfirmed(message: &str) -> Refusal {
+    Refusal::new(RefusalKind::Unconfirmed, message)
+        .hint("see `stonework status`; each server confirms it as soon as it is back")
+}
+
+/// A server that is away may have the change, and nothing is signed that would refute it.
+fn lost(change: &str) -> Refusal {
+    let message = format!(
+        "the manager has lost the {change}, so its outcome is unknown: it takes effect if a server has it"
+    );
+    Refusal::new(RefusalKind::Overtaken, message).hint("run the command again")
+}

@@ -1,0 +1,186 @@
+//! The default database: one file, for one manager.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use redb::{ReadableTable, TableDefinition};
+
+use super::header_copy::WithHeaderCopy;
+use super::interface::{Change, Database, DatabaseError, Row};
+
+const ROWS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("rows");
+
+/// The state is read only at the start, so the cache serves only to spare commits from reading.
+const CACHE_BYTES: usize = 16 << 20;
+
+/// One redb file, which one process at a time may open.
+pub(crate) struct Embedded {
+    directory: PathBuf,
+    database: redb::Database,
+}
+
+impl Embedded {
+    pub(crate) fn file(directory: &Path) -> PathBuf {
+        directory.join(format!("manager{}.redb", stonework_map::VARIANT))
+    }
+
+    pub(crate) fn open(directory: &Path) -> Result<Self, DatabaseError> {
+        match Self::create(directory) {
+            Ok(database) => Ok(Self {
+                directory: directory.into(),
+                database,
+            }),
+            Err(redb::Error::DatabaseAlreadyOpen) => Err(DatabaseError::InUse(directory.into())),
+            Err(redb::Error::Corrupted(reason)) => {
+                tracing::error!("{}: {reason}", Self::file(directory).display());
+                Err(DatabaseError::Damaged)
+            }
+            Err(error) => Err(DatabaseError::Failed(directory.into(), Box::new(error))),
+        }
+    }
+
+    fn create(directory: &Path) -> Result<redb::Database, redb::Error> {
+        fs::create_dir_all(directory)?;
+        let file = Self::open_file(directory)?;
+
+        // A commit syncs the file, but not the names that lead to it.
+        let sync = |path: &Path| -> io::Result<()> { File::open(path)?.sync_all() };
+        sync(directory)?;
+        sync(&directory.join(".."))?;
+
+        let mut database = redb::Builder::new()
+            .set_cache_size(CACHE_BYTES)
+            .create_with_backend(file)?;
+        database.check_integrity()?;
+        Ok(database)
+    }
+
+    /// redb refuses for good a file whose making was cut short, so a new file gets its name only
+    /// afterwards. The lock keeps a second process from replacing a file that the first has open.
+    fn open_file(directory: &Path) -> Result<WithHeaderCopy, redb::Error> {
+        let lock = File::open(directory)?;
+        lock.lock()?;
+        let file = Self::file(directory);
+        if !file.try_exists()? {
+            let draft = file.with_added_extension("new");
+            File::create(&draft)?;
+            drop(redb::Database::create(&draft)?);
+            fs::rename(&draft, &file)?;
+        }
+        Ok(WithHeaderCopy::open(&file)?)
+    }
+
+    fn transact<T>(
+        &self,
+        work: impl FnOnce(&mut redb::Table<&[u8], &[u8]>) -> Result<T, redb::Error>,
+    ) -> Result<T, DatabaseError> {
+        let attempt = || -> Result<T, redb::Error> {
+            let transaction = self.database.begin_write()?;
+            let outcome = work(&mut transaction.open_table(ROWS)?)?;
+            transaction.commit()?;
+            Ok(outcome)
+        };
+        attempt().map_err(|error| DatabaseError::Failed(self.directory.clone(), Box::new(error)))
+    }
+}
+
+impl Database for Embedded {
+    fn try_lead(&mut self) -> Result<bool, DatabaseError> {
+        Ok(true)
+    }
+
+    fn load(&mut self) -> Result<Vec<Row>, DatabaseError> {
+        self.transact(|table| {
+            let rows = table
+                .iter()?
+                .map(|row| row.map(|(key, value)| (key.value().to_vec(), value.value().to_vec())));
+            Ok(rows.collect::<Result<_, _>>()?)
+        })
+    }
+
+    fn commit(&mut self, changes: &[Change]) -> Result<(), DatabaseError> {
+        self.transact(|table| {
+            for (key, value) in changes {
+                match value {
+                    Some(value) => table.insert(key.as_slice(), value.as_slice())?,
+                    None => table.remove(key.as_slice())?,
+                };
+            }
+            Ok(())
+        })?;
+
+        // redb keeps its last two commits, and after a crash it silently takes the older one if the
+        // newer is damaged. An empty commit makes both the same.
+        self.transact(|_| Ok(()))
+    }
+
+    fn confirm(&mut self, _is_responding: bool) -> Result<(), DatabaseError> {
+        Ok(())
+    }
+
+    fn resign(&mut self) {}
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The file is copied while it is open, which leaves it as a killed manager does.
+    #[test]
+    fn a_flipped_bit_is_refused_or_harmless_and_never_undoes_the_last_commit() {
+        let [directory, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let mut database = Embedded::open(directory.path()).unwrap();
+        for value in ["the older value", "the newer value"] {
+            let change = (b"key".into(), Some(value.into()));
+            database.commit(&[change]).unwrap();
+        }
+        let file = fs::read(Embedded::file(directory.path())).unwrap();
+        let rows = database.load().unwrap();
+
+        // Byte 9 of the header says which commit is the last, and how it was made.
+        let header = (0..8).map(|bit| (9, bit));
+        let value = file.windows(5).position(|it| it == b"newer").unwrap();
+        for (index, bit) in header.chain([(value, 1)]) {
+            let mut rotten = file.clone();
+            rotten[index] ^= 1 << bit;
+            fs::write(Embedded::file(copy.path()), rotten).unwrap();
+            if let Ok(loaded) = Embedded::open(copy.path()).and_then(|mut it| it.load()) {
+                assert_eq!(loaded, rows, "bit {bit} of byte {index}");
+            }
+        }
+    }
+
+    /// N681: the power fails during a commit's write of the header, which may overtake its pages.
+    #[test]
+    fn a_header_that_a_power_cut_garbles_loses_no_commit() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = Embedded::file(directory.path());
+        let mut database = Embedded::open(directory.path()).unwrap();
+        for number in 0..20 {
+            let acknowledged = (vec![number], Some(vec![number; 20_000]));
+            database.commit(&[acknowledged]).unwrap();
+            let rows = database.load().unwrap();
+
+            let before = fs::read(&file).unwrap();
+            let insert = |table: &mut redb::Table<&[u8], &[u8]>| {
+                Ok(table.insert(&[100 + number][..], &[][..]).map(drop)?)
+            };
+            database.transact(insert).unwrap();
+            let after = fs::read(&file).unwrap();
+
+            for mut bytes in [before, after] {
+                let copy = tempfile::tempdir().unwrap();
+                for entry in fs::read_dir(directory.path()).unwrap().map(Result::unwrap) {
+                    fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
+                }
+                bytes[..512].fill(0x5a);
+                fs::write(Embedded::file(copy.path()), bytes).unwrap();
+
+                let loaded = Embedded::open(copy.path()).and_then(|mut it| it.load());
+                let loaded = loaded.expect("the database is lost");
+                assert!(rows.iter().all(|row| loaded.contains(row)));
+            }
+        }
+    }
+}

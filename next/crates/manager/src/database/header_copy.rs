@@ -1,0 +1,132 @@
+//! Keeps a power cut from destroying the header of the embedded database.
+//!
+//! **Problem.** redb rewrites its header in place at every commit. One sector holds both of its
+//! commit slots, and a disk that loses power in the middle of that sector can leave noise there.
+//!
+//! **Rule.** Each new header is first made durable in a file of its own. If the database does not
+//! begin as one must, it gets that copy. It is then as if the last write had reached the disk.
+//!
+//! **Invariant.** At most one of the two has a write that is not yet synced.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, Read};
+use std::ops::Bound;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use redb::backends::FileBackend;
+use redb::{BackendError, StorageBackend};
+
+/// Every header begins with this.
+const MAGIC: &[u8] = b"redb\x1a\n\xa9\r\n";
+
+/// The database's file, with the copy of its header.
+#[derive(Debug)]
+pub(super) struct WithHeaderCopy {
+    database: FileBackend,
+    /// A hash, a length and the header.
+    copy: File,
+    has_unsynced_header: AtomicBool,
+}
+
+impl WithHeaderCopy {
+    /// Mends the header if it is garbled. The caller must keep other processes from doing the same,
+    /// and must sync the directory before the database is written to.
+    pub(super) fn open(path: &Path) -> io::Result<Self> {
+        let mut options = OpenOptions::new();
+        let database = options.read(true).write(true).open(path)?;
+        let copy = options
+            .create(true)
+            .open(path.with_added_extension("header"))?;
+
+        let mut start = [0; MAGIC.len()];
+        let is_garbled = database.read_exact_at(&mut start, 0).is_ok() && start != MAGIC;
+        if is_garbled && let Some(header) = read_copy(&copy) {
+            tracing::warn!("restoring the header of {} from its copy", path.display());
+            database.write_all_at(&header, 0)?;
+        }
+        Ok(Self {
+            database: FileBackend::new(database),
+            copy,
+            // A process that was killed may have left one.
+            has_unsynced_header: AtomicBool::new(true),
+        })
+    }
+
+    fn save_copy(&self, header: &[u8]) -> io::Result<()> {
+        let bytes = borsh::to_vec(&(blake3::hash(header).as_bytes(), header))?;
+        self.copy.write_all_at(&bytes, 0)?;
+        self.copy.sync_data()
+    }
+}
+
+fn read_copy(mut copy: &File) -> Option<Vec<u8>> {
+    let mut bytes = Vec::new();
+    copy.read_to_end(&mut bytes).ok()?;
+    let (hash, header): ([u8; 32], Vec<u8>) =
+        borsh::BorshDeserialize::deserialize(&mut &bytes[..]).ok()?;
+    (blake3::hash(&header) == hash).then_some(header)
+}
+
+impl StorageBackend for WithHeaderCopy {
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        if offset == 0 {
+            if self.has_unsynced_header.swap(true, Ordering::SeqCst) {
+                self.database.sync_data()?;
+            }
+            self.save_copy(data)?;
+        }
+        self.database.write(offset, data)
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        self.database.sync_data()?;
+        self.has_unsynced_header.store(false, Ordering::SeqCst);
+        Ok(())
+    }
+
+    fn len(&self) -> Result<u64, BackendError> {
+        self.database.len()
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        self.database.read(offset, out)
+    }
+
+    fn set_len(&self, len: u64) -> Result<(), BackendError> {
+        self.database.set_len(len)
+    }
+
+    fn close(&self) -> Result<(), BackendError> {
+        self.database.close()
+    }
+
+    fn try_lock_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<bool, BackendError> {
+        self.database.try_lock_range(start, end)
+    }
+
+    fn try_lock_shared_range(
+        &self,
+        start: Bound<u64>,
+        end: Bound<u64>,
+    ) -> Result<bool, BackendError> {
+        self.database.try_lock_shared_range(start, end)
+    }
+
+    fn lock_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<(), BackendError> {
+        self.database.lock_range(start, end)
+    }
+
+    fn lock_shared_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<(), BackendError> {
+        self.database.lock_shared_range(start, end)
+    }
+
+    fn unlock_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<(), BackendError> {
+        self.database.unlock_range(start, end)
+    }
+
+    fn query_lock_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<bool, BackendError> {
+        self.database.query_lock_range(start, end)
+    }
+}

@@ -1,0 +1,429 @@
+//! Which servers are up, and what each last said of itself.
+//!
+//! Silence may be the manager's own fault: it has just started, or it was paused. So after either
+//! there is a *grace period*, in which no server is declared down for its silence. A report is a
+//! server's word on itself and may be a lie, so it is kept apart from every other server's, and
+//! what it can cost the manager is rate-limited.
+//!
+//! **Invariants.** Every registered server has an entry, and one that is down has no status in any
+//! volume. Nothing here is stored: the servers tell the next manager again.
+
+use std::collections::BTreeMap;
+use std::ops::Index;
+use std::time::{Duration, Instant};
+
+use rustc_hash::FxHashMap;
+use stonework_control::{HeartbeatReport, ScrubProgress, Usage};
+use stonework_map::{
+    Group, GroupId, MemberCounters, ServerId, ShareStatus, Volume, VolumeId, VolumeStatus,
+};
+
+use crate::long_polls::Link;
+use crate::names::UNNAMED;
+use crate::registry::{Intent, Registry, State, members};
+
+/// A server that has said nothing for this long is down. It is also the length of the grace period.
+pub(crate) const MAX_SILENCE: Duration = Duration::from_secs(4);
+
+/// If a leader was replaced sooner than this after it fell silent, the servers that still wait for it
+/// could miss a grace period of the usual length.
+const TAKEOVER_FOR_USUAL_GRACE: Duration = Duration::from_secs(5);
+
+/// A gap this long between two turns means that the manager was paused, and so heard nothing.
+const MIN_PAUSE: Duration = Duration::from_secs(2);
+
+/// A new run, address or capacity is stored, which costs too much to be done at a liar's pace.
+const MIN_CHANGE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A new address also wakes every host of the server's groups. So after a burst a server gets one
+/// in each interval.
+const ADDRESS_INTERVAL: Duration = Duration::from_secs(30);
+const ADDRESS_BURST: u32 = 10;
+
+/// The most volumes whose records a server is asked to show in one report.
+const MAX_WANTED: usize = 16;
+
+/// What this process has heard from one server.
+pub(crate) struct ServerLiveness {
+    /// The link of its last report, while it is up.
+    link: Option<Link>,
+    reported_at: Option<Instant>,
+    /// Its last report was made after this moment, since the report followed a response that was
+    /// sent then.
+    spoke_after: Option<Instant>,
+    /// When a report last changed what is stored of it.
+    changed_at: Option<Instant>,
+    /// When its changes of address so far would have ended, at exactly the allowed rate.
+    addresses_paid_until: Instant,
+    /// When it last started on a disk that was behind.
+    pub(crate) disk_changed_at: Option<Instant>,
+    pub(crate) down_since: Instant,
+    is_admitted: bool,
+    volumes: FxHashMap<VolumeId, VolumeStatus>,
+    /// Some of the volumes of which it claims newer records than the manager's.
+    pub(crate) ahead_in: Vec<VolumeId>,
+    is_newly_ahead: bool,
+    /// The revision of the newest revocation that it has on its disk.
+    pub(crate) revoked_through: u64,
+    pub(crate) usage: Usage,
+    pub(crate) counters: MemberCounters,
+    pub(crate) scrub: ScrubProgress,
+}
+
+impl ServerLiveness {
+    fn new(now: Instant) -> Self {
+        Self {
+            link: None,
+            reported_at: None,
+            spoke_after: None,
+            changed_at: None,
+            addresses_paid_until: now,
+            disk_changed_at: None,
+            down_since: now,
+            is_admitted: false,
+            volumes: FxHashMap::default(),
+            ahead_in: Vec::new(),
+            is_newly_ahead: false,
+            revoked_through: 0,
+            usage: Usage::default(),
+            counters: MemberCounters::default(),
+            scrub: ScrubProgress::default(),
+        }
+    }
+
+    pub(crate) fn link(&self) -> Option<Link> {
+        self.link
+    }
+
+    pub(crate) fn is_up(&self) -> bool {
+        self.link.is_some()
+    }
+
+    pub(crate) fn has_reported(&self) -> bool {
+        self.reported_at.is_some()
+    }
+
+    /// Whether it is up, and says that it has had its admission.
+    pub(crate) fn is_admitted(&self) -> bool {
+        self.is_up() && self.is_admitted
+    }
+
+    /// Whether its last report was made after the moment, and did not merely arrive after it.
+    pub(crate) fn has_spoken_since(&self, moment: Instant) -> bool {
+        self.spoke_after > Some(moment)
+    }
+
+    /// Whether its last report is the first to claim newer records. A liar that keeps doing so is asked
+    /// for them at the usual pace.
+    pub(crate) fn is_newly_ahead(&self) -> bool {
+        self.is_newly_ahead
+    }
+
+    pub(crate) fn volume(&self, id: VolumeId) -> Option<&VolumeStatus> {
+        self.volumes.get(&id)
+    }
+
+    pub(crate) fn volumes(&self) -> impl Iterator<Item = &VolumeStatus> {
+        self.volumes.values()
+    }
+
+    pub(crate) fn share(&self, volume: VolumeId, group: GroupId) -> Option<ShareStatus> {
+        let mut shares = self.volume(volume)?.shares.iter();
+        shares.find(|share| share.group == group).copied()
+    }
+
+    /// Whether it has had the record of the volume's log, and yet says that it does not speak for it.
+    pub(crate) fn is_mute_in(&self, volume: &Volume) -> bool {
+        let status = self.volume(volume.id).filter(|_| self.is_admitted);
+        status.is_some_and(|it| it.revision >= volume.log.id.0 && it.log != Some(volume.log.id))
+    }
+
+    fn go_down(&mut self, now: Instant) {
+        self.link = None;
+        self.down_since = now;
+        self.volumes = FxHashMap::default();
+        self.ahead_in.clear();
+        self.revoked_through = 0;
+    }
+}
+
+pub(crate) struct Liveness {
+    servers: BTreeMap<ServerId, ServerLiveness>,
+    /// A member is *whole* in a volume if it lacks nothing of this revision or a later one. It cannot
+    /// be the newest, which no member has caught up with while a holder commits.
+    required_revisions: FxHashMap<VolumeId, u64>,
+    now: Instant,
+    grace_period_end: Instant,
+    /// When an admin last began to wait for the servers to be in sync.
+    checked_at: Option<Instant>,
+}
+
+impl Index<ServerId> for Liveness {
+    type Output = ServerLiveness;
+
+    fn index(&self, server: ServerId) -> &ServerLiveness {
+        self.servers
+            .get(&server)
+            .expect("every registered server has an entry")
+    }
+}
+
+impl Liveness {
+    pub(crate) fn new(registry: &Registry, now: Instant) -> Self {
+        let servers = registry
+            .servers
+            .keys()
+            .map(|&id| (id, ServerLiveness::new(now)));
+        let mut liveness = Self {
+            servers: servers.collect(),
+            required_revisions: FxHashMap::default(),
+            now,
+            grace_period_end: now + MAX_SILENCE,
+            checked_at: None,
+        };
+        liveness.require_all(registry);
+        liveness
+    }
+
+    /// The time of the current turn.
+    pub(crate) fn now(&self) -> Instant {
+        self.now
+    }
+
+    pub(crate) fn set_time(&mut self, now: Instant) {
+        if now.duration_since(self.now) >= MIN_PAUSE {
+            self.grace_period_end = self.grace_period_end.max(now + MAX_SILENCE);
+        }
+        self.now = now;
+    }
+
+    /// Prolongs the first grace period, if the last leader may have been silent for only `takeover`.
+    pub(crate) fn allow_for_takeover(&mut self, takeover: Duration) {
+        self.grace_period_end += TAKEOVER_FOR_USUAL_GRACE.saturating_sub(takeover);
+    }
+
+    pub(crate) fn grace_period_end(&self) -> Instant {
+        self.grace_period_end
+    }
+
+    pub(crate) fn is_in_grace_period(&self) -> bool {
+        self.now < self.grace_period_end
+    }
+
+    pub(crate) fn get(&self, server: ServerId) -> Option<&ServerLiveness> {
+        self.servers.get(&server)
+    }
+
+    pub(crate) fn servers(&self) -> impl Iterator<Item = ServerId> {
+        self.servers.keys().copied()
+    }
+
+    /// Whether a server that has been up before may only be on its way back to a manager that has
+    /// just started.
+    pub(crate) fn expects_servers(&self, state: &State) -> bool {
+        let mut known = state
+            .servers
+            .iter()
+            .filter(|(_, entry)| entry.address.is_some());
+        self.is_in_grace_period() && known.any(|(&id, _)| !self[id].has_reported())
+    }
+
+    /// Whether the server is registered, and is up or may be on its way back.
+    pub(crate) fn is_probably_up(&self, server: ServerId) -> bool {
+        self.get(server)
+            .is_some_and(|it| it.is_up() || self.is_in_grace_period() && !it.has_reported())
+    }
+
+    /// Whether the server may be given a shard now.
+    pub(crate) fn can_take_shard(&self, state: &State, server: ServerId) -> bool {
+        let entry = &state.servers[&server];
+        // A server that a recovery found has no failure domain until an admin names one.
+        let has_domain = !entry.domain.starts_with(UNNAMED);
+        self[server].is_up() && entry.intent == Intent::Keep && has_domain
+    }
+
+    /// Whether n − f members are up.
+    pub(crate) fn can_write(&self, group: &Group) -> bool {
+        members(group)
+            .filter(|&server| self[server].is_up())
+            .count()
+            >= group.code.quorum()
+    }
+
+    /// Whether m members have reported, and have nothing newer than the state. An old copy of the state
+    /// would otherwise sign a second record of the group under a revision that is taken.
+    pub(crate) fn vouches_for(&self, group: &Group) -> bool {
+        let agrees = |&server: &ServerId| self[server].is_up() && self[server].ahead_in.is_empty();
+        members(group).filter(agrees).count() >= group.code.data()
+    }
+
+    /// From now on, members count as whole in the volume only if they lack nothing of this record.
+    pub(crate) fn require(&mut self, volume: &Volume) {
+        self.required_revisions.insert(volume.id, volume.revision);
+    }
+
+    /// A server may have died, or found damage, since its last report. Whoever waits for a check must
+    /// hear from each again.
+    pub(crate) fn begin_check(&mut self, registry: &Registry) {
+        self.checked_at = Some(self.now);
+        self.require_all(registry);
+    }
+
+    /// Whether the server has reported after a response that was sent since the last check began.
+    pub(crate) fn has_answered_check(&self, server: ServerId) -> bool {
+        self[server].spoke_after >= self.checked_at
+    }
+
+    fn require_all(&mut self, registry: &Registry) {
+        let volumes = registry.kept_volumes().iter();
+        self.required_revisions = volumes
+            .map(|&id| (id, registry.volume(id).revision))
+            .collect();
+    }
+
+    /// Whether the member is up, and says that it lacks no committed part of the group's volumes.
+    pub(crate) fn is_whole(&self, registry: &Registry, server: ServerId, group: &Group) -> bool {
+        let is_whole_in = |&id: &VolumeId| {
+            let is_empty = registry
+                .volume(id)
+                .views()
+                .all(|it| it.catalog(group.id).parts == 0);
+            let required = self.required_revisions.get(&id).copied().unwrap_or(1);
+            is_empty
+                || self[server].share(id, group.id).is_some_and(|it| {
+                    it.epoch == group.epoch && it.lacking_parts == 0 && it.whole_at >= required
+                })
+        };
+        self[server].is_admitted() && registry.volumes_in(group.id).live.iter().all(is_whole_in)
+    }
+
+    /// Whether the server is up, and speaks for the volume's log.
+    pub(crate) fn speaks_for(&self, state: &State, server: ServerId, volume: &Volume) -> bool {
+        let heard = self
+            .get(server)
+            .filter(|it| it.is_admitted() && !it.is_mute_in(volume));
+        let seat = volume.log.seat_of(server).filter(|_| heard.is_some());
+        seat.is_some_and(|(_, seat)| !state.servers[&server].standing.has_forgotten(seat))
+    }
+
+    /// Forgets all that was heard under this id.
+    pub(crate) fn add_server(&mut self, server: ServerId) {
+        self.servers.insert(server, ServerLiveness::new(self.now));
+    }
+
+    pub(crate) fn remove_server(&mut self, server: ServerId) {
+        self.servers.remove(&server);
+    }
+
+    pub(crate) fn mark_down(&mut self, server: ServerId) {
+        let now = self.now;
+        self.server_mut(server).go_down(now);
+    }
+
+    /// Whether a report may change what is stored of its server now. If so, the change counts against
+    /// the server's limits.
+    pub(crate) fn allow_change(&mut self, id: ServerId, has_moved: bool) -> bool {
+        let now = self.now;
+        let server = self.server_mut(id);
+        if server
+            .changed_at
+            .is_some_and(|at| now < at + MIN_CHANGE_INTERVAL)
+        {
+            return false;
+        }
+        if has_moved {
+            let paid_until = server.addresses_paid_until.max(now) + ADDRESS_INTERVAL;
+            if paid_until > now + ADDRESS_INTERVAL * ADDRESS_BURST {
+                return false;
+            }
+            server.addresses_paid_until = paid_until;
+        }
+        server.changed_at = Some(now);
+        true
+    }
+
+    pub(crate) fn note_disk_change(&mut self, id: ServerId) {
+        self.server_mut(id).disk_changed_at = Some(self.now);
+    }
+
+    /// Keeps what the report says of volumes that exist. `responded_at` is when the previous report on
+    /// this link was answered.
+    pub(crate) fn handle_report(
+        &mut self,
+        state: &State,
+        id: ServerId,
+        link: Link,
+        report: HeartbeatReport,
+        responded_at: Option<Instant>,
+    ) {
+        let now = self.now;
+        let server = self.server_mut(id);
+        let was_ahead_in = std::mem::take(&mut server.ahead_in);
+        server.volumes.clear();
+        for mut status in report.member.volumes {
+            let known = state.volumes.get(&status.volume).map(|entry| &entry.record);
+            let has_new_epoch = |it: &ShareStatus| {
+                state
+                    .groups
+                    .get(&it.group)
+                    .is_none_or(|group| group.epoch < it.epoch)
+            };
+            let is_ahead = known.is_none_or(|it| it.revision < status.revision)
+                || status.shares.iter().any(has_new_epoch);
+            if is_ahead && server.ahead_in.len() < MAX_WANTED {
+                server.ahead_in.push(status.volume);
+            }
+            if let Some(known) = known {
+                status.shares.truncate(known.shares.len());
+                server.volumes.insert(status.volume, status);
+            }
+        }
+
+        server.is_newly_ahead = !server.ahead_in.is_empty() && server.ahead_in != was_ahead_in;
+        server.link = Some(link);
+        server.reported_at = Some(now);
+        server.spoke_after = responded_at;
+        server.is_admitted = report.member.is_admitted;
+        server.revoked_through = report.revoked_through;
+        server.usage = report.usage;
+        server.counters = report.member.counters;
+        server.scrub = report.scrub;
+    }
+
+    pub(crate) fn handle_link_down(&mut self, state: &State, server: ServerId, link: Link) {
+        if self[server].link == Some(link) {
+            tracing::warn!(
+                server = state.servers[&server].name,
+                "a server is down: its connection closed"
+            );
+            self.mark_down(server);
+        }
+    }
+
+    /// Declares the servers down that have stopped reporting.
+    pub(crate) fn notice_silence(&mut self, state: &State) {
+        debug_assert!(self.servers.keys().eq(state.servers.keys()));
+        if self.is_in_grace_period() {
+            return;
+        }
+        for (id, server) in &mut self.servers {
+            if server.is_up()
+                && server
+                    .reported_at
+                    .is_some_and(|reported_at| reported_at + MAX_SILENCE <= self.now)
+            {
+                tracing::warn!(
+                    server = state.servers[id].name,
+                    "a server is down: it has stopped reporting"
+                );
+                server.go_down(self.now);
+            }
+        }
+    }
+
+    fn server_mut(&mut self, server: ServerId) -> &mut ServerLiveness {
+        self.servers
+            .get_mut(&server)
+            .expect("every registered server has an entry")
+    }
+}

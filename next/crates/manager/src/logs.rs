@@ -1,0 +1,245 @@
+//! Where a volume's next log goes, and how large it is.
+//!
+//! A log is never repaired, only replaced, so it goes on the t best servers of the moment. A host
+//! sends fewer packets if all its volumes have their logs on the same servers. A cluster of exactly t
+//! servers has no choice, and must go on while f are down, so a server that is down is the last choice
+//! and no obstacle.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use stonework_ledger::next::LogPlan;
+use stonework_map::{Log, LogSeat, ServerId, Volume};
+
+use crate::liveness::Liveness;
+use crate::planner::placement::placement_hash;
+use crate::quotas::{self, Quotas};
+use crate::registry::{Intent, Registry, log_members, members};
+
+/// The least quota with which a holder can work.
+pub(crate) const MIN_QUOTA_BYTES: u64 = 32 << 10;
+
+/// A log's quota is at most this fraction of its volume, but no volume is too small for a mebibyte.
+const VOLUME_FRACTION: u64 = 16;
+const SMALL_VOLUME_QUOTA_BYTES: u64 = 1 << 20;
+
+/// A server's first logs leave room for this many.
+const MIN_SHARES: u64 = 4;
+
+/// How many of a host's other volumes are looked at for the servers that it uses.
+const MAX_NEIGHBOURS: usize = 16;
+
+#[derive(Clone, Copy)]
+pub(crate) struct LogPlacer<'a> {
+    pub(crate) registry: &'a Registry,
+    pub(crate) liveness: &'a Liveness,
+    pub(crate) quotas: &'a Quotas,
+}
+
+impl LogPlacer<'_> {
+    /// A log that no writer will have, and that so takes no space. It only stores proposals.
+    pub(crate) fn idle_plan(&self, volume: &Volume) -> LogPlan {
+        self.plan_on(&self.choose(volume, false), 0)
+    }
+
+    /// A log for a writer, or `None` if its servers lack the room.
+    pub(crate) fn plan(&self, volume: &Volume) -> Option<LogPlan> {
+        let servers = self.choose(volume, true);
+        let quota_bytes = self.quota_on(volume, &servers);
+        (quota_bytes >= MIN_QUOTA_BYTES).then(|| self.plan_on(&servers, quota_bytes))
+    }
+
+    /// The log that a commit leaves to its writer. No commit waits for room: the old log's is there.
+    pub(crate) fn successor(&self, volume: &Volume) -> LogPlan {
+        self.plan(volume).unwrap_or_else(|| {
+            let servers = Vec::from_iter(log_members(volume));
+            self.plan_on(&servers, volume.log.quota_bytes.min(MIN_QUOTA_BYTES))
+        })
+    }
+
+    fn plan_on(&self, servers: &[ServerId], quota_bytes: u64) -> LogPlan {
+        let seat = |&server: &ServerId| -> LogSeat {
+            let entry = self.registry.servers.get(&server);
+            entry
+                .map(|it| it.standing)
+                .unwrap_or_default()
+                .seat(server, self.registry.meta.term)
+        };
+        LogPlan {
+            members: servers.iter().map(seat).collect(),
+            quota_bytes,
+        }
+    }
+
+    fn choose(&self, volume: &Volume, needs_room: bool) -> Vec<ServerId> {
+        let Self {
+            registry, liveness, ..
+        } = *self;
+        let mut nearness = BTreeMap::<ServerId, usize>::new();
+        let host = registry
+            .attached(volume.id)
+            .and_then(|(_, node)| registry.attachments_of(node).ok());
+        let neighbours = host
+            .into_iter()
+            .flatten()
+            .map(|id| registry.volume(registry.attachments[id].volume));
+        for other in neighbours.filter(|it| !it.is_idle()).take(MAX_NEIGHBOURS) {
+            log_members(other).for_each(|server| *nearness.entry(server).or_default() += 1);
+        }
+        let stores = BTreeSet::from_iter(
+            volume
+                .shares
+                .iter()
+                .flat_map(|it| members(registry.group(it.group))),
+        );
+
+        let mut servers = Vec::from_iter(
+            registry
+                .servers
+                .iter()
+                .filter(|(_, it)| it.address.is_some()),
+        );
+        servers.sort_by_cached_key(|&(&server, entry)| {
+            let lacks_room = needs_room && self.room_on(volume, server) < MIN_QUOTA_BYTES;
+            (
+                (
+                    entry.intent == Intent::Abandon,
+                    !liveness.is_probably_up(server),
+                    lacks_room,
+                    entry.intent != Intent::Keep,
+                ),
+                Reverse((nearness.get(&server).copied(), stores.contains(&server))),
+                registry.logs_on(server).volumes.len(),
+                placement_hash(volume.id, server),
+            )
+        });
+
+        // A group has at least t members, so there are enough servers, even if an admin has since said
+        // that two of them share a failure domain.
+        let mut domains = BTreeSet::new();
+        let (spread, rest): (Vec<_>, Vec<_>) = servers
+            .iter()
+            .partition(|(_, it)| domains.insert(&it.domain));
+        let chosen = spread.into_iter().chain(rest).map(|&(&server, _)| server);
+        chosen.take(volume.code.log().width()).collect()
+    }
+
+    /// What the server could give to the volume's next log, which replaces any that it has there.
+    fn room_on(&self, volume: &Volume, server: ServerId) -> u64 {
+        let own_bytes = volume
+            .log
+            .seat_of(server)
+            .map_or(0, |_| volume.log.quota_bytes);
+        self.quotas.free_log_bytes(self.registry, server) + own_bytes
+    }
+
+    /// A log gets less than its equal share, and a part of what is left, so that further volumes can be
+    /// opened before this one has to shrink.
+    fn quota_on(&self, volume: &Volume, servers: &[ServerId]) -> u64 {
+        let at = |&server: &ServerId| {
+            let room_bytes = self.room_on(volume, server);
+            let modest_bytes =
+                (self.equal_share(server) / 3 * 2).min(room_bytes / 4 + volume.log.quota_bytes);
+            modest_bytes.max(MIN_QUOTA_BYTES).min(room_bytes)
+        };
+        let wanted_bytes = (volume.size_bytes / VOLUME_FRACTION)
+            .clamp(SMALL_VOLUME_QUOTA_BYTES, Log::MAX_QUOTA_BYTES);
+        servers.iter().map(at).fold(wanted_bytes, u64::min)
+    }
+
+    fn equal_share(&self, server: ServerId) -> u64 {
+        let logs = self.registry.logs_on(server).volumes.len() as u64;
+        quotas::usable_log_bytes(self.registry, server) / logs.max(MIN_SHARES)
+    }
+
+    fn registered_members(&self, volume: &Volume) -> impl Iterator<Item = ServerId> {
+        log_members(volume).filter(|it| self.registry.servers.contains_key(it))
+    }
+
+    /// Whether the log has more than its equal share of a member that is short of room.
+    pub(crate) fn is_too_large(&self, volume: &Volume) -> bool {
+        self.registered_members(volume).any(|server| {
+            let usable_bytes = quotas::usable_log_bytes(self.registry, server);
+            volume.log.quota_bytes > self.equal_share(server).max(MIN_QUOTA_BYTES)
+                && self.registry.logs_on(server).quota_bytes > usable_bytes / 2
+        })
+    }
+
+    /// Whether a new log on the same servers would be several times as large.
+    pub(crate) fn is_too_small(&self, volume: &Volume) -> bool {
+        let is_small = |server| volume.log.quota_bytes < self.equal_share(server) / 4;
+        !volume.is_idle()
+            && volume.log.quota_bytes < volume.size_bytes / VOLUME_FRACTION / 4
+            && self.registered_members(volume).all(is_small)
+            && volume.log.quota_bytes
+                < self.quota_on(volume, &Vec::from_iter(self.registered_members(volume))) / 4
+    }
+
+    /// Whether a member has restarted, or does not speak for the log, which a new seat would mend.
+    pub(crate) fn has_stale_seat(&self, volume: &Volume) -> bool {
+        volume.log.members.iter().any(|&seat| {
+            self.registry
+                .servers
+                .get(&seat.server)
+                .is_some_and(|entry| match volume.is_idle() {
+                    true => entry.standing.has_forgotten(seat),
+                    false => {
+                        entry.standing.has_restarted_since(seat)
+                            || self.liveness[seat.server].is_mute_in(volume)
+                    }
+                })
+        })
+    }
+
+    /// Whether a member is to leave, or has been down for this long, and another server can take its place.
+    pub(crate) fn has_replaceable_member(&self, volume: &Volume, patience: Duration) -> bool {
+        let is_unfit = |&server: &ServerId| {
+            self.registry.servers.get(&server).is_none_or(|entry| {
+                let is_dead = !self.liveness.is_probably_up(server)
+                    && self.liveness[server].down_since + patience <= self.liveness.now();
+                is_dead || entry.intent != Intent::Keep
+            })
+        };
+        let unfit = log_members(volume).filter(is_unfit).count();
+        unfit > 0
+            && self
+                .choose(volume, !volume.is_idle())
+                .into_iter()
+                .filter(is_unfit)
+                .count()
+                < unfit
+    }
+
+    /// Whether a commit with a new log would go through now. A holder stops reading while it tries, so it
+    /// must not be told to unless that is so.
+    pub(crate) fn can_be_replaced(&self, volume: &Volume) -> bool {
+        let is_up = |&server: &ServerId| self.liveness.get(server).is_some_and(|it| it.is_up());
+        let code = volume.code.log();
+        log_members(volume).filter(is_up).count() >= code.witnesses()
+            && (volume.is_idle() || self.can_store(volume))
+            && self
+                .choose(volume, !volume.is_idle())
+                .into_iter()
+                .filter(is_up)
+                .count()
+                >= code.quorum()
+    }
+
+    /// Whether enough servers are up for a close.
+    pub(crate) fn can_be_closed(&self, volume: &Volume) -> bool {
+        self.speakers(volume) >= volume.code.log().quorum() && self.can_store(volume)
+    }
+
+    /// How many members are up and speak for the log.
+    pub(crate) fn speakers(&self, volume: &Volume) -> usize {
+        log_members(volume)
+            .filter(|&it| self.liveness.speaks_for(self.registry, it, volume))
+            .count()
+    }
+
+    fn can_store(&self, volume: &Volume) -> bool {
+        let mut groups = volume.shares.iter().map(|it| self.registry.group(it.group));
+        groups.all(|group| self.liveness.can_write(group))
+    }
+}

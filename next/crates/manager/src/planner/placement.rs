@@ -1,0 +1,387 @@
+//! Which servers make a group, and which groups hold a volume.
+//!
+//! If each volume had groups of its own, a server's groups and peers would grow with the number of
+//! volumes. So each code has a pool of groups that its volumes share, and the pool grows only while
+//! n servers have shards to spare. A server's share follows its capacity, as far as the
+//! [`SpaceModel`] believes that, and new volumes avoid servers that are too full.
+//!
+//! **Invariant.** The members of a group are in different failure domains, and a volume lists no
+//! group twice.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::RangeInclusive;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use stonework_control::{Refusal, RefusalKind};
+use stonework_map::{Code, Group, GroupId, SLOT_BYTES, ServerId};
+
+use crate::liveness::Liveness;
+use crate::registry::{GroupVolumes, Intent, Registry, members};
+use crate::space::{SpaceModel, USUAL_WEIGHT};
+use crate::{names, quotas};
+
+/// Up to this many servers, a host would have links to nearly all of them anyway. A larger cluster
+/// is a *fleet*.
+const MAX_SMALL_CLUSTER: usize = 32;
+
+/// In a fleet, a server of the usual size joins no new group once it has this many shards under one
+/// code. Each shard of a dead server goes to another target, and so many targets rebuild it in an
+/// hour.
+pub(crate) const FLEET_SHARDS_PER_SERVER: usize = 24;
+
+/// However small a server says that its disk is, it gets this many shards.
+const MIN_SHARDS: usize = 4;
+
+/// Each of a volume's groups costs every commit a round of votes, and splits its quota. So a volume is
+/// spread only as far as it has this much for each group, or would take more than this fraction of a server.
+const GROUP_BYTES: u64 = 1 << 30;
+const SERVER_FRACTION: u64 = 8;
+
+/// The lengths of a large volume's list of groups in a small cluster.
+const USUAL_GROUPS: usize = 8;
+const MAX_GROUPS: usize = 16;
+
+/// In a fleet a host keeps a link to every server of its volumes, and a server keeps the record of
+/// every volume of its groups. So there a volume takes only as many groups as its size calls for,
+/// within these bounds.
+const FLEET_GROUPS: RangeInclusive<u64> = 2..=64;
+const FLEET_GROUP_BYTES: u64 = 128 << 30;
+
+/// A volume gets more groups while it would put more than one part in this many of a server's bytes
+/// in each.
+const FINEST_PARTS: u128 = 48;
+
+/// A volume goes where its host's other volumes are only while those servers are within this many
+/// percent of the mean.
+const LEEWAY_PERCENT: u128 = 7;
+
+/// Chooses the groups of one new volume. Its figures are scaled to a server of the usual size.
+/// They are not kept in vectors, since the ids of servers leap at each start.
+pub(super) struct Placer<'a> {
+    registry: &'a mut Registry,
+    liveness: &'a Liveness,
+    space: &'a SpaceModel,
+    code: Code,
+    /// What has been promised of each server to other volumes.
+    promised_bytes: FxHashMap<ServerId, u128>,
+    mean_bytes: u128,
+    /// The servers that should shed shards.
+    overfull: FxHashSet<ServerId>,
+    /// The groups that have two members in one failure domain.
+    unspread: FxHashSet<GroupId>,
+    /// How many shards of each server this volume has so far.
+    uses: FxHashMap<ServerId, usize>,
+    chosen: Vec<GroupId>,
+}
+
+impl<'a> Placer<'a> {
+    pub(super) fn new(
+        registry: &'a mut Registry,
+        liveness: &'a Liveness,
+        space: &'a SpaceModel,
+        code: Code,
+    ) -> Self {
+        let servers = || registry.servers.keys().copied();
+        let mut promised_bytes: FxHashMap<_, _> = servers().map(|server| (server, 0)).collect();
+        for (group, volumes) in registry.groups_with_volumes() {
+            members(group).for_each(|it| *promised_bytes.entry(it).or_default() += volumes.bytes);
+        }
+
+        let total_weight = kept_servers(registry)
+            .map(|server| space.weight(server))
+            .sum::<usize>()
+            .max(1);
+        let mean_bytes =
+            promised_bytes.values().sum::<u128>() * USUAL_WEIGHT as u128 / total_weight as u128;
+        for (&server, bytes) in &mut promised_bytes {
+            *bytes = *bytes * USUAL_WEIGHT as u128 / space.weight(server) as u128;
+        }
+
+        let overfull = servers().filter(|&server| space.overfill(server).is_some());
+        let overfull = overfull.collect();
+        let unspread = (registry.all_groups())
+            .filter_map(|group| registry.members_in_one_domain(group).and(Some(group.id)))
+            .collect();
+        let uses = servers().map(|server| (server, 0)).collect();
+        Self {
+            registry,
+            liveness,
+            space,
+            code,
+            promised_bytes,
+            mean_bytes,
+            overfull,
+            unspread,
+            uses,
+            chosen: Vec::new(),
+        }
+    }
+
+    /// In a fleet the `nearby` groups go first, since a host with few links puts more messages in
+    /// each packet.
+    pub(super) fn place(
+        mut self,
+        size_bytes: u64,
+        nearby: Option<Vec<GroupId>>,
+        shards_per_server: usize,
+    ) -> Result<Vec<GroupId>, Refusal> {
+        let servers = kept_servers(self.registry).count().max(1);
+        let is_fleet = servers > MAX_SMALL_CLUSTER;
+        let nearby = nearby.filter(|_| is_fleet);
+        let max_shards = if is_fleet {
+            FLEET_SHARDS_PER_SERVER
+        } else {
+            shards_per_server
+        };
+
+        // Counting walks every group, so it is done only if a new group is considered.
+        let mut shards = None;
+        let mean_bytes = nearby.is_none().then_some(self.mean_bytes);
+        let length = list_length(self.code, size_bytes, servers, mean_bytes);
+        for _ in 0..length.min(self.useful_groups(size_bytes)) {
+            let near = nearby.as_ref().and_then(|nearby| self.group_near(nearby));
+            let group = near
+                .or_else(|| {
+                    let shards =
+                        shards.get_or_insert_with(|| count_shards(self.registry, self.code));
+                    self.create_group(shards, max_shards)
+                })
+                .or_else(|| self.lightest_group());
+            let Some(group) = group else { break };
+
+            for server in members(self.registry.group(group)) {
+                *self.uses.entry(server).or_default() += self.space.shard_density(server, 1);
+            }
+            debug_assert!(!self.chosen.contains(&group));
+            self.chosen.push(group);
+        }
+        if self.chosen.is_empty() {
+            Err(self.no_place())
+        } else {
+            Ok(self.chosen)
+        }
+    }
+
+    fn useful_groups(&self, size_bytes: u64) -> usize {
+        let capacities =
+            kept_servers(self.registry).map(|it| quotas::usable_parts(self.registry, it));
+        let mut capacities = Vec::from_iter(capacities);
+        capacities.sort_unstable();
+        let median_bytes = capacities
+            .get(capacities.len() / 2)
+            .map_or(0, |it| it * SLOT_BYTES);
+        let fraction_bytes = median_bytes / SERVER_FRACTION * self.code.data() as u64;
+        size_bytes.div_ceil(GROUP_BYTES.min(fraction_bytes).max(1)) as usize
+    }
+
+    /// The first of a host's groups that has room, unless a server has fallen behind and needs the
+    /// volume more.
+    fn group_near(&self, nearby: &[GroupId]) -> Option<GroupId> {
+        let leeway_bytes = self.mean_bytes * LEEWAY_PERCENT / 100;
+        let has_room = |group: &&Group| {
+            self.is_eligible(group)
+                && self
+                    .promised_of_members(group)
+                    .all(|bytes| bytes <= self.mean_bytes + leeway_bytes)
+                && self.overfull_members(group) == 0
+                && self.liveness.can_write(group)
+        };
+        let near = nearby
+            .iter()
+            .map(|&id| self.registry.group(id))
+            .find(has_room)?;
+
+        let is_behind = |server: &&ServerId| {
+            self.promised_bytes[server] < self.mean_bytes - leeway_bytes && self.uses[server] == 0
+        };
+        let behind = self.registry.servers.keys().filter(is_behind);
+        let needy = behind
+            .flat_map(|&server| self.registry.shards_of(server))
+            .filter(has_room);
+        Some(
+            needy
+                .min_by_key(|group| self.promised_of_members(group).sum::<u128>())
+                .unwrap_or(near)
+                .id,
+        )
+    }
+
+    /// Adds a group to the pool, if n servers in different failure domains have fewer shards than
+    /// their share.
+    fn create_group(
+        &mut self,
+        shards: &mut BTreeMap<ServerId, usize>,
+        max_shards: usize,
+    ) -> Option<GroupId> {
+        // Every server gets a few shards, or one that claimed a tiny disk could keep a small
+        // cluster to a single group.
+        let has_shard_to_spare = |server, shards: usize| {
+            let share = (max_shards * self.space.weight(server) / USUAL_WEIGHT)
+                .max(max_shards.min(MIN_SHARDS));
+            shards < share && (shards == 0 || self.space.overfill(server).is_none())
+        };
+        let spare = shards.iter().filter(|&(&server, count)| {
+            has_shard_to_spare(server, *count)
+                && self.liveness.can_take_shard(self.registry, server)
+        });
+        let mut servers: Vec<_> = spare.map(|(&server, _)| server).collect();
+
+        let id = self.registry.next_group_id();
+        servers.sort_by_cached_key(|&server| {
+            (
+                self.space.shard_density(server, shards[&server] + 1),
+                placement_hash(id, server),
+            )
+        });
+        let width = self.code.width();
+        let mut domains = BTreeSet::new();
+        servers.retain(|server| {
+            domains.len() < width && domains.insert(&self.registry.servers[server].domain)
+        });
+        if servers.len() < width {
+            return None;
+        }
+
+        let id = self.registry.create_group(self.code, &servers);
+        count_members(shards, self.registry.group(id));
+        Some(id)
+    }
+
+    /// Of the groups that can take writes and have fewest members that are too full, the one whose
+    /// members the volume uses least so far, and then hold least.
+    fn lightest_group(&self) -> Option<GroupId> {
+        let rank = |(group, volumes): (&Group, &GroupVolumes)| {
+            let overlap: usize = members(group).map(|server| self.uses[&server]).sum();
+            // A group's own bytes count twice, so that groups stay alike, and with them the work of
+            // a move.
+            let burden: u128 = self
+                .promised_of_members(group)
+                .map(|bytes| bytes + volumes.bytes)
+                .sum();
+            (self.overfull_members(group), overlap, burden, group.id)
+        };
+        let pool = self
+            .registry
+            .groups_with_volumes()
+            .filter(|(group, _)| self.is_eligible(group));
+        let mut ranked: Vec<_> = pool.map(rank).collect();
+
+        let can_write = |id: GroupId| self.liveness.can_write(self.registry.group(id));
+        let &(.., best) = ranked.iter().min()?;
+        if can_write(best) {
+            return Some(best);
+        }
+        ranked.sort_unstable();
+        // A volume's list never changes, so a passing outage must not cut it short.
+        ranked
+            .iter()
+            .map(|&(.., id)| id)
+            .find(|&id| can_write(id))
+            .or(Some(best))
+    }
+
+    fn is_eligible(&self, group: &Group) -> bool {
+        group.code == self.code
+            && !self.chosen.contains(&group.id)
+            && !self.unspread.contains(&group.id)
+    }
+
+    fn overfull_members(&self, group: &Group) -> usize {
+        members(group)
+            .filter(|server| self.overfull.contains(server))
+            .count()
+    }
+
+    fn promised_of_members(&self, group: &Group) -> impl Iterator<Item = u128> {
+        members(group).map(|server| self.promised_bytes[&server])
+    }
+
+    fn no_place(&self) -> Refusal {
+        let code = self.code;
+        let domain = |server| &self.registry.servers[&server].domain;
+        let registered = kept_servers(self.registry)
+            .map(domain)
+            .collect::<BTreeSet<_>>()
+            .len();
+        let needs = format!(
+            "code {code} needs {} servers in different failure domains",
+            code.width()
+        );
+        if registered >= code.width() {
+            let able = kept_servers(self.registry)
+                .filter(|&it| self.liveness.can_take_shard(self.registry, it));
+            let able = able.map(domain).collect::<BTreeSet<_>>().len();
+            let message = format!("{needs}, and only {able} are up and have room");
+            return Refusal::new(RefusalKind::NoPlacement, message)
+                .hint("`stonework server list` shows which are not");
+        }
+
+        let add = format!(
+            "add {} in new domains",
+            names::count(code.width() - registered, "server")
+        );
+        let smallest = Code::default();
+        let hint = if registered >= smallest.width() {
+            format!("{add}, or use --code {smallest}")
+        } else {
+            add
+        };
+        Refusal::new(
+            RefusalKind::NoPlacement,
+            format!("{needs}, and this cluster has {registered}"),
+        )
+        .hint(hint)
+    }
+}
+
+/// Breaks ties differently in each group, so that a dead server's groups have different peers and
+/// targets.
+pub(crate) fn placement_hash(subject: impl Hash, server: ServerId) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    (subject, server).hash(&mut hasher);
+    hasher.finish()
+}
+
+/// Every registered server's shards under `code`.
+pub(super) fn count_shards(registry: &Registry, code: Code) -> BTreeMap<ServerId, usize> {
+    let mut shards = registry.servers.keys().map(|&server| (server, 0)).collect();
+    registry
+        .all_groups()
+        .filter(|group| group.code == code)
+        .for_each(|group| count_members(&mut shards, group));
+    shards
+}
+
+fn count_members(shards: &mut BTreeMap<ServerId, usize>, group: &Group) {
+    members(group).for_each(|server| *shards.entry(server).or_default() += 1);
+}
+
+/// The servers that are neither being drained nor removed.
+fn kept_servers(registry: &Registry) -> impl Iterator<Item = ServerId> {
+    registry
+        .servers
+        .iter()
+        .filter(|(_, server)| server.intent == Intent::Keep)
+        .map(|(&id, _)| id)
+}
+
+/// How many groups a volume gets. In a small cluster, that is a number that gives every server as
+/// many of its shards.
+///
+/// In a fleet, `mean_bytes` is what has been promised of the mean server, unless the volume is to
+/// have as few as may be.
+fn list_length(code: Code, size_bytes: u64, servers: usize, mean_bytes: Option<u128>) -> usize {
+    if servers > MAX_SMALL_CLUSTER {
+        // While there are few volumes, each is a large part of a server, and is cut finer so that
+        // servers fill alike.
+        let parts =
+            |mean_bytes: u128| u128::from(size_bytes).div_ceil(mean_bytes / FINEST_PARTS + 1);
+        let fine = mean_bytes.map_or(0, parts).min(USUAL_GROUPS as u128) as u64;
+        let length = size_bytes.div_ceil(FLEET_GROUP_BYTES).max(fine);
+        return length.clamp(*FLEET_GROUPS.start(), *FLEET_GROUPS.end()) as usize;
+    }
+    let even =
+        (USUAL_GROUPS..=MAX_GROUPS).find(|length| (length * code.width()).is_multiple_of(servers));
+    even.unwrap_or(USUAL_GROUPS)
+}

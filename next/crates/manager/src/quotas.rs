@@ -1,0 +1,483 @@
+//! How the servers' space is promised to volumes.
+//!
+//! A server refuses only what would pass a volume's quota, so the quotas on one server must fit its
+//! disk. Volumes are thin, so a quota starts at nothing and is raised as its holder asks. What a holder
+//! *needs* for new blocks is granted while there is any room. What it *wishes* for, to make cleaning
+//! cheap, is granted only up to an equal share of the spare space.
+//!
+//! A holder counts on its quota for the writes that it has acknowledged since its last commit. So a
+//! quota falls only in a record that ends a log, when there are none. To win space back from a live
+//! holder, the manager has it leave its log.
+//!
+//! **Invariant.** No quota is raised beyond what each member has left after the signed records, the
+//! proposed ones, and the lowered ones that the member has yet to act on.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
+
+use stonework_map::{
+    BLOCK_BYTES, MAX_PART_ROWS, MAX_SEGMENT_BLOCKS, ServerId, Share, Volume, VolumeId,
+};
+use stonework_volume::least_quota_parts;
+
+use crate::liveness::{Liveness, MAX_SILENCE};
+use crate::registry::{Intent, Registry, log_members, members, sources};
+
+/// The share of a disk that is promised to holders. Only a closer may borrow the rest.
+const PROMISED_PERCENT: u64 = 97;
+
+/// The holders on one server are given room for about this many bytes of new data between them, ahead
+/// of their need, so that their guests go on for a while if the manager stops.
+const AHEAD_BYTES: u64 = 256 << 20;
+
+/// What one share of a volume needs at each member of its group.
+pub(crate) struct Needs {
+    /// For the data that it has.
+    pub(crate) present_parts: u64,
+    /// If the volume were written in full.
+    pub(crate) full_parts: u64,
+}
+
+impl Needs {
+    pub(crate) fn of(volume: &Volume, share: &Share) -> Self {
+        let shares = volume.shares.len() as u64;
+        let present_parts = need(volume, live_parts(volume)).div_ceil(shares);
+        Self {
+            present_parts: present_parts.min(share.quota_parts),
+            full_parts: need(volume, size_parts(volume)).div_ceil(shares),
+        }
+    }
+}
+
+/// The quota at which a holder with so many parts of live data can overwrite for ever. A segment lies in
+/// one group, so each other group may be left with almost a segment's room.
+fn need(volume: &Volume, live_parts: u64) -> u64 {
+    let part_blocks = part_blocks(volume);
+    let segment_parts = (MAX_SEGMENT_BLOCKS as u64).div_ceil(part_blocks);
+    let stranded_parts = (volume.shares.len() as u64 - 1) * (segment_parts - 1);
+    least_quota_parts(volume.code, live_parts * part_blocks) + stranded_parts
+}
+
+fn part_blocks(volume: &Volume) -> u64 {
+    (MAX_PART_ROWS * volume.code.data()) as u64
+}
+
+fn parts_for(volume: &Volume, bytes: u64) -> u64 {
+    bytes.div_ceil(part_blocks(volume) * BLOCK_BYTES as u64)
+}
+
+fn size_parts(volume: &Volume) -> u64 {
+    parts_for(volume, volume.size_bytes)
+}
+
+/// The parts of the last commit, with their garbage.
+fn committed_parts(volume: &Volume) -> u64 {
+    let parts = volume.view.catalogs.iter().map(|(_, root)| root.parts);
+    parts.fold(0, u64::saturating_add)
+}
+
+/// At least the parts that the volume's live data would fill.
+fn live_parts(volume: &Volume) -> u64 {
+    committed_parts(volume).min(size_parts(volume))
+}
+
+pub(crate) fn quota_parts(volume: &Volume) -> u64 {
+    volume.shares.iter().map(|share| share.quota_parts).sum()
+}
+
+/// Some of one server's space.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Space {
+    parts: u64,
+    log_bytes: u64,
+}
+
+/// Space that the registry's records do not promise, and that is not free all the same.
+struct Hold {
+    volume: VolumeId,
+    revision: u64,
+    space: Space,
+    /// `None` while the record that takes the space is a proposal. Otherwise a record has given the space
+    /// up, and this is how long the server gets to say that it has acted on that.
+    until: Option<Instant>,
+}
+
+#[derive(Default)]
+pub(crate) struct Quotas {
+    holds: BTreeMap<ServerId, Vec<Hold>>,
+    /// What each holder has last been granted of its need.
+    needs: BTreeMap<VolumeId, u64>,
+    /// The volumes whose spare space is wanted back.
+    shrinking: BTreeSet<VolumeId>,
+    is_spare_space_withheld: bool,
+}
+
+/// The space is held by others, who are about to give it back.
+pub(crate) struct Reclaiming;
+
+impl Quotas {
+    /// The parts that the server can still promise to holders.
+    pub(crate) fn free_parts(&self, registry: &Registry, server: ServerId) -> u64 {
+        usable_parts(registry, server).saturating_sub(self.promised(registry, server).parts)
+    }
+
+    /// The bytes that the server can still promise to logs.
+    pub(crate) fn free_log_bytes(&self, registry: &Registry, server: ServerId) -> u64 {
+        usable_log_bytes(registry, server).saturating_sub(self.promised(registry, server).log_bytes)
+    }
+
+    fn promised(&self, registry: &Registry, server: ServerId) -> Space {
+        let groups = registry.groups_of(server);
+        let mut sum = Space {
+            parts: groups
+                .map(|it| registry.volumes_in(it.id).quota_parts)
+                .sum(),
+            log_bytes: registry.logs_on(server).quota_bytes,
+        };
+        for hold in self.holds.get(&server).into_iter().flatten() {
+            sum.parts += hold.space.parts;
+            sum.log_bytes += hold.space.log_bytes;
+        }
+        sum
+    }
+
+    /// Raises the quotas in a volume's `next` record. It changes nothing while the need cannot be met
+    /// until others have given space back.
+    pub(crate) fn grant(
+        &mut self,
+        registry: &Registry,
+        next: &mut Volume,
+        needed_parts: u64,
+        wished_parts: u64,
+    ) -> Result<(), Reclaiming> {
+        // No correct holder asks for more, and a liar must not take what it could not fill.
+        let limit_parts = 2 * need(next, size_parts(next));
+        let needed_parts = needed_parts.min(limit_parts);
+        let mut granted = next.clone();
+        let short = self.raise(registry, &mut granted, needed_parts, next.log.is_fenced);
+        if self.reclaim(registry, &short, Some(next.id)) {
+            return Err(Reclaiming);
+        }
+        self.needs
+            .insert(next.id, needed_parts.min(quota_parts(&granted)));
+
+        let neighbours = next
+            .shares
+            .iter()
+            .flat_map(|it| members(registry.group(it.group)));
+        let holders = neighbours.map(|it| registry.logs_on(it).in_use).max();
+        let ahead_parts = parts_for(next, AHEAD_BYTES / (holders.unwrap_or(0) + 1));
+        let ahead_parts = (needed_parts.max(need(next, live_parts(next))) + ahead_parts)
+            .min(need(next, size_parts(next)));
+        let wished_parts = wished_parts.max(ahead_parts).min(limit_parts);
+        if !self.is_spare_space_withheld {
+            self.raise(
+                registry,
+                &mut granted,
+                wished_parts.min(fair_parts(registry, next)),
+                false,
+            );
+        }
+        *next = granted;
+        Ok(())
+    }
+
+    /// Raises the lowest quotas towards this sum. If it is not reached, returns the servers that are full.
+    fn raise(
+        &self,
+        registry: &Registry,
+        next: &mut Volume,
+        target_parts: u64,
+        may_borrow: bool,
+    ) -> Vec<ServerId> {
+        let mut left = BTreeMap::new();
+        let raised = excess(registry, next, registry.volume(next.id));
+        for server in next
+            .shares
+            .iter()
+            .flat_map(|it| sources(registry.group(it.group)))
+        {
+            let entry = &registry.servers[&server];
+            let limit_parts = match entry.intent {
+                // It may be gone, and must not hold up the others.
+                Intent::Abandon => u64::MAX,
+                _ if may_borrow => entry.capacity.slots,
+                _ => usable_parts(registry, server),
+            };
+            let taken_parts = self.promised(registry, server).parts
+                + raised.get(&server).map_or(0, |it| it.parts);
+            left.insert(server, limit_parts.saturating_sub(taken_parts));
+        }
+
+        while let missing_parts @ 1.. = target_parts.saturating_sub(quota_parts(next)) {
+            let step_parts = missing_parts.div_ceil(next.shares.len() as u64);
+            let room = |share: &Share| {
+                members(registry.group(share.group))
+                    .map(|it| left[&it])
+                    .min()
+                    .unwrap_or(0)
+            };
+            let open = next.shares.iter_mut().filter(|share| room(share) > 0);
+            let Some(share) = open.min_by_key(|share| share.quota_parts) else {
+                left.retain(|_, parts| *parts == 0);
+                return left.into_keys().collect();
+            };
+
+            let step_parts = step_parts.min(room(share));
+            share.quota_parts += step_parts;
+            for server in members(registry.group(share.group)) {
+                left.entry(server).and_modify(|parts| *parts -= step_parts);
+            }
+        }
+        Vec::new()
+    }
+
+    /// Asks for the spare space of the holders on these servers. Returns whether any is on its way.
+    pub(crate) fn reclaim(
+        &mut self,
+        registry: &Registry,
+        servers: &[ServerId],
+        except: Option<VolumeId>,
+    ) -> bool {
+        let groups = servers.iter().flat_map(|&it| registry.groups_of(it));
+        let volumes = BTreeSet::from_iter(
+            groups
+                .flat_map(|it| &registry.volumes_in(it.id).live)
+                .copied(),
+        );
+        let mut holds = servers.iter().filter_map(|it| self.holds.get(it)).flatten();
+        let mut is_coming = holds.any(|hold| hold.until.is_some() && hold.space.parts > 0);
+
+        for id in volumes.into_iter().filter(|&id| Some(id) != except) {
+            let volume = registry.volume(id);
+            let least_parts = self.least_parts(volume);
+            // A holder is not disturbed for a trifle.
+            if quota_parts(volume) > least_parts + least_parts / 32 {
+                self.shrinking.insert(id);
+                is_coming = true;
+            }
+        }
+        is_coming
+    }
+
+    /// While a rebuild waits for the space that is being reclaimed, no wish may take it.
+    pub(crate) fn withhold_spare_space(&mut self, is_withheld: bool) {
+        self.is_spare_space_withheld = is_withheld;
+    }
+
+    /// Whether the volume should leave its log, so that its quotas can fall.
+    pub(crate) fn is_shrinking(&self, volume: VolumeId) -> bool {
+        self.shrinking.contains(&volume)
+    }
+
+    /// The sum below which the volume's quotas never fall, so that overwrites and the cleaner go on.
+    fn least_parts(&self, volume: &Volume) -> u64 {
+        let committed_parts = committed_parts(volume);
+        if !volume.pins.is_empty() {
+            return quota_parts(volume);
+        }
+        if volume.is_idle() && committed_parts == 0 {
+            return 0;
+        }
+        let asked_parts = self.needs.get(&volume.id).filter(|_| !volume.is_idle());
+        // Garbage takes the place of the tenth that is meant for it, but not that of the reserves.
+        let live_parts = live_parts(volume);
+        let garbage_parts = committed_parts - live_parts;
+        need(volume, live_parts)
+            .saturating_add(garbage_parts.saturating_sub(live_parts / 9))
+            .max(asked_parts.copied().unwrap_or(0))
+    }
+
+    /// Takes the spare space out of a record that begins a new log, if the volume is idle or its space is
+    /// wanted back.
+    pub(crate) fn lower(&mut self, next: &mut Volume) {
+        assert_eq!(
+            next.log.id.0, next.revision,
+            "acknowledged writes may count on the quota"
+        );
+        if !self.shrinking.remove(&next.id) && !next.is_idle() {
+            return;
+        }
+
+        let excess_parts = quota_parts(next).saturating_sub(self.least_parts(next));
+        let unused = |share: &Share| {
+            share
+                .quota_parts
+                .saturating_sub(next.view.catalog(share.group).parts)
+        };
+        let unused = Vec::from_iter(next.shares.iter().map(unused));
+        let (mut excess_parts, mut unused_parts) = (excess_parts, unused.iter().sum::<u64>());
+        for (share, own_parts) in next.shares.iter_mut().zip(unused).filter(|(_, it)| *it > 0) {
+            let cut = u128::from(excess_parts) * u128::from(own_parts) / u128::from(unused_parts);
+            let cut_parts = (cut as u64).min(own_parts);
+            share.quota_parts -= cut_parts;
+            excess_parts -= cut_parts;
+            unused_parts -= own_parts;
+        }
+    }
+
+    /// Sets aside what a proposal takes beyond the volume's record.
+    pub(crate) fn handle_proposal(&mut self, registry: &Registry, next: &Volume) {
+        self.hold(excess(registry, next, registry.volume(next.id)), next, None);
+    }
+
+    /// The registry now has the `new` record, and the servers are yet to give up what only the `old` one
+    /// took.
+    pub(crate) fn handle_record(
+        &mut self,
+        registry: &Registry,
+        old: &Volume,
+        new: &Volume,
+        now: Instant,
+    ) {
+        for server in footprint(registry, new).into_keys() {
+            if let Some(holds) = self.holds.get_mut(&server) {
+                holds.retain(|hold| hold.volume != new.id || hold.until.is_some());
+            }
+        }
+        self.hold(excess(registry, old, new), new, Some(now + MAX_SILENCE));
+        if new.is_idle() || new.is_deleted {
+            self.needs.remove(&new.id);
+            self.shrinking.remove(&new.id);
+        }
+    }
+
+    fn hold(&mut self, spaces: BTreeMap<ServerId, Space>, record: &Volume, until: Option<Instant>) {
+        let (volume, revision) = (record.id, record.revision);
+        for (server, space) in spaces {
+            self.holds.entry(server).or_default().push(Hold {
+                volume,
+                revision,
+                space,
+                until,
+            });
+        }
+    }
+
+    /// Frees what the server has given up, by its last report. Returns whether there was any.
+    ///
+    /// A server that is down or says nothing must not stop the others' growth. It hears of the lower
+    /// quota as soon as it is back, and until then can only refuse a part for a moment.
+    pub(crate) fn release(
+        &mut self,
+        registry: &Registry,
+        liveness: &Liveness,
+        server: ServerId,
+    ) -> bool {
+        let Some(holds) = self.holds.get_mut(&server) else {
+            return false;
+        };
+        let is_released = |hold: &Hold| {
+            let status = liveness.get(server).and_then(|it| it.volume(hold.volume));
+            let has_acted = status.is_none_or(|status| {
+                let volume = registry.volume(hold.volume);
+                let quota = |group| {
+                    volume
+                        .share(group)
+                        .filter(|_| !volume.is_deleted)
+                        .map_or(0, |it| it.quota_parts)
+                };
+                status.revision >= hold.revision
+                    && status
+                        .shares
+                        .iter()
+                        .all(|it| it.stored_parts <= quota(it.group))
+            });
+            hold.until
+                .is_some_and(|until| has_acted || until <= liveness.now())
+        };
+        holds.extract_if(.., |hold| is_released(hold)).count() > 0
+    }
+}
+
+/// What a record takes at each server.
+fn footprint(registry: &Registry, volume: &Volume) -> BTreeMap<ServerId, Space> {
+    let mut spaces = BTreeMap::<_, Space>::new();
+    if volume.is_deleted {
+        return spaces;
+    }
+    for share in &volume.shares {
+        for server in sources(registry.group(share.group)) {
+            spaces.entry(server).or_default().parts += share.quota_parts;
+        }
+    }
+    for server in log_members(volume) {
+        spaces.entry(server).or_default().log_bytes = volume.log.quota_bytes;
+    }
+    spaces
+}
+
+/// What one record of a volume takes beyond another, at each server where it takes more.
+fn excess(registry: &Registry, one: &Volume, other: &Volume) -> BTreeMap<ServerId, Space> {
+    let (mut spaces, others) = (footprint(registry, one), footprint(registry, other));
+    spaces.retain(|server, space| {
+        let other = others.get(server).copied().unwrap_or_default();
+        space.parts = space.parts.saturating_sub(other.parts);
+        space.log_bytes = space.log_bytes.saturating_sub(other.log_bytes);
+        *space != Space::default()
+    });
+    spaces
+}
+
+/// The parts of the server that holders may be promised.
+pub(crate) fn usable_parts(registry: &Registry, server: ServerId) -> u64 {
+    registry.servers[&server].capacity.slots * PROMISED_PERCENT / 100
+}
+
+/// The bytes of the server's rows that logs may be promised. Records and catalogs need the rest.
+pub(crate) fn usable_log_bytes(registry: &Registry, server: ServerId) -> u64 {
+    registry.servers[&server].capacity.row_bytes / 4 * 3
+}
+
+/// What the server's volumes need for the data that they have.
+fn needed_parts(registry: &Registry, server: ServerId) -> u64 {
+    let groups = registry.groups_of(server);
+    groups
+        .map(|it| registry.volumes_in(it.id).present_need_parts)
+        .sum()
+}
+
+/// Whether the volumes' data leaves less than a fifth of the server.
+pub(crate) fn is_nearly_full(registry: &Registry, server: ServerId) -> bool {
+    needed_parts(registry, server) > usable_parts(registry, server) / 5 * 4
+}
+
+/// Whether the volumes' data leaves the server next to no room for new blocks.
+pub(crate) fn is_full(registry: &Registry, server: ServerId) -> bool {
+    let (needed_parts, usable_parts) = (
+        needed_parts(registry, server),
+        usable_parts(registry, server),
+    );
+    needed_parts > 0 && needed_parts + usable_parts / 100 >= usable_parts
+}
+
+/// The sum of quotas up to which a volume's wishes are granted: its need, and an equal share of the spare
+/// space at the tightest member of each group.
+///
+/// Where all volumes would fit if they were written in full, that space is not spare, so none can take
+/// what another will need. Elsewhere half of what the data leaves is kept for growth.
+fn fair_parts(registry: &Registry, volume: &Volume) -> u64 {
+    let at = |server: ServerId, share: &Share| {
+        let groups = || {
+            registry
+                .groups_of(server)
+                .map(|it| registry.volumes_in(it.id))
+        };
+        let (usable_parts, needs) = (usable_parts(registry, server), Needs::of(volume, share));
+        let full_need_parts: u128 = groups().map(|it| it.full_need_parts).sum();
+        if let Some(spare_parts) = u128::from(usable_parts).checked_sub(full_need_parts) {
+            let shares: usize = groups().map(|it| it.live.len()).sum();
+            return needs.full_parts + spare_parts as u64 / shares as u64;
+        }
+
+        let spare_parts = usable_parts.saturating_sub(needed_parts(registry, server));
+        let shares = groups().map(|it| it.in_use).sum::<u64>() + 1;
+        needs.present_parts + spare_parts / 2 / shares
+    };
+    let of_share = |share: &Share| {
+        let kept = members(registry.group(share.group))
+            .filter(|it| registry.servers[it].intent != Intent::Abandon);
+        kept.map(|server| at(server, share)).min().unwrap_or(0)
+    };
+    volume.shares.iter().map(of_share).sum()
+}

@@ -1,0 +1,443 @@
+//! Makes each volume's records, one at a time.
+//!
+//! A record is signed only once enough members of the volume's log have stored it as a proposal. While
+//! one is on its way, whatever else is asked of the volume waits in its queue, and is judged against the
+//! record that results. The admin's changes go before any petition, so a host that has been detached
+//! gets nothing more. No volume waits for another.
+//!
+//! **Invariant.** A term has one proposal for each revision, so a proposal is never given up while its
+//! term lasts.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use stonework_control::AttachmentId;
+use stonework_ledger::{Relearned, next};
+use stonework_map::{Afterwards, Commit, Generation, Petition, PublicKey, User, Volume, VolumeId};
+use stonework_task::PetitionId;
+
+use crate::liveness::Liveness;
+use crate::logs::LogPlacer;
+use crate::long_polls::Link;
+use crate::quotas::{self, Quotas};
+use crate::registry::Registry;
+use crate::steward::StewardCommand;
+use crate::upkeep::Upkeep;
+
+/// Who waits for a volume's record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Sender {
+    Link(Link),
+    Steward(PetitionId),
+}
+
+/// A petition that waits for its turn.
+pub(crate) struct Ticket {
+    pub(crate) sender: Sender,
+    pub(crate) key: PublicKey,
+    /// The node's right to petition, which is checked when its turn comes.
+    pub(crate) attachment: Option<AttachmentId>,
+    pub(crate) petition: Petition,
+}
+
+impl Ticket {
+    /// A ticket that only waits until the record has all the admin's changes.
+    pub(crate) fn to_wait(sender: Sender, key: PublicKey) -> Self {
+        Self {
+            sender,
+            key,
+            attachment: None,
+            petition: Petition::Refresh,
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Cause {
+    /// The end of an attachment, or a deletion.
+    Fence,
+    /// A lost manager may have signed this record.
+    Relearned,
+    Other,
+}
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Free,
+    Relearning,
+    Proposing {
+        next: Box<Volume>,
+        cause: Cause,
+        sender: Option<Sender>,
+    },
+}
+
+#[derive(Default)]
+struct Work {
+    stage: Stage,
+    queue: VecDeque<Ticket>,
+    /// The petitions that wait for something else than their turn, such as space.
+    parked: Vec<Ticket>,
+}
+
+/// What a petition comes to.
+enum Outcome {
+    Nothing,
+    Record(Box<Volume>),
+    Wait,
+}
+
+impl From<Option<Volume>> for Outcome {
+    fn from(next: Option<Volume>) -> Self {
+        next.map_or(Self::Nothing, |next| Self::Record(next.into()))
+    }
+}
+
+/// The other parts of the manager that a record depends on.
+pub(crate) struct Parts<'a> {
+    pub(crate) registry: &'a mut Registry,
+    pub(crate) liveness: &'a mut Liveness,
+    pub(crate) quotas: &'a mut Quotas,
+    pub(crate) upkeep: &'a mut Upkeep,
+    pub(crate) commands: &'a mut Vec<StewardCommand>,
+}
+
+#[derive(Default)]
+pub(crate) struct Records {
+    work: BTreeMap<VolumeId, Work>,
+    /// The volumes that may have a next step.
+    due: BTreeSet<VolumeId>,
+    answered: Vec<(Sender, VolumeId)>,
+}
+
+impl Records {
+    /// Something is wanted of the volume.
+    pub(crate) fn wake(&mut self, volume: VolumeId) {
+        self.due.insert(volume);
+    }
+
+    /// Has the parked petitions judged again.
+    pub(crate) fn unpark(&mut self) {
+        for (&volume, work) in self.work.iter_mut().filter(|(_, it)| !it.parked.is_empty()) {
+            work.queue.extend(work.parked.drain(..));
+            self.due.insert(volume);
+        }
+    }
+
+    /// The sender comes out of [`Self::take_answered`] once the petition has had its effect, if any.
+    pub(crate) fn submit(&mut self, volume: VolumeId, ticket: Ticket) {
+        self.work.entry(volume).or_default().queue.push_back(ticket);
+        self.due.insert(volume);
+    }
+
+    /// The sender waits no longer. Returns whether it had yet to be answered.
+    pub(crate) fn withdraw(&mut self, volume: VolumeId, withdrawn: Sender) -> bool {
+        let Some(work) = self.work.get_mut(&volume) else {
+            return false;
+        };
+        let before = work.queue.len() + work.parked.len();
+        work.queue.retain(|ticket| ticket.sender != withdrawn);
+        work.parked.retain(|ticket| ticket.sender != withdrawn);
+        let was_proposed = match &mut work.stage {
+            Stage::Proposing { sender, .. } => sender.take_if(|it| *it == withdrawn).is_some(),
+            _ => false,
+        };
+        was_proposed || work.queue.len() + work.parked.len() < before
+    }
+
+    pub(crate) fn take_answered(&mut self) -> Vec<(Sender, VolumeId)> {
+        std::mem::take(&mut self.answered)
+    }
+
+    /// The volumes whose logs the steward is asking for something.
+    pub(crate) fn under_way(&self) -> impl Iterator<Item = VolumeId> {
+        let busy = self
+            .work
+            .iter()
+            .filter(|(_, it)| !matches!(it.stage, Stage::Free));
+        busy.map(|(&volume, _)| volume)
+    }
+
+    /// A new term has begun, so no proposal of the last will be signed as it is. A petition is answered
+    /// once the log has told whether it took effect.
+    pub(crate) fn begin_term(&mut self, steward: PublicKey) {
+        for work in self.work.values_mut() {
+            if let Stage::Proposing {
+                sender: Some(sender),
+                ..
+            } = std::mem::take(&mut work.stage)
+            {
+                work.queue.push_front(Ticket::to_wait(sender, steward));
+            }
+        }
+    }
+
+    /// Takes the next step of each volume that has one.
+    pub(crate) fn advance(&mut self, parts: &mut Parts) {
+        while let Some(id) = self.due.pop_first() {
+            let mut work = self.work.remove(&id).unwrap_or_default();
+            self.step(parts, id, &mut work);
+            if !matches!(work.stage, Stage::Free) || !work.parked.is_empty() {
+                self.work.insert(id, work);
+            }
+        }
+    }
+
+    fn step(&mut self, parts: &mut Parts, id: VolumeId, work: &mut Work) {
+        if !matches!(work.stage, Stage::Free) {
+            return;
+        }
+        if parts.registry.volumes[&id].needs_relearning {
+            let (credentials, term) = (parts.registry.credentials(id), parts.registry.meta.term);
+            parts
+                .commands
+                .push(StewardCommand::Relearn(credentials, term));
+            work.stage = Stage::Relearning;
+            return;
+        }
+        if let Some((next, cause)) = parts.admins_change(id) {
+            work.stage = parts.propose(next, cause, None);
+            return;
+        }
+
+        while let Some(ticket) = work.queue.pop_front() {
+            match parts.judge(id, &ticket) {
+                Outcome::Nothing => self.answered.push((ticket.sender, id)),
+                Outcome::Wait => work.parked.push(ticket),
+                Outcome::Record(next) => {
+                    work.stage = parts.propose(*next, Cause::Other, Some(ticket.sender));
+                    return;
+                }
+            }
+        }
+        if let Some(next) = parts.idle_change(id) {
+            work.stage = parts.propose(next, Cause::Other, None);
+        }
+    }
+
+    /// Enough members have stored the proposal of this revision, in this term.
+    pub(crate) fn handle_stored(&mut self, parts: &mut Parts, id: VolumeId, revision: u64) {
+        let is_meant = |it: &&mut Work| matches!(&it.stage, Stage::Proposing { next, .. } if next.revision == revision);
+        let Some(work) = self.work.get_mut(&id).filter(is_meant) else {
+            return;
+        };
+        let Stage::Proposing {
+            next,
+            cause,
+            sender,
+        } = std::mem::take(&mut work.stage)
+        else {
+            unreachable!("the stage was just matched");
+        };
+        self.answered.extend(sender.map(|sender| (sender, id)));
+        work.queue.extend(work.parked.drain(..));
+        self.due.insert(id);
+
+        let old = parts.registry.volumes[&id].record.clone();
+        if old.revision + 1 != revision {
+            // A recovery has found a later record meanwhile.
+            return;
+        }
+        match cause {
+            Cause::Relearned => parts.registry.adopt_proposal(*next),
+            _ => parts.registry.sign_volume(*next, cause == Cause::Fence),
+        }
+
+        let (registry, new) = (&*parts.registry, parts.registry.volume(id));
+        parts
+            .quotas
+            .handle_record(registry, &old, new, parts.liveness.now());
+        if old.log.id != new.log.id {
+            parts.liveness.require(new);
+        }
+        parts.upkeep.handle_record(&old, new);
+    }
+
+    /// The log of the record of this revision has been asked what it knows.
+    pub(crate) fn handle_relearned(
+        &mut self,
+        parts: &mut Parts,
+        id: VolumeId,
+        revision: u64,
+        found: Relearned,
+    ) {
+        let Some(work) = self
+            .work
+            .get_mut(&id)
+            .filter(|it| matches!(it.stage, Stage::Relearning))
+        else {
+            return;
+        };
+        work.stage = Stage::Free;
+        self.due.insert(id);
+        if parts.registry.volume(id).revision != revision {
+            return;
+        }
+        match found {
+            Relearned::Nothing => parts.registry.note_relearned(id),
+            Relearned::Record(record) => parts.registry.adopt_volume(record),
+            Relearned::Proposal(next) => work.stage = parts.propose(*next, Cause::Relearned, None),
+        }
+    }
+
+    /// A recovery has replaced the volume's record, whose log may never answer.
+    pub(crate) fn start_again(&mut self, id: VolumeId) {
+        if let Some(work) = self.work.get_mut(&id) {
+            work.stage = Stage::Free;
+        }
+        self.due.insert(id);
+    }
+}
+
+impl Parts<'_> {
+    fn placer(&self) -> LogPlacer<'_> {
+        LogPlacer {
+            registry: self.registry,
+            liveness: self.liveness,
+            quotas: self.quotas,
+        }
+    }
+
+    fn propose(&mut self, next: Volume, cause: Cause, sender: Option<Sender>) -> Stage {
+        self.quotas.handle_proposal(self.registry, &next);
+        let proposal = self.registry.sign_proposal(next.clone()).into();
+        self.commands.push(StewardCommand::Propose(
+            self.registry.credentials(next.id),
+            proposal,
+        ));
+        Stage::Proposing {
+            next: next.into(),
+            cause,
+            sender,
+        }
+    }
+
+    fn admins_change(&self, id: VolumeId) -> Option<(Volume, Cause)> {
+        let entry = &self.registry.volumes[&id];
+        if !entry.is_ahead_of_record() {
+            return None;
+        }
+        let (mut next, cause) = match (entry.is_deleted, entry.needs_fence) {
+            (true, _) => (next::delete(&entry.record), Cause::Fence),
+            (false, true) => (next::fence(&entry.record), Cause::Fence),
+            (false, false) => (next::copy(&entry.record), Cause::Other),
+        };
+        (next.size_bytes, next.limits) = (entry.size_bytes, entry.limits);
+        Some((next, cause))
+    }
+
+    /// An idle volume has no holder to commit. But it has no entry and no uncommitted segment either, so
+    /// any record can give it a new log, or name its groups' epochs.
+    fn idle_change(&mut self, id: VolumeId) -> Option<Volume> {
+        let entry = &self.registry.volumes[&id];
+        let volume: &Volume = &entry.record;
+        let is_due = entry.is_retiring() || self.registry.has_old_epoch(volume);
+        if !is_due || !volume.is_idle() || volume.is_deleted || !self.registry.is_current() {
+            return None;
+        }
+
+        let mut next = next::copy(volume);
+        next.log = self.placer().idle_plan(volume).into_log(next.revision);
+        for share in &mut next.shares {
+            share.epoch = self.registry.group(share.group).epoch;
+        }
+        self.quotas.lower(&mut next);
+        Some(next)
+    }
+
+    fn judge(&mut self, id: VolumeId, ticket: &Ticket) -> Outcome {
+        let volume = self.registry.volumes[&id].record.clone();
+        let has_right =
+            (ticket.attachment).is_none_or(|it| self.registry.is_attached(it, id, &ticket.key));
+        if !has_right || volume.is_deleted {
+            return Outcome::Nothing;
+        }
+        match ticket.petition {
+            Petition::Refresh => Outcome::Nothing,
+            Petition::Open { incarnation, after } => self.open(
+                &volume,
+                User {
+                    key: ticket.key,
+                    incarnation,
+                },
+                after,
+            ),
+            Petition::Commit(ref commit) => self.commit(&volume, &ticket.key, commit).into(),
+            Petition::Room { .. } if !volume.is_used_by(&ticket.key) => Outcome::Nothing,
+            Petition::Room {
+                quota_parts,
+                wished_parts,
+            } => self.make_room(&volume, quota_parts, wished_parts),
+        }
+    }
+
+    fn open(&mut self, volume: &Volume, user: User, after: Generation) -> Outcome {
+        let steward = self.registry.meta.manager;
+        if volume.generation != after
+            || user.key == steward && !self.upkeep.is_settling(volume.id, after)
+        {
+            return Outcome::Nothing;
+        }
+        if user.key != steward
+            && self
+                .upkeep
+                .is_reserved_for_steward(volume, self.liveness.now())
+        {
+            return Outcome::Wait;
+        }
+
+        let plan = volume.is_idle().then(|| self.placer().plan(volume));
+        if let Some(None) = plan {
+            return Outcome::Wait;
+        }
+        let plan = || {
+            plan.flatten()
+                .expect("only an idle volume gets a log as it is opened")
+        };
+        let mut next = next::open(volume, user, after, &steward, plan);
+        if let Some(next) = next
+            .as_mut()
+            .filter(|_| user.key != steward && self.registry.is_current())
+        {
+            // With no need there is nothing to wait for.
+            let _ = self.quotas.grant(self.registry, next, 0, 0);
+        }
+        next.into()
+    }
+
+    fn commit(&mut self, volume: &Volume, sender: &PublicKey, commit: &Commit) -> Option<Volume> {
+        let plan = || match commit.afterwards {
+            Afterwards::Release => self.placer().idle_plan(volume),
+            _ => self.placer().successor(volume),
+        };
+        let mut next = next::commit(&self.registry.credentials(volume.id), sender, commit, plan)?;
+        if next.log.id != volume.log.id {
+            self.quotas.lower(&mut next);
+        }
+        Some(next)
+    }
+
+    fn make_room(&mut self, volume: &Volume, needed_parts: u64, wished_parts: u64) -> Outcome {
+        // A recovering manager does not know all that has been promised. A refusal would fail writes.
+        if !self.registry.is_current() {
+            let has_enough = needed_parts <= quotas::quota_parts(volume);
+            return if has_enough {
+                Outcome::Nothing
+            } else {
+                Outcome::Wait
+            };
+        }
+
+        let mut next = next::copy(volume);
+        match self
+            .quotas
+            .grant(self.registry, &mut next, needed_parts, wished_parts)
+        {
+            Ok(()) => Some(next).filter(|it| it.shares != volume.shares).into(),
+            Err(quotas::Reclaiming) => {
+                self.upkeep.review_soon();
+                Outcome::Wait
+            }
+        }
+    }
+}

@@ -1,0 +1,397 @@
+//! How a manager whose state is from a back-up, or is an old copy, catches up.
+//!
+//! An ordinary start trusts the database. But a server that reports a newer record than the manager's is
+//! asked to show it, and one genuine record that the state lacks begins a recovery, as a restore does.
+//!
+//! A recovering manager makes no record of a volume until it has [relearned](stonework_ledger::relearn)
+//! that volume from its log. It then serves the holder's commits, so that guests carry on. It relearns
+//! data and never rights: an attachment lasts only if the volume's generation has not moved, or if the
+//! record names its node as the user. All else waits for an admin to resume.
+//!
+//! **Invariant.** All that is shown bears the manager's own signature, so a liar can withhold records
+//! but not invent any.
+
+use std::collections::BTreeMap;
+
+use stonework_control::{
+    AttachmentId, ManagerCommands, Recovered, Refusal, RefusalKind, Revocation, Role, SignedRecord,
+};
+use stonework_map::{BadRecord, PublicKey, ServerId, Verified, Volume, VolumeId};
+
+use crate::liveness::Liveness;
+use crate::names::{self, UNNAMED};
+use crate::records::Records;
+use crate::registry::{Intent, Principal, Registry};
+
+/// The longest list in a summary.
+const MAX_LISTED: usize = 1000;
+
+/// More than a correct server shows in one report.
+const MAX_SHOWN: usize = 2048;
+
+/// A recovering manager asks for so many volumes' records at a time.
+const VOLUMES_PER_PAGE: usize = 16;
+
+/// How far one server has shown its records.
+#[derive(Default)]
+struct Showing {
+    /// It has been asked for the volumes up to this one.
+    asked_through: VolumeId,
+    has_shown_volumes: bool,
+    /// The last revocation of the pages that it has shown.
+    revoked_through: u64,
+    has_shown_revocations: bool,
+    /// Its next report answers a request for records.
+    is_asked: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Recovery {
+    showings: BTreeMap<ServerId, Showing>,
+    /// The wall clock in milliseconds since 1970, for the term that a recovery begins.
+    pub(crate) wall_clock_ms: u64,
+}
+
+impl Recovery {
+    /// Takes what is newer in the records that a report shows, up to the first forgery.
+    pub(crate) fn handle_shown(
+        &mut self,
+        registry: &mut Registry,
+        records: &mut Records,
+        shown: &[SignedRecord],
+    ) -> Result<(), BadRecord> {
+        let manager = registry.meta.manager;
+        for record in shown.iter().take(MAX_SHOWN) {
+            match record {
+                SignedRecord::Group(signed) => {
+                    let known = registry.groups.get(&signed.claim().id);
+                    if known.is_none_or(|it| it.revision < signed.claim().revision) {
+                        let group = signed.clone().verify(&manager)?;
+                        self.note_stale(registry, records);
+                        registry.adopt_group(group);
+                    }
+                }
+                SignedRecord::Volume(signed) => {
+                    let known = registry.volumes.get(&signed.claim().id);
+                    if known.is_none_or(|it| it.record.revision < signed.claim().revision) {
+                        self.handle_volume(registry, records, (**signed).clone().verify(&manager)?);
+                    }
+                }
+                SignedRecord::Revocation(signed) => {
+                    if !registry.revocations.contains_key(&signed.claim().revision) {
+                        let revocation = signed.clone().verify(&manager)?;
+                        self.note_stale(registry, records);
+                        registry.adopt_revocation(&revocation);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes a record if it is newer than the state's. While one of its groups is unknown it is left with
+    /// its servers, who are asked for it again.
+    pub(crate) fn handle_volume(
+        &mut self,
+        registry: &mut Registry,
+        records: &mut Records,
+        volume: Verified<Volume>,
+    ) {
+        if registry
+            .volumes
+            .get(&volume.id)
+            .is_some_and(|it| it.record.revision >= volume.revision)
+        {
+            return;
+        }
+        self.note_stale(registry, records);
+        if volume
+            .shares
+            .iter()
+            .all(|it| registry.groups.contains_key(&it.group))
+        {
+            records.start_again(volume.id);
+            registry.adopt_volume(volume);
+        }
+    }
+
+    fn note_stale(&mut self, registry: &mut Registry, records: &mut Records) {
+        if registry.is_current() {
+            registry.note_stale(self.wall_clock_ms);
+            records.begin_term(registry.meta.manager);
+            self.showings.clear();
+        }
+    }
+
+    /// A registered server has reported, and has shown these records.
+    pub(crate) fn handle_report(
+        &mut self,
+        server: ServerId,
+        is_new_link: bool,
+        shown: &[SignedRecord],
+    ) {
+        // It may have been with another manager meanwhile.
+        if is_new_link {
+            self.showings.remove(&server);
+        }
+        let Some(showing) = self.showings.get_mut(&server).filter(|it| it.is_asked) else {
+            return;
+        };
+        let revocations = shown.iter().filter_map(|record| match record {
+            SignedRecord::Revocation(signed) => Some(signed.claim().revision),
+            _ => None,
+        });
+        let page = Vec::from_iter(revocations.take(Revocation::PAGE));
+        showing.has_shown_revocations = page.len() < Revocation::PAGE;
+        showing.revoked_through = page.last().copied().unwrap_or(0);
+        showing.has_shown_volumes = showing.asked_through == VolumeId(u64::MAX);
+    }
+
+    /// Whether the server has more to show.
+    pub(crate) fn awaits(&self, registry: &Registry, server: ServerId) -> bool {
+        let is_done = |it: &Showing| it.has_shown_volumes && it.has_shown_revocations;
+        !registry.is_current() && !self.showings.get(&server).is_some_and(is_done)
+    }
+
+    /// Adds to a server's commands what it is to show. A report does not tell of every change to a
+    /// group, so a recovering manager asks for each volume's records once.
+    pub(crate) fn ask(
+        &mut self,
+        registry: &Registry,
+        liveness: &Liveness,
+        commands: &mut ManagerCommands,
+    ) {
+        let heard = &liveness[commands.server];
+        commands.wanted.clone_from(&heard.ahead_in);
+        if !self.awaits(registry, commands.server) {
+            return;
+        }
+
+        let showing = self.showings.entry(commands.server).or_default();
+        let rest = heard
+            .volumes()
+            .map(|it| it.volume)
+            .filter(|&id| id > showing.asked_through);
+        let mut page = Vec::from_iter(rest);
+        page.sort_unstable();
+        showing.asked_through = match page.len() > VOLUMES_PER_PAGE {
+            true => page[VOLUMES_PER_PAGE - 1],
+            false => VolumeId(u64::MAX),
+        };
+        showing.is_asked = true;
+        commands
+            .wanted
+            .extend(page.into_iter().take(VOLUMES_PER_PAGE));
+        commands.wanted_revocations_after = Some(showing.revoked_through);
+    }
+
+    /// The servers that a record names, and that have yet to show all of theirs.
+    fn unheard(&self, registry: &Registry, liveness: &Liveness) -> Vec<String> {
+        let is_heard = |id| {
+            liveness[id].is_up() && liveness[id].ahead_in.is_empty() && !self.awaits(registry, id)
+        };
+        let unheard = registry
+            .servers
+            .iter()
+            .filter(|&(&id, _)| registry.is_named(id) && !is_heard(id));
+        unheard
+            .map(|(_, entry)| entry.name.clone())
+            .take(MAX_LISTED)
+            .collect()
+    }
+
+    /// Ends a recovery. With `force`, a volume whose log has not answered stays as it is until that does.
+    pub(crate) fn resume(
+        &mut self,
+        registry: &mut Registry,
+        liveness: &Liveness,
+        force: bool,
+    ) -> Result<Recovered, Refusal> {
+        let unheard_servers = self.unheard(registry, liveness);
+        if !registry.is_current() {
+            check_may_resume(registry, &unheard_servers, force)?;
+            registry.end_recovery();
+            withdraw_rights(registry);
+            tracing::warn!(force, "the manager resumes");
+        }
+
+        fn unnamed<'a>(names: impl Iterator<Item = &'a String>) -> Vec<String> {
+            names
+                .filter(|name| name.starts_with(UNNAMED))
+                .take(MAX_LISTED)
+                .cloned()
+                .collect()
+        }
+        Ok(Recovered {
+            unnamed_volumes: unnamed(registry.volume_names().keys()),
+            unnamed_servers: unnamed(registry.servers.values().map(|server| &server.name)),
+            unnamed_nodes: unnamed(registry.nodes.keys()),
+            unheard_servers,
+        })
+    }
+}
+
+fn check_may_resume(registry: &Registry, unheard: &[String], force: bool) -> Result<(), Refusal> {
+    let refuse =
+        |message: String, hint| Err(Refusal::new(RefusalKind::Unavailable, message).hint(hint));
+    // Such a manager knows of no revocation, and the caller's own key may be revoked.
+    if registry.meta.is_blank {
+        return refuse(
+            "the manager's database was empty, and this release cannot recover without a back-up"
+                .into(),
+            "check `data_dir` and [etcd], or restore a back-up; only `stonework init` makes a new cluster",
+        );
+    }
+    if force {
+        return Ok(());
+    }
+
+    let entries = registry
+        .kept_volumes()
+        .iter()
+        .map(|id| &registry.volumes[id]);
+    let unlearned = names::list(
+        entries
+            .filter(|it| it.needs_relearning)
+            .map(|it| it.name.as_str()),
+    );
+    if !unheard.is_empty() {
+        let unheard = names::list(unheard.iter().map(String::as_str));
+        let hint = match unlearned.is_empty() {
+            true => {
+                "start them; or use --force, since enough others have answered for every volume"
+            }
+            false => {
+                "start them: too few have answered for some volumes, which not even --force can make usable"
+            }
+        };
+        return refuse(
+            format!("these servers have not shown their records yet: {unheard}"),
+            hint,
+        );
+    }
+    if !unlearned.is_empty() {
+        let message = format!("too few servers have told what they know of {unlearned}");
+        return refuse(
+            message,
+            "check that the manager's machine can reach the servers",
+        );
+    }
+    Ok(())
+}
+
+/// Ends the rights that the state cannot vouch for.
+fn withdraw_rights(registry: &mut Registry) {
+    // An admin that has joined may have been removed since, which leaves no trace on the servers.
+    let void = registry.nodes.iter().filter(|(_, node)| {
+        !registry.is_registered(&node.key)
+            || node.role == Role::Admin && !registry.is_listed_as_admin(&node.key)
+    });
+    for name in Vec::from_iter(void.map(|(name, _)| name.clone())) {
+        registry.remove_node(&name);
+    }
+
+    for id in Vec::from_iter(registry.servers.keys().copied()) {
+        let entry = &registry.servers[&id];
+        let has_left = !entry.groups_ever.is_empty() && registry.shards_of(id).next().is_none();
+        if !registry.is_registered(&entry.key) {
+            registry.revoke_server(id);
+        } else if has_left && entry.intent == Intent::Keep {
+            // It may have been removed for a reason, so it gets no shard until the admin says so.
+            registry.set_intent(id, Intent::Drain);
+        }
+    }
+
+    let steward = registry.meta.manager;
+    for id in registry.kept_volumes().clone() {
+        if registry.attached(id).is_none()
+            && registry.volume(id).user.is_some_and(|it| it.key != steward)
+        {
+            registry.want_fence(id);
+        }
+    }
+}
+
+/// Gives a recovering manager back an attachment that its node claims, if the volume's newest record has
+/// that node as its user. It registers a key that it does not know.
+pub(crate) fn adopt_attachment(
+    registry: &mut Registry,
+    key: PublicKey,
+    role: Role,
+    id: AttachmentId,
+    volume: VolumeId,
+) {
+    let is_user = registry.volumes.get(&volume).is_some_and(|it| {
+        !it.needs_relearning && !it.needs_fence && !it.is_deleted && it.record.is_used_by(&key)
+    });
+    // The id must not be one that the manager will give out.
+    let is_free = !registry.attachments.contains_key(&id) && id.0 < registry.meta.first_number;
+    if registry.is_current() || !is_user || !is_free || registry.attached(volume).is_some() {
+        return;
+    }
+
+    let node = match registry.principal(&key) {
+        Some(Principal::Node(name)) => name.clone(),
+        None if registry.check_key_is_unused(&key).is_ok() => {
+            let name = format!("{UNNAMED}node-{:.16}", key.to_string());
+            registry.add_node(name.clone(), key, role);
+            name
+        }
+        _ => return,
+    };
+    registry.adopt_attachment(id, volume, node);
+}
+
+/// Gives a name to a volume, a node or a server that a recovery found without one, and to a server
+/// its failure domain.
+pub(crate) fn rename(
+    registry: &mut Registry,
+    old: &str,
+    name: String,
+    domain: Option<String>,
+) -> Result<(), Refusal> {
+    if !old.starts_with(UNNAMED) || name.starts_with(UNNAMED) {
+        let message =
+            format!("only names that begin with {UNNAMED} can be changed, and only to others");
+        return Err(Refusal::new(RefusalKind::Invalid, message));
+    }
+    names::check("node or volume", &name)?;
+
+    let volume = registry.volume_names().get(old).copied();
+    let is_taken = if volume.is_some() {
+        registry.volume_names().contains_key(&name)
+    } else {
+        registry.kind_of(&name).is_some()
+    };
+    if is_taken {
+        let refusal = Refusal::new(RefusalKind::Exists, format!("the name {name} is taken"));
+        return Err(refusal
+            .hint("if that is the same node under a key that it no longer has, revoke it first"));
+    }
+
+    if let Some(id) = volume {
+        registry.check_name_is_released(&name)?;
+        registry.rename_volume(id, name);
+    } else if let Ok(id) = registry.find_server(old) {
+        let domain = domain.unwrap_or_else(|| name.clone());
+        names::check("failure domain", &domain)?;
+        registry.rename_server(id, name, registry.spell_domain(domain));
+    } else if registry.nodes.contains_key(old) {
+        registry.rename_node(old, name);
+    } else {
+        return Err(names::not_found("node", old));
+    }
+    Ok(())
+}
+
+/// No recovery leaves a name in doubt, since a name is given again only after the deletion of its last
+/// volume is a record, which that volume's log tells. So this only checks.
+pub(crate) fn confirm_name(registry: &Registry, name: &str, id: VolumeId) -> Result<(), Refusal> {
+    let meant = registry.find_volume_to_change(name)?;
+    if meant == id {
+        return Ok(());
+    }
+    let message = format!("{name} is the volume with the id {meant}, and not {id}");
+    Err(Refusal::new(RefusalKind::Invalid, message)
+        .hint("`stonework volume show` gives a volume's id"))
+}

@@ -1,0 +1,516 @@
+//! The tables of all that the manager must not forget, and their stored format.
+//!
+//! The whole state is held in memory. A change that was made there and not committed would be lost
+//! at the next start, after nodes had acted on it. So a [`Table`] cannot be changed without noting
+//! which rows are dirty.
+//!
+//! A row's key is one byte that names its table, then the entry's key in Borsh. Its value is the
+//! entry in Borsh, so the order of the fields and variants in this file is part of the format.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Deref;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stonework_control::{AttachmentId, Purpose, Revocation, Role};
+use stonework_ledger::Standing;
+use stonework_map::{
+    Group, GroupId, Limits, LogId, LogSeat, PublicKey, Record, ServerId, Signed, Term, Verified,
+    Volume, VolumeId,
+};
+
+use super::checksum::Checksum;
+use crate::database::{Change, DatabaseError, Row};
+use crate::domains;
+
+/// The key of the row of [`Meta`]. Each format of the rows has its own, so that a release refuses
+/// the others.
+const META_KEY: &[u8] = b"meta 8";
+
+const DEFAULT_REBUILD_BYTES_PER_SECOND: u64 = 64 << 20;
+
+/// The counters, which only rise, and the commands that apply to all servers.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Meta {
+    pub(crate) manager: PublicKey,
+    pub(crate) last_server: u32,
+    pub(crate) last_group: u32,
+    /// Volumes, attachments, revocations and scrubs take their numbers from this one counter.
+    pub(crate) last_number: u64,
+    /// The number of the last scrub that an admin started.
+    pub(crate) scrub: u64,
+    pub(crate) rebuild_bytes_per_second: Option<u64>,
+    /// Rises at every start, election and recovery.
+    pub(crate) term: Term,
+    /// Where `last_number` leapt to when the term began.
+    pub(crate) first_number: u64,
+    /// The state is known to be out of date.
+    pub(crate) is_recovering: bool,
+    /// The database was empty, and not that of a new cluster.
+    pub(crate) is_blank: bool,
+    /// Where `last_number` leapt to when the last recovery ended.
+    pub(crate) resumed_at: u64,
+}
+
+/// A record that this manager has signed or verified. The database's checksum stands in for the
+/// signature's check when it is read back.
+#[derive(Clone, Debug)]
+pub(crate) struct Stored<T>(pub(crate) Verified<T>);
+
+impl<T> Deref for Stored<T> {
+    type Target = Verified<T>;
+
+    fn deref(&self) -> &Verified<T> {
+        &self.0
+    }
+}
+
+impl<T: Record> BorshSerialize for Stored<T> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.0.signed().serialize(writer)
+    }
+}
+
+impl<T: Record> BorshDeserialize for Stored<T> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let record = Signed::deserialize_reader(reader)?.verified_before();
+        record.map(Self).map_err(io::Error::other)
+    }
+}
+
+/// What a server last said that its disk can hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Capacity {
+    pub(crate) slots: u64,
+    pub(crate) row_bytes: u64,
+}
+
+/// What the admin wants of a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Intent {
+    Keep,
+    /// Move its shards away, without ever leaving a group short of a member.
+    Drain,
+    /// Replace it as if it were dead, and then forget it.
+    Abandon,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ServerEntry {
+    pub(crate) name: String,
+    pub(crate) key: PublicKey,
+    pub(crate) domain: String,
+    pub(crate) intent: Intent,
+    /// As last reported.
+    pub(crate) address: Option<String>,
+    /// Counts the changes of its address or key.
+    pub(crate) relocations: u64,
+    pub(crate) capacity: Capacity,
+    pub(crate) standing: Standing,
+    /// Every group that has ever named the server, which may come back on a disk of any age and
+    /// must hear that it has left.
+    pub(crate) groups_ever: BTreeSet<GroupId>,
+    /// The number up to which it owes no scrub, and the damage that it has reported at the end of the
+    /// current scrub and of those that this has replaced.
+    pub(crate) scrubbed: (u64, u64),
+}
+
+impl ServerEntry {
+    /// A server that has yet to report. It need not make the scrub that is under way, since it
+    /// holds nothing.
+    pub(super) fn new(name: String, key: PublicKey, domain: String, scrub: u64) -> Self {
+        Self {
+            name,
+            key,
+            domain,
+            intent: Intent::Keep,
+            address: None,
+            relocations: 0,
+            capacity: Capacity::default(),
+            standing: Standing::default(),
+            groups_ever: BTreeSet::new(),
+            scrubbed: (scrub, 0),
+        }
+    }
+
+    /// A seat of its last admitted run, against which a later standing shows what has happened since.
+    pub(crate) fn last_seat(&self, id: ServerId) -> LogSeat {
+        self.standing.seat(id, Term(0))
+    }
+}
+
+/// A gateway, a library client or an admin.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct NodeEntry {
+    pub(crate) key: PublicKey,
+    pub(crate) role: Role,
+}
+
+/// A volume's record, and what is wanted of its next ones.
+///
+/// A record takes a round of the volume's log to make, and that may have to wait. So an admin's
+/// request changes only the wishes here, at once and durably. A deleted volume keeps its entry for
+/// good, for the servers that come back on old disks.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct VolumeEntry {
+    pub(crate) name: String,
+    pub(crate) record: Stored<Volume>,
+    pub(crate) size_bytes: u64,
+    pub(crate) limits: Limits,
+    pub(crate) is_deleted: bool,
+    /// An attachment has ended, and no record has deposed its user yet.
+    pub(crate) needs_fence: bool,
+    /// The revision of the last such record that fenced a log, or 0.
+    pub(crate) fenced_at: u64,
+    /// A server has been away while the volume had this log, and may lack entries or segments that
+    /// nothing rebuilds until they are committed.
+    pub(crate) exposed_log: Option<LogId>,
+    /// The log that the holder is told to leave.
+    pub(crate) retiring_log: Option<LogId>,
+    /// The log may know of later records. None is made until it has been asked.
+    pub(crate) needs_relearning: bool,
+}
+
+impl VolumeEntry {
+    /// An entry of which nothing is wanted but what the record says.
+    pub(super) fn new(name: String, record: Verified<Volume>) -> Self {
+        Self {
+            name,
+            size_bytes: record.size_bytes,
+            limits: record.limits,
+            is_deleted: record.is_deleted,
+            needs_fence: false,
+            fenced_at: 0,
+            exposed_log: None,
+            retiring_log: None,
+            needs_relearning: false,
+            record: Stored(record),
+        }
+    }
+
+    /// Whether an admin has made a change that the record lacks.
+    pub(crate) fn is_ahead_of_record(&self) -> bool {
+        let record = &self.record;
+        !record.is_deleted
+            && (self.is_deleted
+                || self.needs_fence
+                || (self.size_bytes, self.limits) != (record.size_bytes, record.limits))
+    }
+
+    /// Whether some of the volume's latest writes may have less than their full redundancy.
+    pub(crate) fn is_exposed(&self) -> bool {
+        !self.record.is_idle() && self.exposed_log == Some(self.record.log.id)
+    }
+
+    /// Whether the holder has been told to leave the present log.
+    pub(crate) fn is_retiring(&self) -> bool {
+        self.retiring_log == Some(self.record.log.id)
+    }
+}
+
+/// A node's right to hold a volume.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct AttachmentEntry {
+    pub(crate) volume: VolumeId,
+    pub(crate) node: String,
+}
+
+/// Shows that an admin's request has been applied.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct IdempotencyKey {
+    pub(crate) request: u128,
+    pub(crate) targets: Vec<Target>,
+}
+
+/// Something that an admin's request changes, or that its meaning depends on.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Target {
+    /// A volume, with all its attachments.
+    Volume(String),
+    Attachment {
+        volume: String,
+        node: String,
+    },
+    /// A node or a server, with its attachments, its key and its token.
+    Node(String),
+    RebuildRate,
+    Everything,
+}
+
+/// The latest token for a name.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TokenEntry {
+    /// The hash of its secret, so that a copy of the database lets nobody in.
+    pub(crate) hash: [u8; 32],
+    pub(crate) purpose: Purpose,
+    pub(crate) issuer: PublicKey,
+    /// Since 1970.
+    pub(crate) expires_at_seconds: u64,
+    pub(crate) used_by: Option<PublicKey>,
+}
+
+/// Whose a key was, until it was changed or revoked.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RetiredKey {
+    pub(crate) name: String,
+    pub(crate) server: Option<ServerId>,
+}
+
+/// A map that cannot be changed without the change being noted.
+pub(crate) struct Table<K, V> {
+    tag: u8,
+    entries: BTreeMap<K, V>,
+    dirty: BTreeSet<K>,
+}
+
+impl<K, V> Deref for Table<K, V> {
+    type Target = BTreeMap<K, V>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.entries
+    }
+}
+
+impl<K: Ord + Clone + BorshSerialize + BorshDeserialize, V: BorshSerialize + BorshDeserialize>
+    Table<K, V>
+{
+    fn load(tag: u8, rows: &[Row]) -> Result<Self, DatabaseError> {
+        let entries = rows
+            .iter()
+            .filter_map(|(key, value)| Some((key.strip_prefix(&[tag])?, value)))
+            .map(|(key, value)| Ok((decode(key)?, decode(value)?)))
+            .collect::<Result<_, DatabaseError>>()?;
+        Ok(Self {
+            tag,
+            entries,
+            dirty: BTreeSet::new(),
+        })
+    }
+
+    pub(super) fn insert(&mut self, key: K, value: V) {
+        self.dirty.insert(key.clone());
+        self.entries.insert(key, value);
+    }
+
+    pub(super) fn remove(&mut self, key: &K) -> Option<V> {
+        self.dirty.insert(key.clone());
+        self.entries.remove(key)
+    }
+
+    /// The entry, which must exist.
+    pub(super) fn edit(&mut self, key: &K) -> &mut V {
+        self.dirty.insert(key.clone());
+        self.entries
+            .get_mut(key)
+            .expect("only entries that were just found are edited")
+    }
+
+    /// The entry, for a change that need not be stored until its next [`Self::edit`].
+    pub(super) fn edit_in_memory(&mut self, key: &K) -> &mut V {
+        self.entries
+            .get_mut(key)
+            .expect("only entries that were just found are edited")
+    }
+
+    fn take_changes(&mut self, changes: &mut Vec<Change>) {
+        for key in std::mem::take(&mut self.dirty) {
+            changes.push((
+                encode(&(self.tag, &key)),
+                self.entries.get(&key).map(encode),
+            ));
+        }
+    }
+}
+
+fn encode(value: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to memory cannot fail")
+}
+
+fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DatabaseError> {
+    borsh::from_slice(bytes).map_err(|_| DatabaseError::Format)
+}
+
+pub(crate) struct State {
+    pub(crate) meta: Meta,
+    committed_meta: Option<Meta>,
+    checksum: Checksum,
+    pub(crate) servers: Table<ServerId, ServerEntry>,
+    pub(crate) nodes: Table<String, NodeEntry>,
+    pub(crate) groups: Table<GroupId, Stored<Group>>,
+    pub(crate) volumes: Table<VolumeId, VolumeEntry>,
+    pub(crate) attachments: Table<AttachmentId, AttachmentEntry>,
+    /// The keys of the latest requests, numbered in order.
+    pub(crate) idempotency_keys: Table<u64, IdempotencyKey>,
+    pub(crate) tokens: Table<String, TokenEntry>,
+    pub(crate) retired_keys: Table<PublicKey, RetiredKey>,
+    /// A signed record of each retired key, for the servers to keep, by revision.
+    pub(crate) revocations: Table<u64, Signed<Revocation>>,
+}
+
+impl State {
+    /// The state of a cluster whose manager's key has signed nothing yet.
+    pub(crate) fn of_new_cluster(manager: PublicKey) -> Self {
+        let mut state = Self::load(&[], manager).expect("there are no rows to be wrong");
+        state.meta.is_recovering = false;
+        state.meta.is_blank = false;
+        state
+    }
+
+    /// Reads the rows. Without any, the state has been lost, and must be recovered.
+    pub(crate) fn load(rows: &[Row], manager: PublicKey) -> Result<Self, DatabaseError> {
+        // A release with another format may have another checksum too, so the format comes first.
+        let meta_row = rows.iter().find(|(key, _)| key == META_KEY);
+        if meta_row.is_none() && !rows.is_empty() {
+            return Err(DatabaseError::Format);
+        }
+        let checksum = Checksum::verify(rows)?;
+        let committed_meta: Option<Meta> = meta_row.map(|(_, value)| decode(value)).transpose()?;
+        let meta = committed_meta.clone().unwrap_or(Meta {
+            manager,
+            last_server: 0,
+            last_group: 0,
+            last_number: 0,
+            scrub: 0,
+            rebuild_bytes_per_second: Some(DEFAULT_REBUILD_BYTES_PER_SECOND),
+            term: Term(0),
+            first_number: 0,
+            is_recovering: true,
+            is_blank: true,
+            resumed_at: 0,
+        });
+        if meta.manager != manager {
+            return Err(DatabaseError::OtherKey(meta.manager));
+        }
+        Ok(Self {
+            meta,
+            committed_meta,
+            checksum,
+            servers: Table::load(b's', rows)?,
+            nodes: Table::load(b'n', rows)?,
+            groups: Table::load(b'g', rows)?,
+            volumes: Table::load(b'v', rows)?,
+            attachments: Table::load(b'a', rows)?,
+            idempotency_keys: Table::load(b'o', rows)?,
+            tokens: Table::load(b't', rows)?,
+            retired_keys: Table::load(b'r', rows)?,
+            revocations: Table::load(b'x', rows)?,
+        })
+    }
+
+    /// What has changed since the last call.
+    pub(crate) fn take_changes(&mut self) -> Vec<Change> {
+        let mut changes = Vec::new();
+        self.servers.take_changes(&mut changes);
+        self.nodes.take_changes(&mut changes);
+        self.groups.take_changes(&mut changes);
+        self.volumes.take_changes(&mut changes);
+        self.attachments.take_changes(&mut changes);
+        self.idempotency_keys.take_changes(&mut changes);
+        self.tokens.take_changes(&mut changes);
+        self.retired_keys.take_changes(&mut changes);
+        self.revocations.take_changes(&mut changes);
+
+        if self.committed_meta.as_ref() != Some(&self.meta) {
+            changes.push((META_KEY.to_vec(), Some(encode(&self.meta))));
+            self.committed_meta = Some(self.meta.clone());
+        }
+        self.checksum.cover(&mut changes);
+        changes
+    }
+
+    /// The state is from a back-up or an old copy.
+    pub(crate) fn begin_recovery(&mut self) {
+        self.meta.is_recovering = true;
+        // Any token may have been used or withdrawn since this state was copied.
+        for name in self.tokens.keys().cloned().collect::<Vec<_>>() {
+            self.tokens.remove(&name);
+        }
+        let kept = self.volumes.iter().filter(|(_, it)| !it.record.is_deleted);
+        for id in kept.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.volumes.edit(&id).needs_relearning = true;
+        }
+    }
+
+    /// Whether the volume is deleted, or is about to be.
+    pub(crate) fn is_deleted(&self, id: VolumeId) -> bool {
+        self.volumes[&id].is_deleted
+    }
+
+    pub(crate) fn group(&self, id: GroupId) -> &Group {
+        &self.groups[&id]
+    }
+
+    pub(crate) fn all_groups(&self) -> impl Iterator<Item = &Group> + Clone {
+        self.groups.values().map(|record| &***record)
+    }
+
+    pub(crate) fn volume(&self, id: VolumeId) -> &Volume {
+        &self.volumes[&id].record
+    }
+
+    /// The groups that name the server now, as a member or the former one.
+    pub(crate) fn groups_of(&self, server: ServerId) -> impl Iterator<Item = &Group> {
+        let groups = self.servers[&server]
+            .groups_ever
+            .iter()
+            .map(|&id| self.group(id));
+        groups.filter(move |group| sources(group).any(|it| it == server))
+    }
+
+    /// The groups that the server is a member of.
+    pub(crate) fn shards_of(&self, server: ServerId) -> impl Iterator<Item = &Group> {
+        self.groups_of(server)
+            .filter(move |group| members(group).any(|it| it == server))
+    }
+
+    /// The spelling that the cluster already has for this failure domain, if any.
+    pub(crate) fn spell_domain(&self, typed: String) -> String {
+        let identity = domains::identity(&typed);
+        let mut known = self.servers.values().map(|server| &server.domain);
+        let same = known.find(|domain| domains::identity(domain) == identity);
+        same.cloned().unwrap_or(typed)
+    }
+
+    /// Two members of the group that are in one failure domain. The planner makes no such group, but
+    /// it may learn only later where the members are.
+    pub(crate) fn members_in_one_domain(&self, group: &Group) -> Option<[&ServerEntry; 2]> {
+        let mut seen = BTreeMap::new();
+        group.members.iter().find_map(|shard| {
+            let server = &self.servers[&shard.endpoint.server];
+            Some([seen.insert(&server.domain, server)?, server])
+        })
+    }
+
+    /// The failure domains of the group's other members, which the leaver's replacement must not be
+    /// in.
+    pub(crate) fn domains_without(&self, group: &Group, leaver: ServerId) -> Vec<&String> {
+        let others = group
+            .members
+            .iter()
+            .map(|shard| shard.endpoint.server)
+            .filter(|&server| server != leaver);
+        others.map(|server| &self.servers[&server].domain).collect()
+    }
+}
+
+/// Takes a counter's next value.
+pub(crate) fn next<T: Copy + std::ops::AddAssign + From<u8>>(counter: &mut T) -> T {
+    *counter += T::from(1);
+    *counter
+}
+
+/// The servers that are members of the group, in the order of their positions.
+pub(crate) fn members(group: &Group) -> impl Iterator<Item = ServerId> + '_ {
+    group.members.iter().map(|seat| seat.endpoint.server)
+}
+
+/// The members, and then the former one, unless that is a member under another key.
+pub(crate) fn sources(group: &Group) -> impl Iterator<Item = ServerId> + '_ {
+    let former = group.former.as_ref().map(|it| it.seat.endpoint.server);
+    members(group).chain(former.filter(|&former| members(group).all(|it| it != former)))
+}
+
+/// The servers that are members of the volume's log. After a restore, some may not be registered.
+pub(crate) fn log_members(volume: &Volume) -> impl Iterator<Item = ServerId> + '_ {
+    volume.log.members.iter().map(|seat| seat.server)
+}

@@ -1,0 +1,14 @@
+//! The rules for each kind of request: what is refused and why, and which changes it makes to the
+//! registry.
+//!
+//! The registry has no rollback, so a handler makes its checks before the changes that depend on
+//! them. A handler is given only the parts of the manager that it needs, and knows nothing of links
+//! or of who may call it. So another way to reach the manager can use the same handlers.
+
+pub(crate) mod attachments;
+pub(crate) mod idempotency;
+pub(crate) mod keys;
+pub(crate) mod nodes;
+pub(crate) mod servers;
+pub(crate) mod tokens;
+pub(crate) mod volumes;

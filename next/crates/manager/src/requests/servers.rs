@@ -1,0 +1,213 @@
+//! Registering, draining and removing servers.
+//!
+//! A server's shards take hours to move, so these requests only record what the admin wants of the
+//! server, its [`Intent`]. The [planner](crate::planner) then makes the moves, and forgets a
+//! removed server once no group or log names it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use stonework_control::{Refusal, RefusalKind};
+use stonework_map::{Code, PublicKey, ServerId};
+
+use super::nodes::check_unused;
+use crate::liveness::Liveness;
+use crate::names;
+use crate::registry::{Intent, Registry, ServerEntry, VolumeEntry, log_members, members};
+
+/// The list of so many servers still fits in one response.
+const MAX_SERVERS: usize = 4096;
+
+pub(crate) fn add(
+    registry: &mut Registry,
+    name: String,
+    key: PublicKey,
+    domain: String,
+) -> Result<ServerId, Refusal> {
+    names::check("server", &name)?;
+    names::check("failure domain", &domain)?;
+    let domain = registry.spell_domain(domain);
+    let is_same =
+        |id: &ServerId| registry.servers[id].key == key && registry.servers[id].domain == domain;
+    if let Some(id) = registry.find_server(&name).ok().filter(is_same) {
+        return Ok(id);
+    }
+
+    check_unused(registry, &name, &key)?;
+    if registry.servers.len() >= MAX_SERVERS {
+        return Err(Refusal::new(
+            RefusalKind::Invalid,
+            format!("a cluster has at most {MAX_SERVERS} servers"),
+        ));
+    }
+    Ok(registry.add_server(name, key, domain))
+}
+
+/// Starts a drain, or calls off a drain or a removal.
+pub(crate) fn set_draining(
+    registry: &mut Registry,
+    name: &str,
+    is_draining: bool,
+) -> Result<(), Refusal> {
+    let id = registry.find_server(name)?;
+    if !is_draining {
+        registry.set_intent(id, Intent::Keep);
+        return Ok(());
+    }
+
+    check_replaceable(registry, id)?;
+    if registry.servers[&id].intent != Intent::Abandon {
+        registry.set_intent(id, Intent::Drain);
+    }
+    Ok(())
+}
+
+pub(crate) fn remove(registry: &mut Registry, name: &str, force: bool) -> Result<(), Refusal> {
+    let id = registry.find_server(name)?;
+    let groups = registry.groups_of(id).count();
+    if groups > 0 && !force {
+        let message = format!(
+            "{name} still holds data for {}",
+            names::count(groups, "group")
+        );
+        return Err(Refusal::new(RefusalKind::InUse, message).hint(format!(
+            "run `stonework server drain {name}` first, or use --force if it is gone for good"
+        )));
+    }
+
+    check_replaceable(registry, id)?;
+    registry.set_intent(id, Intent::Abandon);
+    Ok(())
+}
+
+/// Refuses to move a server's shards if one of them could never go to any registered server.
+fn check_replaceable(registry: &Registry, leaver: ServerId) -> Result<(), Refusal> {
+    let kept = || {
+        registry
+            .servers
+            .iter()
+            .filter(|&(&id, server)| id != leaver && server.intent == Intent::Keep)
+    };
+    let Some(stuck) = registry.shards_of(leaver).find(|group| {
+        let taken = registry.domains_without(group, leaver);
+        kept().all(|(_, server)| taken.contains(&&server.domain))
+    }) else {
+        return Ok(());
+    };
+
+    let ServerEntry { name, domain, .. } = &registry.servers[&leaver];
+    let message = format!(
+        "no server can take the place of {name} in group {}: code {} needs {} different failure \
+         domains",
+        stuck.id,
+        stuck.code,
+        stuck.code.width(),
+    );
+    Err(Refusal::new(RefusalKind::NoPlacement, message)
+        .hint(format!("add a server in {domain} or in a new domain")))
+}
+
+/// Why these servers cannot be stopped yet. They can once all the other members of their groups and
+/// logs are in sync, by reports made `within_ms`, if those members are enough for a write.
+pub(crate) fn blockers_of_stopping(
+    registry: &Registry,
+    liveness: &Liveness,
+    names: &[String],
+    within_ms: u32,
+) -> Result<Vec<String>, Refusal> {
+    let now = liveness.now();
+    let since = now
+        .checked_sub(Duration::from_millis(within_ms.into()))
+        .unwrap_or(now);
+    let stopping = names
+        .iter()
+        .map(|name| registry.find_server(name))
+        .collect::<Result<BTreeSet<_>, _>>()?;
+
+    let mut blockers = BTreeSet::new();
+    if !registry.is_current() {
+        blockers.insert("the manager may not know all of their groups yet".into());
+    }
+    let mut check =
+        |what: String, code: Code, members: Vec<ServerId>, is_sound: &dyn Fn(ServerId) -> bool| {
+            let (leaving, staying): (Vec<_>, Vec<_>) =
+                members.iter().partition(|it| stopping.contains(it));
+            if leaving.len() > code.faults() {
+                let message = format!(
+                    "{} of them are in {what}, and code {code} can spare {}",
+                    leaving.len(),
+                    code.faults()
+                );
+                return Err(Refusal::new(RefusalKind::Invalid, message)
+                    .hint("stop one failure domain at a time"));
+            }
+            for member in staying {
+                let trouble = match liveness.get(member) {
+                    Some(server) if server.is_up() && !is_sound(member) => "is not yet in sync",
+                    Some(server) if server.is_up() && server.has_spoken_since(since) => continue,
+                    Some(server) if server.is_up() => "has not just reported",
+                    _ => "is down",
+                };
+                blockers.insert(format!("{} {trouble}", registry.server_name(member)));
+            }
+            Ok(())
+        };
+
+    for group in stopping
+        .iter()
+        .flat_map(|&server| registry.groups_of(server))
+    {
+        let is_whole = |member| liveness.is_whole(registry, member, group);
+        check(
+            format!("group {}", group.id),
+            group.code,
+            members(group).collect(),
+            &is_whole,
+        )?;
+    }
+    let volumes = BTreeSet::from_iter(stopping.iter().flat_map(|&it| registry.volumes_on(it)));
+    let entries = || {
+        volumes
+            .iter()
+            .map(|id| &registry.volumes[id])
+            .filter(|it| !it.record.is_idle())
+    };
+    for VolumeEntry { name, record, .. } in entries() {
+        if log_members(record).any(|it| stopping.contains(&it)) {
+            let speaks = |member| liveness.speaks_for(registry, member, record);
+            check(
+                format!("the log of {name}"),
+                record.code,
+                log_members(record).collect(),
+                &speaks,
+            )?;
+        }
+    }
+
+    let exposed = names::list(
+        entries()
+            .filter(|it| it.is_exposed())
+            .map(|it| it.name.as_str()),
+    );
+    if !exposed.is_empty() {
+        blockers.insert(format!(
+            "the latest writes to {exposed} are not yet on every server"
+        ));
+    }
+    Ok(blockers.into_iter().collect())
+}
+
+pub(crate) fn set_rebuild_rate(
+    registry: &mut Registry,
+    bytes_per_second: Option<u64>,
+) -> Result<(), Refusal> {
+    if bytes_per_second == Some(0) {
+        return Err(Refusal::new(
+            RefusalKind::Invalid,
+            "at a rate of 0 nothing would ever be repaired",
+        )
+        .hint("give a rate such as 1M, or `off` for no limit"));
+    }
+    registry.set_rebuild_rate(bytes_per_second);
+    Ok(())
+}

@@ -1,0 +1,266 @@
+//! Creating, growing, limiting and deleting volumes.
+//!
+//! Volumes are thin, so their sizes may add up to more than the disks hold. But a volume's list of
+//! groups is fixed when it is created, so growth is refused where it would fill a few servers while
+//! the others have room.
+
+use std::collections::BTreeMap;
+
+use stonework_control::{Placement, Refusal, RefusalKind, Size, VolumeSpec};
+use stonework_map::{
+    Generation, Incarnation, Limits, Log, LogId, Mark, PublicKey, ServerId, Share, View, Volume,
+    VolumeId,
+};
+
+use crate::audit::audit;
+use crate::liveness::Liveness;
+use crate::logs::LogPlacer;
+use crate::names;
+use crate::planner::Planner;
+use crate::quotas::Quotas;
+use crate::registry::{Registry, members};
+
+pub(crate) fn create(
+    registry: &mut Registry,
+    liveness: &Liveness,
+    planner: &mut Planner,
+    quotas: &Quotas,
+    spec: VolumeSpec,
+    placement: Placement,
+) -> Result<VolumeId, Refusal> {
+    let VolumeSpec {
+        name,
+        size_bytes,
+        block_bytes,
+        code,
+    } = spec;
+    names::check_volume(&name)?;
+    if !block_bytes.is_power_of_two() || !(4096..=65536).contains(&block_bytes) {
+        let message = format!("a block size of {block_bytes} bytes is not offered");
+        return Err(Refusal::new(RefusalKind::Invalid, message).hint("use 4K, 8K, 16K, 32K or 64K"));
+    }
+    check_size(size_bytes, block_bytes)?;
+    if registry.volume_names().contains_key(&name) {
+        let message = format!("a volume named {name} already exists");
+        return Err(Refusal::new(RefusalKind::Exists, message)
+            .hint("choose another name, or delete that volume"));
+    }
+    registry.check_name_is_released(&name)?;
+    planner.check_overcommit(registry, liveness, code, size_bytes)?;
+
+    let nearby = placement
+        .near
+        .map(|node| registry.groups_used_by(&node))
+        .transpose()?;
+    let groups = planner.place_volume(
+        registry,
+        liveness,
+        code,
+        size_bytes.max(placement.grow_to_bytes),
+        nearby,
+    )?;
+
+    let id = registry.next_volume_id();
+    let share = |group| Share {
+        group,
+        epoch: registry.group(group).epoch,
+        quota_parts: 0,
+    };
+    let generation = Generation(1);
+    let mut volume = Volume {
+        id,
+        revision: 1,
+        size_bytes,
+        block_bytes,
+        code,
+        limits: Limits::default(),
+        generation,
+        user: None,
+        last_writer: Incarnation::default(),
+        log: Log {
+            id: LogId(1),
+            members: Vec::new(),
+            quota_bytes: 0,
+            is_fenced: false,
+        },
+        mark: Mark {
+            generation,
+            number: 0,
+        },
+        view: View::default(),
+        pins: Vec::new(),
+        shares: groups.into_iter().map(share).collect(),
+        is_deleted: false,
+    };
+    volume.log = LogPlacer {
+        registry,
+        liveness,
+        quotas,
+    }
+    .idle_plan(&volume)
+    .into_log(1);
+    registry.create_volume(name.clone(), volume);
+    audit!(
+        INFO, volume = name, volume_id = id.0, size_bytes, block_bytes, %code,
+        "created a volume"
+    );
+    Ok(id)
+}
+
+pub(crate) fn resize(
+    registry: &mut Registry,
+    liveness: &Liveness,
+    planner: &mut Planner,
+    name: &str,
+    size_bytes: u64,
+    force: bool,
+) -> Result<VolumeId, Refusal> {
+    let id = registry.find_volume_to_change(name)?;
+    let volume = &registry.volumes[&id];
+    check_size(size_bytes, volume.record.block_bytes)?;
+    if size_bytes < volume.size_bytes {
+        let message = format!(
+            "{name} has {}, and a volume can only grow",
+            Size(volume.size_bytes)
+        );
+        return Err(Refusal::new(RefusalKind::Invalid, message).hint("trim it to give space back"));
+    }
+
+    if size_bytes > volume.size_bytes {
+        if !force {
+            check_room_to_grow(registry, liveness, id, size_bytes)?;
+        }
+        planner.check_overcommit(
+            registry,
+            liveness,
+            volume.record.code,
+            size_bytes - volume.size_bytes,
+        )?;
+        audit!(INFO, volume = name, size_bytes, "resized a volume");
+        registry.want_size(id, size_bytes);
+    }
+    Ok(id)
+}
+
+/// A volume that is on every server may promise more than there is, as any thin volume may. A
+/// volume that is on a few servers would fill those, and stop the writes of their other volumes,
+/// while the rest have room.
+fn check_room_to_grow(
+    registry: &Registry,
+    liveness: &Liveness,
+    id: VolumeId,
+    size_bytes: u64,
+) -> Result<(), Refusal> {
+    let volume = registry.volume(id);
+    let shard_bytes =
+        (size_bytes - volume.size_bytes) / (volume.shares.len() * volume.code.data()) as u64;
+    let mut growth = BTreeMap::<_, u64>::new();
+    for server in volume
+        .shares
+        .iter()
+        .flat_map(|share| members(registry.group(share.group)))
+    {
+        *growth.entry(server).or_default() += shard_bytes;
+    }
+
+    let is_left_out = |server: &ServerId| {
+        liveness.can_take_shard(registry, *server) && !growth.contains_key(server)
+    };
+    let is_narrow = registry.servers.keys().any(is_left_out);
+    let free_bytes = |server: ServerId| liveness[server].usage.free_bytes;
+    let short = growth
+        .iter()
+        .find(|&(&server, &bytes)| liveness[server].is_up() && bytes > free_bytes(server));
+    let Some((&server, &bytes)) = short.filter(|_| is_narrow) else {
+        return Ok(());
+    };
+
+    let message = format!(
+        "{} is on {} servers for life, and at {} it could take {} more of {}, which has {} free",
+        registry.volumes[&id].name,
+        growth.len(),
+        Size(size_bytes),
+        Size(bytes).rounded(),
+        registry.servers[&server].name,
+        Size(free_bytes(server)).rounded(),
+    );
+    Err(Refusal::new(RefusalKind::NoPlacement, message).hint(
+        "copy it to a new volume of that size, which gets more servers; or use --force if it will \
+         stay mostly empty",
+    ))
+}
+
+pub(crate) fn set_limits(
+    registry: &mut Registry,
+    name: &str,
+    limits: Limits,
+) -> Result<VolumeId, Refusal> {
+    let id = registry.find_volume_to_change(name)?;
+    if limits != registry.volumes[&id].limits {
+        audit!(
+            INFO,
+            volume = name,
+            limits.iops,
+            limits.bytes_per_second,
+            "changed a volume's limits"
+        );
+        registry.want_limits(id, limits);
+    }
+    Ok(id)
+}
+
+pub(crate) fn delete(
+    registry: &mut Registry,
+    admin: PublicKey,
+    name: &str,
+    force: bool,
+) -> Result<VolumeId, Refusal> {
+    let id = registry.find_volume_to_change(name)?;
+    if let Some((_, node)) = registry.attached(id).filter(|_| !force) {
+        return Err(
+            Refusal::new(RefusalKind::InUse, format!("{name} is attached to {node}")).hint(
+                format!("run `stonework volume detach {name}` first, or use --force"),
+            ),
+        );
+    }
+
+    registry.want_deletion(id);
+    audit!(
+        INFO,
+        volume = name,
+        volume_id = id.0,
+        by = registry.name_of(&admin),
+        force,
+        "deleted a volume"
+    );
+    Ok(id)
+}
+
+/// The newest of the deleted volumes that had the name.
+pub(crate) fn last_deleted(registry: &Registry, name: &str) -> Result<VolumeId, Refusal> {
+    let mut volumes = registry.volumes.iter();
+    volumes
+        .rfind(|&(&id, entry)| entry.name == name && registry.is_deleted(id))
+        .map(|(&id, _)| id)
+        .ok_or_else(|| names::not_found("volume", name))
+}
+
+fn check_size(size_bytes: u64, block_bytes: u32) -> Result<(), Refusal> {
+    let block_bytes = u64::from(block_bytes);
+    if size_bytes > Volume::MAX_BYTES {
+        let message = format!("a size of {size_bytes} bytes is too large");
+        return Err(
+            Refusal::new(RefusalKind::Invalid, message).hint("the largest volume has 8 PiB")
+        );
+    }
+    if size_bytes == 0 || !size_bytes.is_multiple_of(block_bytes) {
+        let message = format!(
+            "a size of {size_bytes} bytes is not one or more whole blocks of {block_bytes}"
+        );
+        let nearest = size_bytes.max(1).next_multiple_of(block_bytes);
+        return Err(Refusal::new(RefusalKind::Invalid, message).hint(format!(
+            "use a size of {nearest}, or give a unit, as in 20G"
+        )));
+    }
+    Ok(())
+}

@@ -1,0 +1,574 @@
+//! Drives the manager over the network and the database, on one thread.
+//!
+//! A node acts on a response at once, so a response must never rest on a change that a crash could
+//! undo. Each turn therefore handles all the requests at hand, commits what they changed in one
+//! transaction, and only then responds.
+//!
+//! A manager that shares its database may have to wait for the lead. Meanwhile it has no state, and
+//! turns callers away. Each period as the leader has a steward of its own, on another thread.
+//!
+//! **Invariant.** After a commit or a proof of the lead has failed, the state and all its unsent
+//! responses are dropped.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Wake, Waker};
+use std::time::{Duration, Instant, SystemTime};
+
+use bytes::Bytes;
+use stonework_control::message::{
+    self, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, MAX_UNKNOWN_PEER_REQUEST_BYTES, PROTOCOL, Reply,
+    Request, Response,
+};
+use stonework_control::{KeyFileError, NewClusterMark, Refusal, RefusalKind, load_key};
+use stonework_map::{NodeKey, PublicKey};
+use stonework_net::{Event, LinkId, Links, Options};
+
+use crate::config::Config;
+use crate::database::{self, Database, DatabaseError, Row};
+use crate::long_polls::Link;
+use crate::manager::{Manager, Outputs};
+use crate::registry::State;
+use crate::settings::{SHARDS_PER_SERVER, Settings};
+use crate::steward::StewardThread;
+use crate::web::{Web, WebError};
+
+/// How often the loop looks whether it should stop.
+const SHUTDOWN_POLL: Duration = Duration::from_millis(200);
+/// How often a manager that waits looks whether it should lead.
+const LEAD_POLL: Duration = Duration::from_millis(200);
+/// The time that an unknown key gets for its one request, and any link to read why it is being
+/// closed.
+const LINGER: Duration = Duration::from_secs(5);
+const MAX_LINGERING: usize = 256;
+/// A key that has this many links loses its oldest to a new one.
+const MAX_LINKS_PER_KEY: usize = 64;
+const MAX_LINKS_PER_ADMIN: usize = 1024;
+const MAX_UNFINISHED_BYTES_PER_KEY: usize = 4 * MAX_REQUEST_BYTES;
+/// A key's share of a turn.
+const TURN_TIME: Duration = Duration::from_millis(10);
+const STANDING_BY: &str = "another has the lead, or is yet to lose it";
+const BACKUP_PAGE_BYTES: usize = 1 << 20;
+
+/// Why the manager stopped, or could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The manager's key is missing or damaged.
+    #[error(transparent)]
+    Key(#[from] KeyFileError),
+    /// The manager's state cannot be read or written.
+    #[error(transparent)]
+    Database(#[from] DatabaseError),
+    /// The file that `init` has left cannot be removed.
+    #[error(
+        "cannot remove the file new-cluster from `data_dir`: {0}\n\
+         hint: let the manager's account write to that directory"
+    )]
+    Mark(io::Error),
+    /// The port is in use, or the address is not this machine's.
+    #[error(
+        "cannot listen on {0}: {1}\nhint: stop the process that has the port, or change `listen`"
+    )]
+    Listen(SocketAddr, io::Error),
+    /// The web page or the metrics cannot be served.
+    #[error(transparent)]
+    Web(#[from] WebError),
+    /// The operating system cannot poll the sockets.
+    #[error("cannot wait for connections: {0}")]
+    Poll(io::Error),
+    /// The system has no thread or descriptor for the steward.
+    #[error("cannot run the steward: {0}\nhint: check the limits on threads and open files")]
+    Steward(io::Error),
+}
+
+/// Runs a manager until `shutdown` is set.
+pub fn run(config: Config, shutdown: Arc<AtomicBool>) -> Result<(), Error> {
+    Service::start(config)?.run(&shutdown)
+}
+
+/// A manager that has its database and its port.
+pub struct Service {
+    /// None while it waits for the lead.
+    manager: Option<Manager>,
+    steward: Option<StewardThread>,
+    /// Interrupts the poll.
+    waker: Waker,
+    wait_reason: String,
+    seek_lead_at: Instant,
+    key: NodeKey,
+    settings: Settings,
+    database: Box<dyn Database>,
+    /// With several managers, how long a leader may be silent before another takes over.
+    takeover: Option<Duration>,
+    new_cluster: NewClusterMark,
+    poll: mio::Poll,
+    links: Links,
+    address: SocketAddr,
+    web: Web,
+    admins: Vec<PublicKey>,
+    keys: HashMap<LinkId, PublicKey>,
+    links_by_key: HashMap<PublicKey, BTreeSet<LinkId>>,
+    /// The links that are to be closed, and when.
+    lingering: VecDeque<(Instant, LinkId)>,
+    /// The rows as they were when each back-up in progress began.
+    backups: HashMap<LinkId, Vec<Row>>,
+}
+
+struct PollWaker(mio::Waker);
+
+impl Wake for PollWaker {
+    fn wake(self: Arc<Self>) {
+        // It fails only if the poll is gone, and then nobody waits.
+        let _ = self.0.wake();
+    }
+}
+
+impl Service {
+    /// Opens the database and listens.
+    pub fn start(config: Config) -> Result<Self, Error> {
+        let key = load_key(&config.key_file)?;
+        let database = database::open(&config)?;
+        let poll = mio::Poll::new().map_err(Error::Poll)?;
+        let waker = mio::Waker::new(poll.registry(), mio::Token(0)).map_err(Error::Poll)?;
+        // A new leader is dialled by every node at once, and each of its turns waits for the
+        // database.
+        let options = Options {
+            turn_frames: 2,
+            turn_handshakes: 256,
+            reports_partial_reads: true,
+            ..Options::new(PROTOCOL, MAX_RESPONSE_BYTES)
+        };
+        let mut links = Links::new(poll.registry(), &key, options).map_err(Error::Poll)?;
+        let address = links
+            .listen(config.listen)
+            .map_err(|error| Error::Listen(config.listen, error))?;
+        tracing::info!(%address, key = %key.public(), "the manager is listening");
+
+        let settings = Settings {
+            grace: Duration::from_secs(config.grace_seconds),
+            stall: Duration::from_secs(config.stall_seconds),
+            holder_grace: Duration::from_secs(config.holder_grace_seconds),
+            max_provisioned_percent: config.max_provisioned_percent,
+            max_down: config.max_down,
+            moves_per_server: config.moves_per_server.get(),
+            shards_per_server: SHARDS_PER_SERVER,
+        };
+        let mut service = Self {
+            web: Web::open(config.web.as_ref(), config.metrics)?,
+            manager: None,
+            steward: None,
+            waker: Arc::new(PollWaker(waker)).into(),
+            wait_reason: String::new(),
+            seek_lead_at: Instant::now(),
+            key,
+            settings,
+            database,
+            takeover: (config.etcd.as_ref())
+                .map(|etcd| Duration::from_secs(etcd.takeover_seconds.get().into())),
+            new_cluster: NewClusterMark::of(&config.data_dir),
+            poll,
+            links,
+            address,
+            admins: config.admins,
+            keys: HashMap::new(),
+            links_by_key: HashMap::new(),
+            lingering: VecDeque::new(),
+            backups: HashMap::new(),
+        };
+        service.seek_lead()?;
+        Ok(service)
+    }
+
+    /// Where it listens, with the port filled in.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Serves until `shutdown` is set, or the database fails for good.
+    pub fn run(mut self, shutdown: &AtomicBool) -> Result<(), Error> {
+        let mut events = mio::Events::with_capacity(1024);
+        while !shutdown.load(Ordering::Relaxed) {
+            let due = self
+                .manager
+                .as_ref()
+                .map_or(self.seek_lead_at, Manager::poll_timeout);
+            let due = self
+                .links
+                .poll_timeout()
+                .into_iter()
+                .fold(due, Instant::min);
+            let timeout = due
+                .saturating_duration_since(Instant::now())
+                .min(SHUTDOWN_POLL);
+            match self.poll.poll(&mut events, Some(timeout)) {
+                Err(error) if error.kind() != io::ErrorKind::Interrupted => {
+                    return Err(Error::Poll(error));
+                }
+                _ => events
+                    .iter()
+                    .for_each(|event| _ = self.links.handle_event(event)),
+            }
+            self.seek_lead()?;
+            self.turn(Instant::now())?;
+            self.web
+                .publish(|| self.manager.as_ref().map(Manager::overview));
+            self.database.pace();
+        }
+        self.database.resign();
+        tracing::info!("the manager has stopped");
+        Ok(())
+    }
+
+    fn seek_lead(&mut self) -> Result<(), Error> {
+        if self.manager.is_some() || Instant::now() < self.seek_lead_at {
+            return Ok(());
+        }
+        match self
+            .database
+            .try_lead()
+            .and_then(|leads| leads.then(|| self.database.load()).transpose())
+        {
+            Ok(Some(rows)) => {
+                let state = match self.load_state(&rows) {
+                    Ok(state) => state,
+                    Err(Error::Database(error)) if error.is_transient() => {
+                        self.wait_for_lead(error.to_string());
+                        return Ok(());
+                    }
+                    Err(error) => {
+                        self.database.resign();
+                        return Err(error);
+                    }
+                };
+                tracing::info!(servers = state.servers.len(), "this manager leads");
+                let key = self.key.clone();
+                let settings = self.settings.clone();
+                let steward = StewardThread::start(key.clone(), self.waker.clone())
+                    .map_err(Error::Steward)?;
+                let mut manager = Manager::new(
+                    state,
+                    key,
+                    &self.admins,
+                    settings,
+                    wall_clock(),
+                    Instant::now(),
+                );
+                if let Some(takeover) = self.takeover {
+                    manager.allow_for_takeover(takeover);
+                }
+                self.manager = Some(manager);
+                self.steward = Some(steward);
+                self.wait_reason.clear();
+            }
+            Ok(None) => self.wait_for_lead(STANDING_BY.into()),
+            Err(error) if error.is_transient() => self.wait_for_lead(error.to_string()),
+            Err(error) => return Err(error.into()),
+        }
+        Ok(())
+    }
+
+    /// An empty database is that of a new cluster only if `init` has said so, and only once.
+    fn load_state(&mut self, rows: &[Row]) -> Result<State, Error> {
+        let mut state = State::load(rows, self.key.public())?;
+        if self.new_cluster.is_set() {
+            if state.meta.is_blank {
+                state = State::of_new_cluster(self.key.public());
+                // A manager that found the database empty has left rows, which the new checksum
+                // does not cover.
+                let removals = rows.iter().map(|(key, _)| (key.clone(), None));
+                let changes: BTreeMap<_, _> = removals.chain(state.take_changes()).collect();
+                self.database.commit(&Vec::from_iter(changes))?;
+            }
+            self.new_cluster.clear().map_err(Error::Mark)?;
+        } else if state.meta.is_blank {
+            tracing::error!(
+                "the database is empty, so this manager changes nothing; check `data_dir` and \
+                 [etcd], or restore a back-up"
+            );
+        }
+        Ok(state)
+    }
+
+    /// Forgets the state, with whatever was yet to be said, and sends the callers to look for the
+    /// leader.
+    fn wait_for_lead(&mut self, reason: String) {
+        self.steward = None;
+        if self.manager.take().is_some() {
+            tracing::warn!("this manager no longer leads: {reason}");
+        } else if self.wait_reason != reason {
+            tracing::info!("this manager waits for the lead: {reason}");
+        }
+        self.wait_reason = reason;
+        self.seek_lead_at = Instant::now() + LEAD_POLL;
+        for link in self.keys.keys().copied().collect::<Vec<_>>() {
+            self.close(link, Instant::now());
+        }
+    }
+
+    fn turn(&mut self, now: Instant) -> Result<(), Error> {
+        self.read_links(now);
+
+        while let Some(&(until, link)) = self.lingering.front()
+            && (until <= now || self.lingering.len() > MAX_LINGERING)
+        {
+            self.lingering.pop_front();
+            self.close(link, now);
+        }
+
+        if let (Some(manager), Some(steward)) = (&mut self.manager, &self.steward) {
+            while let Some(report) = steward.poll_report().map_err(Error::Steward)? {
+                manager.handle_steward_report(report, now);
+            }
+        }
+
+        match self.decide(now) {
+            Ok(responses) => responses
+                .iter()
+                .for_each(|(link, response)| self.send(LinkId(*link), response, now)),
+            Err(error) if error.is_transient() => self.wait_for_lead(error.to_string()),
+            Err(error) => return Err(error.into()),
+        }
+        self.links.flush(Instant::now());
+        Ok(())
+    }
+
+    /// Handles what has arrived. A key has one share of the turn, however many links it has.
+    fn read_links(&mut self, now: Instant) {
+        let mut spent = HashMap::<PublicKey, Duration>::new();
+        let mut deferred = Vec::new();
+        let mut worked_at = Instant::now();
+        while let Some(event) = self.links.poll_event(now) {
+            let (Event::Up { link, .. }
+            | Event::Frame { link, .. }
+            | Event::Partial { link }
+            | Event::Down { link, .. }) = event;
+            let key = self.keys.get(&link).copied();
+            match event {
+                Event::Up { key, address, .. } => self.admit(link, key, address, now),
+                Event::Frame { key, frame, .. } => self.handle_frame(link, key, &frame, now),
+                Event::Partial { .. } => self.limit_unfinished_requests(link, now),
+                Event::Down { .. } => self.close(link, now),
+            }
+
+            let since = std::mem::replace(&mut worked_at, Instant::now())
+                + self.links.take_handshake_time();
+            let Some(key) = key else { continue };
+            let spent = spent.entry(key).or_default();
+            let had_share = *spent < TURN_TIME;
+            *spent += worked_at - since;
+            if had_share
+                && *spent >= TURN_TIME
+                && let Some(own) = self.links_by_key.get(&key)
+            {
+                // The key's next link goes first in the next turn, so that none of them starves.
+                let in_order = own.range(link..).skip(1).chain(own.range(..=link));
+                for &other in in_order
+                    .filter(|&&other| !self.links.is_paused(other))
+                    .collect::<Vec<_>>()
+                {
+                    self.links.set_paused(other, true);
+                    deferred.push(other);
+                }
+            }
+        }
+        deferred
+            .into_iter()
+            .for_each(|link| self.links.set_paused(link, false));
+    }
+
+    /// Closes a key's oldest unfinished requests, while they hold too much memory together.
+    fn limit_unfinished_requests(&mut self, link: LinkId, now: Instant) {
+        let own = self
+            .keys
+            .get(&link)
+            .and_then(|key| self.links_by_key.get(key));
+        let mut bytes = 0;
+        let excess = own.into_iter().flatten().rev().copied().filter(|&link| {
+            let reserved_bytes = self.links.reserved_bytes(link);
+            bytes += reserved_bytes;
+            reserved_bytes > 0 && bytes > MAX_UNFINISHED_BYTES_PER_KEY
+        });
+        for link in excess.collect::<Vec<_>>() {
+            self.close(link, now);
+        }
+    }
+
+    /// The turn's answers, once all that they rest on is durable, and is known to be the newest
+    /// state there is.
+    fn decide(&mut self, now: Instant) -> Result<Vec<(Link, Response)>, DatabaseError> {
+        let Some(manager) = &mut self.manager else {
+            return Ok(Vec::new());
+        };
+        manager.advance(now);
+        let Outputs {
+            changes,
+            responses,
+            commands,
+        } = manager.take_outputs();
+
+        if changes.is_empty() {
+            self.database.confirm(!responses.is_empty())?;
+        } else {
+            self.database.commit(&changes)?;
+        }
+        if let Some(steward) = &self.steward {
+            steward.send(commands);
+        }
+        Ok(responses)
+    }
+
+    fn admit(&mut self, link: LinkId, key: PublicKey, address: SocketAddr, now: Instant) {
+        let Some(manager) = &self.manager else {
+            let message = format!(
+                "no manager was found that leads; one waits: {}",
+                self.wait_reason
+            );
+            let kind = if self.wait_reason == STANDING_BY {
+                RefusalKind::Standby
+            } else {
+                RefusalKind::NotLeader
+            };
+            return self.turn_away(link, Refusal::new(kind, message), now);
+        };
+        self.links.limit_frames(link, MAX_REQUEST_BYTES);
+        if !manager.registry().is_registered(&key) && key != self.key.public() {
+            tracing::debug!(%address, %key, "an unknown peer has connected");
+            self.links
+                .limit_frames(link, MAX_UNKNOWN_PEER_REQUEST_BYTES);
+            self.lingering.push_back((now + LINGER, link));
+        }
+
+        self.keys.insert(link, key);
+        let links = self.links_by_key.entry(key).or_default();
+        links.insert(link);
+        let limit = if manager.registry().is_admin(&key) {
+            MAX_LINKS_PER_ADMIN
+        } else {
+            MAX_LINKS_PER_KEY
+        };
+        if let Some(&oldest) = links.first().filter(|_| links.len() > limit) {
+            self.close(oldest, now);
+        }
+    }
+
+    fn handle_frame(&mut self, link: LinkId, key: PublicKey, frame: &[u8], now: Instant) {
+        let Some(manager) = &mut self.manager else {
+            return;
+        };
+        // Callers ask and read in turn, so no link ever has more than one answer waiting.
+        if self.links.queued_bytes(link) > 0 || manager.owes(link.0) {
+            return self.close(link, now);
+        }
+        if key == self.key.public()
+            && let Ok(Request::Rows { from }) = message::decode(frame)
+        {
+            let page = self.backup_page(link, from as usize);
+            return self.send(link, &page, now);
+        }
+
+        // An unknown key may bear a token, so it gets this one request. So does a key that was
+        // revoked after it connected.
+        if !manager.registry().is_registered(&key) {
+            self.links.set_paused(link, true);
+            self.lingering.push_back((now + LINGER, link));
+        }
+        manager.set_wall_clock(wall_clock());
+        match message::decode(frame) {
+            Ok(request) => {
+                manager.handle_request(link.0, key, request, now);
+                if manager.registry().is_registered(&key) {
+                    self.keep(link);
+                }
+            }
+            Err(bad) => {
+                let refusal = Refusal::new(
+                    RefusalKind::Invalid,
+                    format!("the manager refuses the request: {bad}"),
+                );
+                self.turn_away(
+                    link,
+                    refusal.hint("check that both run compatible releases"),
+                    now,
+                );
+            }
+        }
+    }
+
+    /// Lifts the limits on a link whose key was unknown at first. A recovery may find a server in that
+    /// server's own report.
+    fn keep(&mut self, link: LinkId) {
+        let before = self.lingering.len();
+        self.lingering.retain(|&(_, other)| other != link);
+        if self.lingering.len() < before {
+            self.links.limit_frames(link, MAX_REQUEST_BYTES);
+            self.links.set_paused(link, false);
+        }
+    }
+
+    /// The embedded database admits one process, so a back-up of a running manager is read through
+    /// it.
+    fn backup_page(&mut self, link: LinkId, from: usize) -> Response {
+        let unavailable =
+            |message: String| Refusal::new(RefusalKind::Unavailable, message).hint("try again");
+        if from == 0 {
+            self.backups.insert(
+                link,
+                self.database
+                    .load()
+                    .map_err(|error| unavailable(error.to_string()))?,
+            );
+        }
+        let rows = self
+            .backups
+            .get(&link)
+            .ok_or_else(|| unavailable("the back-up was interrupted".into()))?;
+        let mut bytes = 0;
+        let page = rows.iter().skip(from).take_while(|(key, value)| {
+            let fits = bytes < BACKUP_PAGE_BYTES;
+            bytes += key.len() + value.len();
+            fits
+        });
+        Ok(Reply::Rows(page.cloned().collect()))
+    }
+
+    fn turn_away(&mut self, link: LinkId, refusal: Refusal, now: Instant) {
+        self.links.set_paused(link, true);
+        self.send(link, &Err(refusal), now);
+        self.lingering.push_back((now + LINGER, link));
+    }
+
+    fn send(&mut self, link: LinkId, response: &Response, now: Instant) {
+        if self
+            .links
+            .send(link, &[], Bytes::from(message::encode(response)))
+            .is_err()
+        {
+            self.close(link, now);
+        }
+    }
+
+    fn close(&mut self, link: LinkId, now: Instant) {
+        self.links.close(link);
+        self.backups.remove(&link);
+        let Some(key) = self.keys.remove(&link) else {
+            return;
+        };
+        if let Some(manager) = &mut self.manager {
+            manager.handle_link_down(link.0, key, now);
+        }
+        if self
+            .links_by_key
+            .get_mut(&key)
+            .is_some_and(|links| links.remove(&link) && links.is_empty())
+        {
+            self.links_by_key.remove(&key);
+        }
+    }
+}
+
+fn wall_clock() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}

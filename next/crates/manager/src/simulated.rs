@@ -1,0 +1,173 @@
+//! The manager's decisions for a simulator, which brings the clock and the network.
+//!
+//! A model of the manager would only share its author's beliefs about when a record is safe. So a
+//! simulator runs this very state machine, over a database in memory, beside a
+//! [`Steward`](crate::Steward).
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use stonework_control::message::{Request, Response};
+use stonework_map::{Credentials, Group, NodeKey, PublicKey, Verified};
+
+use crate::manager::Manager;
+use crate::registry::State;
+use crate::settings::Settings;
+use crate::steward::{StewardCommand, StewardReport};
+
+/// What a simulator may choose about its manager.
+#[derive(Clone, Copy, Debug)]
+pub struct SimulatedSettings {
+    /// How long a server may be down before it is replaced, and how much longer one may hold up its
+    /// group.
+    pub grace: Duration,
+    /// How long a holder may be out of touch while it is needed.
+    pub holder_grace: Duration,
+    /// No group is founded on a server that has this many shards. A few keep a run short.
+    pub shards_per_server: usize,
+}
+
+/// The rows of a simulated manager's database, as of one moment.
+#[derive(Clone, Debug, Default)]
+pub struct DatabaseCopy(BTreeMap<Vec<u8>, Vec<u8>>);
+
+/// A manager without sockets, a clock or a disk. Its own key is also its admin's.
+pub struct Simulated {
+    manager: Manager,
+    key: NodeKey,
+    settings: SimulatedSettings,
+    rows: DatabaseCopy,
+    /// When the wall clock showed 1970.
+    origin: Instant,
+    commands: Vec<StewardCommand>,
+}
+
+impl Simulated {
+    /// Starts a new cluster.
+    pub fn new(key: NodeKey, settings: SimulatedSettings, now: Instant) -> Self {
+        let state = State::of_new_cluster(key.public());
+        let manager = start(state, &key, settings, Duration::ZERO, now);
+        let mut simulated = Self {
+            manager,
+            key,
+            settings,
+            rows: DatabaseCopy::default(),
+            origin: now,
+            commands: Vec::new(),
+        };
+        simulated.advance(now);
+        simulated
+    }
+
+    /// All that has been committed.
+    pub fn copy(&self) -> DatabaseCopy {
+        self.rows.clone()
+    }
+
+    /// Forgets all that is not committed, and every link. The caller starts a new steward.
+    pub fn restart(&mut self, now: Instant) {
+        self.start_on(self.copy(), false, now);
+    }
+
+    /// The same on another database, of which the manager is told if it `is_restored`.
+    pub fn start_on(&mut self, copy: DatabaseCopy, is_restored: bool, now: Instant) {
+        let rows = Vec::from_iter(copy.0.clone());
+        let mut state =
+            State::load(&rows, self.key.public()).expect("the rows are this manager's own");
+        if is_restored {
+            state.begin_recovery();
+        }
+        self.manager = start(state, &self.key, self.settings, now - self.origin, now);
+        self.rows = copy;
+        self.commands.clear();
+    }
+
+    /// Takes a request on a link that is owed no answer.
+    pub fn handle_request(&mut self, link: u64, key: PublicKey, request: Request, now: Instant) {
+        self.manager.set_wall_clock(now - self.origin);
+        self.manager.handle_request(link, key, request, now);
+    }
+
+    /// The link has closed.
+    pub fn handle_link_down(&mut self, link: u64, key: PublicKey, now: Instant) {
+        self.manager.handle_link_down(link, key, now);
+    }
+
+    /// Does what joining with a token for a change of key does. A token is random, and a simulation
+    /// must not be.
+    pub fn change_key(&mut self, name: &str, key: PublicKey, now: Instant) -> Response {
+        self.manager.change_key(name, key, now)
+    }
+
+    /// Takes what the steward has to tell.
+    pub fn handle_steward_report(&mut self, report: StewardReport, now: Instant) {
+        self.manager.set_wall_clock(now - self.origin);
+        self.manager.handle_steward_report(report, now);
+    }
+
+    /// Does the work that is due, commits it, and returns the responses to send.
+    pub fn advance(&mut self, now: Instant) -> Vec<(u64, Response)> {
+        self.manager.advance(now);
+
+        let outputs = self.manager.take_outputs();
+        for (key, value) in outputs.changes {
+            match value {
+                Some(value) => self.rows.0.insert(key, value),
+                None => self.rows.0.remove(&key),
+            };
+        }
+        self.commands.extend(outputs.commands);
+        outputs.responses
+    }
+
+    /// What the steward is to do, after [`Simulated::advance`].
+    pub fn take_steward_commands(&mut self) -> Vec<StewardCommand> {
+        std::mem::take(&mut self.commands)
+    }
+
+    /// When to call [`Simulated::advance`] if nothing else happens.
+    pub fn poll_timeout(&self) -> Instant {
+        self.manager.poll_timeout()
+    }
+
+    /// The newest record of each group.
+    pub fn groups(&self) -> impl Iterator<Item = &Verified<Group>> {
+        self.manager
+            .registry()
+            .groups
+            .values()
+            .map(|record| &record.0)
+    }
+
+    /// The newest credentials of each volume, deleted or not.
+    pub fn volumes(&self) -> impl Iterator<Item = Credentials> {
+        let registry = self.manager.registry();
+        registry.volumes.keys().map(|&id| registry.credentials(id))
+    }
+}
+
+fn start(
+    state: State,
+    key: &NodeKey,
+    given: SimulatedSettings,
+    wall_clock: Duration,
+    now: Instant,
+) -> Manager {
+    let settings = Settings {
+        grace: given.grace,
+        stall: given.grace,
+        holder_grace: given.holder_grace,
+        max_down: None,
+        moves_per_server: 2,
+        max_provisioned_percent: None,
+        shards_per_server: given.shards_per_server,
+    };
+    Manager::new(
+        state,
+        key.clone(),
+        &[key.public()],
+        settings,
+        wall_clock,
+        now,
+    )
+}

@@ -1,0 +1,535 @@
+//! The cluster's health by the latest reports, with its reasons in words.
+//!
+//! A group or a log is *unavailable* if too few members can take a write, and *degraded* if it has less
+//! than its full redundancy or is being changed. So `ok` means that the next fault can be survived. A
+//! volume is as healthy as the worst of its groups and its log.
+//!
+//! The servers' reports cannot show every reason for which a guest waits. So a volume is also
+//! unavailable, whatever its groups say, while its users are seen to be stuck.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use stonework_control::{Health, MoveView, Overview, Role, ScrubView, ServerCounts, Space, Status};
+use stonework_map::{Group, ServerId, VolumeId};
+
+use super::loads::Loads;
+use super::suspects::Suspects;
+use super::views::Views;
+use crate::liveness::{Liveness, ServerLiveness};
+use crate::planner::{joiner, rebuild_warning};
+use crate::registry::{Intent, Registry, log_members, members};
+use crate::{names, quotas};
+
+/// The longest list in a status.
+const MAX_LISTED: usize = 1000;
+const NEW_DISK_NOTED_FOR: Duration = Duration::from_secs(10 * 60);
+
+/// Reads the parts of the manager, and changes none.
+pub(crate) struct HealthReport<'a> {
+    registry: &'a Registry,
+    liveness: &'a Liveness,
+    views: Views<'a>,
+    suspects: &'a Suspects,
+    loads: &'a Loads,
+}
+
+impl<'a> HealthReport<'a> {
+    pub(crate) fn new(views: Views<'a>, suspects: &'a Suspects, loads: &'a Loads) -> Self {
+        Self {
+            registry: views.registry,
+            liveness: views.liveness,
+            views,
+            suspects,
+            loads,
+        }
+    }
+
+    /// The cluster at a glance, for `top`, the web page and the metrics.
+    pub(crate) fn overview(&self) -> Overview {
+        let gateways = || {
+            self.registry
+                .nodes
+                .iter()
+                .filter(|(_, node)| node.role == Role::Gateway)
+        };
+        let gateways_up =
+            gateways().filter(|(name, _)| self.views.watchers.is_up(name, self.liveness.now()));
+        Overview {
+            status: self.status(0),
+            servers: self.views.servers(),
+            gateways: gateways().count() as u32,
+            gateways_up: gateways_up.count() as u32,
+            busiest: self.loads.busiest(),
+            history: self.loads.history(),
+        }
+    }
+
+    /// `check` is not 0 for an admin who waits for the servers to be in sync.
+    pub(crate) fn status(&self, check: u64) -> Status {
+        let groups = self.registry.all_groups();
+        let healths = Vec::from_iter(groups.map(|group| (group.id, self.group_health(group))));
+        let unwritable = healths
+            .iter()
+            .filter(|(_, health)| *health == Health::Unavailable)
+            .count();
+
+        let mut affected = BTreeMap::new();
+        let mut affect = |volume, health: Health| {
+            let worst = affected.entry(volume).or_insert(health);
+            *worst = health.max(*worst);
+        };
+        for &(group, health) in healths.iter().filter(|(_, health)| *health != Health::Ok) {
+            (self.registry.volumes_in(group).live.iter())
+                .for_each(|&volume| affect(volume, health));
+        }
+        let mut troubled_logs = BTreeMap::<_, Vec<_>>::new();
+        for &volume in self.registry.volume_names().values() {
+            if let Some((health, trouble)) = self.log_trouble(volume, check) {
+                affect(volume, health);
+                troubled_logs
+                    .entry(trouble)
+                    .or_default()
+                    .push(self.registry.volumes[&volume].name.as_str());
+            }
+        }
+        affected.retain(|&volume, _| !self.registry.is_deleted(volume));
+
+        // Whoever waits for a check asks about the servers, and must not wait for a host that may
+        // be switched off.
+        let (mut stuck, mut silent) = (self.stuck_volumes(), self.volumes_of_silent_gateways());
+        if check == 0 {
+            stuck.append(&mut silent);
+        }
+        let all_stuck = stuck.iter().flat_map(|(volumes, _)| volumes);
+        affected.extend(all_stuck.map(|&volume| (volume, Health::Unavailable)));
+        let with = |health| {
+            affected
+                .iter()
+                .filter(move |(_, worst)| **worst == health)
+                .map(|(volume, _)| volume)
+        };
+        let listed = with(Health::Unavailable)
+            .chain(with(Health::Degraded))
+            .take(MAX_LISTED);
+        let groups_with = |wanted| {
+            healths
+                .iter()
+                .filter(|(_, health)| *health == wanted)
+                .count()
+        };
+
+        let (mut reasons, mut notes) = self.explain(unwritable);
+        reasons.extend(
+            troubled_logs
+                .into_iter()
+                .map(|(trouble, names)| format!("{trouble} {}", names::list(names))),
+        );
+        notes.extend(silent.into_iter().take(MAX_LISTED).map(|(_, note)| note));
+        reasons.extend(stuck.into_iter().map(|(_, reason)| reason));
+
+        let servers = self.registry.servers.iter();
+        let awaited = servers.filter(|&(&id, _)| {
+            check > 0
+                && self.liveness[id].is_up()
+                && self.registry.is_named(id)
+                && !self.liveness.has_answered_check(id)
+        });
+        let awaited = names::list(awaited.map(|(_, entry)| entry.name.as_str()));
+        if !awaited.is_empty() {
+            reasons.push(format!("{awaited} must report again"));
+        }
+        reasons.truncate(MAX_LISTED);
+        let rebuild = self.views.planner.fill_after_rebuild(self.registry);
+        notes.splice(
+            0..0,
+            rebuild.and_then(|(domain, fill)| rebuild_warning(domain, fill)),
+        );
+        let mut groups = self.registry.all_groups();
+        if let Some([a, b]) = groups.find_map(|it| self.registry.members_in_one_domain(it)) {
+            notes.push(format!(
+                "{} and {} are in one group and both in {}, so it cannot spare that failure domain: \
+                 add a server in a new one, and drain one of the two",
+                a.name, b.name, a.domain
+            ));
+        }
+        let (suspects, remarks) = self.suspects.summary(self.registry, self.liveness.now());
+        notes.extend(remarks);
+        let entries = self
+            .registry
+            .kept_volumes()
+            .iter()
+            .map(|id| &self.registry.volumes[id]);
+        notes.extend(entries.filter(|it| it.is_deleted).take(MAX_LISTED).map(|it| {
+            format!("the deletion of {} waits for its servers, and its hosts are not fenced yet", it.name)
+        }));
+
+        Status {
+            health: healths
+                .iter()
+                .map(|&(_, health)| health)
+                .chain(affected.values().copied())
+                .chain(
+                    self.registry
+                        .check_current()
+                        .err()
+                        .map(|_| Health::Degraded),
+                )
+                .chain((!awaited.is_empty()).then_some(Health::Degraded))
+                .max()
+                .unwrap_or(Health::Ok),
+            reasons,
+            notes,
+            volumes_affected: listed
+                .map(|volume| self.registry.volumes[volume].name.clone())
+                .collect(),
+            volumes_affected_count: affected.len() as u64,
+            volumes_unavailable_count: with(Health::Unavailable).count() as u64,
+            volumes: self.registry.volume_names().len() as u64,
+            groups: healths.len() as u32,
+            groups_ok: groups_with(Health::Ok) as u32,
+            progress_permille: self.progress_permille(),
+            moves: self.moves(),
+            servers: self.server_counts(),
+            space: self.space(rebuild.map_or(0, |(_, fill)| fill)),
+            suspects,
+            scrub: self.scrub_view(),
+            rebuild_bytes_per_second: self.registry.meta.rebuild_bytes_per_second,
+        }
+    }
+
+    fn group_health(&self, group: &Group) -> Health {
+        let is_sound = |server| {
+            self.liveness.is_whole(self.registry, server, group)
+                && !quotas::is_full(self.registry, server)
+        };
+        if !self.liveness.can_write(group) {
+            Health::Unavailable
+        } else if group.former.is_none() && members(group).all(is_sound) {
+            Health::Ok
+        } else {
+            Health::Degraded
+        }
+    }
+
+    /// What is wrong with the volume's log, in words that its name completes.
+    fn log_trouble(&self, id: VolumeId, check: u64) -> Option<(Health, &'static str)> {
+        let entry = &self.registry.volumes[&id];
+        let volume = &entry.record;
+        let code = volume.code.log();
+        if entry.needs_relearning {
+            return Some((
+                Health::Degraded,
+                "the manager has yet to relearn the records of",
+            ));
+        }
+        if volume.is_idle() {
+            let up = log_members(volume)
+                .filter(|&it| self.liveness.is_probably_up(it))
+                .count();
+            let trouble = "too few servers are up to record a change to";
+            return (up < code.witnesses()).then_some((Health::Unavailable, trouble));
+        }
+
+        let speakers = log_members(volume)
+            .filter(|&it| self.liveness.speaks_for(self.registry, it, volume))
+            .count();
+        if speakers < code.quorum() {
+            Some((
+                Health::Unavailable,
+                "too few servers can take a write in the log of",
+            ))
+        } else if speakers < code.width() {
+            Some((Health::Degraded, "a server is missing from the log of"))
+        } else if entry.is_exposed() {
+            Some((Health::Degraded, "a server may lack the latest writes to"))
+        } else if check > 0 && (volume.log.is_fenced || entry.needs_fence) {
+            // Whoever waits for a check is told that 2f servers can be spared from reads, which during a
+            // close they cannot. That is routine, so the health that raises alerts ignores it.
+            Some((Health::Degraded, "a close is settling the last writes to"))
+        } else {
+            None
+        }
+    }
+
+    /// The volumes whose users have long been waiting, in sets that each have a reason to show.
+    ///
+    /// A gateway does not say in which volume its request hangs, so all of its volumes count. It may
+    /// also lie, which raises a false alarm under its own name, and moves nothing.
+    fn stuck_volumes(&self) -> Vec<(Vec<VolumeId>, String)> {
+        let (registry, watchers) = (self.registry, self.views.watchers);
+        let hung = self.loads.hung().filter_map(|(node, seconds)| {
+            let attachments = registry.attachments_of(node).ok()?.iter();
+            let volumes = attachments.map(|id| registry.attachments[id].volume);
+            let reason = format!("{node} says that a guest's request has waited {seconds} s");
+            (volumes.len() > 0).then(|| (volumes.collect(), reason))
+        });
+
+        // A program that uses the library opens its volumes only when it wants to.
+        let unserved = watchers.unserved(self.liveness.now());
+        let unserved = unserved.filter_map(|(node, id, time)| {
+            let volume = registry.attachments.get(&id)?.volume;
+            let (name, seconds) = (&registry.volumes[&volume].name, time.as_secs());
+            let reason = format!("{node} is up, but has not served {name} for {seconds} s");
+            (registry.nodes.get(node)?.role == Role::Gateway).then(|| (vec![volume], reason))
+        });
+
+        hung.chain(unserved).collect()
+    }
+
+    /// The volumes whose guests may be waiting with nobody to say so, in sets that each have a
+    /// reason to show.
+    fn volumes_of_silent_gateways(&self) -> Vec<(Vec<VolumeId>, String)> {
+        let registry = self.registry;
+        let explain = |node: &String| {
+            let time = self.views.watchers.silence(node, self.liveness.now())?;
+            let attachments = registry.attachments_of(node).ok()?.iter();
+            let volumes = attachments.map(|id| registry.attachments[id].volume);
+            let reason = format!(
+                "{node} has been silent for {} s, so its guests may hang; detach its volumes if it is switched off",
+                time.as_secs()
+            );
+            (volumes.len() > 0).then(|| (volumes.collect(), reason))
+        };
+        // A manager that was paused has yet to read the watches, and one that may not sign takes none.
+        let is_listening = registry.is_current() && !self.liveness.is_in_grace_period();
+        let nodes = registry.nodes.iter();
+        nodes
+            .filter(|(_, node)| is_listening && node.role == Role::Gateway)
+            .filter_map(|(name, _)| explain(name))
+            .collect()
+    }
+
+    /// The reasons why the cluster is not ok, and notes on troubles that do not bear on its health.
+    fn explain(&self, unavailable: usize) -> (Vec<String>, Vec<String>) {
+        let mut reasons = Vec::new();
+        let mut notes = Vec::new();
+        reasons.extend(
+            self.registry
+                .check_current()
+                .err()
+                .map(|it| format!("{}; {}", it.message, it.hint.unwrap_or_default())),
+        );
+        if unavailable > 0 {
+            reasons.push(format!(
+                "too few members can take a write in {}",
+                names::count(unavailable, "group")
+            ));
+        }
+        let too_many_down = self
+            .views
+            .planner
+            .too_many_down(self.registry, self.liveness);
+        if let Some((down, limit)) = too_many_down {
+            reasons.push(format!(
+                "{down} servers are down, over the limit of {limit}, so none is being replaced; bring them back, or \
+                 give up on some with `stonework server remove --force`"
+            ));
+        }
+        for (&id, entry) in self.registry.servers.iter() {
+            let name = &entry.name;
+            let heard = &self.liveness[id];
+            let is_member = self.registry.shards_of(id).next().is_some();
+            if let Some(trouble) = self.trouble(id, is_member && too_many_down.is_none()) {
+                if is_member { &mut reasons } else { &mut notes }.push(format!("{name} {trouble}"));
+            }
+            if quotas::is_nearly_full(self.registry, id) && !quotas::is_full(self.registry, id) {
+                notes.push(format!(
+                    "{name} has a nearly full disk; trim or delete volumes, or add servers"
+                ));
+            }
+            if heard
+                .disk_changed_at
+                .is_some_and(|changed_at| self.liveness.now() - changed_at < NEW_DISK_NOTED_FOR)
+            {
+                notes.push(format!(
+                    "{name} is back with an empty or different disk; if that was not meant, check its mount"
+                ));
+            }
+            if let Some(reason) = self.views.planner.blocked_reason(id) {
+                notes.push(format!("{name} cannot be replaced yet: {reason}"));
+            }
+        }
+        let moving = self
+            .registry
+            .all_groups()
+            .filter(|group| group.former.is_some())
+            .count();
+        if moving > 0 {
+            reasons.push(format!(
+                "a member is being replaced in {}",
+                names::count(moving, "group")
+            ));
+        }
+        reasons.truncate(MAX_LISTED);
+        notes.truncate(MAX_LISTED);
+        (reasons, notes)
+    }
+
+    fn trouble(&self, server: ServerId, replaceable: bool) -> Option<String> {
+        let entry = &self.registry.servers[&server];
+        let heard = &self.liveness[server];
+        if self.registry.is_revoked(server) {
+            return Some("has been revoked".into());
+        }
+        if entry.address.is_none() {
+            return Some("has never reported".into());
+        }
+        if !heard.is_up() {
+            let down = format!(
+                "has been down for {} s",
+                (self.liveness.now() - heard.down_since).as_secs()
+            );
+            let left = self
+                .views
+                .planner
+                .grace_left(self.liveness, server)
+                .as_secs();
+            let waiting = replaceable && left > 0 && entry.intent == Intent::Keep;
+            return Some(if waiting {
+                format!("{down}, and will be replaced in {left} s")
+            } else {
+                down
+            });
+        }
+        if quotas::is_full(self.registry, server) {
+            return Some(
+                "has a full disk and refuses new blocks; trim or delete volumes, or add servers"
+                    .into(),
+            );
+        }
+        if !heard.is_admitted() {
+            return Some("is starting".into());
+        }
+        let groups = self.registry.shards_of(server);
+        let lagging = groups
+            .filter(|it| !self.liveness.is_whole(self.registry, server, it))
+            .count();
+        let mut shares = heard.volumes().flat_map(|it| &it.shares);
+        let doing = match shares.any(|it| it.lacking_parts > 0) {
+            true => "is rebuilding",
+            false => "is comparing its data with the catalogs",
+        };
+        (lagging > 0).then(|| format!("{doing} in {}", names::count(lagging, "group")))
+    }
+
+    fn progress_permille(&self) -> u16 {
+        let groups = self.registry.all_groups();
+        let shards = groups.flat_map(|group| members(group).map(move |server| (group, server)));
+        let lagging =
+            shards.filter(|&(group, server)| !self.liveness.is_whole(self.registry, server, group));
+        mean_permille(lagging.map(|(group, server)| self.member_permille(group, server)))
+    }
+
+    /// How much of the group's committed parts the member has.
+    fn member_permille(&self, group: &Group, server: ServerId) -> u16 {
+        let (mut held, mut all) = (0, 0);
+        for &id in &self.registry.volumes_in(group.id).live {
+            let parts = self.registry.volume(id).view.catalog(group.id).parts;
+            let status = self.liveness[server].share(id, group.id);
+            held += u128::from(status.map_or(0, |it| {
+                it.stored_parts.min(parts.saturating_sub(it.lacking_parts))
+            }));
+            all += u128::from(parts);
+        }
+        (held * 1000).checked_div(all).unwrap_or(1000) as u16
+    }
+
+    fn moves(&self) -> Vec<MoveView> {
+        let moves = self.registry.all_groups().filter_map(|group| {
+            let (from, to) = (group.former.as_ref()?.seat.endpoint.server, joiner(group)?);
+            Some(MoveView {
+                group: group.id,
+                from: self.registry.server_name(from),
+                to: self.registry.server_name(to),
+                progress_permille: self.member_permille(group, to),
+            })
+        });
+        moves.take(MAX_LISTED).collect()
+    }
+
+    fn up_servers(&self) -> impl Iterator<Item = &ServerLiveness> {
+        self.liveness
+            .servers()
+            .map(|server| &self.liveness[server])
+            .filter(|server| server.is_up())
+    }
+
+    fn server_counts(&self) -> ServerCounts {
+        let leaving = self
+            .registry
+            .servers
+            .iter()
+            .filter(|(_, server)| server.intent != Intent::Keep);
+        ServerCounts {
+            total: self.registry.servers.len() as u32,
+            up: self.up_servers().count() as u32,
+            draining: leaving
+                .filter(|&(&id, _)| self.registry.is_named(id))
+                .count() as u32,
+        }
+    }
+
+    fn space(&self, fill_after_rebuild_permille: u64) -> Space {
+        let usages = || self.up_servers().map(|heard| heard.usage);
+        let volumes = self
+            .registry
+            .volume_names()
+            .values()
+            .map(|&id| self.registry.volume(id));
+        Space {
+            fill_after_rebuild_permille,
+            used_bytes: usages()
+                .map(|usage| usage.used_bytes)
+                .fold(0, u64::saturating_add),
+            free_bytes: usages()
+                .map(|usage| usage.free_bytes)
+                .fold(0, u64::saturating_add),
+            provisioned_bytes: volumes
+                .map(|volume| volume.size_bytes)
+                .fold(0, u64::saturating_add),
+        }
+    }
+
+    fn scrub_view(&self) -> Option<ScrubView> {
+        let number = Some(self.registry.meta.scrub).filter(|&number| number > 0)?;
+        let mut finished = 0;
+        let mut damaged = 0u64;
+        let mut down = BTreeSet::new();
+        let mut progress = Vec::new();
+        for (id, entry) in self.registry.servers.iter() {
+            let heard = &self.liveness[*id];
+            damaged = damaged.saturating_add(entry.scrubbed.1);
+            if entry.scrubbed.0 == number {
+                finished += 1;
+                progress.push(1000);
+            } else if !heard.is_up() {
+                down.insert(entry.name.clone());
+            } else if heard.scrub.number == number {
+                damaged = damaged.saturating_add(heard.scrub.damaged);
+                progress.push(heard.scrub.progress_permille.min(1000));
+            } else {
+                progress.push(0);
+            }
+        }
+
+        let servers = self.registry.servers.len() as u32;
+        let progress_permille = mean_permille(progress.into_iter());
+        Some(ScrubView {
+            number,
+            servers,
+            finished,
+            down: down.into_iter().collect(),
+            progress_permille,
+            damaged,
+        })
+    }
+}
+
+/// Where there is nothing to do, all of it is done.
+fn mean_permille(values: impl Iterator<Item = u16>) -> u16 {
+    let (sum, count) = values.fold((0, 0), |(sum, count), value| {
+        (sum + u64::from(value), count + 1)
+    });
+    sum.checked_div(count).map_or(1000, |mean| mean as u16)
+}

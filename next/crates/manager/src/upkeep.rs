@@ -1,0 +1,314 @@
+//! What the manager wants of volumes that nobody has asked about: when a log is retired, and when the
+//! steward closes one.
+//!
+//! Nothing repairs a log, or a segment that no commit has. So after any trouble the holder is told to
+//! commit and leave its log. A server that keeps restarting must not keep a guest pausing, so these
+//! demands come at doubling intervals.
+//!
+//! The steward closes the logs that no holder will: that of a detached volume, and that of a holder
+//! which is silent, or deaf to a demand. Time counts against a holder only while a close could succeed.
+//! A correct holder loses only time by it, since it opens the volume again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use stonework_map::{Generation, Volume, VolumeId};
+
+use crate::liveness::Liveness;
+use crate::logs::LogPlacer;
+use crate::quotas::Quotas;
+use crate::registry::Registry;
+use crate::steward::StewardCommand;
+use crate::watchers::Watchers;
+
+/// How long a log's member may be down before the log moves, if there is a holder and if there is none.
+const MEMBER_PATIENCE: Duration = Duration::from_secs(2);
+const IDLE_MEMBER_PATIENCE: Duration = Duration::from_secs(30);
+
+/// The pauses between two retirements for trouble. A pause that has long been over starts anew.
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+const LONGEST_PAUSE: Duration = Duration::from_secs(16);
+
+/// How long a node that is out of touch gets to meet a demand, and any node to open a fenced volume.
+const SILENT_PATIENCE: Duration = Duration::from_secs(10);
+
+/// How long a holder that the steward has deposed must leave the volume to it.
+const STEWARDS_TURN: Duration = Duration::from_secs(30);
+
+/// A close that takes longer begins again, with the newest records.
+const LONGEST_CLOSE: Duration = Duration::from_secs(120);
+
+/// The steward closes so many logs at once, which bounds its memory.
+const MAX_CLOSES: usize = 32;
+
+/// What is remembered of a volume that is not idle, or has lately had a log retired.
+struct Watch {
+    /// When its holder was last in touch.
+    heard_at: Instant,
+    /// Since when a commit has been due, and could have been made.
+    owing_since: Option<Instant>,
+    pause: Duration,
+    paused_until: Instant,
+}
+
+struct Settling {
+    /// The generation that the steward's follows.
+    after: Generation,
+    since: Instant,
+    has_deposed_a_holder: bool,
+}
+
+pub(crate) struct Upkeep {
+    holder_grace: Duration,
+    watches: BTreeMap<VolumeId, Watch>,
+    settling: BTreeMap<VolumeId, Settling>,
+    /// The volumes that should not wait for the next review of all.
+    due: BTreeSet<VolumeId>,
+    is_review_due: bool,
+    /// The revision of a record of each volume that names the epochs which its present one names.
+    answered_at: BTreeMap<VolumeId, u64>,
+}
+
+impl Upkeep {
+    pub(crate) fn new(holder_grace: Duration) -> Self {
+        Self {
+            holder_grace,
+            watches: BTreeMap::new(),
+            settling: BTreeMap::new(),
+            due: BTreeSet::new(),
+            is_review_due: false,
+            answered_at: BTreeMap::new(),
+        }
+    }
+
+    /// Has every volume reviewed in this turn.
+    pub(crate) fn review_soon(&mut self) {
+        self.is_review_due = true;
+    }
+
+    pub(crate) fn note_word_from_holder(&mut self, volume: VolumeId, now: Instant) {
+        self.watch(volume, now).heard_at = now;
+    }
+
+    pub(crate) fn handle_record(&mut self, old: &Volume, new: &Volume) {
+        if !old
+            .shares
+            .iter()
+            .map(|it| it.epoch)
+            .eq(new.shares.iter().map(|it| it.epoch))
+        {
+            self.answered_at.remove(&new.id);
+        }
+        if new.is_deleted {
+            self.answered_at.remove(&new.id);
+            self.watches.remove(&new.id);
+        }
+        if old.log.id != new.log.id
+            && let Some(watch) = self.watches.get_mut(&new.id)
+        {
+            watch.owing_since = None;
+        }
+        if new.user.is_none() {
+            self.due.insert(new.id);
+        }
+    }
+
+    /// The revision of a record from which on the volume has named its groups' epochs as it does now.
+    pub(crate) fn answered_at(&mut self, volume: &Volume) -> u64 {
+        *self.answered_at.entry(volume.id).or_insert(volume.revision)
+    }
+
+    /// The steward has ended the work that began after this generation.
+    pub(crate) fn handle_settled(&mut self, volume: VolumeId, after: Generation) {
+        if self.is_settling(volume, after) {
+            self.settling.remove(&volume);
+            // Others may be waiting for its place.
+            self.is_review_due |= self.settling.len() + 1 == MAX_CLOSES;
+        }
+    }
+
+    /// Whether the steward has been told to open the volume after this generation.
+    pub(crate) fn is_settling(&self, volume: VolumeId, after: Generation) -> bool {
+        self.settling
+            .get(&volume)
+            .is_some_and(|it| it.after == after)
+    }
+
+    /// The volumes that the steward is working on.
+    pub(crate) fn settling(&self) -> impl Iterator<Item = VolumeId> {
+        self.settling.keys().copied()
+    }
+
+    /// A deaf holder that opened the volume again at once could put its commit off for ever.
+    pub(crate) fn is_reserved_for_steward(&self, volume: &Volume, now: Instant) -> bool {
+        let settling = self.settling.get(&volume.id).filter(|_| !volume.is_idle());
+        settling.is_some_and(|it| it.has_deposed_a_holder && now < it.since + STEWARDS_TURN)
+    }
+
+    pub(crate) fn review(
+        &mut self,
+        registry: &mut Registry,
+        liveness: &Liveness,
+        watchers: &Watchers,
+        quotas: &Quotas,
+        commands: &mut Vec<StewardCommand>,
+    ) {
+        let mut due = std::mem::take(&mut self.due);
+        if std::mem::take(&mut self.is_review_due) {
+            due.extend(registry.kept_volumes());
+        }
+
+        for id in due {
+            let entry = &registry.volumes[&id];
+            if entry.is_deleted && self.settling.remove(&id).is_some() {
+                commands.push(StewardCommand::StopSettling(id));
+            }
+            if !registry.is_current()
+                || entry.is_deleted
+                || entry.needs_relearning
+                || entry.needs_fence
+            {
+                continue;
+            }
+            let placer = LogPlacer {
+                registry,
+                liveness,
+                quotas,
+            };
+            self.review_closer(placer, watchers, id, commands);
+            if self.should_retire(placer, id) {
+                registry.want_new_log(id);
+            }
+        }
+    }
+
+    fn watch(&mut self, volume: VolumeId, now: Instant) -> &mut Watch {
+        self.watches.entry(volume).or_insert(Watch {
+            heard_at: now,
+            owing_since: None,
+            pause: Duration::ZERO,
+            paused_until: now,
+        })
+    }
+
+    fn should_retire(&mut self, placer: LogPlacer, id: VolumeId) -> bool {
+        let (entry, now) = (&placer.registry.volumes[&id], placer.liveness.now());
+        let volume: &Volume = &entry.record;
+        if entry.is_retiring()
+            || volume.log.is_fenced
+            || placer.liveness.expects_servers(placer.registry)
+        {
+            return false;
+        }
+        if placer.quotas.is_shrinking(id) || placer.is_too_large(volume) {
+            return placer.can_be_replaced(volume);
+        }
+
+        let patience = if volume.is_idle() {
+            IDLE_MEMBER_PATIENCE
+        } else {
+            MEMBER_PATIENCE
+        };
+        let is_paused = self
+            .watches
+            .get(&id)
+            .is_some_and(|it| now < it.paused_until);
+        let is_troubled = || {
+            entry.is_exposed()
+                || placer.has_stale_seat(volume)
+                || placer.has_replaceable_member(volume, patience)
+                || placer.is_too_small(volume)
+        };
+        if is_paused || !is_troubled() || !placer.can_be_replaced(volume) {
+            return false;
+        }
+
+        let watch = self.watch(id, now);
+        let is_calm = watch.paused_until + LONGEST_PAUSE <= now;
+        watch.pause = if is_calm {
+            FIRST_PAUSE
+        } else {
+            (2 * watch.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE)
+        };
+        watch.paused_until = now + watch.pause;
+        true
+    }
+
+    fn review_closer(
+        &mut self,
+        placer: LogPlacer,
+        watchers: &Watchers,
+        id: VolumeId,
+        commands: &mut Vec<StewardCommand>,
+    ) {
+        let (registry, now) = (placer.registry, placer.liveness.now());
+        let volume = registry.volume(id);
+        let steward = registry.meta.manager;
+        if let Some(settling) = self.settling.get(&id) {
+            let is_stewards = volume.generation == settling.after || volume.is_used_by(&steward);
+            if is_stewards && now < settling.since + LONGEST_CLOSE {
+                return;
+            }
+            self.settling.remove(&id);
+            commands.push(StewardCommand::StopSettling(id));
+        }
+        if volume.is_idle() {
+            return;
+        }
+
+        let is_abandoned = volume.is_used_by(&steward) || registry.attached(id).is_none();
+        let is_due = is_abandoned || self.has_holder_failed(placer, watchers, id);
+        if !is_due || !placer.can_be_closed(volume) || self.settling.len() >= MAX_CLOSES {
+            return;
+        }
+        let has_deposed_a_holder = !is_abandoned && volume.user.is_some();
+        if has_deposed_a_holder {
+            tracing::warn!(
+                volume = registry.volumes[&id].name,
+                "the steward deposes a holder that is silent, or does not commit"
+            );
+        }
+        self.settling.insert(
+            id,
+            Settling {
+                after: volume.generation,
+                since: now,
+                has_deposed_a_holder,
+            },
+        );
+        commands.push(StewardCommand::Settle(registry.credentials(id)));
+    }
+
+    fn has_holder_failed(&mut self, placer: LogPlacer, watchers: &Watchers, id: VolumeId) -> bool {
+        let (registry, now) = (placer.registry, placer.liveness.now());
+        let entry = &registry.volumes[&id];
+        let volume: &Volume = &entry.record;
+        let is_in_touch = registry
+            .attached(id)
+            .is_some_and(|(_, node)| watchers.is_up(node, now));
+        // A manager that has just started or woken has not given the holder its chance.
+        let is_excused = placer.liveness.is_in_grace_period() || !placer.can_be_closed(volume);
+        let is_owing =
+            entry.is_retiring() || volume.log.is_fenced || registry.has_old_epoch(volume);
+
+        let grace = self.holder_grace;
+        let watch = self.watch(id, now);
+        if is_in_touch || is_excused {
+            watch.heard_at = now;
+        }
+        watch.owing_since = (is_owing && !is_excused).then(|| watch.owing_since.unwrap_or(now));
+
+        let silence = now - watch.heard_at;
+        let is_absent = silence >= SILENT_PATIENCE || volume.user.is_none();
+        let patience = if is_absent {
+            SILENT_PATIENCE.min(grace)
+        } else {
+            grace
+        };
+        !is_excused
+            && (silence > grace
+                || watch
+                    .owing_since
+                    .is_some_and(|since| now - since > patience))
+    }
+}

@@ -1,0 +1,225 @@
+//! Which gateways and library clients are in touch, and which attachments each says that it serves.
+//!
+//! A node hears of its attachments by a long poll, its *watch*. A node is up while one of its
+//! watches is held, and for a short time after the response, in which it should send the next. An
+//! ephemeral client is removed once it has been missed for long enough, so that its attachments do
+//! not outlive it.
+//!
+//! **Invariant.** A node is shown as serving only attachments of its own. Nothing here is stored.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use stonework_control::{AttachmentId, Serving};
+
+use crate::liveness::MAX_SILENCE;
+use crate::long_polls::Link;
+
+/// Long enough for an ephemeral client to find the manager again after a break in the network.
+const EPHEMERAL_GRACE: Duration = Duration::from_secs(15);
+/// Opening a volume takes milliseconds, so one that is not served after this long is stuck.
+const MAX_OPENING_TIME: Duration = Duration::from_secs(10);
+/// A node whose watch is this late may have requests that have hung for as long.
+const MAX_LATENESS: Duration = Duration::from_secs(10);
+const MAX_URI_BYTES: usize = 512;
+
+#[derive(Default)]
+struct Watcher {
+    /// The links on which the node has watched, and by when each should be heard from again.
+    links: BTreeMap<Link, Instant>,
+    /// What the node last said that it serves, and at which URI.
+    serving: BTreeMap<AttachmentId, Option<String>>,
+    /// Since when it has been saying of each of its other attachments that it does not serve it.
+    unserved_since: BTreeMap<AttachmentId, Instant>,
+    /// The link on which it said what it serves.
+    serving_link: Link,
+    /// When its next watch is due.
+    expected_at: Option<Instant>,
+    /// How many of its attachments it last said that it can serve, if it has a limit.
+    max_volumes: Option<u32>,
+    /// For an ephemeral client, since when the manager has been listening for it in vain.
+    missed_since: Option<Instant>,
+}
+
+#[derive(Default)]
+pub(crate) struct Watchers {
+    by_node: BTreeMap<String, Watcher>,
+    /// Since when the manager has been taking watches, if it is.
+    listening_since: Option<Instant>,
+}
+
+impl Watchers {
+    /// The node, which has these attachments, has sent a watch that will be held from `now` `until`.
+    pub(crate) fn handle_watch(
+        &mut self,
+        node: &str,
+        link: Link,
+        (now, until): (Instant, Instant),
+        serving: Vec<Serving>,
+        attachments: &BTreeSet<AttachmentId>,
+    ) {
+        let is_printable =
+            |uri: &String| uri.len() <= MAX_URI_BYTES && !uri.chars().any(char::is_control);
+        let own = serving
+            .into_iter()
+            .filter(|serving| attachments.contains(&serving.attachment));
+
+        let watcher = self.by_node.entry(node.into()).or_default();
+        watcher.serving = own
+            .map(|serving| (serving.attachment, serving.uri.filter(is_printable)))
+            .collect();
+        let unserved = attachments
+            .iter()
+            .filter(|id| !watcher.serving.contains_key(id));
+        watcher.unserved_since = unserved
+            .map(|id| (*id, *watcher.unserved_since.get(id).unwrap_or(&now)))
+            .collect();
+        watcher.serving_link = link;
+        watcher.expected_at = Some(until);
+        watcher.links.insert(link, until + MAX_SILENCE);
+    }
+
+    pub(crate) fn note_max_volumes(&mut self, node: &str, max_volumes: Option<u32>) {
+        self.by_node.entry(node.into()).or_default().max_volumes = max_volumes;
+    }
+
+    /// How many attachments the node has told this process that it can serve, the oldest first.
+    pub(crate) fn max_volumes(&self, node: &str) -> Option<usize> {
+        Some(self.by_node.get(node)?.max_volumes? as usize)
+    }
+
+    /// Whether the node has sent this process a watch, which names its limit.
+    pub(crate) fn has_watched(&self, node: &str) -> bool {
+        (self.by_node.get(node)).is_some_and(|it| it.expected_at.is_some())
+    }
+
+    pub(crate) fn handle_link_down(&mut self, node: &str, link: Link) {
+        let Some(watcher) = self.by_node.get_mut(node) else {
+            return;
+        };
+        if watcher.links.remove(&link).is_some() && watcher.serving_link == link {
+            watcher.serving.clear();
+        }
+    }
+
+    pub(crate) fn set_listening(&mut self, is_listening: bool, now: Instant) {
+        self.listening_since = is_listening.then(|| self.listening_since.unwrap_or(now));
+    }
+
+    /// How late the node's next watch is, if it is very late. The node has then exited, or is paused
+    /// or cut off, or its host has lost power.
+    pub(crate) fn silence(&self, node: &str, now: Instant) -> Option<Duration> {
+        let expected_at = self.by_node.get(node).and_then(|it| it.expected_at);
+        let since = expected_at.max(Some(self.listening_since?))?;
+        Some(now.saturating_duration_since(since)).filter(|&time| time >= MAX_LATENESS)
+    }
+
+    /// The attachments that a node which is up has long failed to serve, each with the node and
+    /// the time.
+    pub(crate) fn unserved(
+        &self,
+        now: Instant,
+    ) -> impl Iterator<Item = (&str, AttachmentId, Duration)> {
+        let all = self.by_node.iter().flat_map(move |(node, watcher)| {
+            let unserved = watcher.unserved_since.iter();
+            unserved.map(move |(&id, &since)| (node.as_str(), id, now - since))
+        });
+        all.filter(move |&(node, _, time)| time >= MAX_OPENING_TIME && self.is_up(node, now))
+    }
+
+    pub(crate) fn is_up(&self, node: &str, now: Instant) -> bool {
+        self.by_node
+            .get(node)
+            .is_some_and(|watcher| watcher.links.values().any(|&due| now < due))
+    }
+
+    /// The links on which the node may have a watch.
+    pub(crate) fn links(&self, node: &str) -> impl Iterator<Item = Link> {
+        self.by_node
+            .get(node)
+            .into_iter()
+            .flat_map(|watcher| watcher.links.keys().copied())
+    }
+
+    /// `Some` if the node is up and serves the attachment, with the URI if the node gave one.
+    pub(crate) fn serving(
+        &self,
+        node: &str,
+        attachment: AttachmentId,
+        now: Instant,
+    ) -> Option<&Option<String>> {
+        self.by_node
+            .get(node)?
+            .serving
+            .get(&attachment)
+            .filter(|_| self.is_up(node, now))
+    }
+
+    /// Keeps count of an ephemeral client's absence, and returns whether the client should be
+    /// removed.
+    pub(crate) fn review_absence(&mut self, node: &str, is_listening: bool, now: Instant) -> bool {
+        let is_missed = is_listening && !self.is_up(node, now);
+        let watcher = self.by_node.entry(node.into()).or_default();
+        watcher.missed_since = is_missed.then(|| watcher.missed_since.unwrap_or(now));
+        watcher
+            .missed_since
+            .is_some_and(|since| now >= since + EPHEMERAL_GRACE)
+    }
+
+    pub(crate) fn forget_attachment(&mut self, node: &str, attachment: AttachmentId) {
+        if let Some(watcher) = self.by_node.get_mut(node) {
+            watcher.serving.remove(&attachment);
+            watcher.unserved_since.remove(&attachment);
+        }
+    }
+
+    /// The node's watches were sent under a key or a name that is no longer the node's.
+    pub(crate) fn forget_watches(&mut self, node: &str) {
+        if let Some(watcher) = self.by_node.get_mut(node) {
+            watcher.links.clear();
+            watcher.serving.clear();
+        }
+    }
+
+    pub(crate) fn rename_node(&mut self, old: &str, new: String) {
+        self.forget_watches(old);
+        let watcher = self.by_node.remove(old).unwrap_or_default();
+        self.by_node.insert(new, watcher);
+    }
+
+    pub(crate) fn remove_node(&mut self, node: &str) {
+        self.by_node.remove(node);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_serves_only_its_own_attachments_and_only_while_it_is_up() {
+        let now = Instant::now();
+        let [own, foreign] = [1, 2].map(AttachmentId);
+        let serving = [own, foreign].map(|attachment| Serving {
+            attachment,
+            volume: stonework_map::VolumeId(1),
+            uri: Some("bad\nuri".into()),
+        });
+        let mut watchers = Watchers::default();
+        watchers.handle_watch("a", 7, (now, now), serving.into(), &[own].into());
+
+        assert_eq!(watchers.serving("a", own, now), Some(&None));
+        assert_eq!(watchers.serving("a", foreign, now), None);
+        assert_eq!(watchers.serving("a", own, now + MAX_SILENCE), None);
+    }
+
+    #[test]
+    fn an_absence_counts_only_while_the_manager_listens() {
+        let start = Instant::now();
+        let mut watchers = Watchers::default();
+        assert!(!watchers.review_absence("a", true, start));
+        assert!(!watchers.review_absence("a", false, start + EPHEMERAL_GRACE));
+        assert!(!watchers.review_absence("a", true, start + 2 * EPHEMERAL_GRACE));
+        assert!(watchers.review_absence("a", true, start + 3 * EPHEMERAL_GRACE));
+    }
+}

@@ -1,0 +1,161 @@
+//! The cluster, for Prometheus. Its labels are names that an admin has given, so no node can add to
+//! them.
+
+use std::collections::BTreeMap;
+
+use stonework_control::{Health, Overview, ServerState, Status};
+use stonework_map::PublicKey;
+use stonework_observe::MetricsEncoder;
+
+pub(super) fn fill(encoder: &mut MetricsEncoder, overview: Option<&Overview>) {
+    let help = "Whether this manager leads. One that does not knows nothing of the cluster.";
+    encoder.gauge("manager_leads", help, &[], overview.is_some().into());
+    let Some(overview) = overview else { return };
+    fill_health(encoder, &overview.status);
+    fill_nodes(encoder, overview);
+    fill_suspects(encoder, &overview.status);
+}
+
+fn fill_health(encoder: &mut MetricsEncoder, status: &Status) {
+    for health in [Health::Ok, Health::Degraded, Health::Unavailable] {
+        let labels = [("health", &*health.to_string())];
+        encoder.gauge(
+            "cluster_health",
+            "1 for the cluster's health.",
+            &labels,
+            (status.health == health).into(),
+        );
+    }
+    let (affected, unavailable) = (
+        status.volumes_affected_count,
+        status.volumes_unavailable_count,
+    );
+    for (health, count) in [
+        ("ok", status.volumes.saturating_sub(affected)),
+        ("degraded", affected.saturating_sub(unavailable)),
+        ("unavailable", unavailable),
+    ] {
+        encoder.gauge(
+            "cluster_volumes",
+            "Volumes, by their worst group.",
+            &[("health", health)],
+            count,
+        );
+    }
+    encoder.gauge("cluster_groups", "Groups.", &[], status.groups.into());
+    encoder.gauge(
+        "cluster_groups_ok",
+        "Groups whose members are all up and in sync.",
+        &[],
+        status.groups_ok.into(),
+    );
+    encoder.gauge(
+        "cluster_moves",
+        "Replacements under way.",
+        &[],
+        status.moves.len() as u64,
+    );
+    let (help, progress) = (
+        "How far the members that are not in sync have come.",
+        f64::from(status.progress_permille),
+    );
+    encoder.fraction("cluster_repair_ratio", help, &[], progress / 1000.0);
+    encoder.gauge(
+        "cluster_used_bytes",
+        "What the servers that are up take up.",
+        &[],
+        status.space.used_bytes,
+    );
+    encoder.gauge(
+        "cluster_free_bytes",
+        "What they could still grow by.",
+        &[],
+        status.space.free_bytes,
+    );
+    encoder.gauge(
+        "cluster_provisioned_bytes",
+        "The sizes of all volumes.",
+        &[],
+        status.space.provisioned_bytes,
+    );
+    let help = "How full the fullest server would be after a rebuild of the largest rack, which stops at 0.95.";
+    encoder.fraction(
+        "cluster_fill_after_rebuild_ratio",
+        help,
+        &[],
+        status.space.fill_after_rebuild_permille as f64 / 1000.0,
+    );
+}
+
+fn fill_nodes(encoder: &mut MetricsEncoder, overview: &Overview) {
+    for server in overview
+        .servers
+        .iter()
+        .filter(|server| server.state != ServerState::Drained)
+    {
+        let labels = [
+            ("server", &*server.name),
+            ("server_id", &server.id.to_string()),
+            ("rack", &server.domain),
+        ];
+        encoder.gauge(
+            "cluster_server_up",
+            "Whether a server that is in service reports.",
+            &labels,
+            server.up.into(),
+        );
+        let help = "Whether a server should be replaced, and cannot be.";
+        encoder.gauge(
+            "cluster_server_blocked",
+            help,
+            &labels,
+            server.blocked.is_some().into(),
+        );
+    }
+    encoder.gauge(
+        "cluster_gateways",
+        "Registered gateways.",
+        &[],
+        overview.gateways.into(),
+    );
+    encoder.gauge(
+        "cluster_gateways_up",
+        "Gateways that are in touch.",
+        &[],
+        overview.gateways_up.into(),
+    );
+}
+
+fn fill_suspects(encoder: &mut MetricsEncoder, status: &Status) {
+    let mut series = BTreeMap::new();
+    for suspect in &status.suspects {
+        // A node that has been removed is known only by its key.
+        let name = if suspect.name.parse::<PublicKey>().is_ok() {
+            "(unknown)"
+        } else {
+            &suspect.name
+        };
+        let (accusers, age) = series
+            .entry((name, &*suspect.kind, suspect.weight.label()))
+            .or_insert((0, u64::MAX));
+        (*accusers, *age) = (
+            suspect.accuser_count.max(*accusers),
+            suspect.seconds_ago.min(*age),
+        );
+    }
+    for ((suspect, kind, weight), (accusers, age)) in series {
+        let labels = [("suspect", suspect), ("kind", kind), ("weight", weight)];
+        encoder.gauge(
+            "suspect_accusers",
+            "How many nodes accuse a suspect of a misbehaviour.",
+            &labels,
+            accusers.into(),
+        );
+        encoder.gauge(
+            "suspect_age_seconds",
+            "How long ago one of them last did.",
+            &labels,
+            age,
+        );
+    }
+}
