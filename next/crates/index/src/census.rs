@@ -71,7 +71,7 @@ impl Census {
 
 /// How many victims a census should choose.
 #[derive(Clone, Copy)]
-pub(crate) struct Goal {
+pub(crate) struct Goal<'a> {
     /// Enough to gain this many parts, with the dead ones.
     pub parts: u64,
     /// And at least this many live blocks, for later commits.
@@ -80,6 +80,8 @@ pub(crate) struct Goal {
     pub memory_bytes: usize,
     /// The live parts of segments up to this mark are pinned, so that copying them gains nothing.
     pub pinned_through: Option<Mark>,
+    /// Ascending segments that cannot be read.
+    pub lost: &'a [SegmentId],
 }
 
 /// A segment of the window.
@@ -162,7 +164,7 @@ impl Survey {
         &mut self,
         tree: &Rc<Tree>,
         changes: &[Extent],
-        goal: Goal,
+        goal: Goal<'_>,
         mut steps: u64,
         census: &mut Census,
     ) -> Option<u64> {
@@ -237,6 +239,7 @@ impl Survey {
         let (mut with_pages, mut with_data, mut gained) = (Vec::new(), Vec::new(), 0);
         for (&segment, entry) in &self.segments {
             let is_pinned = Some(segment.mark) <= goal.pinned_through;
+            let may_move = !is_pinned && goal.lost.binary_search(&segment).is_err();
             let mut unnamed = Parts::default();
             for part in entry.live.iter() {
                 let index = entry.first + u32::from(part);
@@ -246,9 +249,9 @@ impl Survey {
                 if bytes == 0 {
                     unnamed.insert(part);
                     gained += u64::from(!is_pinned);
-                } else if !is_pinned && count & HAS_DATA == 0 && bytes <= part_bytes / 2 {
+                } else if may_move && count & HAS_DATA == 0 && bytes <= part_bytes / 2 {
                     with_pages.push((blocks as u32, index));
-                } else if !is_pinned && count & HAS_DATA != 0 && blocks < part_blocks {
+                } else if may_move && count & HAS_DATA != 0 && blocks < part_blocks {
                     with_data.push((blocks as u32, index));
                 }
             }

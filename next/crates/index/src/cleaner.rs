@@ -9,7 +9,7 @@ use stonework_wire::Priority;
 use crate::Cleaning;
 use crate::census::{Census, ENTRY_BYTES, Goal, Survey, Victim};
 use crate::copy::copy;
-use crate::extent::Extent;
+use crate::extent::{Extent, gaps};
 use crate::tree::Tree;
 use crate::walk::{Place, Sight, Walk};
 use crate::writer;
@@ -25,10 +25,14 @@ const MAX_QUICK_COST: u64 = 4096;
 
 const MAX_COPIED_BLOCKS: u64 = 1 << 18;
 const MAX_DATA_VICTIMS: usize = CatalogChange::MAX_DROPS / 4;
-const MAX_PAGE_VICTIMS: usize = 256;
+const MAX_PAGE_VICTIMS: u64 = 256;
+
+/// Between two commits a quorum has answered, so a segment that fails this often is probably lost. It is
+/// left alone while there is other garbage, or it would stay the emptiest and stop all cleaning.
+const MAX_FAILURES: u8 = 3;
 
 /// Bounds on the cleaner's work and memory.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
     /// The extents that a census walks in one commit.
     pub steps: u64,
@@ -50,11 +54,15 @@ impl Limits {
 }
 
 /// What a volume remembers even if its census is evicted.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(crate) struct Progress {
     /// The next census begins after this segment, if the last one did not reach the end.
     window_start: Option<SegmentId>,
     is_surveying: bool,
+    /// Whether there may be garbage that the census has not seen, since its first window began.
+    is_outdated: bool,
+    /// The number of commits in which each of these segments could not be read.
+    failures: BTreeMap<SegmentId, u8>,
 }
 
 /// What cleaning adds to a commit.
@@ -70,7 +78,7 @@ pub(crate) struct Cleaned {
     pub has_begun_census: bool,
     /// At least the number of live blocks, if a census has ended.
     pub live_blocks: Option<u64>,
-    pub has_more: bool,
+    unread: Vec<SegmentId>,
 }
 
 /// The cleaning of one commit.
@@ -91,31 +99,53 @@ impl Cleaner<'_> {
         self.survey(census, progress, &mut cleaned).await;
 
         let kept = (census.dead.len()).saturating_sub(self.limits.dead_segments);
-        let mut gained = 0;
+        let mut wanted = self.cleaning.wanted_parts;
         for (segment, parts) in census.dead.split_off(kept) {
-            gained += self.worth(segment, parts);
+            wanted = wanted.saturating_sub(self.worth(segment, parts));
             cleaned.drop_parts(segment, parts);
         }
         census.dead.shrink_to_fit();
 
-        let wanted = self.cleaning.wanted_parts.saturating_sub(gained);
-        gained += self.evacuate(census, wanted, &mut cleaned).await;
+        self.evacuate(census, wanted, &mut cleaned).await;
 
         // Moving one part's pages into another part gains nothing, unless that is written anyway.
         let is_writing = !self.changes.is_empty() || !cleaned.extents.is_empty();
-        if is_writing || census.page_victims.len() > 1 {
-            let count = census.page_victims.len().min(MAX_PAGE_VICTIMS);
+        let most = (self.tree.backend.free_parts()).min(MAX_PAGE_VICTIMS) as usize;
+        let count = census.page_victims.len().min(most);
+        if is_writing || count > 1 {
             (census.page_victims.drain(..count)).for_each(|victim| cleaned.drop_victim(victim));
         }
         cleaned.pages.sort_unstable();
 
-        // What this commit writes leaves garbage which only the next one can see.
-        let is_short = self.cleaning.allowed_parts > 0 && gained < self.cleaning.wanted_parts;
-        cleaned.has_more = progress.is_surveying
+        progress.is_outdated &= !cleaned.has_begun_census;
+        progress.is_outdated |= is_writing || !cleaned.unread.is_empty();
+        for &segment in &cleaned.unread {
+            let failures = progress.failures.entry(segment).or_default();
+            *failures = failures.saturating_add(1);
+        }
+        cleaned
+    }
+
+    /// Whether another commit would get further, given what this one drops and takes.
+    pub fn has_more(
+        &self,
+        drops: &[(SegmentId, Parts)],
+        taken_parts: u64,
+        census: &Census,
+        progress: &mut Progress,
+    ) -> bool {
+        let dropped: u64 = drops.iter().map(|&(id, parts)| self.worth(id, parts)).sum();
+        let is_short = self.cleaning.allowed_parts > 0
+            && dropped.saturating_sub(taken_parts) < self.cleaning.wanted_parts;
+        let has_more = progress.is_surveying
             || progress.window_start.is_some()
             || !census.dead.is_empty()
-            || is_short && is_writing;
-        cleaned
+            || is_short && progress.is_outdated;
+
+        if is_short && !has_more || progress.failures.len() > MAX_DATA_VICTIMS {
+            progress.failures.clear();
+        }
+        has_more
     }
 
     /// The churn that pays for one census.
@@ -160,7 +190,8 @@ impl Cleaner<'_> {
         let blocks: u64 = census.data_victims.iter().map(Victim::blocks).sum();
         let parts = blocks.div_ceil(self.tree.part_blocks());
         let gain = (census.data_victims.len() as u64).saturating_sub(parts);
-        let has_enough = gain > 0 && (gain >= wanted_parts || parts >= self.copy_parts());
+        let room = self.copy_parts();
+        let has_enough = gain > 0 && room > 0 && (gain >= wanted_parts || parts >= room);
         is_due || !has_enough
     }
 
@@ -183,7 +214,13 @@ impl Cleaner<'_> {
         };
 
         let may_copy = self.cleaning.allowed_parts > 0;
+        let lost = progress
+            .failures
+            .iter()
+            .filter(|(_, n)| **n >= MAX_FAILURES);
+        let lost: Vec<_> = lost.map(|(&segment, _)| segment).collect();
         let goal = Goal {
+            lost: &lost,
             parts: self.cleaning.wanted_parts * u64::from(may_copy),
             blocks: self.census_cost().saturating_mul(2),
             memory_bytes: self.limits.victim_bytes,
@@ -209,9 +246,9 @@ impl Cleaner<'_> {
         (1..=most).rev().find(fits).unwrap_or(0)
     }
 
-    /// Copies the blocks of the emptiest victims until it has gained the wanted parts, and returns the
-    /// gain. The last new part is filled from one more victim, so one free part is enough for progress.
-    async fn evacuate(&self, census: &mut Census, wanted: u64, cleaned: &mut Cleaned) -> u64 {
+    /// Copies the blocks of the emptiest victims until the wanted parts are gained. The last new part
+    /// is filled from one more victim, so one free part is enough for progress.
+    async fn evacuate(&self, census: &mut Census, wanted: u64, cleaned: &mut Cleaned) {
         let part_blocks = self.tree.part_blocks();
         let max_blocks = self.copy_parts() * part_blocks;
         let (mut victims, mut blocks, mut room) = (Vec::new(), 0u64, max_blocks);
@@ -248,13 +285,10 @@ impl Cleaner<'_> {
         extents.sort_unstable_by_key(|extent| extent.source().map(|(id, run)| (id, run.start)));
         let mut copies = copy(self.tree, self.mark, self.volume.shares.len(), &extents).await;
         emptied.retain(|victim| !copies.unread.contains(&victim.segment));
-        let taken: usize = (copies.segments.iter().map(|s| s.line.shape.parts())).sum();
-        let gain = emptied.len().saturating_sub(taken) as u64;
-
         emptied.into_iter().for_each(|v| cleaned.drop_victim(v));
         copies.extents.sort_unstable_by_key(|extent| extent.start);
         (cleaned.extents, cleaned.segments) = (copies.extents, copies.segments);
-        gain
+        cleaned.unread = copies.unread;
     }
 
     /// For each victim, the extents that still point into it and that this commit does not change.
@@ -264,7 +298,7 @@ impl Cleaner<'_> {
             for run in &victim.runs {
                 let first = self.changes.partition_point(|e| e.end <= run.start);
                 let count = self.changes[first..].partition_point(|e| e.start < run.end);
-                let unchanged = crate::extent::gaps(&self.changes[first..][..count], run.clone());
+                let unchanged = gaps(&self.changes[first..][..count], run.clone());
                 runs.extend(unchanged.into_iter().map(|run| (run, index)));
             }
         }

@@ -141,7 +141,7 @@ impl Index {
         let has_failed = self.0.pending.take().is_some();
         let census = tree.cache.take_census(tree.lineage);
         let mut census = census.filter(|_| !has_failed).unwrap_or_default();
-        let mut progress = self.0.progress.get();
+        let mut progress = self.0.progress.take();
 
         let mut root = count_changes(tree.root, &extents, volume.blocks());
         let cleaner = Cleaner {
@@ -154,26 +154,28 @@ impl Index {
             limits: self.0.limits,
         };
         let cleaned = cleaner.run(&mut census, &mut progress).await;
-        adds.extend(cleaned.segments);
         if cleaned.has_begun_census {
             root.churn_blocks = 0;
         }
 
-        let extents = overlay(cleaned.extents, &extents);
-        let mut replaced = Vec::new();
+        let extents = overlay(cleaned.extents.iter().copied(), &extents);
+        let (mut replaced, mut index_parts) = (Vec::new(), 0);
         if !extents.is_empty() || !cleaned.pages.is_empty() {
             let writer = Writer::new(&tree, &volume, mark);
             let written = writer.write(&extents, &cleaned.pages).await;
-            let parts: usize = (written.segments.iter().map(|s| s.line.shape.parts())).sum();
-            root.churn_blocks =
-                (root.churn_blocks).saturating_add(parts as u64 * tree.part_blocks());
+            index_parts = parts_of(&written.segments);
             (root.top, root.blocks, replaced) = (written.top, volume.blocks(), written.replaced);
             adds.extend(written.segments);
         }
+        root.churn_blocks = (root.churn_blocks).saturating_add(index_parts * tree.part_blocks());
         root.live_blocks = (cleaned.live_blocks.unwrap_or(root.live_blocks)).min(root.blocks);
 
+        let taken_parts = index_parts + parts_of(&cleaned.segments);
+        adds.extend(cleaned.segments);
         let mut lines: Vec<_> = adds.iter().map(|added| added.line).collect();
         let drops = still_live(&tree, cleaned.drops, &mut lines).await;
+        let has_more = cleaner.has_more(&drops, taken_parts, &census, &mut progress);
+
         if !census.is_empty() {
             tree.cache.keep_census(tree.lineage, census);
         }
@@ -187,7 +189,7 @@ impl Index {
         Prepared {
             root: root.encode(),
             catalogs: by_group(tree.view(), mark, adds, drops),
-            has_more: cleaned.has_more,
+            has_more,
         }
     }
 
@@ -327,6 +329,10 @@ fn count_changes(mut root: Root, changes: &[Extent], blocks: u64) -> Root {
     root.live_blocks = blocks.min(root.live_blocks + written.map(Extent::len).sum::<u64>());
     root.churn_blocks = root.churn_blocks.saturating_add(changed);
     root
+}
+
+fn parts_of(segments: &[Certified]) -> u64 {
+    segments.iter().map(|s| s.line.live.len() as u64).sum()
 }
 
 /// Those of the parts that are live. Their lines without them are added to `lines`.

@@ -81,7 +81,8 @@ pub struct Cleaning {
     pub wanted_parts: u64,
     /// The cleaner's copies, and what they add to the index, may take at most this many parts.
     pub allowed_parts: u64,
-    /// Whether to take a census even if the last one is still good, for an exact [`Usage`].
+    /// Whether to take a census even if the last one is still good: for an exact [`Usage`], or to find
+    /// dead parts when there is no room to copy.
     pub recount: bool,
 }
 
