@@ -1,0 +1,1 @@
+../../../../crates/stonework/src/scrub.rs
