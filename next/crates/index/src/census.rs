@@ -25,6 +25,8 @@ use crate::walk::{Place, Sight, Walk};
 pub(crate) struct Victim {
     pub segment: SegmentId,
     pub part: u8,
+    /// Its live bytes at the census, in whole blocks.
+    pub counted_blocks: u32,
     pub runs: Vec<Range<u64>>,
     pub pages: Vec<Place>,
 }
@@ -277,9 +279,12 @@ impl Survey {
 
         self.parts.fill(NO_VICTIM);
         let mut victims = Vec::new();
-        for (_, index) in with_pages.into_iter().chain(with_data) {
+        for (counted_blocks, index) in with_pages.into_iter().chain(with_data) {
             self.parts[index as usize] = victims.len() as u32;
-            victims.push(Victim::default());
+            victims.push(Victim {
+                counted_blocks,
+                ..Victim::default()
+            });
         }
         self.segments.retain(|&segment, entry| {
             let mut has_victim = false;

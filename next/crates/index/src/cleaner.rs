@@ -25,7 +25,7 @@ const MAX_QUICK_COST: u64 = 4096;
 
 const MAX_COPIED_BLOCKS: u64 = 1 << 18;
 const MAX_DATA_VICTIMS: usize = CatalogChange::MAX_DROPS / 4;
-const MAX_PAGE_VICTIMS: u64 = 256;
+const MAX_PAGE_VICTIMS: usize = 256;
 
 /// Between two commits a quorum has answered, so a segment that fails this often is probably lost. It is
 /// left alone while there is other garbage, or it would stay the emptiest and stop all cleaning.
@@ -110,8 +110,7 @@ impl Cleaner<'_> {
 
         // Moving one part's pages into another part gains nothing, unless that is written anyway.
         let is_writing = !self.changes.is_empty() || !cleaned.extents.is_empty();
-        let most = (self.tree.backend.free_parts()).min(MAX_PAGE_VICTIMS) as usize;
-        let count = census.page_victims.len().min(most);
+        let count = self.movable_page_victims(census);
         if is_writing || count > 1 {
             (census.page_victims.drain(..count)).for_each(|victim| cleaned.drop_victim(victim));
         }
@@ -146,6 +145,18 @@ impl Cleaner<'_> {
             progress.failures.clear();
         }
         has_more
+    }
+
+    /// Pages may take half of the room that is left, and their ancestors the other half.
+    fn movable_page_victims(&self, census: &Census) -> usize {
+        let free_parts = self.tree.backend.free_parts();
+        let mut room = free_parts.saturating_mul(self.tree.part_blocks()) / 2;
+        let victims = census.page_victims.iter().take(MAX_PAGE_VICTIMS);
+        let fitting = victims.map_while(|victim| {
+            room = room.checked_sub(victim.counted_blocks.into())?;
+            Some(())
+        });
+        fitting.count()
     }
 
     /// The churn that pays for one census.
@@ -265,20 +276,19 @@ impl Cleaner<'_> {
 
         let live = self.live_extents(&victims).await;
         let (mut extents, mut emptied) = (Vec::new(), Vec::new());
-        for (mut victim, live) in victims.into_iter().zip(live) {
-            victim.runs.clear();
-            for extent in live {
-                let end = extent.end.min(extent.start + room);
-                room -= end - extent.start;
-                extents.extend((extent.start < end).then(|| extent.within(extent.start..end)));
-                victim
-                    .runs
-                    .extend((end < extent.end).then_some(end..extent.end));
-            }
-            if victim.runs.is_empty() {
+        for (victim, live) in victims.into_iter().zip(live) {
+            if live.iter().map(Extent::len).sum::<u64>() <= room {
                 emptied.push(victim);
             } else {
+                // It keeps all its runs, since their copying may yet fail.
                 census.data_victims.push_front(victim);
+            }
+            for extent in live {
+                if room > 0 {
+                    let piece = extent.within(extent.start..extent.start + room);
+                    room -= piece.len();
+                    extents.push(piece);
+                }
             }
         }
 

@@ -180,6 +180,23 @@ fn a_segment_that_cannot_be_read_holds_up_no_commit() {
     rig.check();
 }
 
+#[test]
+fn a_victim_whose_first_blocks_could_not_be_read_is_not_dropped_without_them() {
+    let mut rig = aged(Setup::of(1 << 15));
+    let cleaning = Cleaning {
+        wanted_parts: 1,
+        allowed_parts: 1,
+        recount: false,
+    };
+    for round in 0..10 {
+        let data = rig.servers.all_lines().into_iter().map(|line| line.segment);
+        let data = data.filter(|segment| segment.mark.number == 1 && round % 2 == 0);
+        rig.servers.lost.replace(data.collect());
+        rig.commit(&[], cleaning);
+    }
+    rig.check();
+}
+
 /// The free parts that a holder keeps: for its commit, and for the cleaner to gain anything.
 fn reserve(rig: &Rig, runs: u64) -> u64 {
     rig.index.commit_parts(runs as usize) + 2
@@ -308,16 +325,20 @@ fn measure_times() {
     );
     println!("{} bytes of cache", rig.cache.used_bytes());
 
-    let blocks: Vec<u64> = (0..1 << 20)
-        .map(|_| rig.rng.random_range(0..1 << 21))
-        .collect();
-    let (index, start) = (rig.index.clone(), std::time::Instant::now());
-    rig.run(async move {
-        for block in blocks {
-            std::hint::black_box(index.lookup(block..block + 1).await);
-        }
-    });
-    println!("a cached lookup: {:?}", start.elapsed() / (1 << 20));
+    for width in [1 << 12, 1 << 21] {
+        let blocks = (0..1 << 20).map(|_| rig.rng.random_range(0..width));
+        let blocks: Vec<u64> = blocks.collect();
+        let (index, start) = (rig.index.clone(), std::time::Instant::now());
+        rig.run(async move {
+            for block in blocks {
+                std::hint::black_box(index.lookup(block..block + 1).await);
+            }
+        });
+        println!(
+            "a lookup in {width} blocks: {:?}",
+            start.elapsed() / (1 << 20)
+        );
+    }
 
     for (runs, recount) in [(3, false), (1 << 18, false), (0, true)] {
         let edits = rig.scattered(runs, 0..1 << 21);
