@@ -232,11 +232,6 @@ mod tests {
                         ..Limits::default()
                     },
                 },
-                AdminRequest::AttachStandby {
-                    volume: name(),
-                    node: name(),
-                    force: false,
-                },
                 AdminRequest::Attach {
                     volume: name(),
                     node: name(),
@@ -290,7 +285,6 @@ mod tests {
             "resized a volume",
             "changed a volume's limits",
             "attached a volume",
-            "a standby has taken over",
             "detached a volume",
             "deleted a volume",
             "changed a key",

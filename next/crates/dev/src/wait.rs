@@ -1,0 +1,1 @@
+../../../../crates/dev/src/wait.rs

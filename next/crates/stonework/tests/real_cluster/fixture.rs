@@ -1,0 +1,1 @@
+../../../../../lab/harness/src/fixture.rs

@@ -1,0 +1,289 @@
+//! The client library, against real servers.
+
+use std::time::Duration;
+
+use rand::{Rng, RngCore, SeedableRng};
+use stonework_client::{
+    Access, Error, Node, Pending, Reply, Request, Runtime, ServerId, Span, Volume,
+};
+use stonework_control::load_key;
+use stonework_dev::VOLUME;
+
+use crate::fixture::Fixture;
+use crate::{MIB, TIMEOUT, cluster, create_volume, eventually};
+
+/// A new node, to which the volume is attached in place of its holder.
+fn attach(cluster: &Fixture, runtime: &Runtime, name: &str, volume: &str) -> Node {
+    let config = cluster.add_client(name).unwrap();
+    let mut admin = cluster.admin().unwrap();
+    admin.attach(volume, name, Access::Exclusive, true).unwrap();
+    Node::new(runtime, load_key(&config.key_file).unwrap(), config.manager).unwrap()
+}
+
+fn holder(cluster: &Fixture, name: &str) -> (Node, Volume) {
+    let node = attach(cluster, &Runtime::new().unwrap(), name, VOLUME);
+    let volume = node.open(VOLUME).unwrap();
+    (node, volume)
+}
+
+fn log_members(volume: &Volume) -> Vec<ServerId> {
+    let record = volume.credentials().volume;
+    record.log.members.iter().map(|seat| seat.server).collect()
+}
+
+/// The spans of a whole range, with neighbours merged.
+fn map(volume: &Volume, mut offset: u64, end: u64) -> Vec<Span> {
+    let mut spans: Vec<Span> = Vec::new();
+    while offset < end {
+        for span in volume.status(offset, end - offset).unwrap() {
+            offset += span.length;
+            match spans.last_mut() {
+                Some(last) if last.hole == span.hole => last.length += span.length,
+                _ => spans.push(span),
+            }
+        }
+    }
+    assert_eq!(offset, end);
+    spans
+}
+
+#[test]
+fn any_bytes_read_back_as_a_plain_file_would_give_them() {
+    const SIZE: u64 = 13 * MIB;
+    let cluster = cluster(SIZE);
+    let (_, volume) = holder(&cluster, "model");
+    let mut model = vec![0; SIZE as usize];
+    let mut random = rand::rngs::SmallRng::seed_from_u64(1);
+    for _ in 0..400 {
+        let near = [4096, 65536, MIB, 4 * MIB][random.random_range(0..4)];
+        let nudge = [0, 1, 512, random.random_range(0..near)][random.random_range(0..4)];
+        let offset = (random.random_range(0..=SIZE) / near * near).saturating_sub(nudge);
+        let most = [0, 700, 9000, 9000, 200_000, 200_000, 6 * MIB][random.random_range(0..7)];
+        let length = random.random_range(0..=most).min(SIZE - offset);
+        let bytes = &mut model[offset as usize..][..length as usize];
+        match random.random_range(0..5) {
+            0 | 1 => {
+                random.fill_bytes(bytes);
+                volume.write(offset, bytes.to_vec()).unwrap();
+            }
+            2 => {
+                bytes.fill(0);
+                volume.trim(offset, length).unwrap();
+            }
+            3 => assert!(volume.read(offset, bytes.len()).unwrap() == *bytes),
+            _ => {
+                let mut rest = &*bytes;
+                for span in map(&volume, offset, offset + length) {
+                    let part = rest.split_off(..span.length as usize).unwrap();
+                    assert!(!span.hole || part.iter().all(|&byte| byte == 0));
+                }
+            }
+        }
+    }
+    assert!(volume.read(0, model.len()).unwrap() == model);
+    assert_eq!(
+        volume.read(SIZE, 1),
+        Err(Error::OutOfRange { size_bytes: SIZE })
+    );
+    assert_eq!(
+        volume.trim(u64::MAX, 2),
+        Err(Error::OutOfRange { size_bytes: SIZE })
+    );
+}
+
+#[test]
+fn trim_and_status_touch_only_what_was_written() {
+    const SIZE: u64 = 16 << 40;
+    let cluster = cluster(SIZE);
+    let (_, volume) = holder(&cluster, "thin");
+    volume.trim(1, SIZE - 2).unwrap();
+    assert_eq!(
+        map(&volume, 0, SIZE),
+        [Span {
+            length: SIZE,
+            hole: true
+        }]
+    );
+
+    const STRIDE: u64 = SIZE / 4096 + 4 * MIB;
+    let write = |index| {
+        volume.start(Request::Write {
+            offset: index * STRIDE,
+            data: vec![1; 8192].into(),
+        })
+    };
+    (0..3000)
+        .map(write)
+        .collect::<Vec<_>>()
+        .into_iter()
+        .try_for_each(|write| write.wait().map(drop))
+        .unwrap();
+    let pair = [
+        Span {
+            length: 8192,
+            hole: false,
+        },
+        Span {
+            length: STRIDE - 8192,
+            hole: true,
+        },
+    ];
+    assert_eq!(map(&volume, 0, 100 * STRIDE), pair.repeat(100));
+
+    volume.trim(0, SIZE).unwrap();
+    assert!((0..3000).all(|index| volume.read(index * STRIDE, 8192).unwrap() == [0; 8192][..]));
+    eventually("it is all one hole", || {
+        map(&volume, 0, 100 * STRIDE).len() == 1
+    });
+}
+
+#[test]
+fn a_second_opening_ends_the_first_and_has_all_its_writes() {
+    let cluster = cluster(64 * MIB);
+    let (node, first) = holder(&cluster, "host");
+    first.write(0, vec![1; 4096]).unwrap();
+    first.write(MIB, vec![2; MIB as usize]).unwrap();
+
+    let second = node.open(VOLUME).unwrap();
+    assert_eq!(first.read(0, 1), Err(Error::Fenced));
+    assert_eq!(second.read(0, 4096).unwrap(), [1; 4096][..]);
+    assert!(second.read(MIB, MIB as usize).unwrap() == vec![2; MIB as usize]);
+}
+
+#[test]
+fn a_write_that_is_stuck_at_a_takeover_fails_and_changes_nothing_later() {
+    let cluster = cluster(64 * MIB);
+    let (old_node, old) = holder(&cluster, "old");
+    old.write(0, vec![1; 4096]).unwrap();
+    // Two servers take the write, which is one too few for it to count.
+    old_node.avoid((0..4).map(|position| log_members(&old)[position]));
+    let data = vec![2; 4096].into();
+    let stuck = old.start(Request::Write { offset: 0, data });
+    let stuck = (stuck.wait_for(Duration::from_secs(1))).expect_err("the write cannot end");
+
+    let (_, new) = holder(&cluster, "new");
+    assert_eq!(new.read(0, 4096).unwrap(), [1; 4096][..]);
+
+    old_node.avoid([]);
+    assert_eq!(stuck.wait(), Err(Error::Fenced));
+    assert_eq!(old.read(0, 1), Err(Error::Fenced));
+    assert_eq!(new.read(0, 4096).unwrap(), [1; 4096][..]);
+}
+
+#[test]
+fn closing_a_volume_spares_its_next_user_a_close() {
+    let cluster = cluster(64 * MIB);
+    let node = attach(&cluster, &Runtime::new().unwrap(), "host", VOLUME);
+    // A release is given up on a machine that is too busy.
+    eventually("a volume is released", || {
+        let volume = node.open(VOLUME).unwrap();
+        volume.write(0, vec![1; 4096]).unwrap();
+        volume.close();
+        assert_eq!(volume.read(0, 1), Err(Error::Closed));
+
+        let closes = node.counters().closes;
+        let again = node.open(VOLUME).unwrap();
+        assert_eq!(again.read(0, 4096).unwrap(), [1; 4096][..]);
+        node.counters().closes == closes
+    });
+}
+
+#[test]
+fn closing_waits_for_neither_the_manager_nor_the_servers() {
+    let cluster = cluster(64 * MIB);
+    let (node, volume) = holder(&cluster, "host");
+    volume.write(0, vec![1; 4096]).unwrap();
+    cluster.kill("manager").unwrap();
+    node.avoid(log_members(&volume));
+
+    let (offset, length) = (0, 4096);
+    let stuck = volume.start(Request::Read { offset, length });
+    volume.close();
+    assert_eq!(stuck.wait(), Err(Error::Closed));
+
+    cluster.start(&["manager"]).unwrap();
+    node.avoid([]);
+    let again = node.open(VOLUME).unwrap();
+    assert_eq!(again.read(0, 4096).unwrap(), [1; 4096][..]);
+}
+
+#[test]
+fn an_idle_volume_hears_of_its_growth() {
+    let cluster = cluster(64 * MIB);
+    let (_, volume) = holder(&cluster, "host");
+    volume.write(0, vec![1; 4096]).unwrap();
+    let mut admin = cluster.admin().unwrap();
+
+    admin.resize_volume(VOLUME, 128 * MIB, true).unwrap();
+    eventually("it has grown", || volume.size_bytes() == 128 * MIB);
+    volume.write(127 * MIB, vec![2; 4096]).unwrap();
+
+    admin.resize_volume(VOLUME, 256 * MIB, true).unwrap();
+    volume.refresh().unwrap();
+    assert_eq!(volume.read(255 * MIB, 4096).unwrap(), [0; 4096][..]);
+}
+
+#[test]
+fn many_identities_share_a_thread_and_only_the_detached_one_stops() {
+    let cluster = cluster(MIB);
+    let runtime = Runtime::new().unwrap();
+    let open = |index| {
+        let name = format!("n{index}");
+        create_volume(&cluster, &name, MIB);
+        let node = attach(&cluster, &runtime, &name, &name);
+        node.open(&name).unwrap()
+    };
+    let volumes: Vec<_> = (0..20).map(open).collect();
+    let write_all = || {
+        let (offset, data) = (0, vec![1; 4096].into());
+        let write = Request::Write { offset, data };
+        let writes: Vec<_> = volumes.iter().map(|it| it.start(write.clone())).collect();
+        writes.into_iter().map(Pending::wait).collect::<Vec<_>>()
+    };
+    assert_eq!(write_all(), vec![Ok(Reply::Done); 20]);
+
+    cluster.admin().unwrap().detach("n0", None).unwrap();
+    eventually("the first is shut out", || {
+        let results = write_all();
+        assert_eq!(results[1..], vec![Ok(Reply::Done); 19]);
+        results[0] == Err(Error::Fenced)
+    });
+}
+
+/// `Volume::submit` says of a callback: "It may submit, which then never waits." Each `Node::load`
+/// has a runtime of its own.
+#[test]
+fn callbacks_that_submit_to_another_runtimes_volume_do_not_deadlock() {
+    const COPIES: u64 = 128;
+    let cluster = cluster(MIB);
+    let [one, other] = ["one", "other"].map(|name| {
+        create_volume(&cluster, name, COPIES * MIB);
+        let node = attach(&cluster, &Runtime::new().unwrap(), name, name);
+        node.open(name).unwrap()
+    });
+
+    let (sender, copied) = std::sync::mpsc::channel();
+    for (from, to) in [(one.clone(), other.clone()), (other.clone(), one.clone())] {
+        let sender = sender.clone();
+        std::thread::spawn(move || {
+            for offset in (0..COPIES).map(|index| index << 20) {
+                let (to, sender) = (to.clone(), sender.clone());
+                let length = 1 << 20;
+                from.submit(Request::Read { offset, length }, move |reply| {
+                    let Ok(Reply::Read { data, .. }) = reply else {
+                        return;
+                    };
+                    let data = data.into_bytes();
+                    to.submit(Request::Write { offset, data }, move |reply| {
+                        let _ = sender.send(reply);
+                    });
+                });
+            }
+        });
+    }
+
+    for done in 0..2 * COPIES {
+        let reply = copied.recv_timeout(TIMEOUT);
+        assert!(matches!(reply, Ok(Ok(_))), "after {done} copies: {reply:?}");
+    }
+}

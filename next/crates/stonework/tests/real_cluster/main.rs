@@ -1,0 +1,47 @@
+//! The library and the gateway, against real processes. The first engine's black-box tests check the
+//! rest of the command.
+
+#[allow(dead_code, reason = "the lab uses the rest")]
+mod fixture;
+mod gateway;
+mod library;
+
+use std::time::Duration;
+
+use stonework_control::{Size, VolumeSpec};
+use stonework_dev::Shape;
+
+use crate::fixture::Fixture;
+
+const MIB: u64 = 1 << 20;
+
+/// How long anything may take. It only turns a hang into a failure, and says nothing of speed.
+const TIMEOUT: Duration = Duration::from_secs(180);
+
+/// A running cluster of six servers, whose first volume has this size.
+fn cluster(size_bytes: u64) -> Fixture {
+    let mut cluster = Fixture::for_test(env!("CARGO_BIN_EXE_stonework"));
+    let shape = Shape {
+        servers: Some(6),
+        size: Some(Size(size_bytes)),
+        ..Shape::default()
+    };
+    cluster.create(shape).unwrap();
+    cluster.up().unwrap();
+    cluster
+}
+
+fn create_volume(cluster: &Fixture, name: &str, size_bytes: u64) {
+    let spec = VolumeSpec {
+        name: name.into(),
+        size_bytes,
+        block_bytes: 4096,
+        code: Default::default(),
+    };
+    cluster.admin().unwrap().create_volume(spec).unwrap();
+}
+
+#[track_caller]
+fn eventually(what: &str, done: impl FnMut() -> bool) {
+    fixture::eventually(what, TIMEOUT, done);
+}
