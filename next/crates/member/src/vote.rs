@@ -190,23 +190,21 @@ impl Voter {
         }
 
         for claims in claims.chunks(CERTIFICATES_PER_JOB) {
-            if claims
-                .iter()
-                .any(|claim| claim.1.is_ahead_of(&seated.group))
-            {
-                return Err(Refusal::Behind);
-            }
             let claims: Vec<_> = claims
                 .iter()
                 .map(|claim| (claim.0, claim.1.clone()))
                 .collect();
             let (group, volume) = (seated.group.clone(), seated.volume.clone());
             let job = host.context.compute(move || {
-                let mut claims = claims.iter();
-                claims.all(|(receipt, certificate)| certificate.proves(receipt, &group, &volume))
+                let mut claims = claims.into_iter();
+                claims.find(|(receipt, certificate)| !certificate.proves(receipt, &group, &volume))
             });
-            if !job.await {
-                return Err(Refusal::Invalid);
+            match job.await {
+                Some((_, failed)) if failed.is_ahead_of(&seated.group) => {
+                    return Err(Refusal::Behind);
+                }
+                Some(_) => return Err(Refusal::Invalid),
+                None => {}
             }
         }
         Ok(Vec::new())
