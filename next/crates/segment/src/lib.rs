@@ -84,6 +84,16 @@ impl Segments {
         self.space.free_parts()
     }
 
+    /// The parts that the volume takes of its quotas, at most.
+    pub fn held_parts(&self) -> u64 {
+        self.space.held_parts()
+    }
+
+    /// How far the sum of the quotas must rise, evenly, for the Puts that wait for room to go on.
+    pub fn lacking_parts(&self) -> u64 {
+        self.space.lacking_parts()
+    }
+
     /// Reads these blocks of the segment, which ascend and lie within its shape. Each comes from one
     /// server, or is decoded from m others if that one is late or lies.
     ///

@@ -69,6 +69,28 @@ impl Space {
         (room - i128::from(counts.waiting_parts)).clamp(0, u64::MAX.into()) as u64
     }
 
+    pub fn held_parts(&self) -> u64 {
+        let room: i128 = self.counts().room.iter().map(|&(_, room)| room).sum();
+        let volume = self.session.volume();
+        let quotas = volume
+            .shares
+            .iter()
+            .map(|share| i128::from(share.quota_parts));
+        (quotas.sum::<i128>() - room) as u64
+    }
+
+    pub fn lacking_parts(&self) -> u64 {
+        let counts = self.counts();
+        let most_room = counts.room.iter().map(|&(_, room)| room).max();
+        match counts.waiting_parts {
+            0 => 0,
+            waiting => {
+                let lacking = (i128::from(waiting) - most_room.unwrap_or(0)).max(0);
+                lacking as u64 * counts.room.len() as u64
+            }
+        }
+    }
+
     /// The counts under the session's record.
     fn counts(&self) -> RefMut<'_, Counts> {
         let (mut counts, credentials) = (self.counts.borrow_mut(), self.session.credentials());

@@ -87,28 +87,32 @@ pub async fn close(committer: &Committer, afterwards: Afterwards) -> Findings {
         let (changes, cleaning) = (layer.into_changes(), Cleaning::default());
         committer.index.prepare(draft.mark, changes, cleaning).await
     };
-    let prepared = first(store, borrow_room(committer, parts)).await;
+    let room = first(
+        committer.ask_for_lacking_room(),
+        borrow_room(committer, parts),
+    );
+    let prepared = first(store, room).await;
     committer.land(draft, prepared, || ()).await;
     findings
 }
 
-/// A correct holder has left room for its closer. A liar may have used it, even for segments that no
-/// notice names. So a closer whose Puts do not end asks for all its room on top of the quota.
+/// A correct holder has left room for its closer. A liar may have filled a member's quota with segments
+/// that no notice names, and the member then rebuilds all the rest on top. So a closer whose Puts do not
+/// end asks for its own room beyond the quota, and wishes for the rest's.
 async fn borrow_room<Never>(committer: &Committer, parts: u64) -> Never {
     let (session, manager) = (committer.session(), &committer.manager);
-    let needed = quota_parts(&session.volume()) + parts;
-    let mut is_short = committer.segments.free_parts() < parts;
+    let volume = session.volume();
+    let needed = quota_parts(&volume) + parts * volume.shares.len() as u64;
+    let wished = needed + committer.segments.held_parts() * volume.shares.len() as u64;
     loop {
-        if is_short && quota_parts(&session.volume()) < needed {
-            let (quota_parts, wished_parts) = (needed, needed);
+        session.context().sleep(manager.tuning().patience).await;
+        if quota_parts(&session.volume()) < wished {
             let petition = Petition::Room {
-                quota_parts,
-                wished_parts,
+                quota_parts: needed,
+                wished_parts: wished,
             };
             manager.ask(petition).await;
         }
-        session.context().sleep(manager.tuning().patience).await;
-        is_short = true;
     }
 }
 

@@ -9,6 +9,7 @@ use stonework_task::{Session, first};
 
 use crate::Resources;
 use crate::petitioner::Petitioner;
+use crate::space::quota_parts;
 
 /// The most segments that a holder leaves uncommitted. The rest of what a commit may add is for a
 /// closer's pack, the index and the cleaner.
@@ -62,6 +63,24 @@ impl Committer {
             epochs: groups.map(|group| (group.id, group.epoch)).collect(),
             pins: credentials.demands.pins.clone(),
             afterwards,
+        }
+    }
+
+    /// Asks for the room that waiting Puts lack, until it is dropped. The reserves do not cover them if
+    /// a liar has committed more than the quota, or if a pin and a later commit count the same parts.
+    pub async fn ask_for_lacking_room<Never>(&self) -> Never {
+        let mut backoff = self.manager.backoff();
+        loop {
+            let lacking = self.segments.lacking_parts();
+            if lacking > 0 {
+                let needed = quota_parts(&self.session().volume()) + lacking;
+                let petition = Petition::Room {
+                    quota_parts: needed,
+                    wished_parts: needed,
+                };
+                self.manager.ask(petition).await;
+            }
+            backoff.pause().await;
         }
     }
 

@@ -244,10 +244,13 @@ impl Tenure {
         }
         shared.work.notify();
 
-        let is_stored = || self.writer.borrow().is_stored_below(number);
-        self.progress.until(is_stored).await;
-        let changes = self.writer.borrow().changes_below(number);
-        let prepared = committer.index.prepare(draft.mark, changes, cleaning).await;
+        let prepare = async {
+            let is_stored = || self.writer.borrow().is_stored_below(number);
+            self.progress.until(is_stored).await;
+            let changes = self.writer.borrow().changes_below(number);
+            committer.index.prepare(draft.mark, changes, cleaning).await
+        };
+        let prepared = first(prepare, committer.ask_for_lacking_room()).await;
         self.space.borrow_mut().note_prepared(prepared.has_more);
         shared.work.notify();
 
