@@ -22,6 +22,8 @@ mod copy;
 mod encoding;
 mod extent;
 mod index;
+#[cfg(feature = "lies")]
+pub mod lies;
 mod page;
 mod root;
 #[cfg(test)]

@@ -1,6 +1,9 @@
 //! `hunt FIRST COUNT [ENOUGH]` plays seeds until so many have failed, and prints those. With `TRACE=1` in the
 //! environment and a count of 1, it prints every step and message.
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> std::process::ExitCode {
     let number = |at| {
         std::env::args().nth(at).map(|text| {

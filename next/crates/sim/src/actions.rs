@@ -3,19 +3,31 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use rand::Rng;
+use futures::FutureExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use stonework_ledger::next;
-use stonework_map::{PinId, ServerId};
+use stonework_map::{PinId, ServerId, Volume};
 use stonework_storage::Storage;
 use stonework_volume::Holder;
 
 use crate::history::SECTORS_IN_BLOCK;
 use crate::judge::Snapshot;
+use crate::lying_host::Misdeed;
 use crate::{Lie, NodeId, Site, World};
 
 /// A write of this many blocks goes straight into a segment.
-const LARGE_BLOCKS: u64 = 32;
+pub(crate) const LARGE_BLOCKS: u64 = 32;
+
+/// So many runs overflow the delta of the index's top page.
+const FLOOD_RUNS: u64 = 2100;
+
+/// The start and the end of a volume of so many blocks, and where the first page of each level ends.
+pub(crate) fn landmarks(blocks: u64) -> impl Iterator<Item = u64> {
+    let spans = (0..=8).map(stonework_index::lies::span);
+    (spans.take_while(move |&span| span < blocks)).chain([0, blocks])
+}
 
 macro_rules! actions {
     ($($(#[$doc:meta])* $name:ident,)*) => {
@@ -42,10 +54,14 @@ actions! {
     Large,
     /// Many small writes, trims and reads at once, all over the volume.
     Burst,
-    /// Trims some sectors.
+    /// Writes so many scattered blocks that the index gets more pages, once, and if the volume is large.
+    Flood,
+    /// Trims some sectors, or the whole volume.
     Trim,
     /// Reads.
     Read,
+    /// Asks which blocks are holes.
+    Status,
     /// The holder before the newest reads.
     OldRead,
     /// The holder before the newest writes.
@@ -60,6 +76,10 @@ actions! {
     Release,
     /// The volume is attached to a new host, and the old holder goes on running.
     Takeover,
+    /// The volume is attached to a lying host, which opens it and closes nothing.
+    LiarTakeover,
+    /// A lying host does one misdeed. It is mostly the newest.
+    Lie,
     /// A new process opens the volume at the same host, and the old holder goes on running.
     Reopen,
     /// The steward takes the volume from whoever has it.
@@ -74,6 +94,8 @@ actions! {
     Inspect,
     /// The oldest snapshot is deleted.
     Delete,
+    /// The volume grows.
+    Grow,
     /// A member of the first group is replaced.
     Replace,
     /// The servers report, and get the newest records.
@@ -94,7 +116,9 @@ actions! {
     Mend,
     /// Every disk and the manager's database are copied.
     Backup,
-    /// A server starts on its copy or on an empty disk, within the bound.
+    /// A server starts on its copy or on an empty disk, within the bound or as [`Setup::loses_logs`] allows.
+    ///
+    /// [`Setup::loses_logs`]: crate::Setup::loses_logs
     OldDisk,
     /// A part rots on a server, within the bound.
     Rot,
@@ -106,6 +130,29 @@ actions! {
     Wait,
     /// The oldest step that is held up goes on.
     Go,
+}
+
+impl Action {
+    /// The sites that the step's messages are likely to pass.
+    pub(crate) fn sites(self) -> &'static [Site] {
+        use {Action::*, Site::*};
+        match self {
+            Write | OldWrite | Trim => &[Append, Append, Answer],
+            Patch => &[Get, Append],
+            Large | Pack | Burst => &[Put, Append, Answer],
+            Read | OldRead | Status | Inspect => &[Confirm, Get, Answer],
+            Commit | Move | Release | Snapshot | Replace | Notify | Lie | Wait => {
+                &[Put, Append, Amend, Submit, Propose, Learn]
+            }
+            Takeover | Reopen | Reclose => &[
+                Open, Learn, Propose, List, Fetch, Put, Amend, Submit, Answer,
+            ],
+            LiarTakeover | Detach | Delete | Grow => &[Propose],
+            Tidy | Admit => &[Orders, Get],
+            Restore => &[Promise, Propose, Answer],
+            _ => &Site::ALL,
+        }
+    }
 }
 
 impl World {
@@ -120,7 +167,7 @@ impl World {
         self.note(|| format!("-- {action:?}"));
         self.act(action);
         self.run_for(duration);
-        self.network.stop_catching();
+        self.network.end_step();
         self.check_holders();
     }
 
@@ -139,16 +186,21 @@ impl World {
                 _ = self.write(newest?, 0..LARGE_BLOCKS * SECTORS_IN_BLOCK + blocks.start)
             }
             Action::Trim => {
-                _ = self
-                    .pick([blocks, sectors, 0..LARGE_BLOCKS * SECTORS_IN_BLOCK])
-                    .and_then(|range| Some(self.trim(newest?, range)))
+                let [large, all] =
+                    [LARGE_BLOCKS, self.blocks_of(newest?)].map(|end| 0..end * SECTORS_IN_BLOCK);
+                let range = self.pick([blocks, sectors, large, all])?;
+                self.trim(newest?, range);
             }
+            Action::Flood => self.flood(newest?),
+            Action::Status => _ = self.status(newest?, 0..4),
+            Action::LiarTakeover => _ = self.start_liar(),
+            Action::Lie => self.lie()?,
             Action::Burst => self.burst(newest?),
             Action::Read => self.read_hot_blocks(newest?),
             Action::OldRead => self.read_hot_blocks(older?),
             Action::Pack => self.tell_holder(newest?, Holder::pack),
-            Action::Commit => self.with_holder(newest?, |holder| ignore(holder.commit())),
-            Action::Release => self.with_holder(newest?, |holder| ignore(holder.release())),
+            Action::Commit => self.commit(newest?),
+            Action::Release => self.with_holder(newest?, |holder| holder.release().map(drop)),
             Action::Kill => self.kill(newest?),
             Action::Reopen => _ = self.start_holder(),
             Action::Takeover => {
@@ -184,19 +236,18 @@ impl World {
                 self.facts.borrow_mut().unwanted_log =
                     Some(self.judge.borrow().latest_record().log.id)
             }
-            Action::Replace => self.manager()?.replace_a_member(),
+            Action::Replace => self.manager()?.replace_a_member()?,
             Action::Notify => {}
-            Action::Snapshot => {
-                let mut judge = self.judge.borrow_mut();
-                let now = judge.history.tick();
-                judge.snapshots.insert(
-                    PinId(now),
-                    Snapshot {
-                        times: now..now,
-                        ..Snapshot::default()
-                    },
-                );
-                self.facts.borrow_mut().wanted_pins.push(PinId(now));
+            Action::Snapshot => self.ask_for_snapshot(),
+            Action::Grow => {
+                let factor = self.pick([2, 2, 300])?;
+                return self.with_manager(|manager| {
+                    manager.change(move |present| {
+                        let size_bytes = present.volume.size_bytes * factor;
+                        let next = next::copy(&present.volume);
+                        (size_bytes <= Volume::MAX_BYTES).then_some(Volume { size_bytes, ..next })
+                    })
+                });
             }
             Action::Detach => {
                 self.with_manager(|manager| {
@@ -210,7 +261,7 @@ impl World {
             Action::Reclose => return self.with_manager(|manager| manager.settle()),
             Action::Outage if self.leader.is_some() => self.stop_manager(),
             Action::Outage => self.start_manager(false),
-            Action::Restore => self.start_manager(true),
+            Action::Restore if !self.setup.loses_logs => self.start_manager(true),
             _ => return None,
         }
         self.notify()
@@ -242,13 +293,8 @@ impl World {
             Action::Down => self
                 .server_ids()
                 .for_each(|server| self.start_server(server)),
-            Action::Backup => {
-                self.heartbeats(false);
-                self.machines
-                    .iter_mut()
-                    .for_each(|machine| machine.image = machine.disk.after_crash(0));
-                self.backup = self.rows.borrow().clone();
-            }
+            Action::Backup => self.back_up(),
+            Action::OldDisk if self.setup.loses_logs => self.lose_log(any)?,
             Action::OldDisk => {
                 let (victim, is_emptied) = (self.victim()?, self.rng.random());
                 self.lose_disk(victim, is_emptied);
@@ -296,6 +342,45 @@ impl World {
         if has_work && !is_looked_after {
             self.with_manager(|manager| manager.settle());
         }
+        Some(())
+    }
+
+    pub(crate) fn ask_for_snapshot(&mut self) {
+        let mut judge = self.judge.borrow_mut();
+        let now = judge.history.tick();
+        let snapshot = Snapshot {
+            times: now..now,
+            ..Snapshot::default()
+        };
+        judge.snapshots.insert(PinId(now), snapshot);
+        self.facts.borrow_mut().wanted_pins.push(PinId(now));
+    }
+
+    fn lie(&mut self) -> Option<()> {
+        let liars = self.liars();
+        let newest = *liars.last()?;
+        let any = self.pick(liars)?;
+        let liar = self.pick([newest, newest, any])?;
+
+        let rng = ChaCha8Rng::from_rng(&mut self.rng);
+        let known = self.judge.borrow().segments.clone();
+        let misdeed = async |host| Misdeed { host, rng, known }.commit().await;
+        self.with_liar(liar, misdeed).detach();
+        Some(())
+    }
+
+    /// A member of the newest log or of the first group loses its rows, if the manager can notice that.
+    fn lose_log(&mut self, member: ServerId) -> Option<()> {
+        let group = self.facts.borrow().groups[0].clone();
+        let other = self.pick(&group.members)?.endpoint.server;
+        let server = self.pick([member, member, other])?;
+        if self.rng.random() {
+            self.heartbeat(server, false);
+        }
+        let machine = self.machine(server);
+        let is_behind = machine.image_position < machine.noted_position;
+        let is_emptied = !is_behind || self.rng.random_ratio(1, 4);
+        self.lose_rows(server, is_emptied);
         Some(())
     }
 
@@ -364,20 +449,29 @@ impl World {
         }
     }
 
+    /// The volume's size, as far as the holder knows.
+    fn blocks_of(&self, node: NodeId) -> u64 {
+        self.holder(node).credentials().volume.blocks()
+    }
+
     fn burst(&mut self, node: NodeId) {
-        let end = self.setup.blocks * SECTORS_IN_BLOCK;
+        let blocks = self.blocks_of(node);
+        let end = blocks * SECTORS_IN_BLOCK;
         for _ in 0..self.rng.random_range(4..40) {
-            let unit = if self.rng.random_ratio(1, 4) {
-                1
-            } else {
+            let landmark = self.pick(landmarks(blocks)).expect("there are landmarks");
+            let around = landmark.saturating_sub(128)..blocks.min(landmark + 128);
+            let span = if self.rng.random() { around } else { 0..4 };
+            let per_block = if self.rng.random_ratio(1, 4) {
                 SECTORS_IN_BLOCK
-            };
-            let span = if self.rng.random() {
-                end
             } else {
-                4 * SECTORS_IN_BLOCK
+                1
             };
-            let start = self.rng.random_range(0..span / unit) * unit;
+            let unit = SECTORS_IN_BLOCK / per_block;
+
+            let start = self
+                .rng
+                .random_range(span.start * per_block..span.end * per_block)
+                * unit;
             let sectors = start..end.min(start + unit * (1 << self.rng.random_range(0..4)));
             match self.rng.random_range(0..8) {
                 0 => self.trim(node, sectors),
@@ -388,8 +482,19 @@ impl World {
             self.run_for(pause);
         }
     }
-}
 
-async fn ignore<T>(future: impl Future<Output = T>) {
-    future.await;
+    fn flood(&mut self, node: NodeId) {
+        let written = self.judge.borrow().history.written_blocks().len() as u64;
+        let stride = (self.blocks_of(node) / FLOOD_RUNS).min(self.rng.random_range(2..60));
+        if stride < 2 || written >= FLOOD_RUNS {
+            return;
+        }
+        for block in (0..FLOOD_RUNS).map(|run| run * stride) {
+            self.write(
+                node,
+                block * SECTORS_IN_BLOCK..(block + 1) * SECTORS_IN_BLOCK,
+            );
+        }
+        self.run_for(Duration::from_millis(300));
+    }
 }

@@ -1,24 +1,30 @@
 //! How a run ends: the network calms down, everything must finish, and nothing may be left over.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
 use stonework_map::{Parts, SegmentId};
 use stonework_storage::Storage;
 
+use crate::actions::landmarks;
 use crate::history::SECTORS_IN_BLOCK;
 use crate::world::Role;
-use crate::{Action, Lie, Verdict, Violation, Weather, World};
+use crate::{Action, Lie, Setup, Verdict, Violation, Weather, World};
 
 /// How long a calm cluster may take over anything.
 const PATIENCE: Duration = Duration::from_secs(300);
+
+/// How long a cluster is given that may stall for good.
+const SHORT_PATIENCE: Duration = Duration::from_secs(8);
 
 impl World {
     /// Calms the network, lets a new holder read everything, and looks for leaks.
     pub fn finish(&mut self) -> Result<(), Violation> {
         self.calm_down();
         self.read_everything().and_then(|()| self.tidy_up());
+        self.check_findings();
         self.judge.borrow().violation().map_or(Ok(()), Err)
     }
 
@@ -31,6 +37,16 @@ impl World {
         if self.leader.is_none() {
             self.start_manager(false);
         }
+
+        // No cleaning can give back what snapshots or liars take of a quota.
+        let is_shared_out = {
+            let judge = self.judge.borrow();
+            !judge.snapshots.is_empty() || !judge.lying_hosts.is_empty()
+        };
+        if is_shared_out {
+            self.facts.borrow_mut().max_quota_parts = Setup::default().max_quota_parts;
+        }
+
         let liars_fall_silent = self.rng.random();
         for server in self.server_ids() {
             self.start_server(server);
@@ -76,7 +92,9 @@ impl World {
         verdict: Verdict,
         complaint: impl Fn(&Self) -> Option<String>,
     ) -> Option<()> {
-        let (deadline, mut pause) = (self.now + PATIENCE, Duration::from_millis(10));
+        let may_stall = self.setup.loses_logs;
+        let deadline = self.now + if may_stall { SHORT_PATIENCE } else { PATIENCE };
+        let mut pause = Duration::from_millis(10);
         loop {
             self.run_for(pause);
             self.check_holders();
@@ -84,7 +102,9 @@ impl World {
                 return Some(());
             };
             if self.now > deadline {
-                self.judge.borrow_mut().convict(verdict, evidence);
+                if !may_stall {
+                    self.judge.borrow_mut().convict(verdict, evidence);
+                }
                 return None;
             }
             self.heartbeats(true);
@@ -101,12 +121,10 @@ impl World {
 
         // An invalid block fails the whole of a read.
         let has_liars = !self.judge.borrow().lying_hosts.is_empty();
-        let step = if has_liars { 1 } else { 64 };
-        let end = self.setup.blocks * SECTORS_IN_BLOCK;
-        let starts = (0..end).step_by((step * SECTORS_IN_BLOCK) as usize);
-        let reads: Vec<_> = starts
-            .map(|start| self.read(reader, start..end.min(start + step * SECTORS_IN_BLOCK)))
-            .collect();
+        let runs = self.blocks_of_interest(if has_liars { 1 } else { 64 });
+        let sectors = |run: Range<u64>| run.start * SECTORS_IN_BLOCK..run.end * SECTORS_IN_BLOCK;
+        let reads = runs.into_iter().map(|run| self.read(reader, sectors(run)));
+        let reads: Vec<_> = reads.collect();
         self.settle()?;
 
         let is_refused = |read: &&crate::Call| matches!(read.outcome(), Some(Err(error)) if error != stonework_volume::Error::Invalid);
@@ -118,6 +136,39 @@ impl World {
         }
         self.act(Action::Inspect);
         self.settle()
+    }
+
+    /// The blocks that have been written and those around the landmarks, in runs of at most this length.
+    pub(crate) fn blocks_of_interest(&self, max_run_blocks: u64) -> Vec<Range<u64>> {
+        let judge = self.judge.borrow();
+        let (mut blocks, end) = (
+            judge.history.written_blocks(),
+            judge.latest_record().blocks(),
+        );
+        blocks.extend(landmarks(end).flat_map(|mark| mark.saturating_sub(2)..end.min(mark + 5)));
+
+        let mut runs: Vec<Range<u64>> = Vec::new();
+        for block in blocks {
+            match runs.last_mut() {
+                Some(run) if run.end == block && block - run.start < max_run_blocks.min(1024) => {
+                    run.end += 1
+                }
+                _ => runs.push(block..block + 1),
+            }
+        }
+        runs
+    }
+
+    /// A closer must not tell the admin of a loss or a lie if there has been none.
+    fn check_findings(&mut self) {
+        let judge = &mut *self.judge.borrow_mut();
+        for node in self.holders() {
+            let counters = self.holder(node).counters();
+            if counters.lost_entries + counters.skipped_entries > 0 && judge.lying_hosts.is_empty()
+            {
+                judge.convict(Verdict::Slander, format!("node {node} has {counters:?}"));
+            }
+        }
     }
 
     fn tidy_up(&mut self) -> Option<()> {

@@ -3,7 +3,7 @@
 //! A commit that a lying user has shaped may leave any value in any block, but one value for all readers. So
 //! each such commit ends an *era*, and the next era begins with unknown contents.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use stonework_lab_history::{Action, NEVER, Record, SECTOR_BYTES, Value, Violation, check};
@@ -22,12 +22,9 @@ pub const INVALID: Value = Value::Foreign(0);
 
 /// The bytes that the write with this number puts into these sectors.
 pub fn pattern(number: u64, sectors: Range<u64>) -> Vec<u8> {
-    let sector = |sector: u64| {
-        [number.to_le_bytes(), sector.to_le_bytes()]
-            .as_flattened()
-            .repeat(SECTOR_BYTES / 16)
-    };
-    sectors.map(sector).collect::<Vec<_>>().concat()
+    let sector = |sector: u64| [[number.to_le_bytes(), sector.to_le_bytes()]; SECTOR_BYTES / 16];
+    let sectors: Vec<_> = sectors.map(sector).collect();
+    sectors.into_flattened().into_flattened().into_flattened()
 }
 
 /// The value of each sector in `bytes`, which were read from `first_sector` on.
@@ -142,6 +139,16 @@ impl History {
         }
     }
 
+    /// The blocks to which a correct host has written anything.
+    pub fn written_blocks(&self) -> BTreeSet<u64> {
+        let is_write = |call: &&Call| {
+            use {Action::*, Value::Written};
+            matches!(call.action, Write(Written(_)) | Attempt(Written(_)))
+        };
+        let writes = self.calls.iter().filter(is_write);
+        writes.flat_map(Call::blocks).collect()
+    }
+
     /// The first violation, if there is one.
     pub fn check(&self) -> Option<Violation> {
         (0..=self.era()).find_map(|era| {
@@ -149,10 +156,11 @@ impl History {
                 .calls
                 .iter()
                 .filter(|call| self.eras.get(&call.node) == Some(&era));
-            let mut records: Vec<_> = calls.flat_map(|call| call.records(era)).collect();
-            let mut blocks: Vec<_> = records.iter().map(|record| record.block).collect();
-            blocks.sort_unstable();
-            blocks.dedup();
+
+            // A trim may cover a huge volume, and only a block that is read can show a violation.
+            let reads = (calls.clone()).filter(|call| matches!(call.action, Action::Read(_)));
+            let blocks: BTreeSet<_> = reads.flat_map(Call::blocks).collect();
+            let mut records: Vec<_> = calls.flat_map(|call| call.records(era, &blocks)).collect();
 
             if era > 0 {
                 records = name_first_values(records);
@@ -214,10 +222,12 @@ fn name_first_values(records: Vec<Record>) -> Vec<Record> {
 }
 
 impl Call {
-    fn records(&self, era: usize) -> impl Iterator<Item = Record> {
-        let blocks =
-            self.sectors.start / SECTORS_IN_BLOCK..self.sectors.end.div_ceil(SECTORS_IN_BLOCK);
-        blocks.map(move |block| {
+    fn blocks(&self) -> Range<u64> {
+        self.sectors.start / SECTORS_IN_BLOCK..self.sectors.end.div_ceil(SECTORS_IN_BLOCK)
+    }
+
+    fn records(&self, era: usize, blocks: &BTreeSet<u64>) -> impl Iterator<Item = Record> {
+        blocks.range(self.blocks()).map(move |&block| {
             let within = |sector: u64| {
                 sector
                     .saturating_sub(block * SECTORS_IN_BLOCK)

@@ -5,24 +5,27 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::join_all;
 use stonework_catalog::{Catalogs, NodeCache};
 use stonework_index::{Found, Index, PageCache};
 use stonework_lab_history::{SECTOR_BYTES, Value};
 use stonework_map::{BLOCK_BYTES, Credentials, PinId, PublicKey, Volume};
 use stonework_segment::{Peers, Segments};
-use stonework_task::{Context, Session};
+use stonework_task::{Context, Session, Task};
 use stonework_volume::{Error, Holder, Reply, Request, Resources};
 use stonework_wire::Priority;
 
 use crate::history::{INVALID, SECTORS_IN_BLOCK, pattern, values};
 use crate::manager::sign;
 use crate::world::Role;
-use crate::{NodeId, Verdict, World, keys};
+use crate::{LyingHost, NodeId, Verdict, World, keys};
 
 /// A client's process.
 pub(crate) struct Host {
     /// An inspector or a liar has none.
     pub holder: Option<Rc<Holder>>,
+    liar: Option<LyingHost>,
     /// The calls that have not ended.
     pub pending: Rc<Cell<usize>>,
     is_inspector: bool,
@@ -43,6 +46,11 @@ impl Call {
     pub fn outcome(&self) -> Option<Result<Reply, Error>> {
         self.0.borrow().clone()
     }
+
+    /// Whether the call has succeeded.
+    pub fn is_done(&self) -> bool {
+        matches!(self.outcome(), Some(Ok(_)))
+    }
 }
 
 impl World {
@@ -54,18 +62,22 @@ impl World {
         key
     }
 
-    /// Starts a holder at the attached host, if there is one and a manager is up.
+    /// Starts a holder at the attached host, if that is a correct one and a manager is up.
     pub fn start_holder(&mut self) -> Option<NodeId> {
         let credentials = self
             .manager()
             .filter(|manager| manager.is_ready())?
             .credentials();
         let (key, setup) = (self.facts.borrow().attached?, self.setup);
+        if self.judge.borrow().lying_hosts.contains(&key) {
+            return None;
+        }
         Some(self.start_node(key, |driver| {
             let resources = Resources::new(driver.context(), setup.memory_bytes);
             let holder = Holder::start(&resources, setup.tuning, key, credentials);
             Role::Host(Host {
                 holder: Some(Rc::new(holder)),
+                liar: None,
                 pending: Rc::default(),
                 is_inspector: false,
             })
@@ -83,17 +95,43 @@ impl World {
             .credentials();
         let key = self.attach();
         self.judge.borrow_mut().lying_hosts.insert(key);
+        let facts = self.facts.clone();
         Some(self.start_node(key, |driver| {
-            driver
-                .context()
-                .spawn(misdeeds(key, Session::new(driver.context(), credentials)))
-                .detach();
+            let session = Session::new(driver.context(), credentials);
+            let liar = Some(LyingHost::new(session.clone(), facts));
+            driver.context().spawn(misdeeds(key, session)).detach();
             Role::Host(Host {
                 holder: None,
+                liar,
                 pending: Rc::default(),
                 is_inspector: false,
             })
         }))
+    }
+
+    /// Attaches the volume to a lying host, which opens it.
+    pub(crate) fn start_liar(&mut self) -> Option<NodeId> {
+        let liar = self.start_lying_host(async |_, _| ())?;
+        (self.with_liar(liar, async |liar| liar.open().await)).detach();
+        Some(liar)
+    }
+
+    /// Has a lying host begin something.
+    pub(crate) fn with_liar<T: 'static>(
+        &mut self,
+        node: NodeId,
+        misdeed: impl AsyncFnOnce(LyingHost) -> T + 'static,
+    ) -> Task<T> {
+        let task = self.turn(node, |node| match &node.role {
+            Role::Host(Host {
+                liar: Some(liar), ..
+            }) => {
+                let liar = liar.clone();
+                (node.driver.context()).spawn(async move { misdeed(liar).await })
+            }
+            _ => panic!("the node is no liar"),
+        });
+        task.expect("the liar runs")
     }
 
     /// Kills a client's process.
@@ -103,20 +141,30 @@ impl World {
 
     /// The holders that run, from the oldest on.
     pub fn holders(&self) -> Vec<NodeId> {
-        let is_holder = |role: &Role| {
-            matches!(
-                role,
-                Role::Host(Host {
-                    holder: Some(_),
-                    ..
-                })
-            )
-        };
-        self.nodes
-            .iter()
-            .filter(|(_, node)| is_holder(&node.role))
-            .map(|(&id, _)| id)
-            .collect()
+        self.hosts(|host| host.holder.is_some())
+    }
+
+    pub(crate) fn liars(&self) -> Vec<NodeId> {
+        self.hosts(|host| host.liar.is_some())
+    }
+
+    fn hosts(&self, is_wanted: impl Fn(&Host) -> bool) -> Vec<NodeId> {
+        let nodes = self.nodes.iter();
+        let wanted =
+            nodes.filter(|(_, node)| matches!(&node.role, Role::Host(host) if is_wanted(host)));
+        wanted.map(|(&id, _)| id).collect()
+    }
+
+    pub(crate) fn holder(&self, node: NodeId) -> &Holder {
+        match &self.nodes[&node].role {
+            Role::Host(host) => host.holder.as_ref().expect("the node is a holder"),
+            _ => panic!("the node is no host"),
+        }
+    }
+
+    /// Begins a commit.
+    pub fn commit(&mut self, node: NodeId) {
+        self.with_holder(node, |holder| holder.commit().map(drop));
     }
 
     /// Calls a holder, and counts the call as pending until it ends.
@@ -215,6 +263,31 @@ impl World {
         )
     }
 
+    /// Begins to ask which of these blocks are holes. Each hole counts as a read of zeros.
+    pub fn status(&mut self, node: NodeId, blocks: Range<u64>) -> Call {
+        self.note(|| format!("node {node} asks for the status of blocks {blocks:?}"));
+        let sectors = blocks.start * SECTORS_IN_BLOCK..blocks.end * SECTORS_IN_BLOCK;
+        let (began, (offset, length)) =
+            (self.judge.borrow_mut().history.tick(), bytes_of(&sectors));
+        let request = Request::Status { offset, length };
+        self.call(node, request, move |judge, outcome| {
+            let Ok(Reply::Status(spans)) = outcome else {
+                return;
+            };
+            let (mut start, times) = (sectors.start, began..judge.history.tick());
+            for span in spans {
+                let count = span.length as usize / SECTOR_BYTES;
+                if span.hole {
+                    let zeros = vec![Value::Zeros; count];
+                    judge
+                        .history
+                        .record_read(node, start, &zeros, times.clone());
+                }
+                start += count as u64;
+            }
+        })
+    }
+
     fn call(
         &mut self,
         node: NodeId,
@@ -249,7 +322,7 @@ impl World {
         call
     }
 
-    /// Begins to read a whole snapshot. The first time that counts as a read, and later it must be the same.
+    /// Begins to read a snapshot. The first time that counts as a read, and later it must be the same.
     pub fn inspect(&mut self, id: PinId) -> Option<()> {
         let present = self
             .manager()
@@ -268,28 +341,37 @@ impl World {
         });
         let (credentials, judge) = (Credentials { volume, ..present }, self.judge.clone());
 
+        let read_before = self.judge.borrow().snapshots[&id].contents.clone();
+        let runs = match read_before {
+            Some(contents) => contents.into_iter().map(|(blocks, _)| blocks).collect(),
+            None => self.blocks_of_interest(u64::MAX),
+        };
+
         // No process has this id, under which the snapshot's read is recorded.
         let reader = u64::from(u32::MAX) - id.0;
         self.start_node(keys::manager().public(), |driver| {
             let (session, pending) = (Session::new(driver.context(), credentials), Rc::default());
             spawn_counted(driver.context(), &pending, async move {
-                let (read, judge) = (read_all(&session).await, &mut *judge.borrow_mut());
+                let (read, judge) = (read_all(&session, runs).await, &mut *judge.borrow_mut());
                 let snapshot = judge.snapshots.get_mut(&id).expect("the pin was asked for");
-                match snapshot.values.replace(read.clone()) {
+                match snapshot.contents.replace(read.clone()) {
                     Some(before) if before != read => {
                         judge.convict(Verdict::Changed, format!("pin {id}"))
                     }
                     Some(_) => {}
                     None => {
                         judge.history.enter_era(reader, snapshot.era);
-                        judge
-                            .history
-                            .record_read(reader, 0, &read, snapshot.times.clone());
+                        for (blocks, values) in read {
+                            let (first, times) =
+                                (blocks.start * SECTORS_IN_BLOCK, snapshot.times.clone());
+                            judge.history.record_read(reader, first, &values, times);
+                        }
                     }
                 }
             });
             Role::Host(Host {
                 holder: None,
+                liar: None,
                 pending,
                 is_inspector: true,
             })
@@ -317,15 +399,15 @@ fn spawn_counted(
     context.spawn(counted).detach();
 }
 
-/// The value of every sector, as of the session's commit.
-async fn read_all(session: &Session) -> Vec<Value> {
+/// The values of these blocks' sectors, as of the session's commit.
+async fn read_all(session: &Session, runs: Vec<Range<u64>>) -> Vec<(Range<u64>, Vec<Value>)> {
     let segments = Segments::new(session, &Peers::new(session.context()));
     let catalogs = Catalogs::new(session, &NodeCache::new(1 << 20));
     let index = Index::new(&segments, &catalogs, &PageCache::new(1 << 20));
 
-    let (end, mut all) = (session.volume().blocks(), Vec::new());
-    while (all.len() as u64) < end * SECTORS_IN_BLOCK {
-        for (count, found) in index.lookup(all.len() as u64 / SECTORS_IN_BLOCK..end).await {
+    let read_run = async |run: Range<u64>| {
+        let mut all = Vec::new();
+        for (count, found) in index.lookup(run.clone()).await {
             let sectors = count as usize * BLOCK_BYTES / SECTOR_BYTES;
             match found {
                 Found::Hole => all.resize(all.len() + sectors, Value::Zeros),
@@ -338,10 +420,13 @@ async fn read_all(session: &Session) -> Vec<Value> {
                             Err(_) => session.context().sleep(Duration::from_millis(200)).await,
                         }
                     };
-                    all.extend(values(all.len() as u64, &read.data.concat()));
+                    let first_sector = run.start * SECTORS_IN_BLOCK + all.len() as u64;
+                    all.extend(values(first_sector, &read.data.concat()));
                 }
             }
         }
-    }
-    all
+        assert_eq!(all.len() as u64, (run.end - run.start) * SECTORS_IN_BLOCK);
+        (run, all)
+    };
+    join_all(runs.into_iter().map(read_run)).await
 }

@@ -56,7 +56,8 @@ pub(crate) struct Snapshot {
     /// From when it was asked for until it was made.
     pub times: Range<u64>,
     pub era: usize,
-    pub values: Option<Vec<Value>>,
+    /// The blocks that were read the first time, and their sectors' values.
+    pub contents: Option<Vec<(Range<u64>, Vec<Value>)>>,
 }
 
 /// The judge of one run.
@@ -69,12 +70,15 @@ pub struct Judge {
     /// Whether a liar has been a user since the last commit.
     is_tainted: bool,
     openers: BTreeMap<Incarnation, NodeId>,
-    /// The processes that have used a log. One whose first opening was overtaken has sent nothing yet,
-    /// and may open again.
+    /// The processes that have sent a request. One whose first opening was overtaken has sent nothing
+    /// yet, and may open again.
     holders: BTreeSet<NodeId>,
     /// The judge's own copy of each catalog that a member has voted for.
     catalogs: BTreeMap<Digest, Rc<Lines>>,
     amendments: BTreeMap<(NodeId, u64), CatalogChange>,
+    puts: BTreeMap<(NodeId, u64), (SegmentId, Shape)>,
+    /// Every segment that has a receipt, the newest last. Lying hosts know them all.
+    pub(crate) segments: Vec<Certified>,
     violation: Option<Violation>,
 }
 
@@ -94,6 +98,8 @@ impl Judge {
             holders: BTreeSet::new(),
             catalogs,
             amendments,
+            puts: BTreeMap::new(),
+            segments: Vec::new(),
             violation: None,
         }
     }
@@ -143,7 +149,7 @@ impl Judge {
             .chain(volume.pins.iter().map(|pin| &pin.view))
         {
             let lines = self.catalogs.get(&view.catalog(group).node);
-            for line in lines.expect("a member has voted for each catalog").values() {
+            for line in lines.into_iter().flat_map(|lines| lines.values()) {
                 let merged = all.entry(line.segment).or_insert(*line);
                 merged.live = merged.live.union(line.live);
             }
@@ -158,22 +164,49 @@ impl Judge {
     }
 
     pub(crate) fn handle_request(&mut self, from: NodeId, request: &Request) {
+        self.holders.insert(from);
         match &request.body {
             Body::Amend { change, .. } => {
-                _ = self
-                    .amendments
-                    .insert((from, request.id), (**change).clone())
+                (self.amendments).insert((from, request.id), (**change).clone());
             }
-            Body::Append { .. } | Body::Confirm { .. } => _ = self.holders.insert(from),
+            &Body::Put { segment, shape, .. } => {
+                self.puts.insert((from, request.id), (segment, shape));
+            }
             _ => {}
         }
     }
 
     pub(crate) fn handle_response(&mut self, to: NodeId, response: &Response) {
-        let Ok(Reply::Vote { catalog, .. }) = &response.result else {
-            return;
+        match response.result {
+            Ok(Reply::Vote { catalog, .. }) => self.handle_vote((to, response.id), catalog),
+            Ok(Reply::Receipt {
+                descriptor,
+                signature,
+            }) => self.handle_receipt((to, response.id), descriptor, signature),
+            _ => {}
+        }
+    }
+
+    fn handle_receipt(&mut self, put: (NodeId, u64), descriptor: Digest, receipt: SeatSignature) {
+        let (segment, shape) = self.puts[&put];
+        let line = Line {
+            segment,
+            descriptor,
+            shape,
+            live: Parts::first(shape.parts()),
         };
-        let change = &self.amendments[&(to, response.id)];
+        match self.segments.iter_mut().rfind(|known| known.line == line) {
+            Some(known) if known.certificate.0.contains(&receipt) => {}
+            Some(known) => known.certificate.0.push(receipt),
+            None => self.segments.push(Certified {
+                line,
+                certificate: Certificate(vec![receipt]),
+            }),
+        }
+    }
+
+    fn handle_vote(&mut self, amend: (NodeId, u64), catalog: CatalogRoot) {
+        let change = &self.amendments[&amend];
         let base = self
             .records
             .values()
@@ -184,12 +217,12 @@ impl Judge {
             .catalog(change.group);
 
         let mut lines = (*self.catalogs[&base.node]).clone();
+        lines.extend(change.adds.iter().map(|line| (line.segment, *line)));
         for (segment, parts) in &change.drops {
             lines
                 .entry(*segment)
                 .and_modify(|line| line.live = line.live.without(*parts));
         }
-        lines.extend(change.adds.iter().map(|line| (line.segment, *line)));
         lines.retain(|_, line| !line.live.is_empty());
 
         let parts: usize = lines.values().map(|line| line.live.len()).sum();
@@ -258,6 +291,12 @@ impl Judge {
     }
 
     fn handle_commit(&mut self, record: &Volume) {
+        let is_known = |(_, root): &(_, CatalogRoot)| self.catalogs.contains_key(&root.node);
+        if !record.view.catalogs.iter().all(is_known) {
+            let evidence = format!("no member has a catalog of revision {}", record.revision);
+            self.convict(Verdict::Thin, evidence);
+        }
+
         // Only the last writer may repeat a write. Anybody else's had their last chance in this commit.
         let writer = self.openers.get(&record.last_writer).copied();
         self.history

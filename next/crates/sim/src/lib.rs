@@ -9,7 +9,8 @@
 //! ```
 //!
 //! Here a pack's Puts reach only some members until `Go`. When the script is over the network calms down, a
-//! new holder reads everything, and the [`Judge`] gives its verdict.
+//! new holder reads everything, and the [`Judge`] gives its verdict. A [`Story`] is a schedule that leaves
+//! nothing to chance.
 
 mod actions;
 mod ending;
@@ -18,18 +19,22 @@ mod hosts;
 mod judge;
 mod keys;
 mod liar;
+mod lying_host;
 mod manager;
 mod network;
 mod scripts;
 mod search;
 mod servers;
+mod story;
 mod world;
 
 pub use actions::Action;
 pub use hosts::Call;
 pub use judge::{Judge, Verdict, Violation};
 pub use liar::Lie;
-pub use network::{Site, Weather};
-pub use scripts::{SCRIPTS, play};
+pub use lying_host::{FalseEntry, LyingHost, Spread};
+pub use network::{HoldId, Site, Weather};
+pub use scripts::{SCRIPTS, fingerprint, play};
 pub use search::search;
+pub use story::{Servers, Story};
 pub use world::{NodeId, Setup, World};

@@ -24,6 +24,9 @@ pub(crate) struct Facts {
     pub unwanted_log: Option<LogId>,
     /// The liars follow the volume into every log.
     pub liars: BTreeSet<ServerId>,
+    /// The servers of every new log, unless it is empty.
+    pub log_servers: Vec<ServerId>,
+    pub max_quota_parts: u64,
     servers: usize,
     term: Term,
 }
@@ -52,6 +55,8 @@ impl Facts {
             wanted_pins,
             unwanted_log,
             liars,
+            log_servers: Vec::new(),
+            max_quota_parts: setup.max_quota_parts,
             servers,
             term,
         }
@@ -250,7 +255,7 @@ impl Manager {
             Petition::Room { wished_parts, .. } => {
                 let each = wished_parts
                     .div_ceil(volume.shares.len() as u64)
-                    .min(self.setup.max_quota_parts);
+                    .min(self.facts.borrow().max_quota_parts);
                 let mut next = next::copy(volume);
                 next.shares
                     .iter_mut()
@@ -265,6 +270,7 @@ impl Manager {
         let mut servers: Vec<_> = (0..facts.servers as u32).map(ServerId).collect();
         servers.sort_by_cached_key(|server| {
             (
+                !facts.log_servers.contains(server),
                 !facts.liars.contains(server),
                 self.context.is_down(*server),
                 self.context.random::<u8>(),
@@ -367,36 +373,46 @@ impl Manager {
         }
         self.dismiss_formers();
 
-        let rows = &mut *self.rows.borrow_mut();
+        // A server gets the records that it asks about, and those that name it.
+        let (rows, groups) = (&mut *self.rows.borrow_mut(), &self.facts.borrow().groups);
+        let mut seats = groups.iter().flat_map(|group| group.sources());
+        let is_concerned = !report.volumes.is_empty()
+            || rows.volume.log.seat_of(server).is_some()
+            || seats.any(|(_, seat)| seat.endpoint.server == server);
         Some(Orders {
             admission: rows
                 .standings
                 .entry(server)
                 .or_default()
                 .handle_report(server, &report, self.term),
-            groups: self.facts.borrow().groups.clone(),
-            volumes: vec![rows.volume.clone()],
+            groups: groups.clone(),
+            volumes: Vec::from_iter(is_concerned.then(|| rows.volume.clone())),
             rebuild_bytes_per_second: None,
         })
     }
 
     /// Gives a random seat of the first group to a server outside it, unless a replacement is under way.
-    pub fn replace_a_member(&self) {
-        let facts = &mut *self.facts.borrow_mut();
-        let group = &mut facts.groups[0];
-        let is_outside = |server: &ServerId| {
-            group
-                .sources()
-                .all(|(_, seat)| seat.endpoint.server != *server)
+    pub fn replace_a_member(&self) -> Option<()> {
+        let (position, joiner) = {
+            let facts = self.facts.borrow();
+            let group = &facts.groups[0];
+            let is_outside = |server: &ServerId| {
+                (group.sources()).all(|(_, seat)| seat.endpoint.server != *server)
+            };
+            let outside = (0..facts.servers as u32).map(ServerId).filter(is_outside);
+            let joiner = outside.min_by_key(|_| self.context.random::<u8>())?;
+            (
+                self.context.random::<u8>() % group.code.width() as u8,
+                joiner,
+            )
         };
-        let joiner = (0..facts.servers as u32)
-            .map(ServerId)
-            .filter(is_outside)
-            .min_by_key(|_| self.context.random::<u8>());
-        let position = self.context.random::<u8>() % group.code.width() as u8;
-        if let Some(next) =
-            joiner.and_then(|joiner| replace_member(group, position, keys::endpoint(joiner)))
-        {
+        self.replace(position, joiner);
+        Some(())
+    }
+
+    pub fn replace(&self, position: Position, joiner: ServerId) {
+        let group = &mut self.facts.borrow_mut().groups[0];
+        if let Some(next) = replace_member(group, position, keys::endpoint(joiner)) {
             *group = sign(next);
         }
     }

@@ -58,6 +58,8 @@ pub enum Site {
     Amend,
     Propose,
     Promise,
+    /// A server's answer to any request.
+    Answer,
     /// A petition to open, on its way to the manager.
     Open,
     /// A petition to commit, on its way to the manager.
@@ -70,11 +72,11 @@ pub enum Site {
 
 impl Site {
     /// Every site.
-    pub const ALL: [Self; 13] = {
+    pub const ALL: [Self; 14] = {
         use Site::*;
         [
-            Append, Confirm, List, Fetch, Put, Get, Amend, Propose, Promise, Open, Submit, Learn,
-            Orders,
+            Append, Confirm, List, Fetch, Put, Get, Amend, Propose, Promise, Answer, Open, Submit,
+            Learn, Orders,
         ]
     };
 }
@@ -98,6 +100,7 @@ impl Event {
                 };
                 Some((site, (*from, request.id)))
             }
+            Self::Response { to, response, .. } => Some((Site::Answer, (*to, response.id))),
             Self::Petition {
                 from,
                 id,
@@ -139,11 +142,26 @@ pub struct Weather {
     pub hiccup: f64,
 }
 
-/// Stops the messages of one site that are first sent during one step, except those for some servers.
+/// Names some messages that are held up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HoldId(u64);
+
+/// For how long a hold takes new messages. It always takes the repetitions of those that it has.
+#[derive(Clone, Copy, PartialEq)]
+enum Catching {
+    ThisStep,
+    UntilTold,
+    NoLonger,
+}
+
+/// Stops the messages of one site, except those for some servers.
 struct Hold {
+    id: HoldId,
     site: Site,
     spared: Vec<ServerId>,
-    is_catching: bool,
+    /// The only host whose messages it stops, if there is one.
+    host: Option<NodeId>,
+    catching: Catching,
     caught: BTreeSet<(NodeId, u64)>,
     parked: Vec<Event>,
 }
@@ -223,7 +241,8 @@ impl Network {
         };
         let catches = |hold: &&mut Hold| {
             hold.site == site
-                && (hold.is_catching || hold.caught.contains(&identity))
+                && hold.host.is_none_or(|host| host == identity.0)
+                && (hold.catching != Catching::NoLonger || hold.caught.contains(&identity))
                 && event
                     .server()
                     .is_none_or(|server| !hold.spared.contains(&server))
@@ -236,33 +255,63 @@ impl Network {
         None
     }
 
-    /// Holds this site's new messages until [`Network::stop_catching`], but not those for `spared`.
+    /// Holds this site's new messages until [`Network::end_step`], but not those for `spared`.
     pub fn hold(&mut self, site: Site, spared: Vec<ServerId>) {
-        let (caught, parked) = Default::default();
+        self.hold_until_told(site, spared, None);
+        self.holds.back_mut().expect("it was added").catching = Catching::ThisStep;
+    }
+
+    /// Holds this site's new messages until [`Network::let_new_ones_pass`].
+    pub fn hold_until_told(
+        &mut self,
+        site: Site,
+        spared: Vec<ServerId>,
+        host: Option<NodeId>,
+    ) -> HoldId {
+        self.serial += 1;
+        let (id, (caught, parked)) = (HoldId(self.serial), Default::default());
         self.holds.push_back(Hold {
+            id,
             site,
             spared,
-            is_catching: true,
+            host,
+            catching: Catching::UntilTold,
             caught,
             parked,
         });
+        id
     }
 
-    pub fn stop_catching(&mut self) {
-        self.holds
-            .iter_mut()
-            .for_each(|hold| hold.is_catching = false);
+    pub fn let_new_ones_pass(&mut self, id: HoldId) {
+        for hold in self.holds.iter_mut().filter(|hold| hold.id == id) {
+            hold.catching = Catching::NoLonger;
+        }
+    }
+
+    /// A hold that has caught nothing is forgotten, so that no `Go` is spent on it.
+    pub fn end_step(&mut self) {
+        self.holds.retain_mut(|hold| {
+            if hold.catching != Catching::ThisStep {
+                return true;
+            }
+            hold.catching = Catching::NoLonger;
+            !hold.parked.is_empty()
+        });
     }
 
     /// Lets the messages of the oldest hold go on, and says whether there was one.
     pub fn release(&mut self, now: Time) -> bool {
-        let Some(mut hold) = self.holds.pop_front() else {
-            return false;
-        };
-        hold.parked.shuffle(&mut self.rng);
-        for event in hold.parked {
+        let oldest = self.holds.front().map(|hold| hold.id);
+        oldest.inspect(|&id| self.release_one(id, now)).is_some()
+    }
+
+    pub fn release_one(&mut self, id: HoldId, now: Time) {
+        let at = self.holds.iter().position(|hold| hold.id == id);
+        let hold = at.and_then(|at| self.holds.remove(at));
+        let mut parked = hold.expect("a hold is released once").parked;
+        parked.shuffle(&mut self.rng);
+        for event in parked {
             self.schedule(now, event);
         }
-        true
     }
 }

@@ -1,11 +1,13 @@
 //! What a seed plays: an aimed script with a few random steps mixed in, or a random one.
 
+use std::hash::Hasher;
 use std::time::Duration;
 
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use stonework_map::Code;
+use stonework_map::{Code, ServerId};
+use stonework_volume::least_quota_parts;
 
 use crate::{Action, Setup, Site, Violation, Weather, World};
 
@@ -107,6 +109,46 @@ pub const SCRIPTS: &[(&str, &str)] = &[
         "lost-fence",
         "Write Takeover Write OldDisk OldDisk OldDisk Admit OldRead OldWrite Read",
     ),
+    (
+        "lying-closer",
+        "Write LiarTakeover Lie Lie Lie Takeover Write OldRead OldWrite Read",
+    ),
+    (
+        "lying-closers",
+        "Write LiarTakeover Lie Lie Reclose Tidy Lie Lie Lie Takeover Large Read",
+    ),
+    (
+        "lying-holder",
+        "Release LiarTakeover Lie Lie Snapshot Lie Lie Tidy Lie Lie Lie Takeover Read Large Read Delete Read",
+    ),
+    (
+        "lying-log",
+        "Write Release LiarTakeover Lie Lie Lie Lie Takeover@Submit Takeover Read Go",
+    ),
+    (
+        "false-drop",
+        "Write Snapshot LiarTakeover Lie Lie Takeover Read Delete Tidy Read",
+    ),
+    (
+        "re-adding",
+        "Release LiarTakeover Lie Lie Lie Tidy Lie Tidy Lie Tidy Lie",
+    ),
+    (
+        "lying-index",
+        "LiarTakeover Lie Lie Lie Takeover Read Status Burst Commit Grow Notify Burst Commit Read",
+    ),
+    (
+        "lying-replacement",
+        "Release LiarTakeover Lie Lie Replace@Get Lie Lie Tidy Lie Lie Go Lie",
+    ),
+    (
+        "churn",
+        "Burst Burst Large Burst Kill Reopen Burst Burst Large Commit Burst Reclose Burst Read",
+    ),
+    (
+        "growth",
+        "Burst Commit Grow Write@Append Notify Burst Go Snapshot Grow Takeover Burst Read",
+    ),
 ];
 
 type Step = (Action, Option<Site>);
@@ -125,23 +167,38 @@ fn parse(script: &str) -> Vec<Step> {
 
 /// Plays one seed. The odd ones take the aimed scripts in turn.
 pub fn play(seed: u64) -> Result<(), Violation> {
-    let mut rng = ChaCha8Rng::seed_from_u64(!seed);
-    let aimed = (seed % 2 == 1).then(|| SCRIPTS[(seed / 2) as usize % SCRIPTS.len()].1);
-    let script = embroider(parse(aimed.unwrap_or_default()), &mut rng);
+    play_in(&mut world_of(seed), seed)
+}
+
+/// The hash of every step and message of one seed.
+pub fn fingerprint(seed: u64) -> u64 {
+    let mut world = world_of(seed);
+    world.fingerprint = Some(Default::default());
+    _ = play_in(&mut world, seed);
+    world
+        .fingerprint
+        .take()
+        .expect("it was set")
+        .borrow()
+        .finish()
+}
+
+fn aimed_script(seed: u64) -> Option<&'static str> {
+    (seed % 2 == 1).then(|| SCRIPTS[(seed / 2) as usize % SCRIPTS.len()].1)
+}
+
+fn play_in(world: &mut World, seed: u64) -> Result<(), Violation> {
+    let (rng, aimed) = (&mut ChaCha8Rng::seed_from_u64(!seed), aimed_script(seed));
+    let script = embroider(parse(aimed.unwrap_or_default()), &world.setup, rng);
     let is_stormy = aimed.is_none() || rng.random_ratio(1, 4);
 
-    let mut world = World::new(random_setup(&mut rng), seed);
     world.note(|| format!("-- {:?}", world.setup));
     for _ in 0..world.setup.code.faults() * usize::from(rng.random_ratio(4, 5)) {
         world.step(Action::Corrupt, Duration::ZERO);
     }
     world.step(Action::Takeover, Duration::from_millis(10));
     if is_stormy {
-        let mut chance = || {
-            *[0.0, 0.0, 0.01, 0.08]
-                .choose(&mut rng)
-                .expect("there are choices")
-        };
+        let mut chance = || pick(rng, [0.0, 0.0, 0.01, 0.08]);
         world.set_weather(Weather {
             loss: chance(),
             repetition: chance(),
@@ -149,13 +206,10 @@ pub fn play(seed: u64) -> Result<(), Violation> {
         });
     }
 
-    let longest_pause_us = *[1_000, 5_000, 50_000]
-        .choose(&mut rng)
-        .expect("there are choices");
+    let longest_pause_us = pick(rng, [1_000, 5_000, 50_000]);
     for (action, site) in script {
         if let Some(site) = site {
-            let count = rng.random_range(0..world.machines.len());
-            let spared = world.server_ids().choose_multiple(&mut rng, count);
+            let spared = spared(world, rng);
             world.hold(site, spared);
         }
         let pause_us = if is_stormy {
@@ -164,32 +218,95 @@ pub fn play(seed: u64) -> Result<(), Violation> {
             30_000
         };
         world.step(action, Duration::from_micros(pause_us));
+
+        // A closer waits for the members beyond its quorum, which hides what a quorum alone would do.
+        if matches!(action, Action::Takeover | Action::Reopen) && rng.random_ratio(1, 4) {
+            world.run_for(Duration::from_millis(2200));
+        }
     }
     world.finish()
 }
 
-fn random_setup(rng: &mut ChaCha8Rng) -> Setup {
-    Setup {
-        code: if rng.random_ratio(1, 8) {
-            Code::ALL[rng.random_range(1..4)]
-        } else {
-            Code::default()
-        },
-        groups: 1 + usize::from(rng.random_ratio(1, 4)),
-        spare_servers: [0, 1, 1, 6][rng.random_range(0..4)],
-        ..Setup::default()
+/// The servers that a hold lets pass: any number, or all but a few of the log's, which leaves a round
+/// with just a quorum or just too few.
+fn spared(world: &World, rng: &mut ChaCha8Rng) -> Vec<ServerId> {
+    if rng.random() {
+        let count = rng.random_range(0..world.machines.len());
+        return world.server_ids().choose_multiple(rng, count);
     }
+    let (log, faults) = (
+        world.judge.borrow().latest_record().log.clone(),
+        world.setup.code.faults(),
+    );
+    let count = rng.random_range(faults..=3 * faults + 1);
+    let held: Vec<_> = log
+        .members
+        .choose_multiple(rng, count)
+        .map(|seat| seat.server)
+        .collect();
+    world.server_ids().filter(|id| !held.contains(id)).collect()
+}
+
+fn world_of(seed: u64) -> World {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed.rotate_left(32) ^ 1);
+    let (usual, code) = (Setup::default(), Code::ALL[rng.random_range(1..4)]);
+    let code = if rng.random_ratio(1, 8) {
+        code
+    } else {
+        usual.code
+    };
+    let groups = pick(rng, [1, 1, 1, 2]);
+
+    // A volume that may hold little more than one large write, and that is cleaned all the time.
+    let tight = least_quota_parts(code, pick(rng, [40, 100, 256])) + 16 * (groups as u64 - 1);
+    let max_quota_parts = if rng.random_ratio(1, 4) {
+        tight
+    } else {
+        usual.max_quota_parts
+    };
+
+    let loses_logs = aimed_script(seed).is_none_or(|script| script.contains("OldDisk"));
+    let setup = Setup {
+        code,
+        blocks: pick(rng, [256, 256, 256, 256, 5000, 1 << 17, 1 << 27, 1 << 41]),
+        groups,
+        spare_servers: pick(rng, [0, 1, 1, 6]),
+        quota_parts: pick(rng, [0, 24, usual.quota_parts]).min(max_quota_parts),
+        max_quota_parts,
+        log_quota_bytes: pick(
+            rng,
+            [32 << 10, usual.log_quota_bytes, usual.log_quota_bytes],
+        ),
+        memory_bytes: pick(
+            rng,
+            [64 << 10, 1 << 20, usual.memory_bytes, usual.memory_bytes],
+        ),
+        tuning: usual.tuning,
+        loses_logs: loses_logs && rng.random_ratio(1, if seed % 2 == 1 { 2 } else { 8 }),
+    };
+    World::new(setup, seed)
 }
 
 /// Mixes random steps in. They are of only a few kinds, so that those meet often.
-fn embroider(mut script: Vec<Step>, rng: &mut ChaCha8Rng) -> Vec<Step> {
-    let mut kinds = vec![Action::Write, Action::Read, Action::Go];
+fn embroider(mut script: Vec<Step>, setup: &Setup, rng: &mut ChaCha8Rng) -> Vec<Step> {
+    use Action::*;
+    let mut kinds = vec![Write, Read, Go];
     let count = rng.random_range(2..11);
-    kinds.extend(
-        Action::ALL
-            .choose_multiple(rng, count)
-            .chain(script.iter().map(|(action, _)| action)),
-    );
+    kinds.extend(Action::ALL.choose_multiple(rng, count));
+    kinds.extend(script.iter().map(|(action, _)| action));
+
+    // A flood takes as long as twenty whole runs.
+    if !rng.random_ratio(1, 8) {
+        kinds.retain(|&kind| kind != Flood);
+    }
+    if kinds.contains(&LiarTakeover) {
+        kinds.extend([Lie; 4]);
+    }
+    if setup.loses_logs {
+        kinds.extend([
+            OldDisk, Backup, Admit, Admit, Restart, Takeover, OldRead, OldWrite,
+        ]);
+    }
 
     let extra = if script.is_empty() {
         rng.random_range(8..40)
@@ -198,11 +315,13 @@ fn embroider(mut script: Vec<Step>, rng: &mut ChaCha8Rng) -> Vec<Step> {
     };
     for _ in 0..extra {
         let action = *kinds.choose(rng).expect("there are kinds");
-        let site = Site::ALL
-            .choose(rng)
-            .copied()
-            .filter(|_| rng.random_ratio(1, 3));
+        let site = action.sites().choose(rng).copied();
+        let site = site.filter(|_| rng.random_ratio(1, 4));
         script.insert(rng.random_range(0..=script.len()), (action, site));
     }
     script
+}
+
+fn pick<T: Copy, const N: usize>(rng: &mut ChaCha8Rng, choices: [T; N]) -> T {
+    choices[rng.random_range(0..N)]
 }

@@ -4,12 +4,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rand::Rng;
-use stonework_map::{PublicKey, ServerId};
+use stonework_map::{MemberReport, PublicKey, ServerId};
 use stonework_member::Member;
 use stonework_storage::Memory;
 use stonework_task::Time;
 use stonework_wire::Request;
 
+use crate::liar::Knowledge;
 use crate::network::{Event, Network};
 use crate::world::Role;
 use crate::{Judge, Lie, NodeId, World, keys};
@@ -22,6 +23,9 @@ pub(crate) struct Machine {
     pub disk: Rc<Memory>,
     /// An earlier state of the disk, to which it may go back.
     pub image: Memory,
+    /// The position that the server had on that image, and the highest that the manager has noted.
+    pub image_position: u64,
+    pub noted_position: u64,
     pub node: Option<NodeId>,
     pub lie: Option<Lie>,
 }
@@ -125,6 +129,31 @@ impl World {
         self.start_server(id);
     }
 
+    /// Restarts the server with no logs and records, or with those of the last back-up. It keeps its
+    /// pieces, so that it is one more fault only for the logs.
+    pub fn lose_rows(&mut self, id: ServerId, is_emptied: bool) {
+        self.stop_server(id);
+        let (machine, empty) = (self.machine_mut(id), Memory::default());
+        let older = if is_emptied { &empty } else { &machine.image };
+        machine.disk = Rc::new(machine.disk.with_rows_of(older));
+        self.start_server(id);
+    }
+
+    /// Copies every disk and the manager's database.
+    pub(crate) fn back_up(&mut self) {
+        self.heartbeats(false);
+        for id in self.server_ids() {
+            let position = self.report(id).map_or(u64::MAX, |report| report.position);
+            let machine = self.machine_mut(id);
+            (machine.image, machine.image_position) = (machine.disk.after_crash(0), position);
+        }
+        self.backup = self.rows.borrow().clone();
+    }
+
+    pub(crate) fn report(&mut self, id: ServerId) -> Option<MemberReport> {
+        self.turn(self.machine(id).node?, |node| node.server().member.report())?
+    }
+
     /// Makes the server lie from now on.
     pub fn corrupt(&mut self, id: ServerId, lie: Lie) {
         self.judge.borrow_mut().count_as_faulty(id);
@@ -148,11 +177,15 @@ impl World {
             .machine(id)
             .node
             .filter(|_| !self.network.cut_off.contains(&id))?;
-        let mut report = self.turn(node, |node| node.server().member.report())??;
+        let mut report = self.report(id)?;
         if let Some(lie) = self.machine(id).lie {
             report = lie.report(report)?;
         }
+        let position = report.position;
         let orders = self.with_manager(|manager| manager.handle_report(id, report))??;
+        if orders.admission.is_none() {
+            self.machine_mut(id).noted_position = position;
+        }
         if sends_records || orders.admission.is_some() {
             self.network
                 .send(self.now, Event::Orders { to: node, orders });
@@ -175,8 +208,15 @@ impl World {
         else {
             return;
         };
-        self.judge.borrow_mut().handle_request(from, &request);
-        if let Some(response) = lie.and_then(|lie| lie.answer(&request)) {
+        let answer = lie.and_then(|lie| {
+            let knowledge = Knowledge {
+                server: to,
+                groups: &self.facts.borrow().groups,
+                latest: &self.judge.borrow().latest_record().clone(),
+            };
+            lie.answer(&request, &knowledge)
+        });
+        if let Some(response) = answer {
             self.network.send(
                 self.now,
                 Event::Response {

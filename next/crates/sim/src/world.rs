@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -44,6 +45,9 @@ pub struct Setup {
     pub memory_bytes: usize,
     /// Each holder's sizes and times.
     pub tuning: Tuning,
+    /// Whether any number of servers may lose their logs, beside the f faulty ones. The manager notices
+    /// each loss and is never restored. Anything may then stall, but no answer may be wrong.
+    pub loses_logs: bool,
 }
 
 impl Default for Setup {
@@ -54,10 +58,11 @@ impl Default for Setup {
             groups: 1,
             spare_servers: 3,
             quota_parts: 256,
-            max_quota_parts: 4096,
+            max_quota_parts: u32::MAX.into(),
             log_quota_bytes: 1 << 20,
             memory_bytes: 16 << 20,
             tuning: Tuning::tiny(),
+            loses_logs: false,
         }
     }
 }
@@ -97,6 +102,8 @@ pub struct World {
     pub(crate) leader: Option<NodeId>,
     pub(crate) attachments: usize,
     last_node: NodeId,
+    /// Takes in every line of the trace, if somebody wants to compare two runs.
+    pub(crate) fingerprint: Option<RefCell<DefaultHasher>>,
     is_traced: bool,
 }
 
@@ -125,6 +132,7 @@ impl World {
             leader: None,
             attachments: 0,
             last_node: 0,
+            fingerprint: None,
             is_traced: std::env::var_os("TRACE").is_some(),
         };
         world.start_manager(false);
@@ -155,7 +163,9 @@ impl World {
     }
 
     pub(crate) fn note(&self, text: impl FnOnce() -> String) {
-        if self.is_traced {
+        if let Some(fingerprint) = &self.fingerprint {
+            (self.now, text()).hash(&mut *fingerprint.borrow_mut());
+        } else if self.is_traced {
             let text: String = text().chars().take(360).collect();
             println!("{:10.6} {text}", self.now.as_secs_f64());
         }
@@ -235,6 +245,7 @@ impl World {
 
         let (network, now, caller) = (&mut self.network, self.now, node.key);
         while let Some((to, mut request)) = node.driver.poll_request() {
+            self.judge.borrow_mut().handle_request(id, &request);
             if matches!(&node.role, Role::Host(host) if host.is_inspector()) {
                 // An inspector's record is made up, and so must reach no server.
                 (request.shown, request.revision) = (None, 0);

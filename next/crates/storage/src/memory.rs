@@ -90,6 +90,13 @@ impl Memory {
         }))
     }
 
+    /// The disk as it would be if its rows went back to those of an older one, and its pieces did not.
+    pub fn with_rows_of(&self, older: &Self) -> Self {
+        let mixed = older.after_crash(0);
+        mixed.0.borrow_mut().pieces = self.after_crash(0).0.into_inner().pieces;
+        mixed
+    }
+
     /// Loses a part, as a scrub would that found it rotten.
     pub fn rot(&self, segment: SegmentId, part: u8) {
         self.free_parts(segment, Parts::from_iter([part]));

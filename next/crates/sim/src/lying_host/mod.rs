@@ -1,0 +1,334 @@
+//! Byzantine holders and closers. One has its own key and those of the lying servers, and nothing else.
+//!
+//! This file has the steps of which a story makes an attack, and `misdeeds.rs` makes them at random.
+
+mod misdeeds;
+mod pages;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use stonework_map::*;
+use stonework_seal::{Column, lies};
+use stonework_task::{Round, Session};
+use stonework_volume::{History, Payload};
+use stonework_wire::{Body, EntryHeader, EntryKind, Priority, Reply};
+
+pub(crate) use misdeeds::Misdeed;
+
+use crate::keys;
+use crate::manager::Facts;
+
+/// A liar waits this long for the answers of a round, and then makes do with what it has.
+const PATIENCE: Duration = Duration::from_millis(3);
+
+/// What a liar does to each server in one round.
+#[derive(Clone, Debug, Default)]
+pub struct Spread {
+    /// These are sent nothing.
+    pub omitted: Vec<ServerId>,
+    /// The seal has the hash of junk for these, who are sent that junk.
+    pub junk: Vec<ServerId>,
+}
+
+impl Spread {
+    /// As a correct host would.
+    pub fn all() -> Self {
+        Self::default()
+    }
+
+    /// Nothing for these servers.
+    pub fn omitting(servers: impl IntoIterator<Item = u32>) -> Self {
+        let omitted = servers.into_iter().map(ServerId).collect();
+        Self {
+            omitted,
+            ..Self::all()
+        }
+    }
+
+    /// Junk for these servers.
+    pub fn with_junk_for(servers: impl IntoIterator<Item = u32>) -> Self {
+        let junk = servers.into_iter().map(ServerId).collect();
+        Self {
+            junk,
+            ..Self::all()
+        }
+    }
+}
+
+/// An entry of the log, which may have any number and any bytes.
+pub struct FalseEntry {
+    /// Its number.
+    pub number: u64,
+    /// What its header says.
+    pub kind: EntryKind,
+    /// Its payload.
+    pub payload: Vec<u8>,
+    /// The data entries that the members are told to drop.
+    pub drop_through: u64,
+}
+
+impl FalseEntry {
+    /// A well-formed entry, whose data must still be added to its payload if it has any.
+    pub fn new(number: u64, body: &stonework_volume::Body) -> Self {
+        Self {
+            number,
+            kind: body.kind(),
+            payload: Payload::head(History::default(), body),
+            drop_through: 0,
+        }
+    }
+}
+
+/// A host that has been given the volume, and does what it likes. Cheap to clone.
+#[derive(Clone)]
+pub struct LyingHost {
+    session: Session,
+    facts: Rc<RefCell<Facts>>,
+}
+
+impl LyingHost {
+    pub(crate) fn new(session: Session, facts: Rc<RefCell<Facts>>) -> Self {
+        Self { session, facts }
+    }
+
+    /// The newest record that the liar has been given.
+    pub fn volume(&self) -> Verified<Volume> {
+        self.session.volume()
+    }
+
+    /// Sends one petition.
+    pub async fn petition(&self, petition: Petition) {
+        _ = self.session.petition(petition).await;
+    }
+
+    /// Takes the next generation. It shows the fence to nobody.
+    pub async fn open(&self) {
+        let incarnation = Incarnation(self.session.context().random());
+        let after = self.volume().generation;
+        self.petition(Petition::Open { incarnation, after }).await;
+    }
+
+    /// The mark with this number, in the liar's generation.
+    pub fn mark(&self, number: u64) -> Mark {
+        let generation = self.volume().generation;
+        Mark { generation, number }
+    }
+
+    /// The first segment with this mark, on the first group.
+    pub fn segment(&self, mark: Mark) -> SegmentId {
+        let volume = self.volume();
+        SegmentId {
+            volume: volume.id,
+            group: volume.shares[0].group,
+            mark,
+            counter: 0,
+        }
+    }
+
+    /// Stores a segment, and returns it with whatever receipts it has got.
+    pub async fn put(&self, segment: SegmentId, mut data: Vec<u8>, spread: &Spread) -> Certified {
+        let group = self.group(segment.group);
+        data.resize(data.len().max(1).next_multiple_of(BLOCK_BYTES), 0);
+        let shape = Shape::new(group.code, MAX_PART_ROWS, data.len() / BLOCK_BYTES);
+        let shape = shape.expect("the data fit a segment");
+
+        let seats = || {
+            let seats = group.sources();
+            seats.map(|(at, seat)| (segment.column_at(at, group.code), seat.endpoint.server))
+        };
+        let junk = seats().filter(|(_, server)| spread.junk.contains(server));
+        let junk: Vec<_> = junk.map(|(column, _)| column).collect();
+        let sealed = lies::segment_with_junk(&segment.name(), shape, &[data.into()], &junk);
+
+        let requests = seats().map(|(column, server)| {
+            let Column { evidence, leaves } = sealed.columns[usize::from(column)].clone();
+            let body = Body::Put {
+                segment,
+                epoch: group.epoch,
+                shape,
+                evidence,
+            };
+            (server, body, leaves)
+        });
+        let replies = self.ask(requests, spread).await.into_iter();
+        let receipts = replies.filter_map(|reply| match reply {
+            Reply::Receipt { signature, .. } => Some(signature),
+            _ => None,
+        });
+
+        let line = Line {
+            segment,
+            descriptor: sealed.descriptor,
+            shape,
+            live: Parts::first(shape.parts()),
+        };
+        let certificate = self.certify(&Statement::receipt(&line), &group, receipts);
+        Certified { line, certificate }
+    }
+
+    /// Sends an entry to the log.
+    pub async fn append(&self, entry: FalseEntry, spread: &Spread) {
+        let volume = self.volume();
+        let servers = || volume.log.members.iter().map(|seat| seat.server);
+        let junk = (0..).zip(servers());
+        let junk = junk.filter(|(_, server)| spread.junk.contains(server));
+        let junk: Vec<_> = junk.map(|(position, _)| position).collect();
+        let (seal, fragments) = lies::entry_with_junk(volume.code.log(), &[&entry.payload], &junk);
+
+        let body = Body::Append {
+            header: EntryHeader {
+                log: volume.log.id,
+                number: entry.number,
+                kind: entry.kind,
+            },
+            seal,
+            drop_through: entry.drop_through,
+        };
+        let requests = servers().zip(fragments);
+        let requests = requests.map(|(server, fragment)| (server, body.clone(), fragment));
+        self.ask(requests, spread).await;
+    }
+
+    /// A change to the first group's catalog that adds these segments, with their certificates.
+    pub fn change(&self, mark: Mark, adds: &[&Certified]) -> (CatalogChange, Vec<Certificate>) {
+        let mut adds = adds.to_vec();
+        adds.sort_by_key(|added| added.line.segment);
+        let change = CatalogChange {
+            group: self.segment(mark).group,
+            after: self.volume().view.commit,
+            mark,
+            adds: adds.iter().map(|added| added.line).collect(),
+            drops: Vec::new(),
+        };
+        let certificates = adds.iter().map(|added| added.certificate.clone());
+        (change, certificates.collect())
+    }
+
+    /// Asks for votes, and returns whatever it has got. If no member votes, the catalog is made up.
+    pub async fn amend(
+        &self,
+        (change, certificates): (CatalogChange, Vec<Certificate>),
+        spread: &Spread,
+    ) -> VotedCatalog {
+        let group = self.group(change.group);
+        let body = Body::Amend {
+            change: Box::new(change.clone()),
+            epoch: group.epoch,
+            certificates: (0..).zip(certificates).collect(),
+        };
+        let servers = group.sources().map(|(_, seat)| seat.endpoint.server);
+        let requests = servers.map(|server| (server, body.clone(), Bytes::new()));
+
+        let (mut catalog, mut votes) = (Self::MADE_UP_CATALOG, Vec::new());
+        for reply in self.ask(requests, spread).await {
+            if let Reply::Vote {
+                catalog: voted,
+                signature,
+            } = reply
+            {
+                catalog = voted;
+                votes.push(signature);
+            }
+        }
+        let vote = Statement::Vote {
+            volume: self.volume().id,
+            group: group.id,
+            after: change.after,
+            mark: change.mark,
+            catalog,
+        };
+        VotedCatalog {
+            group: group.id,
+            catalog,
+            votes: self.certify(&vote, &group, votes),
+        }
+    }
+
+    const MADE_UP_CATALOG: CatalogRoot = CatalogRoot {
+        node: Digest::HIGHEST,
+        parts: 1,
+    };
+
+    /// A commit that keeps the last one's root, and serves all that the manager demands.
+    pub fn draft(&self, mark: Mark, catalogs: Vec<VotedCatalog>) -> Commit {
+        let credentials = self.session.credentials();
+        let groups = credentials.groups.iter();
+        Commit {
+            after: credentials.volume.view.commit,
+            mark,
+            root: credentials.volume.view.root.clone(),
+            catalogs,
+            epochs: groups.map(|group| (group.id, group.epoch)).collect(),
+            pins: credentials.demands.pins.clone(),
+            afterwards: Afterwards::Continue,
+        }
+    }
+
+    /// Asks the manager to sign a commit.
+    pub async fn submit(&self, commit: Commit) {
+        self.petition(Petition::Commit(Box::new(commit))).await;
+    }
+
+    /// Tries to commit these additions to the first group, and keeps the root.
+    pub async fn commit(&self, number: u64, adds: &[&Certified]) {
+        let (mark, mut catalogs) = (self.mark(number), Vec::new());
+        if !adds.is_empty() {
+            catalogs.push(self.amend(self.change(mark, adds), &Spread::all()).await);
+        }
+        self.submit(self.draft(mark, catalogs)).await;
+    }
+
+    fn group(&self, id: GroupId) -> Verified<Group> {
+        let credentials = self.session.credentials();
+        credentials.group(id).expect("it is a share's").clone()
+    }
+
+    /// The replies that come in time.
+    async fn ask(
+        &self,
+        requests: impl Iterator<Item = (ServerId, Body, Bytes)>,
+        spread: &Spread,
+    ) -> Vec<Reply> {
+        let (mut round, liars) = (self.round(), self.facts.borrow().liars.clone());
+        for (server, body, payload) in requests.filter(|to| !spread.omitted.contains(&to.0)) {
+            round.send(server, body, payload);
+        }
+
+        let mut replies = Vec::new();
+        let gather = async {
+            loop {
+                let answer = round.next().await;
+                replies.extend(
+                    answer
+                        .result
+                        .ok()
+                        .filter(|_| !liars.contains(&answer.server)),
+                );
+            }
+        };
+        let _: Option<()> = self.session.context().timeout(PATIENCE, gather).await;
+        replies
+    }
+
+    fn round(&self) -> Round {
+        self.session.round(Priority::Guest)
+    }
+
+    /// The correct members' signatures, and those of all the lying ones.
+    fn certify(
+        &self,
+        statement: &Statement,
+        group: &Group,
+        correct: impl IntoIterator<Item = SeatSignature>,
+    ) -> Certificate {
+        let liars = &self.facts.borrow().liars;
+        let lying = (group.sources()).filter(|(_, seat)| liars.contains(&seat.endpoint.server));
+        let false_ones = lying.map(|(position, seat)| {
+            statement.sign(keys::server(seat.endpoint.server), position, seat.since)
+        });
+        Certificate(correct.into_iter().chain(false_ones).collect())
+    }
+}

@@ -1,0 +1,259 @@
+//! Schedules that are told step by step, with nothing left to chance but the order within a round.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use stonework_map::{ServerId, Verified, Volume};
+use stonework_volume::{Holder, Tuning};
+
+use crate::actions::LARGE_BLOCKS;
+use crate::history::SECTORS_IN_BLOCK;
+use crate::network::HoldId;
+use crate::{Action, Call, Lie, LyingHost, NodeId, Setup, Site, World};
+
+/// Each step is followed by this much time, in which all ends that is not held up.
+const STEP: Duration = Duration::from_millis(30);
+
+/// A story is told with so many seeds, so that it does not rest on the luck of one.
+const TELLINGS: u64 = 4;
+
+/// Servers, by their numbers.
+pub trait Servers: IntoIterator<Item = u32> + Sized {
+    /// Their ids.
+    fn ids(self) -> Vec<ServerId> {
+        self.into_iter().map(ServerId).collect()
+    }
+}
+
+impl<T: IntoIterator<Item = u32>> Servers for T {}
+
+/// Twelve servers, of which 0 to 5 are the group and every log.
+///
+/// Nothing happens by itself: no holder packs or commits because time has passed, and a server learns of a
+/// record only from a request or a heartbeat. When the story is over, the run ends as every other does.
+pub struct Story {
+    /// For the steps that have no method here.
+    pub world: World,
+}
+
+impl Story {
+    /// Every server.
+    pub const ALL: Range<u32> = 0..12;
+
+    /// What a story begins with.
+    pub fn setup() -> Setup {
+        let never = Duration::from_secs(3600);
+        Setup {
+            spare_servers: 6,
+            tuning: Tuning {
+                pack_when_idle: never,
+                commit_after: never,
+                ..Tuning::tiny()
+            },
+            ..Setup::default()
+        }
+    }
+
+    /// Tells a story, and panics if the judge finds a violation.
+    pub fn tell(story: impl Fn(&mut Self)) {
+        Self::tell_with(Self::setup(), story);
+    }
+
+    /// Like [`Story::tell`], with another setup.
+    pub fn tell_with(setup: Setup, story: impl Fn(&mut Self)) {
+        for seed in 0..TELLINGS {
+            let world = World::new(setup, seed);
+            let mut told = Self { world };
+            told.place_logs_on(0..6);
+            story(&mut told);
+            if let Err(violation) = told.world.finish() {
+                panic!("a promise is broken: {violation}");
+            }
+        }
+    }
+
+    /// Takes a step that scripts have too.
+    pub fn step(&mut self, action: Action) {
+        self.world.step(action, STEP);
+    }
+
+    /// Lets so many seconds pass.
+    pub fn wait(&mut self, seconds: u64) {
+        self.world.run_for(Duration::from_secs(seconds));
+    }
+
+    /// The newest record that any manager has signed.
+    pub fn record(&self) -> Verified<Volume> {
+        self.world.judge.borrow().latest_record().clone()
+    }
+
+    fn then<T>(&mut self, outcome: T) -> T {
+        self.world.run_for(STEP);
+        self.world.check_holders();
+        outcome
+    }
+
+    /// Attaches the volume to a new host, whose holder opens it. Any other goes on running.
+    pub fn takeover(&mut self) -> NodeId {
+        self.world.attach();
+        self.reopen()
+    }
+
+    /// Starts another holder at the attached host.
+    pub fn reopen(&mut self) -> NodeId {
+        let holder = self.world.start_holder().expect("a manager is up");
+        self.then(holder)
+    }
+
+    /// Attaches the volume to a lying host, which opens it and has not yet closed the log.
+    pub fn lying_takeover(&mut self) -> NodeId {
+        let liar = self.world.start_liar().expect("a manager is up");
+        self.then(liar)
+    }
+
+    /// Has a lying host do something, and returns the result.
+    pub fn lie<T: 'static>(
+        &mut self,
+        liar: NodeId,
+        misdeed: impl AsyncFnOnce(LyingHost) -> T + 'static,
+    ) -> T {
+        let task = self.world.with_liar(liar, misdeed);
+        while !task.is_finished() {
+            self.then(());
+        }
+        futures::FutureExt::now_or_never(task).expect("it is finished")
+    }
+
+    /// Begins a small write.
+    pub fn write(&mut self, holder: NodeId, block: u64) -> Call {
+        self.patch(holder, sectors(block..block + 1))
+    }
+
+    /// Begins a write of these sectors.
+    pub fn patch(&mut self, holder: NodeId, sectors: Range<u64>) -> Call {
+        let call = self.world.write(holder, sectors);
+        self.then(call)
+    }
+
+    /// Begins a write of the first blocks, so many that they go straight into a segment.
+    pub fn write_large(&mut self, holder: NodeId) -> Call {
+        self.patch(holder, sectors(0..LARGE_BLOCKS))
+    }
+
+    /// Begins a trim.
+    pub fn trim(&mut self, holder: NodeId, block: u64) -> Call {
+        let call = self.world.trim(holder, sectors(block..block + 1));
+        self.then(call)
+    }
+
+    /// Begins a read.
+    pub fn read(&mut self, holder: NodeId, block: u64) -> Call {
+        let call = self.world.read(holder, sectors(block..block + 1));
+        self.then(call)
+    }
+
+    /// Begins a pack.
+    pub fn pack(&mut self, holder: NodeId) {
+        self.world.tell_holder(holder, Holder::pack);
+        self.then(());
+    }
+
+    /// Begins a commit.
+    pub fn commit(&mut self, holder: NodeId) {
+        self.world.commit(holder);
+        self.then(());
+    }
+
+    /// Holds up every message of this site from now on. Requests and answers are held only if they
+    /// concern one of these servers.
+    pub fn hold(&mut self, site: Site, servers: impl Servers) -> HoldId {
+        self.hold_for(None, site, servers)
+    }
+
+    /// Like [`Story::hold`], for only one host's messages.
+    pub fn hold_for(
+        &mut self,
+        host: impl Into<Option<NodeId>>,
+        site: Site,
+        servers: impl Servers,
+    ) -> HoldId {
+        let held = servers.ids();
+        let spared = self.world.server_ids().filter(|id| !held.contains(id));
+        (self.world.network).hold_until_told(site, spared.collect(), host.into())
+    }
+
+    /// Holds up only those messages of this site that `steps` causes, also when they are sent again.
+    pub fn delay(
+        &mut self,
+        site: Site,
+        servers: impl Servers,
+        steps: impl FnOnce(&mut Self),
+    ) -> HoldId {
+        let hold = self.hold(site, servers);
+        steps(self);
+        self.world.network.let_new_ones_pass(hold);
+        hold
+    }
+
+    /// Lets what has been held up go on.
+    pub fn go(&mut self, hold: HoldId) {
+        self.world.network.release_one(hold, self.world.now);
+        self.then(());
+    }
+
+    /// From now on, all is lost that is sent to or by these servers and no others. Nobody is told.
+    pub fn cut_off(&mut self, servers: impl Servers) {
+        self.world.network.cut_off = servers.ids().into_iter().collect();
+    }
+
+    /// Makes a server lie from now on.
+    pub fn corrupt(&mut self, server: u32, lie: Lie) {
+        self.world.corrupt(ServerId(server), lie);
+    }
+
+    /// These servers report, and get the manager's orders.
+    pub fn heartbeats(&mut self, servers: impl Servers) {
+        for server in servers.ids() {
+            self.world.heartbeat(server, true);
+        }
+        self.then(());
+    }
+
+    /// Cuts these servers' power, and starts them again. They are not yet admitted.
+    pub fn restart(&mut self, servers: impl Servers) {
+        for server in servers.ids() {
+            self.world.stop_server(server);
+            self.world.start_server(server);
+        }
+        self.then(());
+    }
+
+    /// Restarts these servers with the logs and records that they had at the last [`Action::Backup`].
+    /// They keep their pieces.
+    pub fn roll_back(&mut self, servers: impl Servers) {
+        for server in servers.ids() {
+            self.world.lose_rows(server, false);
+        }
+        self.then(());
+    }
+
+    /// Every later log is on these servers.
+    pub fn place_logs_on(&mut self, servers: impl Servers) {
+        self.world.facts.borrow_mut().log_servers = servers.ids();
+    }
+
+    /// Gives the seat at this position to a server outside the group. Nobody is told.
+    pub fn replace(&mut self, position: u8, joiner: u32) {
+        let manager = self.world.manager().expect("a manager is up");
+        manager.replace(position, ServerId(joiner));
+    }
+
+    /// Asks for a snapshot. Nobody is told.
+    pub fn ask_for_snapshot(&mut self) {
+        self.world.ask_for_snapshot();
+    }
+}
+
+fn sectors(blocks: Range<u64>) -> Range<u64> {
+    blocks.start * SECTORS_IN_BLOCK..blocks.end * SECTORS_IN_BLOCK
+}
