@@ -414,7 +414,9 @@ fn credentials() -> SignedCredentials {
         demands: Demands {
             retire: Some(LogId(1)),
             pins: vec![PinId(2)],
+            mode: Default::default(),
         },
+        grant: None,
     }
 }
 
@@ -620,6 +622,7 @@ fn volume() -> Volume {
             },
         )],
         size_bytes: 1 << 20,
+        stamped_since: Default::default(),
     };
     Volume {
         id: VolumeId(1),
@@ -642,6 +645,7 @@ fn volume() -> Volume {
             }],
             quota_bytes: 18,
             is_fenced: true,
+            sharing: None,
         },
         mark,
         view: view.clone(),
@@ -655,6 +659,7 @@ fn volume() -> Volume {
             quota_parts: 22,
         }],
         is_deleted: false,
+        grants: Default::default(),
     }
 }
 

@@ -61,6 +61,7 @@ fn attachment() -> stonework_client::Attachment {
             members: vec![seat; 6],
             quota_bytes: 0,
             is_fenced: false,
+            sharing: None,
         },
         mark: Mark::default(),
         view: View::default(),
@@ -71,12 +72,14 @@ fn attachment() -> stonework_client::Attachment {
             quota_parts: 0,
         }],
         is_deleted: false,
+        grants: Default::default(),
     };
     let credentials = Credentials {
         volume: Signed::new(volume, &key).verify(&key.public()).unwrap(),
         groups: Vec::new(),
         log_endpoints: Vec::new(),
         demands: Demands::default(),
+        grant: None,
     };
 
     let address = ManagerAddress {

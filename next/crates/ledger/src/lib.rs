@@ -10,6 +10,7 @@ mod admission;
 pub mod next;
 mod proposals;
 mod replacement;
+mod sharing;
 
 pub use admission::Standing;
 pub use proposals::{Relearned, propose, relearn};

@@ -1,15 +1,20 @@
 //! A volume's next record, for each kind of change. `None` means that the change does nothing.
 
 use stonework_map::{
-    Afterwards, Commit, Credentials, Generation, Log, LogId, LogSeat, Mark, Pin, PinId, PublicKey,
-    Statement, User, View, Volume,
+    Afterwards, Commit, Credentials, Generation, Log, LogId, LogSeat, Mark, Mode, Pin, PinId,
+    PublicKey, Statement, User, View, Volume,
 };
 use stonework_mutant::mutant;
+
+use crate::sharing::begin_shared_log;
+pub use crate::sharing::{grant, revoke, share};
 
 /// Where a new log would go.
 pub struct LogPlan {
     /// t servers in distinct failure domains.
     pub members: Vec<LogSeat>,
+    /// Their keys, which only a shared log keeps.
+    pub keys: Vec<PublicKey>,
     /// See [`Log::quota_bytes`].
     pub quota_bytes: u64,
 }
@@ -22,6 +27,7 @@ impl LogPlan {
             members: self.members,
             quota_bytes: self.quota_bytes,
             is_fenced: false,
+            sharing: None,
         }
     }
 }
@@ -37,7 +43,8 @@ pub fn copy(volume: &Volume) -> Volume {
 }
 
 /// Gives the next generation to `user`, if the present one is `after`. The caller has checked that the
-/// user may write. `steward` is the manager's key.
+/// user may write, and that sole mode is wanted if the log is shared and the user is not the steward.
+/// `steward` is the manager's key.
 pub fn open(
     volume: &Volume,
     user: User,
@@ -94,7 +101,7 @@ pub fn delete(volume: &Volume) -> Volume {
 
 /// With nothing to close, the new generation's segments are not a closer's, and must not become void at
 /// the next fence.
-fn begin_generation_afresh(next: &mut Volume) {
+pub(crate) fn begin_generation_afresh(next: &mut Volume) {
     next.generation = Generation(next.revision);
     next.mark = Mark {
         generation: next.generation,
@@ -152,10 +159,17 @@ pub fn commit(
         }
     }
 
-    if volume.log.is_fenced || commit.afterwards != Afterwards::Continue {
+    // The others may have left while the commit was on its way.
+    let afterwards = match commit.afterwards {
+        Afterwards::Share(_) if present.demands.mode == Mode::Sole => Afterwards::Release,
+        afterwards => afterwards,
+    };
+    if let Afterwards::Share(room) = afterwards {
+        begin_shared_log(&mut next, plan(), room);
+    } else if volume.log.is_fenced || afterwards != Afterwards::Continue {
         next.log = plan().into_log(next.revision);
     }
-    if commit.afterwards == Afterwards::Release {
+    if afterwards == Afterwards::Release {
         next.user = None;
         begin_generation_afresh(&mut next);
     }
@@ -187,11 +201,18 @@ fn view_after(volume: &Volume, commit: &Commit) -> View {
         }
     }
     catalogs.sort_by_key(|(group, _)| *group);
+
+    let is_stewards = (volume.user).is_some_and(|user| user.incarnation != volume.last_writer);
+    let stamped_since = match is_stewards {
+        true => before.stamped_since,
+        false => LogId(volume.revision + 1),
+    };
     View {
         commit: before.commit + 1,
         mark: commit.mark,
         root: commit.root.clone(),
         catalogs,
         size_bytes: volume.size_bytes,
+        stamped_since,
     }
 }

@@ -108,6 +108,7 @@ fn credentials(key: &NodeKey, address: SocketAddr) -> Credentials {
             members: vec![seat; 6],
             quota_bytes: 0,
             is_fenced: false,
+            sharing: None,
         },
         mark: Mark::default(),
         view: View::default(),
@@ -118,6 +119,7 @@ fn credentials(key: &NodeKey, address: SocketAddr) -> Credentials {
             quota_parts: 0,
         }],
         is_deleted: false,
+        grants: Default::default(),
     };
     Credentials {
         volume: Signed::new(volume, key).verified_before().unwrap(),
@@ -128,6 +130,7 @@ fn credentials(key: &NodeKey, address: SocketAddr) -> Credentials {
             address: address.to_string(),
         }],
         demands: Demands::default(),
+        grant: None,
     }
 }
 

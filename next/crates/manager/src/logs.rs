@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stonework_ledger::next::LogPlan;
-use stonework_map::{Log, LogSeat, ServerId, Volume};
+use stonework_map::{Log, LogSeat, PublicKey, ServerId, Volume};
 
 use crate::liveness::Liveness;
 use crate::planner::placement::placement_hash;
@@ -69,6 +69,9 @@ impl LogPlacer<'_> {
         LogPlan {
             members: servers.iter().map(seat).collect(),
             quota_bytes,
+            keys: (servers.iter().map(|it| self.registry.servers.get(it)))
+                .map(|entry| entry.map_or(PublicKey([0; 32]), |it| it.key))
+                .collect(),
         }
     }
 

@@ -353,7 +353,7 @@ impl Parts<'_> {
             return Outcome::Nothing;
         }
         match ticket.petition {
-            Petition::Refresh => Outcome::Nothing,
+            Petition::Refresh | Petition::Share | Petition::Retire(_) => Outcome::Nothing,
             Petition::Open { incarnation, after } => self.open(
                 &volume,
                 User {

@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BadRecord, Endpoint, Group, GroupId, LogId, PinId, PublicKey, Signed, Verified, Volume,
+    BadRecord, Endpoint, Grant, Group, GroupId, LogId, Mode, PinId, PublicKey, Signed, Verified,
+    Volume,
 };
 
 /// What the manager wants of a holder. It has the log closed if the holder does not comply. A group
@@ -14,6 +15,8 @@ pub struct Demands {
     pub retire: Option<LogId>,
     /// A commit that names these pins.
     pub pins: Vec<PinId>,
+    /// Any mode but the sole one calls for a commit that shares the volume.
+    pub mode: Mode,
 }
 
 /// [`Credentials`] as they come from the manager.
@@ -24,6 +27,7 @@ pub struct SignedCredentials {
     pub groups: Vec<Signed<Group>>,
     pub log_endpoints: Vec<Endpoint>,
     pub demands: Demands,
+    pub grant: Option<Signed<Grant>>,
 }
 
 /// A volume's record, with those of its groups.
@@ -37,6 +41,8 @@ pub struct Credentials {
     pub log_endpoints: Vec<Endpoint>,
     /// What the manager wants of its holder.
     pub demands: Demands,
+    /// The client's grant, which it has whenever the log is shared.
+    pub grant: Option<Verified<Grant>>,
 }
 
 impl Credentials {
@@ -56,6 +62,7 @@ impl Credentials {
                 .collect(),
             log_endpoints: self.log_endpoints.clone(),
             demands: self.demands.clone(),
+            grant: self.grant.as_ref().map(|grant| grant.signed().clone()),
         }
     }
 }
@@ -69,6 +76,7 @@ impl SignedCredentials {
             groups: groups.collect::<Result<_, _>>()?,
             log_endpoints: self.log_endpoints,
             demands: self.demands,
+            grant: self.grant.map(|grant| grant.verify(manager)).transpose()?,
         })
     }
 }

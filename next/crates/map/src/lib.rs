@@ -15,6 +15,7 @@ mod group;
 mod heartbeat;
 mod ids;
 mod petition;
+mod sharing;
 mod volume;
 
 pub use catalog::{CatalogChange, CatalogRoot, Line};
@@ -27,6 +28,7 @@ pub use ids::{
     Start, Term, VolumeId,
 };
 pub use petition::{Afterwards, Commit, Declined, Petition, VotedCatalog};
+pub use sharing::{Grant, Grants, Mode, SECTOR_BYTES, SharedRoom, Sharing};
 pub use stonework_base::{
     Accusation, BadKey, BadRecord, Endpoint, Misbehaviour, NodeKey, PublicKey, Record, ServerId,
     Signed, Suspect, VARIANT, Verified,

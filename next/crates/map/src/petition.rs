@@ -5,7 +5,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{CatalogRoot, Certificate, Epoch, GroupId, Incarnation, Mark, PinId};
+use crate::{
+    CatalogRoot, Certificate, Epoch, GroupId, Incarnation, LogId, Mark, PinId, SharedRoom,
+};
 
 /// A request about one volume.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -29,6 +31,11 @@ pub enum Petition {
         /// The sum at which cleaning would be cheap. It is granted only out of plenty.
         wished_parts: u64,
     },
+    /// The sender is in use, and needs a shared log. A standby sends this when it is first read. It
+    /// shares an idle volume at once, and otherwise the holder must.
+    Share,
+    /// Has the steward close this shared log, which lacks room, unless that has begun.
+    Retire(LogId),
 }
 
 /// Why a petition has no answer.
@@ -69,6 +76,8 @@ pub enum Afterwards {
     NewLog,
     /// The volume becomes idle. The user has stopped as it would for a new log.
     Release,
+    /// The volume gets a shared log, and has no user. The user has stopped as it would for a new log.
+    Share(SharedRoom),
 }
 
 /// A group's new catalog, and the members' votes for it.

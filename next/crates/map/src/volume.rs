@@ -6,15 +6,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use stonework_mutant::mutant;
 
 use crate::{
-    BLOCK_BYTES, CatalogRoot, Code, Epoch, Generation, GroupId, Incarnation, LogId, Mark, PinId,
-    Position, PublicKey, Record, ServerId, Start, Term, VolumeId,
+    BLOCK_BYTES, CatalogRoot, Code, Epoch, Generation, Grant, Grants, GroupId, Incarnation, LogId,
+    Mark, PinId, Position, PublicKey, Record, ServerId, Sharing, Start, Term, VolumeId,
 };
 
 /// All that is decided about a volume.
 ///
 /// | `user` | `log.is_fenced` | the volume is |
 /// |---|---|---|
-/// | none | no | *idle*: no writer has had this log |
+/// | none | no | *idle*: no writer has had this log; or *shared*, if the log is |
 /// | some | no | *held*, in sole mode |
 /// | some | yes | being closed by that user |
 /// | none | yes | waiting for a closer |
@@ -52,6 +52,8 @@ pub struct Volume {
     pub shares: Vec<Share>,
     /// Whether the volume is deleted, so that servers discard all but this record.
     pub is_deleted: bool,
+    /// Who may use a shared log.
+    pub grants: Grants,
 }
 
 /// A process that holds or closes a volume.
@@ -74,6 +76,8 @@ pub struct Log {
     pub quota_bytes: u64,
     /// Whether the log takes no more entries.
     pub is_fenced: bool,
+    /// Set if the log belongs to no holder, but to all that have a grant. That never changes.
+    pub sharing: Option<Sharing>,
 }
 
 impl Log {
@@ -110,11 +114,19 @@ pub struct View {
     pub catalogs: Vec<(GroupId, CatalogRoot)>,
     /// The volume's size when the commit was signed. Whatever the index says, the rest is zeros.
     pub size_bytes: u64,
+    /// The index has the stamps of the shared logs from this one on. Only the steward is trusted with
+    /// stamps, so any other commit discards them, and raises this to its own revision.
+    pub stamped_since: LogId,
 }
 
 impl View {
     /// The longest root.
     pub const MAX_ROOT_BYTES: usize = 1024;
+
+    /// Whether the steward has made the commit, so that the stamps in its index are true.
+    pub fn has_stamps(&self) -> bool {
+        self.mark.generation.0 > self.stamped_since.0
+    }
 
     /// The catalog on one group.
     pub fn catalog(&self, group: GroupId) -> CatalogRoot {
@@ -154,7 +166,18 @@ impl Volume {
 
     /// Whether no writer has had the log, so that the last commit is the whole volume.
     pub fn is_idle(&self) -> bool {
-        self.user.is_none() && !self.log.is_fenced
+        self.user.is_none() && !self.log.is_fenced && self.log.sharing.is_none()
+    }
+
+    /// Whether the log is shared, and open.
+    pub fn is_shared(&self) -> bool {
+        self.log.sharing.is_some() && !self.log.is_fenced
+    }
+
+    /// Whether a grant, which the manager has signed, is valid.
+    pub fn honours(&self, grant: &Grant) -> bool {
+        (grant.volume, grant.epoch) == (self.id, self.grants.epoch)
+            && !self.grants.fenced.contains(&grant.attachment)
     }
 
     /// Whether the node with this key holds or closes the volume.
@@ -195,6 +218,7 @@ impl Record for Volume {
             && self.size_bytes <= Self::MAX_BYTES
             && self.log.members.len() == self.code.log().width()
             && self.log.quota_bytes <= Log::MAX_QUOTA_BYTES
+            && (self.log.sharing.iter()).all(|sharing| sharing.keys.len() == self.log.members.len())
             && !self.shares.is_empty()
     }
 }

@@ -168,6 +168,7 @@ impl Log {
 
         let charge_bytes = fragment.len() as u64 + EntryHeader::OVERHEAD_BYTES;
         call.require_well_formed(charge_bytes <= charge(code, EntryHeader::MAX_PAYLOAD_BYTES))?;
+        call.require_well_formed(!matches!(header.kind, EntryKind::Shared(_)))?;
         if seal.check(code, position, fragment.clone()).is_err() {
             return Err(call.convict(Misbehaviour::InconsistentWrite));
         }
@@ -189,7 +190,7 @@ impl Log {
         if fits && !is_obsolete {
             let entries = match header.kind {
                 EntryKind::Data => &mut self.data,
-                EntryKind::Notice => &mut self.notices,
+                _ => &mut self.notices,
             };
             entries.insert(name, charge_bytes);
             self.damaged.remove(&name);

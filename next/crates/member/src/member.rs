@@ -126,6 +126,7 @@ impl Member {
         Some(Shown {
             groups: groups.map(|group| group.signed().clone()).collect(),
             volume: volume.signed().clone(),
+            grant: None,
         })
     }
 }
@@ -284,6 +285,7 @@ impl State {
             }
             Body::Propose(proposal) => self.propose(&call, *proposal),
             Body::Promise { term } => self.promise(&call, term),
+            Body::Shared { .. } => Err(Refusal::Unauthorized),
         }
     }
 

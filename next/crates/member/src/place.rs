@@ -156,6 +156,7 @@ impl Place {
             groups: vec![seated.group],
             log_endpoints: Vec::new(),
             demands: Demands::default(),
+            grant: None,
         };
 
         let peers = self.peers.get_or_init(|| {

@@ -27,7 +27,7 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 use stonework_map::{BLOCK_BYTES, PublicKey, SLOT_BYTES};
 use stonework_net::{LinkId, Links};
-use stonework_wire::{Body, MAX_MESSAGE_BYTES};
+use stonework_wire::{Ask, Body, MAX_MESSAGE_BYTES, Named};
 
 use crate::config::{Limits, seconds};
 
@@ -57,6 +57,17 @@ pub(crate) fn cost_bytes(body: &Body, frame_bytes: usize) -> usize {
         Body::GetPart { .. } | Body::GetNode { .. } | Body::Propose(_) | Body::Promise { .. } => {
             SLOT_BYTES as usize
         }
+        Body::Shared { ask, .. } => match ask {
+            Ask::Time | Ask::Store { .. } | Ask::Collect(_) => SMALL_BYTES,
+            Ask::Highest { sectors, .. } => {
+                let sectors = sectors
+                    .end
+                    .saturating_sub(sectors.start)
+                    .min(Ask::MAX_RUNS as u64);
+                Ask::max_enclosed_bytes(sectors) + sectors as usize * size_of::<Named>()
+            }
+            Ask::Fetch(_) => SLOT_BYTES as usize,
+        },
         Body::Fetch { .. } => 700 << 10,
         Body::List { .. } | Body::Amend { .. } => MAX_MESSAGE_BYTES / 2,
     };

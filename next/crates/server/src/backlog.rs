@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 
 use stonework_map::PublicKey;
 use stonework_member::ReplyTo;
-use stonework_wire::{Body, Priority, Request};
+use stonework_wire::{Ask, Body, Priority, Request};
 
 /// Enough to keep the workers and the disk busy.
 const MAX_BACKGROUND_BYTES: usize = 8 << 20;
@@ -38,6 +38,13 @@ impl Class {
     pub(crate) fn of(request: &Request) -> Self {
         match (&request.body, request.priority) {
             (Body::Append { .. } | Body::Amend { .. }, _) => Self::Rows,
+            (
+                Body::Shared {
+                    ask: Ask::Store { .. },
+                    ..
+                },
+                _,
+            ) => Self::Rows,
             (Body::Put { .. } | Body::Get { .. } | Body::GetPart { .. }, Priority::Background) => {
                 Self::Background
             }

@@ -12,9 +12,9 @@ use stonework_store::Traffic;
 use stonework_wire::Body;
 
 /// The values of the label `op`. Each is [`Body::label`], but that `Get` is `read`.
-const KINDS: [&str; 12] = [
+const KINDS: [&str; 15] = [
     "read", "append", "confirm", "put", "get_part", "get_node", "amend", "list", "fetch", "show",
-    "propose", "promise",
+    "propose", "promise", "time", "highest", "collect",
 ];
 
 #[derive(Clone, Default)]

@@ -96,6 +96,7 @@ impl Rows {
             log: LogPlan {
                 members,
                 quota_bytes: setup.log_quota_bytes,
+                keys: Vec::new(),
             }
             .into_log(1),
             mark: Mark {
@@ -106,6 +107,7 @@ impl Rows {
             pins: Vec::new(),
             shares: facts.groups.iter().map(share).collect(),
             is_deleted: false,
+            grants: Default::default(),
         };
         Self {
             volume: sign(volume),
@@ -198,7 +200,9 @@ impl Manager {
             demands: Demands {
                 retire: is_unwanted.then_some(log.id),
                 pins: facts.wanted_pins.clone(),
+                mode: Default::default(),
             },
+            grant: None,
         }
     }
 
@@ -243,7 +247,7 @@ impl Manager {
     fn grant(&self, present: &Credentials, key: PublicKey, petition: &Petition) -> Option<Volume> {
         let volume = &*present.volume;
         match *petition {
-            Petition::Refresh => None,
+            Petition::Refresh | Petition::Share | Petition::Retire(_) => None,
             Petition::Open { incarnation, after } => next::open(
                 volume,
                 User { key, incarnation },
@@ -291,6 +295,7 @@ impl Manager {
         LogPlan {
             members,
             quota_bytes: self.setup.log_quota_bytes,
+            keys: Vec::new(),
         }
     }
 

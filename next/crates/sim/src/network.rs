@@ -96,7 +96,7 @@ impl Event {
                     Body::Amend { .. } => Site::Amend,
                     Body::Propose(_) => Site::Propose,
                     Body::Promise { .. } => Site::Promise,
-                    Body::Show => return None,
+                    Body::Show | Body::Shared { .. } => return None,
                 };
                 Some((site, (*from, request.id)))
             }

@@ -124,6 +124,7 @@ impl Session {
             Box::new(Shown {
                 volume: credentials.volume.signed().clone(),
                 groups: groups.collect(),
+                grant: (credentials.grant.as_ref()).map(|grant| grant.signed().clone()),
             })
         });
         (credentials.volume.id, credentials.volume.revision, shown)

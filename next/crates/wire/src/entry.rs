@@ -4,6 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use stonework_map::{Digest, LogId};
 use stonework_seal::EntrySeal;
 
+use crate::Sectors;
+
 /// How long an entry must stay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum EntryKind {
@@ -11,6 +13,8 @@ pub enum EntryKind {
     Data,
     /// It names a segment or a trim, and stays until a commit.
     Notice,
+    /// It belongs to a shared log, and may go once higher entries cover these sectors.
+    Shared(Sectors),
 }
 
 /// The part of an entry that is not coded.
@@ -18,13 +22,13 @@ pub enum EntryKind {
 pub struct EntryHeader {
     /// The log.
     pub log: LogId,
-    /// The number that the holder took for the write or the pack.
+    /// The number that the holder took for the write or the pack, or a sharer's timestamp.
     pub number: u64,
     /// How long the entry must stay.
     pub kind: EntryKind,
 }
 
-/// Names an entry within its log. Only a lying holder gives two entries one number.
+/// Names an entry within its log. Only a lying holder gives two entries one number, but sharers do.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]

@@ -7,11 +7,13 @@ mod entry;
 mod frame;
 mod request;
 mod response;
+mod shared;
 
 pub use entry::{EntryHeader, EntryKind, EntryName};
 pub use frame::BadMessage;
 pub use request::{Body, Priority, Request, Shown};
 pub use response::{Refusal, Reply, Response};
+pub use shared::{Ask, Author, Named, Replica, Sectors, Tag};
 
 /// Names the protocol in the handshake.
 pub const PROTOCOL_NAME: &str = "stonework-data";

@@ -3,12 +3,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stonework_map::{
-    CatalogChange, Certificate, Digest, Epoch, Group, GroupId, LogId, Proposal, Rows, SegmentId,
-    Shape, Signed, Term, Volume, VolumeId,
+    CatalogChange, Certificate, Digest, Epoch, Grant, Group, GroupId, LogId, Proposal, Rows,
+    SegmentId, Shape, Signed, Term, Volume, VolumeId,
 };
 use stonework_seal::EntrySeal;
 
-use crate::{BadMessage, EntryHeader, EntryName, frame};
+use crate::{Ask, BadMessage, EntryHeader, EntryName, frame};
 
 /// One request about one volume.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -38,6 +38,8 @@ pub struct Shown {
     pub volume: Signed<Volume>,
     /// Those of its groups that name the server.
     pub groups: Vec<Signed<Group>>,
+    /// The sender's grant, if it has one.
+    pub grant: Option<Signed<Grant>>,
 }
 
 /// Which requests go first, on a link and at a disk.
@@ -66,7 +68,8 @@ pub enum Body {
     Confirm { log: LogId },
     /// From the closer of a fenced log. Answered by `Entries`, once the fence is durable.
     List { log: LogId },
-    /// From the closer of a fenced log. Answered by `Fragment` or `Denied`, once the fence is durable.
+    /// From the closer of a fenced log. Answered by `Fragment`, `Replica` or `Denied`, once the fence
+    /// is durable.
     Fetch { log: LogId, entry: EntryName },
     /// From the user: store a column. Answered by `Receipt`, once it is durable.
     Put {
@@ -97,6 +100,8 @@ pub enum Body {
     Propose(Box<Signed<Proposal>>),
     /// From a restored manager: refuse lower terms from now on. Answered by `Newest`.
     Promise { term: Term },
+    /// From a client with a grant, which may also read segments and catalogs.
+    Shared { log: LogId, ask: Ask },
 }
 
 impl Body {
@@ -115,6 +120,13 @@ impl Body {
             Self::Amend { .. } => "amend",
             Self::Propose(_) => "propose",
             Self::Promise { .. } => "promise",
+            Self::Shared { ask, .. } => match ask {
+                Ask::Time => "time",
+                Ask::Store { .. } => "append",
+                Ask::Highest { .. } => "highest",
+                Ask::Fetch(_) => "fetch",
+                Ask::Collect(_) => "collect",
+            },
         }
     }
 }

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use stonework_map::{CatalogRoot, Digest, Proposal, SeatSignature, Signed, Volume};
 use stonework_seal::EntrySeal;
 
-use crate::{BadMessage, EntryHeader, EntryName, frame};
+use crate::{BadMessage, EntryHeader, EntryName, Named, Replica, Tag, frame};
 
 /// The answer to one request.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -55,6 +55,19 @@ pub enum Reply {
         volume: Box<Signed<Volume>>,
         proposal: Option<Box<Signed<Proposal>>>,
     },
+    /// The highest timestamp in a shared log, or 0.
+    Time(u64),
+    /// The member has the shared entry, or higher ones in its place. There is a tag for each member.
+    Tags(Vec<Tag>),
+    /// The entries that are the highest of some sector below `end`, in ascending order. The payload has
+    /// the fragments of the enclosed replicas, laid end to end.
+    Highest {
+        named: Vec<Named>,
+        end: u64,
+        enclosed: Vec<Replica>,
+    },
+    /// A shared entry, with its fragments as the payload.
+    Replica(Box<Replica>),
 }
 
 /// Why a server does not do as it is asked. A liar may say any of these, so to every quorum a
@@ -79,6 +92,8 @@ pub enum Refusal {
     Unauthorized,
     /// No correct sender would ask this.
     Invalid,
+    /// The server may have dropped what is asked for, since it has higher entries.
+    Collected,
 }
 
 impl Response {

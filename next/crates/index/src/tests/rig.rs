@@ -280,6 +280,7 @@ impl Rig {
             root,
             catalogs: self.servers.commit(&self.volume.view, changes),
             size_bytes: self.volume.size_bytes,
+            stamped_since: Default::default(),
         };
         self.volume.mark = mark;
         self.publish();
@@ -380,6 +381,7 @@ fn credentials(volume: &Volume) -> Credentials {
         groups: Vec::new(),
         log_endpoints: Vec::new(),
         demands: Demands::default(),
+        grant: None,
     }
 }
 
@@ -408,6 +410,7 @@ fn first_record(setup: Setup) -> Volume {
             members: vec![seat; setup.code.log().width()],
             quota_bytes: 0,
             is_fenced: false,
+            sharing: None,
         },
         mark: Mark {
             generation: Generation(1),
@@ -417,6 +420,7 @@ fn first_record(setup: Setup) -> Volume {
         pins: Vec::new(),
         shares: (0..setup.groups as u32).map(share).collect(),
         is_deleted: false,
+        grants: Default::default(),
     }
 }
 

@@ -856,7 +856,9 @@ impl Registry {
             demands: Demands {
                 retire: entry.retiring_log.filter(|_| entry.is_retiring()),
                 pins: Vec::new(),
+                mode: Default::default(),
             },
+            grant: None,
         }
     }
 

@@ -82,6 +82,7 @@ pub(crate) fn create(
             members: Vec::new(),
             quota_bytes: 0,
             is_fenced: false,
+            sharing: None,
         },
         mark: Mark {
             generation,
@@ -91,6 +92,7 @@ pub(crate) fn create(
         pins: Vec::new(),
         shares: groups.into_iter().map(share).collect(),
         is_deleted: false,
+        grants: Default::default(),
     };
     volume.log = LogPlacer {
         registry,

@@ -250,6 +250,7 @@ impl Rig {
         Some(Box::new(Shown {
             volume: sign(self.volume.clone()).signed().clone(),
             groups: vec![sign(self.group.clone()).signed().clone()],
+            grant: None,
         }))
     }
 
@@ -555,6 +556,7 @@ fn credentials(volume: &Volume, group: &Group) -> Credentials {
         groups: vec![sign(group.clone())],
         log_endpoints: Vec::new(),
         demands: Demands::default(),
+        grant: None,
     }
 }
 
@@ -578,6 +580,7 @@ fn first_record() -> Volume {
             members: seats.into(),
             quota_bytes: 1 << 20,
             is_fenced: false,
+            sharing: None,
         },
         mark: Mark {
             generation: Generation(1),
@@ -591,5 +594,6 @@ fn first_record() -> Volume {
             quota_parts: 10_000,
         }],
         is_deleted: false,
+        grants: Default::default(),
     }
 }

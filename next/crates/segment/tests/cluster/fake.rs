@@ -74,6 +74,7 @@ fn credentials(volume: &Volume, groups: &[Group]) -> Credentials {
         groups: groups.iter().map(sign).collect(),
         log_endpoints: Vec::new(),
         demands: Demands::default(),
+        grant: None,
     };
     signed.verify(&manager().public()).unwrap()
 }
@@ -130,6 +131,7 @@ impl Cluster {
                 members: (0..code.log().width()).map(log_seat).collect(),
                 quota_bytes: 0,
                 is_fenced: false,
+                sharing: None,
             },
             mark: mark(0),
             view: View::default(),
@@ -140,6 +142,7 @@ impl Cluster {
                 quota_parts: 100,
             }],
             is_deleted: false,
+            grants: Default::default(),
         };
 
         let driver = Driver::new(manager().public(), [1; 32]);

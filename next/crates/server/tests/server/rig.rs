@@ -201,6 +201,7 @@ impl Rig {
                 members: (0..6).map(log_seat).collect(),
                 quota_bytes: 4 << 20,
                 is_fenced: false,
+                sharing: None,
             },
             mark: Mark {
                 generation: Generation(1),
@@ -214,10 +215,12 @@ impl Rig {
                 quota_parts: 400,
             }],
             is_deleted: false,
+            grants: Default::default(),
         };
         Shown {
             volume: Signed::new(volume, &manager_key()),
             groups: vec![Signed::new(group, &manager_key())],
+            grant: None,
         }
     }
 }

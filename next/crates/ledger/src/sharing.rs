@@ -1,0 +1,72 @@
+//! The changes to a record that only shared mode needs.
+//!
+//! A volume enters shared mode by [`share`] if it is idle, and otherwise by a commit with
+//! [`Afterwards::Share`](stonework_map::Afterwards::Share): its holder's, or the steward's after a close.
+//! It leaves shared mode only by a close.
+
+use stonework_map::{
+    AttachmentId, Grant, Grants, Incarnation, PublicKey, SharedRoom, Sharing, Volume,
+};
+
+use crate::next::{LogPlan, begin_generation_afresh, copy, fence};
+
+/// Gives an idle volume a shared log, which needs no commit. The log has no room, which suits readers.
+/// The first writer has it closed, and the steward finds room for the next.
+pub fn share(volume: &Volume, plan: impl FnOnce() -> LogPlan) -> Option<Volume> {
+    (volume.is_idle() && !volume.is_deleted).then(|| {
+        let mut next = copy(volume);
+        begin_shared_log(&mut next, plan(), SharedRoom::default());
+        next
+    })
+}
+
+/// The grant of an attachment that has not ended. It stays the same for a whole epoch, so the manager
+/// need not store it.
+pub fn grant(volume: &Volume, attachment: AttachmentId, key: PublicKey, may_write: bool) -> Grant {
+    Grant {
+        volume: volume.id,
+        epoch: volume.grants.epoch,
+        attachment,
+        key,
+        may_write,
+    }
+}
+
+/// Voids the grant of an attachment that ends. It is needed whenever one may have been given out.
+///
+/// A writer's unacknowledged entries must not take effect after it has left, so a shared log is fenced
+/// too, and the steward closes it. A reader leaves the log open. A new epoch does not, since readers
+/// could no longer write back the entries that the old grants have signed.
+pub fn revoke(volume: &Volume, attachment: AttachmentId, may_write: bool) -> Option<Volume> {
+    if volume.grants.fenced.contains(&attachment) {
+        return None;
+    }
+    let is_full = volume.grants.fenced.len() >= Grants::MAX_FENCED;
+    let mut next = match volume.is_shared() && (may_write || is_full) {
+        true => fence(volume),
+        false => copy(volume),
+    };
+    if is_full {
+        next.grants = Grants {
+            epoch: next.revision,
+            fenced: Vec::new(),
+        };
+    }
+    next.grants.fenced.push(attachment);
+    Some(next)
+}
+
+pub(crate) fn begin_shared_log(next: &mut Volume, plan: LogPlan, room: SharedRoom) {
+    let sharing = Sharing {
+        keys: plan.keys.clone(),
+        takes_new_blocks: room.takes_new_blocks,
+    };
+    next.log = plan.into_log(next.revision);
+    next.log.quota_bytes = next.log.quota_bytes.min(room.log_bytes);
+    next.log.sharing = Some(sharing);
+    next.user = None;
+    begin_generation_afresh(next);
+
+    // Others may write from now on, so a deposed holder must not repeat its writes.
+    next.last_writer = Incarnation(0);
+}

@@ -1,0 +1,79 @@
+//! What the records say about shared mode.
+//!
+//! In sole mode a volume's record names its one user. A shared volume may have thousands of clients,
+//! so the record names none, and each shows the servers a [`Grant`] instead.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{AttachmentId, PublicKey, Record, VolumeId};
+
+/// The least that a shared write changes, without touching its neighbours.
+pub const SECTOR_BYTES: usize = 512;
+
+/// The mode in which the manager wants a volume to be.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Mode {
+    /// At most one attachment is in use, and it writes. A standby that has not read is not in use.
+    #[default]
+    Sole,
+    /// Shared, and no attachment may write, so the log needs no room.
+    SharedReads,
+    /// Shared, with at least one writer.
+    Shared,
+}
+
+/// What a shared log has beside what every log has.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Sharing {
+    /// The key of each member, by which the members check each other's tags.
+    pub keys: Vec<PublicKey>,
+    /// Whether writes may fill holes. If not, the servers are full.
+    pub takes_new_blocks: bool,
+}
+
+/// What a shared log may hold, so that its close is sure to find room. The default is nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SharedRoom {
+    /// The log's quota is at most this.
+    pub log_bytes: u64,
+    /// See [`Sharing::takes_new_blocks`].
+    pub takes_new_blocks: bool,
+}
+
+/// One attachment's right to use a volume's shared logs. It outlives their closes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Grant {
+    /// The volume.
+    pub volume: VolumeId,
+    /// See [`Grants::epoch`].
+    pub epoch: u64,
+    /// The attachment.
+    pub attachment: AttachmentId,
+    /// The key of its node.
+    pub key: PublicKey,
+    /// Whether the node may make entries. A reader may only pass on those of others.
+    pub may_write: bool,
+}
+
+impl Record for Grant {
+    const DOMAIN: &'static str = "stonework 2 grant";
+
+    fn is_well_formed(&self) -> bool {
+        true
+    }
+}
+
+/// Which of a volume's grants are valid.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Grants {
+    /// Only grants of this epoch are. It rises when `fenced` is full, and the clients that are still
+    /// attached then get new grants with their next credentials.
+    pub epoch: u64,
+    /// The attachments that have ended in this epoch.
+    pub fenced: Vec<AttachmentId>,
+}
+
+impl Grants {
+    /// The most attachments that one epoch fences.
+    pub const MAX_FENCED: usize = 64;
+}
