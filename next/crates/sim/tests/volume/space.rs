@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use rand::Rng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use stonework_lab_sim::{Action, Setup};
 use stonework_map::Code;
 use stonework_volume::{Error, Tuning, least_quota_parts};
@@ -166,4 +168,73 @@ fn overwrites_get_room_for_what_a_snapshot_keeps() {
         guest.step(Action::Snapshot);
     }
     guest.check_all();
+}
+
+/// A volume of random size, with random limits, is filled until it is full and then worked hard.
+fn live_at_the_brim(seed: u64) {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let code = Code::ALL[[0, 0, 0, 1, 2, 3][rng.random_range(0..6)]];
+    let (groups, live_blocks) = (
+        [1, 1, 1, 2][rng.random_range(0..4)],
+        rng.random_range(256..4096),
+    );
+    let size_bytes = [16 * MIB, 1024 * MIB, 16 << 40][rng.random_range(0..3)];
+    let quota_parts = (least_quota_parts(code, live_blocks) + 20 * (groups - 1)).div_ceil(groups);
+    let mut guest = Guest::new(Setup {
+        code,
+        groups: groups as usize,
+        log_quota_bytes: 32 << rng.random_range(10..18),
+        memory_bytes: 1 << rng.random_range(19..26),
+        ..limited(size_bytes, quota_parts)
+    });
+    guest.rng = rng;
+
+    // Each stripe lies far from the last, which makes the index as large as it can be.
+    let stripe_blocks = 1 << guest.rng.random_range(2..9);
+    let stride = (size_bytes / BLOCK / 4096).max(1) * stripe_blocks;
+    let mut stripes = Vec::new();
+    for start in (0..size_bytes / BLOCK).step_by(stride as usize) {
+        match guest.write(start * BLOCK..(start + stripe_blocks) * BLOCK) {
+            Ok(_) => stripes.push(start),
+            Err(error) => {
+                assert_eq!(error, Error::Full);
+                break;
+            }
+        }
+    }
+    assert!((stripes.len() as u64 + 1) * stripe_blocks > live_blocks * 3 / 4);
+
+    for _ in 0..60 {
+        let length = stripe_blocks >> (guest.rng.random_range(0..3) * guest.rng.random_range(0..2));
+        let length = [1, length][guest.rng.random_range(0..2)];
+        let chosen: Vec<_> = stripes
+            .choose_multiple(&mut guest.rng, 24)
+            .copied()
+            .collect();
+        let writes = chosen.into_iter().map(|start| {
+            let start = start + guest.rng.random_range(0..=stripe_blocks - length);
+            guest.new_write(start * BLOCK..(start + length) * BLOCK)
+        });
+        let writes = writes.collect();
+        for write in guest.begin_all(writes) {
+            guest.finish(write).unwrap();
+        }
+
+        match guest.rng.random_range(0..12) {
+            0 => guest.crash(),
+            1 => guest.world.step(Action::Reclose, Duration::ZERO),
+            2 => guest.world.step(Action::Move, Duration::ZERO),
+            3 if stripes.len() > 1 => {
+                let start = stripes.swap_remove(0);
+                guest.trim(start * BLOCK + 1..(start + stripe_blocks) * BLOCK);
+            }
+            _ => {}
+        }
+    }
+    guest.check_all();
+}
+
+#[test]
+fn full_volumes_of_any_shape_go_on() {
+    (0..4).for_each(live_at_the_brim);
 }
