@@ -115,7 +115,9 @@ struct Committing {
     effort: Effort,
     began: (Moment, Time),
     new_blocks: u64,
+    /// The parts that were free when it began, and the most that its index takes.
     free_parts: u64,
+    index_parts: u64,
     /// While the index is being stored: the most parts that the volume may then take, apart from what
     /// is begun above the commit.
     ceiling_parts: Option<u64>,
@@ -284,7 +286,16 @@ impl Space {
     }
 
     /// Whether there is a petition for room to send.
-    pub fn wants_room(&self) -> bool {
+    pub fn wants_room(&mut self) -> bool {
+        // A pin, a lowered quota or a liar can leave a commit without its reserve. It then waits for room.
+        if let Some(commit) = &self.committing
+            && commit.ceiling_parts.is_some()
+            && commit.free_parts.max(self.segments.free_parts()) < commit.index_parts
+            && self.time() >= self.ask_after
+        {
+            let needed = self.quota() + commit.index_parts + self.target_room();
+            self.want(needed, needed);
+        }
         (self.wanted_room).is_some_and(|(_, wished)| wished > self.quota())
     }
 
@@ -425,6 +436,7 @@ impl Space {
             began: (self.moment(), self.time()),
             new_blocks: std::mem::take(&mut self.new_blocks),
             free_parts,
+            index_parts,
             ceiling_parts: Some(taken + index_parts + cleaning.allowed_parts),
             copied_parts: cleaning.allowed_parts,
             pace,
@@ -446,7 +458,8 @@ impl Space {
         let cleaning = Cleaning {
             wanted_parts: (target + target / 2).saturating_sub(room).max(1),
             allowed_parts,
-            recount: false,
+            // With no room to copy, only a census can find parts to drop.
+            recount: allowed_parts == 0,
         };
         let expected = self.time_per_part.mul_f64(allowed_parts as f64);
         let blocks = (room - allowed_parts + load.packing_parts) * self.part_blocks;
@@ -494,7 +507,7 @@ impl Space {
         self.last = LastCommit {
             effort: commit.effort,
             has_more: commit.has_more,
-            was_futile: commit.effort == Effort::Clean && !has_gained,
+            was_futile: commit.effort == Effort::Clean && !has_gained && !commit.has_more,
             next_due: self.time() + self.tuning.patience,
         };
     }

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -255,10 +256,10 @@ impl Guest {
                 let unit = self
                     .rng
                     .random_range(blocks.start / length..blocks.end / length);
-                if !in_flight.contains_key(&unit) {
+                if let Entry::Vacant(slot) = in_flight.entry(unit) {
                     let write =
                         self.begin_write(unit * length * BLOCK..(unit + 1) * length * BLOCK);
-                    in_flight.insert(unit, (write, self.elapsed));
+                    slot.insert((write, self.elapsed));
                     left -= 1;
                 }
             }
