@@ -280,10 +280,7 @@ impl Space {
                     self.shrink_slots().await;
                     spare_since = None;
                 }
-                let kept = self.target_chunks().max(2 * self.cleaner.lap_chunks());
-                while self.demand.get() == 0 && self.journal.shrink(kept).await {
-                    self.reserved_chunks.update(|chunks| chunks.min(kept));
-                }
+                self.shrink_journal().await;
             }
             self.grow_journal().await;
             self.grow_slots().await;
@@ -334,6 +331,17 @@ impl Space {
                 .await
         {
             self.reserved_chunks.set(to);
+        }
+    }
+
+    async fn shrink_journal(&self) {
+        while self.demand.get() == 0 && self.reserved_chunks.get() > self.target_chunks() {
+            self.reserved_chunks.update(|chunks| chunks - 1);
+            self.journal.unreserve(self.reserved_chunks.get()).await;
+        }
+        let kept = self.target_chunks().max(2 * self.cleaner.lap_chunks());
+        while self.demand.get() == 0 && self.journal.shrink(kept).await {
+            self.reserved_chunks.update(|chunks| chunks.min(kept));
         }
     }
 

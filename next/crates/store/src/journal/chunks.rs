@@ -54,6 +54,13 @@ impl Chunks {
         })
     }
 
+    /// Takes this place, unless it has been written or is being filled.
+    pub fn take_if_vacant(&mut self, place: ChunkPlace) -> bool {
+        self.vacant.extend(self.end..=place);
+        self.end = self.end.max(place + 1);
+        self.vacant.remove(&place)
+    }
+
     /// The number of places that take space.
     pub fn written(&self) -> u64 {
         self.end - self.vacant.len() as u64

@@ -413,6 +413,20 @@ impl Journal {
             }
             ready.pop_last().expect("some are ready")
         };
+        self.punch(place).await;
+        true
+    }
+
+    /// Gives the file system a place that was allocated ahead, unless it has been written since.
+    pub async fn unreserve(&self, place: u64) {
+        let is_vacant = self.state.borrow_mut().chunks.take_if_vacant(place);
+        if is_vacant {
+            self.punch(place).await;
+        }
+    }
+
+    /// Makes a place vacant that the caller has taken.
+    async fn punch(&self, place: u64) {
         let (file, bytes) = (self.file.clone(), self.chunk_bytes());
 
         // If this fails, the place merely keeps its space.
@@ -421,7 +435,6 @@ impl Journal {
             .run(move || file.punch(place * bytes, bytes))
             .await;
         self.state.borrow_mut().chunks.vacant.insert(place);
-        true
     }
 }
 

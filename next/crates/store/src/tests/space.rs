@@ -56,6 +56,22 @@ fn promised_space_stays_ours_when_the_file_system_fills() {
 }
 
 #[test]
+fn space_that_was_promised_and_never_written_goes_back_with_the_promise() {
+    let rig = Rig::new();
+    rig.settle();
+    let used_bytes = rig.disk.state().used_bytes();
+    rig.promise(0, 8 << 20);
+    rig.settle();
+    assert!(rig.disk.state().used_bytes() > used_bytes + (4 << 20));
+
+    rig.promise(0, 0);
+    rig.pass(30);
+    assert_eq!(rig.disk.state().used_bytes(), used_bytes);
+    (0..300).for_each(|number| rig.commit(vec![put(number, noise(number, 30_000))]));
+    assert_eq!(rig.restart().rows().len(), 300);
+}
+
+#[test]
 fn freed_space_goes_back_in_time_also_after_a_start() {
     for restarts in [false, true] {
         let rig = Rig::new();
