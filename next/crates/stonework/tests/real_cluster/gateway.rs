@@ -1,13 +1,16 @@
-//! A gateway with many volumes.
+//! The gateway: many volumes, and volumes that change hands.
 
 use std::net::TcpStream;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Instant;
 use std::{fs, thread};
 
 use stonework_client::Access;
+use stonework_dev::{Signal, VOLUME};
 use stonework_nbd::Probe;
 
 use crate::fixture::Fixture;
-use crate::{MIB, TIMEOUT, cluster, create_volume};
+use crate::{MIB, TIMEOUT, cluster, create_volume, eventually};
 
 const GATEWAY: &str = "gateway-0";
 
@@ -72,4 +75,67 @@ fn four_hundred_volumes_fit_the_memory_and_keep_their_writes_through_a_crash() {
         }
     });
     assert!(peak_bytes(&cluster) <= MEMORY_BYTES);
+}
+
+#[test]
+fn a_guest_keeps_its_connection_and_its_writes_when_the_steward_closes_its_log() {
+    let cluster = cluster(64 * MIB);
+    let mut disk = connect(&cluster, VOLUME);
+    let generation = || {
+        cluster
+            .admin()
+            .unwrap()
+            .show_volume(VOLUME)
+            .unwrap()
+            .generation
+    };
+    let (writes, is_done) = (AtomicU64::new(0), AtomicBool::new(false));
+    let await_progress = || {
+        let before = writes.load(SeqCst);
+        eventually("the guest goes on", || writes.load(SeqCst) > before + 10);
+    };
+    let sector_of = |write: u64| (write % 1000 * 512, write.to_le_bytes().repeat(64));
+
+    let began = Instant::now();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(SeqCst) && began.elapsed() < 3 * TIMEOUT {
+                let (offset, data) = sector_of(writes.load(SeqCst));
+                disk.write(offset, &data).unwrap();
+                writes.fetch_add(1, SeqCst);
+            }
+        });
+        await_progress();
+
+        // A server's restart calls for a new log, and a frozen holder does not comply.
+        let first = generation();
+        cluster.signal(GATEWAY, Signal::STOP).unwrap();
+        cluster.kill("server-0").unwrap();
+        cluster.start(&["server-0"]).unwrap();
+        eventually("the steward takes the volume", || generation() > first);
+        cluster.signal(GATEWAY, Signal::CONT).unwrap();
+
+        await_progress();
+        is_done.store(true, SeqCst);
+    });
+
+    let writes = writes.into_inner();
+    for (offset, data) in (writes.saturating_sub(1000)..writes).map(sector_of) {
+        assert!(disk.read(offset, 512).unwrap() == data);
+    }
+}
+
+#[test]
+fn attaching_again_by_force_shuts_out_the_guest_on_the_same_host() {
+    let cluster = cluster(64 * MIB);
+    let mut old = connect(&cluster, VOLUME);
+    old.write(0, &[1; 512]).unwrap();
+
+    let mut admin = cluster.admin().unwrap();
+    admin
+        .attach(VOLUME, GATEWAY, Access::Exclusive, true)
+        .unwrap();
+    let mut new = connect(&cluster, VOLUME);
+    assert!(old.write(0, &[2; 512]).is_err());
+    assert_eq!(new.read(0, 512).unwrap(), [1; 512]);
 }
