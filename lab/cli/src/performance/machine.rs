@@ -140,6 +140,7 @@ pub(crate) fn metrics<const N: usize>(address: SocketAddr, names: [&str; N]) -> 
 #[derive(Clone, Copy)]
 pub(crate) struct Traffic {
     pub disk_reads: u64,
+    pub disk_read_bytes: u64,
     pub disk_written_bytes: u64,
     pub loopback_bytes: u64,
 }
@@ -160,7 +161,8 @@ impl Traffic {
                 .nth(index)
                 .and_then(|word: &str| word.parse::<u64>().ok())
         };
-        let (disk_reads, written_sectors) = counter(0)
+        let ((disk_reads, read_sectors), written_sectors) = counter(0)
+            .zip(counter(2))
             .zip(counter(6))
             .context("the disk's counters make no sense")?;
         let loopback_bytes = fs::read_to_string("/sys/class/net/lo/statistics/tx_bytes")?
@@ -168,6 +170,7 @@ impl Traffic {
             .parse()?;
         Ok(Self {
             disk_reads,
+            disk_read_bytes: read_sectors * 512,
             disk_written_bytes: written_sectors * 512,
             loopback_bytes,
         })

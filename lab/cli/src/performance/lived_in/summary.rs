@@ -28,7 +28,7 @@ enum Goal {
     TimesReplicas(f64),
 }
 
-const LINES: [(&str, Figure, Goal); 28] = {
+const LINES: [(&str, Figure, Goal); 34] = {
     use Figure::{Milliseconds, Plain, Quotient, Rate};
     [
         ("times overwritten", Plain("/age_passes"), Goal::None),
@@ -42,6 +42,8 @@ const LINES: [(&str, Figure, Goal); 28] = {
             Plain("/write-4k/ios_per_cpu_second"),
             Goal::TimesReplicas(10.0),
         ),
+        ("disk bytes/byte", Plain("/write-4k-disk"), Goal::None),
+        ("network bytes/byte", Plain("/write-4k-network"), Goal::None),
         (
             "4K reads/s",
             Rate("/read-4k/iops"),
@@ -67,11 +69,19 @@ const LINES: [(&str, Figure, Goal); 28] = {
             Rate("/write-64k/megabytes_per_second"),
             Goal::TimesReplicas(1.1),
         ),
+        ("disk bytes/byte", Plain("/write-64k-disk"), Goal::None),
+        (
+            "network bytes/byte",
+            Plain("/write-64k-network"),
+            Goal::None,
+        ),
         (
             "1M writes MB/s",
             Rate("/write-1m/megabytes_per_second"),
             Goal::TimesReplicas(2.0),
         ),
+        ("disk bytes/byte", Plain("/write-1m-disk"), Goal::None),
+        ("network bytes/byte", Plain("/write-1m-network"), Goal::None),
         (
             "1M reads fresh MB/s",
             Plain("/fresh-read/megabytes_per_second"),

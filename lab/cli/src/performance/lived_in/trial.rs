@@ -180,13 +180,32 @@ impl Trial<'_> {
     }
 
     fn step(&mut self, name: &str, load: Load, until: Until) -> Result<Measurement> {
+        let before = self.traffic();
         let measured = self
             .run_load(load, until)
             .with_context(|| name.to_string())?;
         eprintln!("{name:<12}{:>6.1} s {measured}", measured.seconds);
 
         self.column.add(name, &measured)?;
+        if let Some((before, after)) = before.zip(self.traffic()) {
+            let guest_bytes = measured.megabytes_per_second * 1e6 * measured.seconds;
+            let each =
+                |count: fn(Traffic) -> u64| (count(after) - count(before)) as f64 / guest_bytes;
+            let disk = each(|traffic| traffic.disk_read_bytes + traffic.disk_written_bytes);
+            // The loopback also carries each of the guest's bytes once, over NBD.
+            let network = each(|traffic| traffic.loopback_bytes) - 1.0;
+            self.column.add(&format!("{name}-disk"), disk)?;
+            self.column.add(&format!("{name}-network"), network)?;
+        }
         Ok(measured)
+    }
+
+    /// The counters of the whole machine, which are the subject's only while nothing else runs.
+    fn traffic(&self) -> Option<Traffic> {
+        let is_ours = self.stonework.is_some();
+        Traffic::now(&self.arguments.scratch)
+            .ok()
+            .filter(|_| is_ours)
     }
 
     /// Runs a load, and adds the writes that it was refused to the column's total.
