@@ -97,6 +97,9 @@ struct Entry {
 /// What a segment with the usual number of parts takes of a window.
 pub(crate) const ENTRY_BYTES: usize = 2 * size_of::<(SegmentId, Entry)>() + 16 * size_of::<u32>();
 
+/// What a victim's places take for each block of pages, if those are rather small.
+const PLACE_BYTES_PER_BLOCK: usize = 4 * size_of::<Place>();
+
 /// Set in a part's count if a block of the guest lies in it.
 const HAS_DATA: u32 = 1 << 31;
 const NO_VICTIM: u32 = u32::MAX;
@@ -270,9 +273,12 @@ impl Survey {
             with_data.retain(|&(blocks, _)| u64::from(blocks) + mean_garbage / 2 <= part_blocks);
         }
 
-        // A page takes at least a few bytes of its part.
         with_pages.sort_unstable();
-        with_pages.truncate(goal.memory_bytes / (part_bytes as usize / 64) + 2);
+        let mut memory_bytes = 0;
+        with_pages.retain(|&(blocks, _)| {
+            memory_bytes += size_of::<Victim>() + blocks as usize * PLACE_BYTES_PER_BLOCK;
+            memory_bytes <= goal.memory_bytes
+        });
         with_data.sort_unstable();
         let wanted = goal.parts.saturating_sub(gained);
         with_data.truncate(worth_copying(&with_data, wanted, goal, part_blocks));

@@ -134,6 +134,9 @@ impl Cleaner<'_> {
         progress: &mut Progress,
     ) -> bool {
         let dropped: u64 = drops.iter().map(|&(id, parts)| self.worth(id, parts)).sum();
+        // A census chooses only so many victims, so one that has gained anything may have left some.
+        progress.is_outdated |= dropped > taken_parts;
+
         let is_short = self.cleaning.allowed_parts > 0
             && dropped.saturating_sub(taken_parts) < self.cleaning.wanted_parts;
         let has_more = progress.is_surveying
