@@ -100,6 +100,9 @@ pub(crate) const ENTRY_BYTES: usize = 2 * size_of::<(SegmentId, Entry)>() + 16 *
 /// What a victim's places take for each block of pages, if those are rather small.
 const PLACE_BYTES_PER_BLOCK: usize = 4 * size_of::<Place>();
 
+/// A page counts for at least this much, which bounds the places that a liar's tiny pages can fill.
+const MIN_PAGE_BYTES: usize = 128;
+
 /// Set in a part's count if a block of the guest lies in it.
 const HAS_DATA: u32 = 1 << 31;
 const NO_VICTIM: u32 = u32::MAX;
@@ -234,7 +237,8 @@ impl Survey {
         };
         for (part, bytes) in split_by_part(bytes, entry.shape, BLOCK_BYTES) {
             let count = &mut self.parts[entry.first as usize + usize::from(part)];
-            let total = ((*count & !HAS_DATA) + bytes.len() as u32).min(!HAS_DATA);
+            let total =
+                ((*count & !HAS_DATA) + bytes.len().max(MIN_PAGE_BYTES) as u32).min(!HAS_DATA);
             *count = total | (*count & HAS_DATA) | flag;
         }
     }
@@ -268,8 +272,7 @@ impl Survey {
         // Parts whose garbage is far below the volume's mean must wait, or a window of full parts
         // would be copied while the next one has the garbage.
         if self.window_end.is_some() {
-            let parts: u64 = tree.view().catalogs.iter().map(|(_, c)| c.parts).sum();
-            let mean_garbage = part_blocks.saturating_sub(self.live_blocks / parts.max(1));
+            let mean_garbage = part_blocks.saturating_sub(self.live_blocks / tree.parts().max(1));
             with_data.retain(|&(blocks, _)| u64::from(blocks) + mean_garbage / 2 <= part_blocks);
         }
 

@@ -25,7 +25,7 @@ const MAX_QUICK_COST: u64 = 4096;
 
 const MAX_COPIED_BLOCKS: u64 = 1 << 18;
 const MAX_DATA_VICTIMS: usize = CatalogChange::MAX_DROPS / 4;
-const MAX_PAGE_VICTIMS: usize = 256;
+const MAX_PAGE_VICTIMS: usize = 1024;
 
 /// Between two commits a quorum has answered, so a segment that fails this often is probably lost. It is
 /// left alone while there is other garbage, or it would stay the emptiest and stop all cleaning.
@@ -164,10 +164,9 @@ impl Cleaner<'_> {
 
     /// The churn that pays for one census.
     fn census_cost(&self) -> u64 {
-        let catalogs = self.tree.view().catalogs.iter();
-        let parts: u64 = catalogs.map(|(_, catalog)| catalog.parts).sum();
+        let parts = self.tree.parts();
         let windows = 1 + parts / 16 / (self.limits.window_bytes / ENTRY_BYTES).max(1) as u64;
-        let walks = (self.tree.root.tree_bytes() / INDEX_BYTES_PER_CHANGE).saturating_mul(windows);
+        let walks = (self.tree.bytes() / INDEX_BYTES_PER_CHANGE).saturating_mul(windows);
         walks.saturating_add(parts / PARTS_PER_CHANGE)
     }
 

@@ -113,10 +113,10 @@ impl Index {
     /// What the last commit holds.
     pub async fn usage(&self) -> Usage {
         let tree = self.tree();
-        let bytes = tree.root.tree_bytes().saturating_mul(2);
+        let bytes = tree.bytes().saturating_mul(2);
         let by_size = writer::max_parts(&tree, &self.0.session.volume(), u64::MAX);
         Usage {
-            live_blocks: tree.root.live_blocks,
+            live_blocks: tree.root.live_blocks.min(tree.parts() * tree.part_blocks()),
             index_parts: bytes.div_ceil(tree.part_bytes()).min(2 * by_size),
         }
     }

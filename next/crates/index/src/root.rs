@@ -58,11 +58,6 @@ impl Root {
         self.top?.site()
     }
 
-    /// A hint: the bytes of all pages.
-    pub fn tree_bytes(&self) -> u64 {
-        self.site().map_or(0, |site| site.tree_bytes)
-    }
-
     fn parse(volume: VolumeId, view: &View) -> Option<Self> {
         let mut input = Input(&view.root);
         input.byte().filter(|&format| format == FORMAT)?;

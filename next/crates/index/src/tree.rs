@@ -100,6 +100,30 @@ impl Tree {
         self.part_blocks() * BLOCK_BYTES as u64
     }
 
+    /// The live parts of all the catalogs. Unlike the hints, this is vouched for by the members.
+    pub fn parts(&self) -> u64 {
+        self.view()
+            .catalogs
+            .iter()
+            .map(|(_, root)| root.parts)
+            .sum()
+    }
+
+    /// A hint: the bytes of all pages.
+    pub fn bytes(&self) -> u64 {
+        self.plausible(self.root.site().map_or(0, |site| site.tree_bytes))
+    }
+
+    /// A hint: what those bytes can grow by.
+    pub fn growth_bytes(&self) -> u64 {
+        self.plausible(self.root.site().map_or(0, |site| site.growth_bytes))
+    }
+
+    /// Later holders ask for room by the hints, which a liar must not raise beyond what it has stored.
+    fn plausible(&self, bytes: u64) -> u64 {
+        bytes.min(self.parts() * self.part_bytes())
+    }
+
     /// The blocks that a new segment may have now. It must fit one group, and the group with the most
     /// room has at least the mean.
     pub fn max_segment_blocks(&self, groups: usize) -> usize {

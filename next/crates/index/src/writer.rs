@@ -25,7 +25,7 @@ const PAGE_OVERHEAD_BYTES: u64 = (MAX_HEADER_BYTES + MAX_CHILD_BYTES) as u64;
 /// The most parts that the pages of a commit with so many runs take. The commit may rewrite them all.
 pub(crate) fn max_parts(tree: &Tree, volume: &Volume, runs: u64) -> u64 {
     let (blocks, top) = (volume.blocks(), top_level(tree, volume.blocks()));
-    let old_bytes = (tree.root.site()).map_or(0, |s| s.tree_bytes.saturating_add(s.growth_bytes));
+    let old_bytes = tree.bytes() + tree.growth_bytes();
     // A run may cut an older extent in two. One more run clears what the volume has grown by.
     let run_bytes = 2 * MAX_EXTENT_BYTES as u64 + growth_bytes(top);
     let by_contents = old_bytes.saturating_add(runs.saturating_add(1).saturating_mul(run_bytes));

@@ -304,7 +304,7 @@ fn uniform_overwrites_with_a_quarter_of_garbage_are_written_under_three_times() 
 #[test]
 #[ignore = "prints measurements"]
 fn measure_write_amplification() {
-    for (mib, percent) in [(512, 120), (512, 133), (512, 200), (4096, 120), (4096, 133)] {
+    for (mib, percent) in [(512, 115), (512, 125), (512, 133), (512, 200), (4096, 125)] {
         let parts = mib * 4;
         let (all, index) = write_amplification(mib * 256, parts * percent / 100, parts / 128);
         println!("{mib} MiB, quota {percent}%: {all:.2}, of which the index {index:.3}");
@@ -319,10 +319,7 @@ fn measure_times() {
         let edits = rig.scattered(1 << 18, 0..1 << 21);
         rig.commit(&edits, Cleaning::default());
     }
-    println!(
-        "8 GiB: {} bytes of index",
-        rig.index.tree().root.tree_bytes()
-    );
+    println!("8 GiB: {} bytes of index", rig.index.tree().bytes());
     println!("{} bytes of cache", rig.cache.used_bytes());
 
     for width in [1 << 12, 1 << 21] {

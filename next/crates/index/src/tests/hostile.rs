@@ -176,6 +176,19 @@ fn growing_neither_mends_nor_spreads_a_malformed_root() {
 }
 
 #[test]
+fn a_liars_hints_cannot_make_the_next_holder_ask_for_much_room() {
+    let mut rig = Rig::new(Setup::of(1 << 32), 1);
+    let mut liar = Liar::new(&mut rig);
+    let top = Site {
+        tree_bytes: u64::MAX,
+        growth_bytes: u64::MAX,
+        ..liar.page(1, &[], &[])
+    };
+    liar.commit(&mut rig, top);
+    assert!(rig.index.commit_parts(1) <= 3);
+}
+
+#[test]
 fn a_page_in_every_slot_costs_one_read_and_a_bounded_lookup() {
     let mut rig = Rig::new(Setup::of(1 << 41), 1);
     let mut liar = Liar::new(&mut rig);
