@@ -40,6 +40,9 @@ const MIN_CHANGE_INTERVAL: Duration = Duration::from_millis(250);
 const ADDRESS_INTERVAL: Duration = Duration::from_secs(30);
 const ADDRESS_BURST: u32 = 10;
 
+/// A server that comes back again within this time is flapping.
+const FLAPPING_TIME: Duration = Duration::from_secs(60);
+
 /// The most volumes whose records a server is asked to show in one report.
 const MAX_WANTED: usize = 16;
 
@@ -58,6 +61,8 @@ pub(crate) struct ServerLiveness {
     /// When it last started on a disk that was behind.
     pub(crate) disk_changed_at: Option<Instant>,
     pub(crate) down_since: Instant,
+    /// When it last came back, and how often it has come back soon after the time before.
+    returns: Option<(Instant, u32)>,
     is_admitted: bool,
     volumes: FxHashMap<VolumeId, VolumeStatus>,
     /// Some of the volumes of which it claims newer records than the manager's.
@@ -80,6 +85,7 @@ impl ServerLiveness {
             addresses_paid_until: now,
             disk_changed_at: None,
             down_since: now,
+            returns: None,
             is_admitted: false,
             volumes: FxHashMap::default(),
             ahead_in: Vec::new(),
@@ -117,6 +123,12 @@ impl ServerLiveness {
     /// for them at the usual pace.
     pub(crate) fn is_newly_ahead(&self) -> bool {
         self.is_newly_ahead
+    }
+
+    /// How many times in a row it has restarted or come back, each soon after the last.
+    pub(crate) fn flaps(&self, now: Instant) -> u32 {
+        let recent = self.returns.filter(|&(at, _)| now < at + FLAPPING_TIME);
+        recent.map_or(0, |(_, count)| count)
     }
 
     pub(crate) fn volume(&self, id: VolumeId) -> Option<&VolumeStatus> {
@@ -340,6 +352,11 @@ impl Liveness {
         }
         server.changed_at = Some(now);
         true
+    }
+
+    pub(crate) fn note_return(&mut self, id: ServerId) {
+        let (now, flaps) = (self.now, self[id].flaps(self.now));
+        self.server_mut(id).returns = Some((now, flaps.saturating_add(1)));
     }
 
     pub(crate) fn note_disk_change(&mut self, id: ServerId) {

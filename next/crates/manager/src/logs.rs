@@ -179,7 +179,7 @@ impl LogPlacer<'_> {
                 < self.quota_on(volume, &Vec::from_iter(self.registered_members(volume))) / 4
     }
 
-    /// Whether a member has restarted, or does not speak for the log, which a new seat would mend.
+    /// Whether a member has restarted, which in an idle log matters only if it has lost its disk.
     pub(crate) fn has_stale_seat(&self, volume: &Volume) -> bool {
         volume.log.members.iter().any(|&seat| {
             self.registry
@@ -187,12 +187,30 @@ impl LogPlacer<'_> {
                 .get(&seat.server)
                 .is_some_and(|entry| match volume.is_idle() {
                     true => entry.standing.has_forgotten(seat),
-                    false => {
-                        entry.standing.has_restarted_since(seat)
-                            || self.liveness[seat.server].is_mute_in(volume)
-                    }
+                    false => entry.standing.has_restarted_since(seat),
                 })
         })
+    }
+
+    /// Whether a member says that it does not speak for the log, as one does that has found an entry damaged.
+    pub(crate) fn has_mute_member(&self, volume: &Volume) -> bool {
+        !volume.is_idle()
+            && self
+                .registered_members(volume)
+                .any(|it| self.liveness[it].is_mute_in(volume))
+    }
+
+    /// How often the least steady of the volume's servers has lately come back.
+    pub(crate) fn flaps(&self, volume: &Volume) -> u32 {
+        let stores = volume
+            .shares
+            .iter()
+            .flat_map(|it| members(self.registry.group(it.group)));
+        let servers = stores.chain(self.registered_members(volume));
+        servers
+            .map(|it| self.liveness[it].flaps(self.liveness.now()))
+            .max()
+            .unwrap_or(0)
     }
 
     /// Whether a member is to leave, or has been down for this long, and another server can take its place.

@@ -40,7 +40,7 @@ use crate::liveness::Liveness;
 use crate::long_polls::{Link, LongPolls};
 use crate::planner::Planner;
 use crate::quotas::Quotas;
-use crate::records::{Parts, Records, Sender, Ticket};
+use crate::records::{Parts, Records, Sender, Stale, Ticket};
 use crate::recovery::{self, Recovery};
 use crate::registry::{Capacity, Event, Principal, Registry, State};
 use crate::requests::idempotency::{self, Subject};
@@ -136,7 +136,7 @@ impl Manager {
             liveness: Liveness::new(&registry, now),
             watchers: Watchers::default(),
             heartbeats: Heartbeats::new(now),
-            records: Records::default(),
+            records: Records::new(&registry),
             quotas: Quotas::default(),
             upkeep: Upkeep::new(settings.holder_grace),
             planner: Planner::new(settings, now),
@@ -225,7 +225,10 @@ impl Manager {
                 ..
             } => {
                 let (records, mut parts) = self.records();
-                records.handle_relearned(&mut parts, volume, revision, found);
+                if let Err(Stale) = records.handle_relearned(&mut parts, volume, revision, found) {
+                    self.recovery
+                        .note_stale(&mut self.registry, &mut self.records);
+                }
             }
             StewardReport::Outdated(volume) => {
                 self.recovery
@@ -894,10 +897,8 @@ impl Manager {
         let before = self.registry.servers[&server].last_seat(server);
         let admission = self.registry.admit(server, &report.member);
         let entry = &self.registry.servers[&server];
-        if before.start.0 > 0
-            && entry.standing.has_restarted_since(before)
-            && entry.standing.has_forgotten(before)
-        {
+        let has_restarted = before.start.0 > 0 && entry.standing.has_restarted_since(before);
+        if has_restarted && entry.standing.has_forgotten(before) {
             tracing::warn!(
                 server = entry.name,
                 "a server is back with an empty or different disk"
@@ -913,7 +914,8 @@ impl Manager {
         }
         self.suspects
             .handle_accusations(&self.registry, entry.key, &report.accusations, now);
-        if has_come_up && self.liveness[server].has_reported() {
+        if has_restarted || has_come_up && self.liveness[server].has_reported() {
+            self.liveness.note_return(server);
             self.registry.note_absence(server);
             for volume in self.registry.volumes_on(server) {
                 self.liveness.require(self.registry.volume(volume));

@@ -3,7 +3,7 @@
 //! A server refuses only what would pass a volume's quota, so the quotas on one server must fit its
 //! disk. Volumes are thin, so a quota starts at nothing and is raised as its holder asks. What a holder
 //! *needs* for new blocks is granted while there is any room. What it *wishes* for, to make cleaning
-//! cheap, is granted only up to an equal share of the spare space.
+//! cheap, is granted only up to a fair share of the spare space.
 //!
 //! A holder counts on its quota for the writes that it has acknowledged since its last commit. So a
 //! quota falls only in a record that ends a log, when there are none. To win space back from a live
@@ -30,6 +30,9 @@ const PROMISED_PERCENT: u64 = 97;
 /// of their need, so that their guests go on for a while if the manager stops.
 const AHEAD_BYTES: u64 = 256 << 20;
 
+/// A server with less room than this refuses a large write.
+const FULL_MARGIN_PARTS: u64 = 16;
+
 /// What one share of a volume needs at each member of its group.
 pub(crate) struct Needs {
     /// For the data that it has.
@@ -52,10 +55,12 @@ impl Needs {
 /// The quota at which a holder with so many parts of live data can overwrite for ever. A segment lies in
 /// one group, so each other group may be left with almost a segment's room.
 fn need(volume: &Volume, live_parts: u64) -> u64 {
-    let part_blocks = part_blocks(volume);
-    let segment_parts = (MAX_SEGMENT_BLOCKS as u64).div_ceil(part_blocks);
-    let stranded_parts = (volume.shares.len() as u64 - 1) * (segment_parts - 1);
-    least_quota_parts(volume.code, live_parts * part_blocks) + stranded_parts
+    let stranded_parts = (volume.shares.len() as u64 - 1) * (segment_parts(volume) - 1);
+    least_quota_parts(volume.code, live_parts * part_blocks(volume)) + stranded_parts
+}
+
+fn segment_parts(volume: &Volume) -> u64 {
+    (MAX_SEGMENT_BLOCKS as u64).div_ceil(part_blocks(volume))
 }
 
 fn part_blocks(volume: &Volume) -> u64 {
@@ -105,10 +110,12 @@ struct Hold {
 #[derive(Default)]
 pub(crate) struct Quotas {
     holds: BTreeMap<ServerId, Vec<Hold>>,
-    /// What each holder has last been granted of its need.
+    /// What each holder has been granted of its need since its last commit.
     needs: BTreeMap<VolumeId, u64>,
     /// The volumes whose spare space is wanted back.
     shrinking: BTreeSet<VolumeId>,
+    /// The most parts that each volume has had committed since its quotas last fell.
+    peaks: BTreeMap<VolumeId, u64>,
     is_spare_space_withheld: bool,
 }
 
@@ -174,7 +181,7 @@ impl Quotas {
             self.raise(
                 registry,
                 &mut granted,
-                wished_parts.min(fair_parts(registry, next)),
+                wished_parts.min(fair_parts(registry, next, needed_parts)),
                 false,
             );
         }
@@ -288,6 +295,18 @@ impl Quotas {
             .max(asked_parts.copied().unwrap_or(0))
     }
 
+    /// Takes a commit's record, before it is proposed. Servers allocate what they promise, so a volume
+    /// whose guest has trimmed half its data gives the space back unasked.
+    pub(crate) fn handle_commit(&mut self, next: &Volume) {
+        self.needs.remove(&next.id);
+        let committed_parts = committed_parts(next);
+        let peak_parts = self.peaks.entry(next.id).or_default();
+        *peak_parts = committed_parts.max(*peak_parts);
+        if committed_parts.saturating_add(segment_parts(next)) <= *peak_parts / 2 {
+            self.shrinking.insert(next.id);
+        }
+    }
+
     /// Takes the spare space out of a record that begins a new log, if the volume is idle or its space is
     /// wanted back.
     pub(crate) fn lower(&mut self, next: &mut Volume) {
@@ -299,6 +318,7 @@ impl Quotas {
             return;
         }
 
+        self.peaks.remove(&next.id);
         let excess_parts = quota_parts(next).saturating_sub(self.least_parts(next));
         let unused = |share: &Share| {
             share
@@ -338,6 +358,7 @@ impl Quotas {
         self.hold(excess(registry, old, new), new, Some(now + MAX_SILENCE));
         if new.is_idle() || new.is_deleted {
             self.needs.remove(&new.id);
+            self.peaks.remove(&new.id);
             self.shrinking.remove(&new.id);
         }
     }
@@ -448,15 +469,15 @@ pub(crate) fn is_full(registry: &Registry, server: ServerId) -> bool {
         needed_parts(registry, server),
         usable_parts(registry, server),
     );
-    needed_parts > 0 && needed_parts + usable_parts / 100 >= usable_parts
+    needed_parts > 0 && needed_parts + (usable_parts / 100).max(FULL_MARGIN_PARTS) >= usable_parts
 }
 
-/// The sum of quotas up to which a volume's wishes are granted: its need, and an equal share of the spare
+/// The sum of quotas up to which a volume's wishes are granted: its need, and its share of the spare
 /// space at the tightest member of each group.
 ///
 /// Where all volumes would fit if they were written in full, that space is not spare, so none can take
 /// what another will need. Elsewhere half of what the data leaves is kept for growth.
-fn fair_parts(registry: &Registry, volume: &Volume) -> u64 {
+fn fair_parts(registry: &Registry, volume: &Volume, asked_parts: u64) -> u64 {
     let at = |server: ServerId, share: &Share| {
         let groups = || {
             registry
@@ -466,13 +487,16 @@ fn fair_parts(registry: &Registry, volume: &Volume) -> u64 {
         let (usable_parts, needs) = (usable_parts(registry, server), Needs::of(volume, share));
         let full_need_parts: u128 = groups().map(|it| it.full_need_parts).sum();
         if let Some(spare_parts) = u128::from(usable_parts).checked_sub(full_need_parts) {
-            let shares: usize = groups().map(|it| it.live.len()).sum();
-            return needs.full_parts + spare_parts as u64 / shares as u64;
+            return needs.full_parts
+                + (spare_parts * u128::from(needs.full_parts) / full_need_parts) as u64;
         }
 
         let spare_parts = usable_parts.saturating_sub(needed_parts(registry, server));
         let shares = groups().map(|it| it.in_use).sum::<u64>() + 1;
-        needs.present_parts + spare_parts / 2 / shares
+        let own_parts = needs
+            .present_parts
+            .max(asked_parts / volume.shares.len() as u64);
+        own_parts + spare_parts / 2 / shares
     };
     let of_share = |share: &Share| {
         let kept = members(registry.group(share.group))

@@ -5,6 +5,10 @@
 //! record that results. The admin's changes go before any petition, so a host that has been detached
 //! gets nothing more. No volume waits for another.
 //!
+//! A manager cannot tell its database from an old copy, and a record that the copy lacks may have reached
+//! no server yet. So before a term's first record of a volume it *checks* the log for a proposal, and signs
+//! that first. Only if fewer than q members answer does it trust its database alone.
+//!
 //! **Invariant.** A term has one proposal for each revision, so a proposal is never given up while its
 //! term lasts.
 
@@ -93,6 +97,9 @@ impl From<Option<Volume>> for Outcome {
     }
 }
 
+/// The log has a proposal that no manager with this state would have made.
+pub(crate) struct Stale;
+
 /// The other parts of the manager that a record depends on.
 pub(crate) struct Parts<'a> {
     pub(crate) registry: &'a mut Registry,
@@ -102,15 +109,25 @@ pub(crate) struct Parts<'a> {
     pub(crate) commands: &'a mut Vec<StewardCommand>,
 }
 
-#[derive(Default)]
 pub(crate) struct Records {
     work: BTreeMap<VolumeId, Work>,
     /// The volumes that may have a next step.
     due: BTreeSet<VolumeId>,
     answered: Vec<(Sender, VolumeId)>,
+    /// The volumes that have a record from before this term, and whose logs have not been asked since.
+    unchecked: BTreeSet<VolumeId>,
 }
 
 impl Records {
+    pub(crate) fn new(registry: &Registry) -> Self {
+        Self {
+            work: BTreeMap::new(),
+            due: BTreeSet::new(),
+            answered: Vec::new(),
+            unchecked: registry.kept_volumes().clone(),
+        }
+    }
+
     /// Something is wanted of the volume.
     pub(crate) fn wake(&mut self, volume: VolumeId) {
         self.due.insert(volume);
@@ -195,6 +212,14 @@ impl Records {
             work.stage = Stage::Relearning;
             return;
         }
+        if self.unchecked.contains(&id) && parts.may_need_record(id, work) {
+            let (credentials, term) = (parts.registry.credentials(id), parts.registry.meta.term);
+            parts
+                .commands
+                .push(StewardCommand::Check(credentials, term));
+            work.stage = Stage::Relearning;
+            return;
+        }
         if let Some((next, cause)) = parts.admins_change(id) {
             work.stage = parts.propose(next, cause, None);
             return;
@@ -260,24 +285,38 @@ impl Records {
         id: VolumeId,
         revision: u64,
         found: Relearned,
-    ) {
+    ) -> Result<(), Stale> {
         let Some(work) = self
             .work
             .get_mut(&id)
             .filter(|it| matches!(it.stage, Stage::Relearning))
         else {
-            return;
+            return Ok(());
         };
         work.stage = Stage::Free;
         self.due.insert(id);
         if parts.registry.volume(id).revision != revision {
-            return;
+            return Ok(());
         }
+
+        let is_doubted = parts.registry.volumes[&id].needs_relearning;
         match found {
-            Relearned::Nothing => parts.registry.note_relearned(id),
-            Relearned::Record(record) => parts.registry.adopt_volume(record),
-            Relearned::Proposal(next) => work.stage = parts.propose(*next, Cause::Relearned, None),
+            Relearned::Nothing => {
+                self.unchecked.remove(&id);
+                if is_doubted {
+                    parts.registry.note_relearned(id);
+                }
+            }
+            Relearned::Record(record) if is_doubted => parts.registry.adopt_volume(record),
+            Relearned::Proposal(next) if is_doubted => {
+                work.stage = parts.propose(*next, Cause::Relearned, None)
+            }
+            Relearned::Proposal(next) if parts.could_have_proposed(&next) => {
+                work.stage = parts.propose(*next, Cause::Other, None)
+            }
+            _ => return Err(Stale),
         }
+        Ok(())
     }
 
     /// A recovery has replaced the volume's record, whose log may never answer.
@@ -312,6 +351,35 @@ impl Parts<'_> {
         }
     }
 
+    fn may_need_record(&self, id: VolumeId, work: &Work) -> bool {
+        self.registry.volumes[&id].is_ahead_of_record()
+            || self.is_idle_change_due(id)
+            || work
+                .queue
+                .iter()
+                .any(|ticket| ticket.petition != Petition::Refresh)
+    }
+
+    /// Whether a crash explains the proposal. An admin's change is stored before it is proposed.
+    fn could_have_proposed(&self, next: &Volume) -> bool {
+        let (registry, entry) = (&*self.registry, &self.registry.volumes[&next.id]);
+        let has_new_generation = next.generation != entry.record.generation;
+        let is_fence = has_new_generation
+            && next.user.is_none()
+            && next.view.commit == entry.record.view.commit;
+        let is_stranger = |user: User| {
+            let holder = registry
+                .attached(next.id)
+                .map(|(_, node)| registry.nodes[node].key);
+            has_new_generation && user.key != registry.meta.manager && Some(user.key) != holder
+        };
+        next.size_bytes <= entry.size_bytes
+            && (entry.is_deleted || !next.is_deleted)
+            && (entry.is_deleted
+                || entry.needs_fence
+                || !is_fence && !next.user.is_some_and(is_stranger))
+    }
+
     fn admins_change(&self, id: VolumeId) -> Option<(Volume, Cause)> {
         let entry = &self.registry.volumes[&id];
         if !entry.is_ahead_of_record() {
@@ -326,16 +394,20 @@ impl Parts<'_> {
         Some((next, cause))
     }
 
+    fn is_idle_change_due(&self, id: VolumeId) -> bool {
+        let entry = &self.registry.volumes[&id];
+        let is_due = entry.is_retiring() || self.registry.has_old_epoch(&entry.record);
+        is_due && entry.record.is_idle() && !entry.record.is_deleted && self.registry.is_current()
+    }
+
     /// An idle volume has no holder to commit. But it has no entry and no uncommitted segment either, so
     /// any record can give it a new log, or name its groups' epochs.
     fn idle_change(&mut self, id: VolumeId) -> Option<Volume> {
-        let entry = &self.registry.volumes[&id];
-        let volume: &Volume = &entry.record;
-        let is_due = entry.is_retiring() || self.registry.has_old_epoch(volume);
-        if !is_due || !volume.is_idle() || volume.is_deleted || !self.registry.is_current() {
+        if !self.is_idle_change_due(id) {
             return None;
         }
 
+        let volume = self.registry.volume(id);
         let mut next = next::copy(volume);
         next.log = self.placer().idle_plan(volume).into_log(next.revision);
         for share in &mut next.shares {
@@ -411,6 +483,7 @@ impl Parts<'_> {
             _ => self.placer().successor(volume),
         };
         let mut next = next::commit(&self.registry.credentials(volume.id), sender, commit, plan)?;
+        self.quotas.handle_commit(&next);
         if next.log.id != volume.log.id {
             self.quotas.lower(&mut next);
         }

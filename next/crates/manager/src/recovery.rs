@@ -115,7 +115,8 @@ impl Recovery {
         }
     }
 
-    fn note_stale(&mut self, registry: &mut Registry, records: &mut Records) {
+    /// Begins a recovery, unless one is under way.
+    pub(crate) fn note_stale(&mut self, registry: &mut Registry, records: &mut Records) {
         if registry.is_current() {
             registry.note_stale(self.wall_clock_ms);
             records.begin_term(registry.meta.manager);

@@ -25,7 +25,7 @@ use crate::watchers::Watchers;
 const MEMBER_PATIENCE: Duration = Duration::from_secs(2);
 const IDLE_MEMBER_PATIENCE: Duration = Duration::from_secs(30);
 
-/// The pauses between two retirements for trouble. A pause that has long been over starts anew.
+/// The pause between two retirements doubles each time that one server is the cause again.
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 
@@ -47,8 +47,9 @@ struct Watch {
     heard_at: Instant,
     /// Since when a commit has been due, and could have been made.
     owing_since: Option<Instant>,
-    pause: Duration,
-    paused_until: Instant,
+    retired_at: Option<Instant>,
+    /// How many of its logs in a row have soon had a mute member.
+    mute_logs: u32,
 }
 
 struct Settling {
@@ -186,8 +187,8 @@ impl Upkeep {
         self.watches.entry(volume).or_insert(Watch {
             heard_at: now,
             owing_since: None,
-            pause: Duration::ZERO,
-            paused_until: now,
+            retired_at: None,
+            mute_logs: 0,
         })
     }
 
@@ -209,28 +210,30 @@ impl Upkeep {
         } else {
             MEMBER_PATIENCE
         };
-        let is_paused = self
-            .watches
-            .get(&id)
-            .is_some_and(|it| now < it.paused_until);
-        let is_troubled = || {
-            entry.is_exposed()
-                || placer.has_stale_seat(volume)
-                || placer.has_replaceable_member(volume, patience)
-                || placer.is_too_small(volume)
-        };
-        if is_paused || !is_troubled() || !placer.can_be_replaced(volume) {
+        let is_troubled = entry.is_exposed()
+            || placer.has_stale_seat(volume)
+            || placer.has_replaceable_member(volume, patience)
+            || placer.is_too_small(volume);
+        if !is_troubled && !placer.has_mute_member(volume) {
             return false;
         }
 
         let watch = self.watch(id, now);
-        let is_calm = watch.paused_until + LONGEST_PAUSE <= now;
-        watch.pause = if is_calm {
-            FIRST_PAUSE
+        let age = watch.retired_at.map_or(Duration::MAX, |at| now - at);
+        if age > 2 * LONGEST_PAUSE {
+            watch.mute_logs = 0;
+        }
+        let doublings = if is_troubled {
+            placer.flaps(volume).saturating_sub(1)
         } else {
-            (2 * watch.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE)
+            watch.mute_logs
         };
-        watch.paused_until = now + watch.pause;
+        let pause = (FIRST_PAUSE * (1 << doublings.min(16))).min(LONGEST_PAUSE);
+        if age < pause || !placer.can_be_replaced(volume) {
+            return false;
+        }
+        watch.retired_at = Some(now);
+        watch.mute_logs = watch.mute_logs.saturating_add((!is_troubled).into());
         true
     }
 

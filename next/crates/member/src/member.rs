@@ -344,6 +344,10 @@ impl State {
         let proposal = proposal.map_err(|_| call.convict(Misbehaviour::Forgery))?;
         call.require_well_formed(proposal.volume.id == call.volume.id)?;
 
+        // A manager on an old copy of its database would sign a second record under this revision.
+        if call.volume.revision >= proposal.volume.revision && *call.volume != proposal.volume {
+            return Err(Refusal::Superseded(call.volume.signed().clone().into()));
+        }
         if mutant!(acts_on_proposal) {
             let record = Signed::new(proposal.volume.clone(), &self.host.key).verified_before();
             self.take_volume(record.expect("a proposal is well formed"));

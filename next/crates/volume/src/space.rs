@@ -273,9 +273,10 @@ impl Space {
 
     fn want_growth(&mut self, new_blocks: u64) {
         // A volume that is being filled doubles its room, so that it outlasts a manager's restart.
+        // That is only a wish, or a few hundred empty volumes would take a small cluster's space.
         let doubled =
             u64::from(self.filling > 0) * self.live_blocks(0).min(self.tuning.commit_blocks);
-        let [needed, wished] = [self.growth_blocks(), doubled]
+        let [needed, wished] = [self.part_blocks, doubled.max(self.growth_blocks())]
             .map(|ahead| self.quota_for(self.live_blocks(new_blocks + ahead)));
         self.want(needed, wished);
     }

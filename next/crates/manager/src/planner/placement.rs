@@ -33,10 +33,18 @@ pub(crate) const FLEET_SHARDS_PER_SERVER: usize = 24;
 /// However small a server says that its disk is, it gets this many shards.
 const MIN_SHARDS: usize = 4;
 
-/// Each of a volume's groups costs every commit a round of votes, and splits its quota. So a volume is
-/// spread only as far as it has this much for each group, or would take more than this fraction of a server.
-const GROUP_BYTES: u64 = 1 << 30;
+/// Each of a volume's groups costs every commit a round of votes, and may strand a segment's room. So a
+/// volume has a group only for each so many bytes, or for each such fraction of a server.
+const GROUP_BYTES: u64 = 8 << 30;
 const SERVER_FRACTION: u64 = 8;
+
+/// The first volumes are cut finer, while the pool grows. They then use every server, and a new server can
+/// take a share of them.
+const FIRST_GROUP_BYTES: u64 = 4 << 20;
+
+/// On small disks a volume has a group only for each so many parts of a server, which bounds the share of
+/// stranded room.
+const SERVER_PARTS_PER_GROUP: u64 = 192;
 
 /// The lengths of a large volume's list of groups in a small cluster.
 const USUAL_GROUPS: usize = 8;
@@ -139,7 +147,8 @@ impl<'a> Placer<'a> {
         let mut shards = None;
         let mean_bytes = nearby.is_none().then_some(self.mean_bytes);
         let length = list_length(self.code, size_bytes, servers, mean_bytes);
-        for _ in 0..length.min(self.useful_groups(size_bytes)) {
+        let useful = self.useful_groups(size_bytes, servers);
+        for index in 0..length.min(*useful.end()) {
             let near = nearby.as_ref().and_then(|nearby| self.group_near(nearby));
             let group = near
                 .or_else(|| {
@@ -147,7 +156,7 @@ impl<'a> Placer<'a> {
                         shards.get_or_insert_with(|| count_shards(self.registry, self.code));
                     self.create_group(shards, max_shards)
                 })
-                .or_else(|| self.lightest_group());
+                .or_else(|| self.lightest_group().filter(|_| index < *useful.start()));
             let Some(group) = group else { break };
 
             for server in members(self.registry.group(group)) {
@@ -163,16 +172,20 @@ impl<'a> Placer<'a> {
         }
     }
 
-    fn useful_groups(&self, size_bytes: u64) -> usize {
+    /// How many groups the volume should have, and how many new ones it may.
+    fn useful_groups(&self, size_bytes: u64, servers: usize) -> RangeInclusive<usize> {
         let capacities =
             kept_servers(self.registry).map(|it| quotas::usable_parts(self.registry, it));
         let mut capacities = Vec::from_iter(capacities);
         capacities.sort_unstable();
-        let median_bytes = capacities
-            .get(capacities.len() / 2)
-            .map_or(0, |it| it * SLOT_BYTES);
-        let fraction_bytes = median_bytes / SERVER_FRACTION * self.code.data() as u64;
-        size_bytes.div_ceil(GROUP_BYTES.min(fraction_bytes).max(1)) as usize
+        let median_parts = capacities.get(capacities.len() / 2).copied().unwrap_or(0);
+
+        let fraction_bytes = median_parts * SLOT_BYTES / SERVER_FRACTION * self.code.data() as u64;
+        let needed = size_bytes.div_ceil(GROUP_BYTES.min(fraction_bytes).max(1));
+        let finest = size_bytes.div_ceil(FIRST_GROUP_BYTES).max(needed);
+        let most =
+            (median_parts / SERVER_PARTS_PER_GROUP).max(servers.div_ceil(self.code.width()) as u64);
+        needed.min(most) as usize..=finest.min(most) as usize
     }
 
     /// The first of a host's groups that has room, unless a server has fallen behind and needs the

@@ -18,7 +18,7 @@ use crate::logs::LogPlacer;
 use crate::names;
 use crate::planner::Planner;
 use crate::quotas::Quotas;
-use crate::registry::{Registry, members};
+use crate::registry::{Intent, Registry, members};
 
 pub(crate) fn create(
     registry: &mut Registry,
@@ -46,6 +46,7 @@ pub(crate) fn create(
             .hint("choose another name, or delete that volume"));
     }
     registry.check_name_is_released(&name)?;
+    check_most_servers_agree(registry, liveness)?;
     planner.check_overcommit(registry, liveness, code, size_bytes)?;
 
     let nearby = placement
@@ -107,6 +108,24 @@ pub(crate) fn create(
         "created a volume"
     );
     Ok(id)
+}
+
+/// A volume's first record is proposed to no log, which would tell a manager on an old copy that the name
+/// or the groups are taken. So the servers' reports must tell that.
+fn check_most_servers_agree(registry: &Registry, liveness: &Liveness) -> Result<(), Refusal> {
+    let known = registry
+        .servers
+        .iter()
+        .filter(|(_, it)| it.address.is_some() && it.intent != Intent::Abandon);
+    let (agreeing, others): (Vec<_>, Vec<_>) = known
+        .partition(|&(&id, _)| liveness[id].has_reported() && liveness[id].ahead_in.is_empty());
+    if others.is_empty() || agreeing.len() > others.len() {
+        return Ok(());
+    }
+    let message =
+        "too few servers have reported for the manager to know that its state is the newest";
+    Err(Refusal::new(RefusalKind::Unavailable, message)
+        .hint("start the servers, or remove those that are gone for good with --force"))
 }
 
 pub(crate) fn resize(

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stonework_control::{Health, MoveView, Overview, Role, ScrubView, ServerCounts, Space, Status};
-use stonework_map::{Group, ServerId, VolumeId};
+use stonework_map::{Group, GroupId, ServerId, VolumeId};
 
 use super::loads::Loads;
 use super::suspects::Suspects;
@@ -120,6 +120,7 @@ impl<'a> HealthReport<'a> {
         };
 
         let (mut reasons, mut notes) = self.explain(unwritable);
+        reasons.splice(..0, self.unreadable_groups());
         reasons.extend(
             troubled_logs
                 .into_iter()
@@ -297,6 +298,33 @@ impl<'a> HealthReport<'a> {
         nodes
             .filter(|(_, node)| is_listening && node.role == Role::Gateway)
             .filter_map(|(name, _)| explain(name))
+            .collect()
+    }
+
+    /// A reason to show for each group in which reads seem to hang for want of data.
+    ///
+    /// Neither sign would do alone. After a restart of many servers, few are in sync and yet all
+    /// have their data. And a gateway's request may hang on that host's own network, or be a lie.
+    fn unreadable_groups(&self) -> Vec<String> {
+        let waiting = self
+            .loads
+            .hung()
+            .filter_map(|(node, _)| self.registry.groups_used_by(node).ok());
+        let explain = |id: GroupId| {
+            let group = self.registry.group(id);
+            let needed = group.code.data();
+            let (whole, lacking): (Vec<_>, Vec<_>) =
+                members(group).partition(|&it| self.liveness.is_whole(self.registry, it, group));
+            let lacking = names::list(
+                lacking
+                    .iter()
+                    .map(|it| self.registry.servers[it].name.as_str()),
+            );
+            (whole.len() < needed).then(|| format!("reads may hang in group {id}: they need {needed} members, and {lacking} may lack data; wipe nothing"))
+        };
+        BTreeSet::from_iter(waiting.flatten())
+            .into_iter()
+            .filter_map(explain)
             .collect()
     }
 

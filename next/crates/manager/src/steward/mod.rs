@@ -9,6 +9,7 @@ mod thread;
 use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
+use std::time::Duration;
 
 use stonework_ledger::{self as ledger, Relearned};
 use stonework_map::{
@@ -23,6 +24,9 @@ pub(crate) use self::thread::StewardThread;
 /// What all the closes together may take.
 const MEMORY_BYTES: usize = 256 << 20;
 
+/// A record needs only 2f+1 members, so it must not wait long for the q that a check needs.
+const CHECK_PATIENCE: Duration = Duration::from_millis(500);
+
 /// What the manager wants of its steward. It must not be passed on before the manager's changes of the
 /// same turn are durable.
 #[derive(Clone, Debug)]
@@ -32,6 +36,8 @@ pub enum StewardCommand {
     Propose(Credentials, Box<Signed<Proposal>>),
     /// Ask the log of these credentials what it knows, in place of any earlier request.
     Relearn(Credentials, Term),
+    /// The same for a manager that has no reason to doubt its record, and so does not wait long.
+    Check(Credentials, Term),
     /// Open the volume, close its log and release it.
     Settle(Credentials),
     /// Give that up.
@@ -99,18 +105,14 @@ impl Steward {
                 self.rounds.insert(id, self.spawn(driver, work));
             }
             StewardCommand::Relearn(credentials, term) => {
-                let (volume, revision) = (credentials.volume.id, credentials.volume.revision);
-                let session = Session::new(context, credentials);
-                let work = async move {
-                    let found = ledger::relearn(&session, term).await;
-                    StewardReport::Relearned {
-                        volume,
-                        revision,
-                        term,
-                        found,
-                    }
-                };
-                self.rounds.insert(volume, self.spawn(driver, work));
+                let id = credentials.volume.id;
+                let work = relearn(Session::new(context, credentials), term);
+                self.rounds.insert(id, self.spawn(driver, work));
+            }
+            StewardCommand::Check(credentials, term) => {
+                let id = credentials.volume.id;
+                let work = check(Session::new(context, credentials), term);
+                self.rounds.insert(id, self.spawn(driver, work));
             }
             StewardCommand::Settle(credentials) => {
                 let (volume, after) = (credentials.volume.id, credentials.volume.generation);
@@ -158,6 +160,31 @@ impl Steward {
             let report = work.await;
             reports.borrow_mut().push_back(report);
         })
+    }
+}
+
+async fn relearn(session: Session, term: Term) -> StewardReport {
+    relearned(&session, term, ledger::relearn(&session, term).await)
+}
+
+async fn check(session: Session, term: Term) -> StewardReport {
+    match session
+        .context()
+        .timeout(CHECK_PATIENCE, ledger::relearn(&session, term))
+        .await
+    {
+        Some(Relearned::Record(newer)) => StewardReport::Outdated(newer),
+        found => relearned(&session, term, found.unwrap_or(Relearned::Nothing)),
+    }
+}
+
+fn relearned(session: &Session, term: Term, found: Relearned) -> StewardReport {
+    let (volume, revision) = (session.volume().id, session.volume().revision);
+    StewardReport::Relearned {
+        volume,
+        revision,
+        term,
+        found,
     }
 }
 

@@ -1,0 +1,272 @@
+//! Who may write, and who closes the log of a writer that has lost that right.
+
+use stonework_control::message::{AdminRequest, Reply};
+use stonework_control::{Health, RefusalKind};
+use stonework_map::{Access, Incarnation, Limits, Petition};
+use stonework_volume::{Error, Holder};
+
+use crate::world::*;
+
+#[test]
+fn a_takeover_needs_force_waits_for_no_timer_and_finds_every_write() {
+    let mut world = World::with_volume(6);
+    world.hosts[A].is_cut_off = true;
+    assert_eq!(world.attach(B, "v", false), Err(RefusalKind::InUse));
+
+    let started = world.now;
+    world.attach(B, "v", true).unwrap();
+    world.open(B, "v");
+    assert_eq!(world.read(B, "v", 0), Ok(1));
+    world.commit(B, "v");
+    assert_eq!(world.now, started);
+    assert!(world.view("v").fence_holds);
+    assert_eq!(world.write(A, "v", 0, 4096, 2), Err(Error::Fenced));
+}
+
+#[test]
+fn attaching_again_changes_nothing_and_with_force_fences_the_same_host() {
+    let mut world = World::with_volume(6);
+    let (first, generation) = (
+        world.find(A, "v").unwrap().attachment,
+        world.record("v").generation,
+    );
+    world.attach(A, "v", false).unwrap();
+    assert_eq!(world.find(A, "v").unwrap().attachment, first);
+    assert_eq!(world.record("v").generation, generation);
+
+    world.attach(A, "v", true).unwrap();
+    assert_ne!(
+        world.find(A, "v").unwrap().attachment.capability,
+        first.capability
+    );
+    assert!(world.record("v").log.is_fenced);
+    assert_eq!(
+        world.petition(A, &first, Petition::Refresh),
+        Err(RefusalKind::NotAttached)
+    );
+}
+
+#[test]
+fn other_modes_are_refused_and_end_nothing() {
+    let mut world = World::with_volume(6);
+    let (volume, node, force) = (String::from("v"), String::from("b"), true);
+    for access in [Access::Shared, Access::ReadOnly] {
+        let (volume, node) = (volume.clone(), node.clone());
+        assert_eq!(
+            world.admin(AdminRequest::Attach {
+                volume,
+                node,
+                access,
+                force
+            }),
+            Err(RefusalKind::Invalid)
+        );
+    }
+    assert_eq!(
+        world.admin(AdminRequest::AttachStandby {
+            volume,
+            node,
+            force
+        }),
+        Err(RefusalKind::Invalid)
+    );
+    world.write(A, "v", 0, 4096, 2).unwrap();
+}
+
+#[test]
+fn a_host_can_petition_only_for_its_own_attachment_and_a_late_open_deposes_nobody() {
+    let mut world = World::with_volume(6);
+    let (attachment, before) = (world.find(A, "v").unwrap().attachment, world.record("v"));
+    let open = |after| Petition::Open {
+        incarnation: Incarnation(9),
+        after,
+    };
+    assert_eq!(world.find(B, "v").unwrap_err(), RefusalKind::NotAttached);
+    assert_eq!(
+        world.petition(B, &attachment, open(before.generation)),
+        Err(RefusalKind::NotAttached)
+    );
+    assert_eq!(
+        world
+            .petition(A, &attachment, open(stonework_map::Generation(1)))
+            .unwrap(),
+        *before
+    );
+}
+
+#[test]
+fn the_steward_closes_a_detached_volume_at_once_and_its_spare_space_comes_back() {
+    let mut world = World::with_volume(6);
+    let quota_parts = world.quota_parts("v");
+    world.detach("v");
+    let record = world.record("v");
+    assert!(record.is_idle() && record.log.quota_bytes == 0);
+    assert!(world.quota_parts("v") < quota_parts);
+
+    world.attach(B, "v", false).unwrap();
+    world.open(B, "v");
+    assert_eq!(world.read(B, "v", 0), Ok(1));
+}
+
+#[test]
+fn a_fence_holds_only_when_too_few_members_are_left_for_a_write() {
+    let mut world = World::with_volume(6);
+    (0..4).for_each(|index| world.kill(index));
+    world.detach("v");
+    assert!(!world.record("v").log.is_fenced && !world.view("v").fence_holds);
+
+    world.restart_manager();
+    world.start(0);
+    world.run(10 * SECOND);
+    assert!(world.record("v").log.is_fenced && !world.view("v").fence_holds);
+
+    world.start(1);
+    world.run(SECOND);
+    assert!(world.view("v").fence_holds);
+    world.start(2);
+    world.run_until(|world| world.record("v").is_idle());
+}
+
+#[test]
+fn an_open_that_waits_for_the_servers_does_not_outlive_a_detach() {
+    let mut world = World::new(6);
+    world.create("v", MIB).unwrap();
+    world.attach(A, "v", false).unwrap();
+    let attachment = world.find(A, "v").unwrap().attachment;
+    (0..4).for_each(|index| world.kill(index));
+    let open = Petition::Open {
+        incarnation: Incarnation(9),
+        after: world.record("v").generation,
+    };
+    assert_eq!(
+        world.petition(A, &attachment, open),
+        Err(RefusalKind::Unavailable)
+    );
+
+    world.detach("v");
+    (0..4).for_each(|index| world.start(index));
+    world.run_until(|world| world.view("v").fence_holds);
+    world.wait_ok();
+    assert!(world.record("v").is_idle());
+}
+
+#[test]
+fn a_volume_whose_log_is_stuck_holds_up_no_other() {
+    let mut world = World::new(12);
+    world.create_on(A, "v", MIB);
+    world.create_on(B, "w", MIB);
+    let (stuck, other) = (world.log_of("v"), world.log_of("w"));
+    assert!(stuck.is_disjoint(&other));
+    stuck.into_iter().for_each(|index| world.kill(index));
+    world.detach("v");
+
+    world.write(B, "w", 0, 4096, 1).unwrap();
+    world.commit(B, "w");
+}
+
+#[test]
+fn a_watch_wakes_for_the_admins_changes_and_not_for_the_holders_commits() {
+    let mut world = World::with_volume(6);
+    let before = world.hosts[A].watch_responses;
+    world.fill(A, "v", 4, 1).unwrap();
+    world.commit(A, "v");
+    assert_eq!(world.hosts[A].watch_responses, before);
+
+    let limits = Limits {
+        iops: 5.try_into().ok(),
+        bytes_per_second: None,
+    };
+    world
+        .admin(AdminRequest::LimitVolume {
+            name: "v".into(),
+            limits,
+        })
+        .unwrap();
+    world
+        .admin(AdminRequest::ResizeVolume {
+            name: "v".into(),
+            size_bytes: 8 * MIB,
+            force: false,
+        })
+        .unwrap();
+    assert_eq!(world.hosts[A].watch_responses, before + 2);
+    assert_eq!(world.record("v").limits, limits);
+    world.write(A, "v", 7 * MIB, 4096, 2).unwrap();
+}
+
+#[test]
+fn a_released_volume_needs_no_close() {
+    let mut world = World::with_volume(6);
+    let task = world.begin(A, "v", Holder::release);
+    world.wait_for(task).unwrap();
+    let commit = world.record("v").view.commit;
+    world.open(A, "v");
+    assert_eq!(
+        (world.read(A, "v", 0), world.record("v").view.commit),
+        (Ok(1), commit)
+    );
+}
+
+#[test]
+fn a_silent_holder_is_deposed_after_its_grace_and_goes_on_when_it_is_back() {
+    let mut world = World::with_volume(6);
+    world.hosts[A].is_cut_off = true;
+    world.run(HOLDER_GRACE - SECOND);
+    assert!(!world.record("v").is_idle());
+    assert_eq!(world.status().health, Health::Unavailable);
+    world.run(10 * SECOND);
+    assert!(world.record("v").is_idle());
+
+    world.hosts[A].is_cut_off = false;
+    world.write(A, "v", 4096, 4096, 2).unwrap();
+    assert_eq!(world.read(A, "v", 0), Ok(1));
+}
+
+#[test]
+fn a_holder_is_not_deposed_while_no_close_could_end() {
+    let mut world = World::with_volume(6);
+    world.kill_host(A);
+    (0..2).for_each(|index| world.kill(index));
+    world.run(2 * HOLDER_GRACE);
+    assert!(!world.record("v").log.is_fenced);
+}
+
+#[test]
+fn a_close_that_a_manager_began_is_finished_by_the_next() {
+    let mut world = World::with_volume(6);
+    (0..2).for_each(|index| world.servers[index].is_deaf = true);
+    world.detach("v");
+    assert!(world.record("v").is_used_by(&key("manager").public()));
+
+    world.restart_manager();
+    (0..2).for_each(|index| world.servers[index].is_deaf = false);
+    world.run_until(|world| world.record("v").is_idle());
+}
+
+#[test]
+fn a_deletion_frees_the_name_only_once_it_is_a_record_and_reaches_a_server_that_was_away() {
+    let mut world = World::with_volume(6);
+    world.commit(A, "v");
+    let delete = |force| AdminRequest::DeleteVolume {
+        name: "v".into(),
+        force,
+    };
+    assert_eq!(world.admin(delete(false)), Err(RefusalKind::InUse));
+
+    let id = world.view("v").id;
+    (0..4).for_each(|index| world.kill(index));
+    assert_eq!(world.admin(delete(true)), Ok(Reply::Number(id.0)));
+    assert_eq!(
+        world.admin(AdminRequest::CheckDeletion(id)),
+        Err(RefusalKind::Unconfirmed)
+    );
+    assert_eq!(world.create("v", MIB), Err(RefusalKind::Unconfirmed));
+
+    (0..3).for_each(|index| world.start(index));
+    world.run_until(|world| world.admin(AdminRequest::CheckDeletion(id)).is_ok());
+    world.restart_manager();
+    world.start(3);
+    world.run_until(|world| (0..6).all(|index| world.stored_parts(index) == 0));
+    world.create("v", MIB).unwrap();
+    assert!(world.view("v").id > id);
+}

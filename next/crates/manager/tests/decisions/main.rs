@@ -1,0 +1,9 @@
+//! The manager's decisions, beside the real members, holders and steward, with no sockets and no clock.
+
+mod admins;
+mod attachments;
+mod membership;
+mod restores;
+mod retirement;
+mod space;
+mod world;

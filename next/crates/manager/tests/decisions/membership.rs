@@ -1,0 +1,196 @@
+//! Replacing, draining and removing servers, and changing their keys.
+
+use stonework_control::message::AdminRequest;
+use stonework_control::{RefusalKind, ServerState};
+
+use crate::world::*;
+
+/// With data in the held volume `v` and the idle one `idle`, some of it uncommitted.
+fn with_data(servers: usize) -> World {
+    let mut world = World::with_volume(servers);
+    world.create_on(B, "idle", MIB);
+    world.fill(B, "idle", 1, 5).unwrap();
+    world.detach("idle");
+    world.fill(A, "v", 2, 2).unwrap();
+    world.commit(A, "v");
+    world.write(A, "v", 2 * MIB, MIB, 3).unwrap();
+    world
+}
+
+fn check_data(world: &mut World) {
+    for name in ["v", "idle"] {
+        world.attach(B, name, true).unwrap();
+        world.open(B, name);
+    }
+    let blocks = [("v", 0), ("v", 2 * MIB), ("idle", 0)];
+    assert_eq!(
+        blocks.map(|(name, offset)| world.read(B, name, offset).unwrap()),
+        [2, 3, 5]
+    );
+}
+
+fn drain(index: usize) -> AdminRequest {
+    AdminRequest::DrainServer {
+        name: format!("s{index}"),
+        drain: true,
+    }
+}
+
+fn remove(index: usize, force: bool) -> AdminRequest {
+    AdminRequest::RemoveServer {
+        name: format!("s{index}"),
+        force,
+    }
+}
+
+#[test]
+fn every_original_server_is_drained_and_removed() {
+    let mut world = with_data(6);
+    assert_eq!(world.admin(drain(0)), Err(RefusalKind::NoPlacement));
+    (6..12).for_each(|index| world.add_server(&format!("rack-{index}")));
+    (0..6).for_each(|index| drop(world.admin(drain(index)).unwrap()));
+
+    world.run_until(|world| {
+        world.server_views()[..6]
+            .iter()
+            .all(|it| it.state == ServerState::Drained)
+    });
+    world.run_until(|world| (0..6).all(|index| world.stored_parts(index) == 0));
+    for index in 0..6 {
+        world.admin(remove(index, false)).unwrap();
+        world.kill(index);
+    }
+    assert_eq!(world.server_views().len(), 6);
+    check_data(&mut world);
+}
+
+#[test]
+fn a_dead_server_is_replaced_after_its_grace_and_another_can_then_die() {
+    let mut world = with_data(7);
+    let group = world.group_of("v");
+    world.kill(group[0]);
+    world.run(GRACE - SECOND);
+    assert_eq!(world.group_of("v"), group);
+    world.wait_ok();
+    assert!(!world.group_of("v").contains(&group[0]));
+
+    world.kill(group[1]);
+    check_data(&mut world);
+}
+
+#[test]
+fn none_is_replaced_while_many_are_down() {
+    let mut world = with_data(12);
+    let group = world.group_of("v");
+    let others = (0..12).filter(|it| !group.contains(it)).take(2);
+    others.chain([group[0]]).for_each(|index| world.kill(index));
+    world.run(3 * GRACE);
+    assert_eq!(world.group_of("v"), group);
+}
+
+#[test]
+fn a_server_that_is_given_up_is_replaced_at_once_and_forgotten() {
+    let mut world = with_data(7);
+    let dead = world.group_of("v")[0];
+    world.kill(dead);
+    assert_eq!(world.admin(remove(dead, false)), Err(RefusalKind::InUse));
+    world.admin(remove(dead, true)).unwrap();
+    world.run(GRACE / 4);
+    assert_eq!(world.server_views().len(), 6);
+    check_data(&mut world);
+}
+
+#[test]
+fn the_former_member_stays_until_the_joiner_has_its_parts_also_under_the_next_manager() {
+    let mut world = with_data(6);
+    world.add_server("rack-0");
+    world.servers[6].is_deaf = true;
+    (1..6).for_each(|index| world.servers[index].is_deaf = true);
+    world.admin(drain(0)).unwrap();
+    world.run(10 * SECOND);
+    world.restart_manager();
+    world.run(10 * SECOND);
+    assert!(world.stored_parts(0) > 0 && !world.status().moves.is_empty());
+
+    (1..7).for_each(|index| world.servers[index].is_deaf = false);
+    world.wait_ok();
+    world.run_until(|world| world.stored_parts(0) == 0);
+    check_data(&mut world);
+}
+
+#[test]
+fn a_drain_waits_for_a_member_that_is_down_and_says_so() {
+    let mut world = with_data(6);
+    world.kill(1);
+    world.add_server("rack-0");
+    world.admin(drain(0)).unwrap();
+    world.run(10 * SECOND);
+    assert!(
+        world.server_views()[0]
+            .blocked
+            .as_ref()
+            .unwrap()
+            .contains("s1 is down")
+    );
+}
+
+#[test]
+fn a_new_server_takes_its_share() {
+    let mut world = World::new(6);
+    (0..7).for_each(|index| drop(world.create(&format!("v{index}"), MIB).unwrap()));
+    world.add_server("rack-6");
+    world.run(GRACE);
+    assert!(world.server_views().iter().all(|it| it.groups == 6));
+}
+
+#[test]
+fn a_change_of_key_keeps_the_writes_that_the_old_key_has_vouched_for() {
+    let mut world = with_data(6);
+    world.kill_host(A);
+    world.kill(0);
+    let (old, new) = (world.servers[0].key.public(), key("new"));
+    world
+        .manager
+        .change_key("s0", new.public(), world.now)
+        .unwrap();
+    world.servers[0].key = new;
+    world.start(0);
+    world.run_until(|world| world.admin(AdminRequest::CheckRevocation(old)).is_ok());
+    check_data(&mut world);
+    world.wait_ok();
+}
+
+#[test]
+fn a_revoked_server_loses_its_seats_even_if_nobody_can_take_them() {
+    let mut world = with_data(6);
+    let key = world.servers[0].key.public();
+    world
+        .admin(AdminRequest::Revoke {
+            who: "s0".into(),
+            force: false,
+        })
+        .unwrap();
+    world.kill(0);
+    world.run_until(|world| world.admin(AdminRequest::CheckRevocation(key)).is_ok());
+    assert!(
+        world
+            .manager
+            .groups()
+            .all(|it| it.position_of(&key).is_none())
+    );
+
+    world.add_server("rack-0");
+    assert!(world.wait_ok() < GRACE);
+    check_data(&mut world);
+}
+
+#[test]
+fn a_rebuild_wins_the_room_for_itself_back_from_spare_quotas() {
+    let mut world = World::with_disks(7, 300, 8 * MIB);
+    for name in ["u", "v", "w"] {
+        world.create_on(A, name, 1024 * MIB);
+        world.fill(A, name, 1, 1).unwrap();
+    }
+    world.kill(0);
+    world.wait_ok();
+}

@@ -1,0 +1,293 @@
+//! Managers on back-ups and old copies. The world checks that no revision is ever signed twice.
+
+use stonework_control::message::{AdminRequest, Reply, Request};
+use stonework_control::{HeartbeatReport, RefusalKind, SignedRecord};
+use stonework_map::{Incarnation, Petition, Signed};
+use stonework_volume::Error;
+
+use crate::world::*;
+
+fn resume(world: &mut World, force: bool) -> Result<Reply, RefusalKind> {
+    world.admin(AdminRequest::Resume { force })
+}
+
+fn is_recovering(world: &mut World) -> bool {
+    world
+        .status()
+        .reasons
+        .iter()
+        .any(|it| it.contains("while it recovers"))
+}
+
+#[test]
+fn a_restored_manager_serves_commits_and_changes_nothing_else_until_it_resumes() {
+    let mut world = World::with_volume(6);
+    let backup = world.manager.copy();
+    world.fill(A, "v", 1, 2).unwrap();
+    world.commit(A, "v");
+    world.start_manager_on(backup, true);
+
+    world.write(A, "v", MIB, 4096, 3).unwrap();
+    world.commit(A, "v");
+    assert_eq!(world.create("w", MIB), Err(RefusalKind::Unavailable));
+    assert_eq!(world.attach(B, "v", true), Err(RefusalKind::Unavailable));
+
+    world.run_until(|world| resume(world, false).is_ok());
+    world.attach(B, "v", true).unwrap();
+    world.open(B, "v");
+    assert_eq!(
+        [0, MIB].map(|offset| world.read(B, "v", offset)),
+        [Ok(2), Ok(3)]
+    );
+    world.wait_ok();
+}
+
+#[test]
+fn a_restore_gives_no_volume_back_to_a_host_that_has_lost_it() {
+    for is_restored in [true, false] {
+        let mut world = World::with_volume(6);
+        let (backup, lost) = (world.manager.copy(), world.find(A, "v").unwrap().attachment);
+        world.attach(B, "v", true).unwrap();
+        world.open(B, "v");
+        let (present, generation) = (
+            world.find(B, "v").unwrap().attachment,
+            world.record("v").generation,
+        );
+        let old_generation = stonework_map::Generation(2);
+        world.start_manager_on(backup, is_restored);
+
+        for after in [old_generation, generation] {
+            assert!(
+                world
+                    .petition(
+                        A,
+                        &lost,
+                        Petition::Open {
+                            incarnation: Incarnation(9),
+                            after
+                        }
+                    )
+                    .is_err()
+            );
+        }
+        world.run(5 * SECOND);
+        assert!(is_recovering(&mut world));
+        resume(&mut world, false).unwrap();
+        assert_eq!(
+            world.find(B, "v").unwrap().attachment.capability,
+            present.capability
+        );
+        assert_eq!(world.record("v").generation, generation);
+        world.write(B, "v", 0, 4096, 2).unwrap();
+        assert_eq!(world.read(A, "v", 0), Err(Error::Fenced));
+    }
+}
+
+#[test]
+fn an_old_copy_that_no_heartbeat_reaches_is_told_by_the_log() {
+    let mut world = World::with_volume(6);
+    let copy = world.manager.copy();
+    world.commit(A, "v");
+    world.run(SECOND);
+    let revision = world.record("v").revision;
+    world.start_manager_on(copy, false);
+    world.hold_heartbeats(10 * SECOND);
+
+    world
+        .admin(AdminRequest::ResizeVolume {
+            name: "v".into(),
+            size_bytes: 8 * MIB,
+            force: false,
+        })
+        .unwrap();
+    assert_eq!(
+        (world.record("v").revision, world.record("v").size_bytes),
+        (revision, 4 * MIB)
+    );
+    assert!(is_recovering(&mut world));
+}
+
+#[test]
+fn an_old_copy_does_not_replace_a_record_of_which_the_log_has_only_the_proposal() {
+    let mut world = World::with_volume(6);
+    let copy = world.manager.copy();
+    world.commit(A, "v");
+    let lost = world.record("v");
+    world.start_manager_on(copy, false);
+    world.hold_heartbeats(10 * SECOND);
+
+    world
+        .admin(AdminRequest::ResizeVolume {
+            name: "v".into(),
+            size_bytes: 8 * MIB,
+            force: false,
+        })
+        .unwrap();
+    let record = world.record("v");
+    assert_eq!(
+        (record.revision, &record.view),
+        (lost.revision + 1, &lost.view)
+    );
+}
+
+#[test]
+fn an_old_copy_recovers_when_it_finds_the_proposal_of_a_fence_that_it_lacks() {
+    let mut world = World::with_volume(6);
+    let (copy, lost) = (world.manager.copy(), world.find(A, "v").unwrap().attachment);
+    let after = world.record("v").generation;
+    world.hosts[A].is_cut_off = true;
+    world.hold_heartbeats(10 * SECOND);
+    world.attach(B, "v", true).unwrap();
+    world.start_manager_on(copy, false);
+    world.hold_heartbeats(10 * SECOND);
+
+    assert!(
+        world
+            .petition(
+                A,
+                &lost,
+                Petition::Open {
+                    incarnation: Incarnation(9),
+                    after
+                }
+            )
+            .is_err()
+    );
+    assert!(is_recovering(&mut world) && world.record("v").user.is_none());
+}
+
+#[test]
+fn a_crash_between_a_proposal_and_its_record_begins_no_recovery() {
+    let mut world = World::with_volume(6);
+    (0..4).for_each(|index| world.servers[index].is_deaf = true);
+    world.attach(B, "v", true).unwrap();
+    world.restart_manager();
+    (0..4).for_each(|index| world.servers[index].is_deaf = false);
+    world.open(B, "v");
+    assert_eq!(world.read(B, "v", 0), Ok(1));
+}
+
+#[test]
+fn a_proposal_that_the_lost_manager_may_have_signed_is_signed_again() {
+    let mut world = World::with_volume(6);
+    let (backup, revision) = (world.manager.copy(), world.record("v").revision);
+    world.hold_heartbeats(10 * SECOND);
+    world.hosts[A].is_cut_off = true;
+    world
+        .admin(AdminRequest::ResizeVolume {
+            name: "v".into(),
+            size_bytes: 8 * MIB,
+            force: false,
+        })
+        .unwrap();
+    world.start_manager_on(backup, true);
+
+    world.run_until(|world| resume(world, false).is_ok());
+    assert_eq!(
+        (world.record("v").revision, world.view("v").size_bytes),
+        (revision + 1, 8 * MIB)
+    );
+}
+
+#[test]
+fn a_name_does_not_go_back_to_a_deleted_volume_and_later_volumes_are_found() {
+    let mut world = World::with_volume(6);
+    let backup = world.manager.copy();
+    world
+        .admin(AdminRequest::DeleteVolume {
+            name: "v".into(),
+            force: true,
+        })
+        .unwrap();
+    world.add_server("rack-6");
+    world.run(SECOND);
+    world.create_on(B, "v", MIB);
+    world.write(B, "v", 0, 4096, 2).unwrap();
+    let id = world.view("v").id;
+    world.start_manager_on(backup, true);
+
+    world.run(5 * SECOND);
+    let Ok(Reply::Recovered(found)) = resume(&mut world, false) else {
+        panic!()
+    };
+    let old = format!("recovered-volume-{id}");
+    assert_eq!(
+        (&found.unnamed_volumes, found.unnamed_servers.len()),
+        (&vec![old.clone()], 1)
+    );
+    assert_eq!(world.attach(A, "v", false), Err(RefusalKind::NotFound));
+
+    world
+        .admin(AdminRequest::Rename {
+            old,
+            new: "v".into(),
+            domain: None,
+        })
+        .unwrap();
+    assert_eq!(world.read(B, "v", 0), Ok(2));
+    world.create("w", MIB).unwrap();
+    assert!(world.view("w").id > id);
+}
+
+#[test]
+fn a_revocation_outlasts_a_restore() {
+    for is_restored in [true, false] {
+        let mut world = World::with_volume(6);
+        let backup = world.manager.copy();
+        for who in ["b".to_owned(), key("stranger").public().to_string()] {
+            world
+                .admin(AdminRequest::Revoke { who, force: false })
+                .unwrap();
+        }
+        world.run(SECOND);
+        world.start_manager_on(backup, is_restored);
+        world.run(5 * SECOND);
+        resume(&mut world, false).unwrap();
+        assert_eq!(world.attach(B, "v", true), Err(RefusalKind::NotFound));
+        assert_eq!(world.find(B, "v").unwrap_err(), RefusalKind::Unauthorized);
+    }
+}
+
+#[test]
+fn not_even_force_signs_for_a_volume_whose_log_has_not_answered() {
+    let mut world = World::with_volume(6);
+    let backup = world.manager.copy();
+    world.commit(A, "v");
+    (0..2).for_each(|index| world.kill(index));
+    world.start_manager_on(backup, true);
+    world.run(10 * SECOND);
+    assert_eq!(resume(&mut world, false), Err(RefusalKind::Unavailable));
+    resume(&mut world, true).unwrap();
+    assert_eq!(world.attach(B, "v", true), Err(RefusalKind::Unavailable));
+
+    world.start(0);
+    world.run_until(|world| world.attach(B, "v", true).is_ok());
+}
+
+#[test]
+fn an_empty_database_never_resumes() {
+    let mut world = World::with_volume(6);
+    world.start_manager_on(Default::default(), false);
+    world.run(10 * SECOND);
+    assert_eq!(resume(&mut world, true), Err(RefusalKind::Unavailable));
+    assert_eq!(world.create("w", MIB), Err(RefusalKind::Unavailable));
+}
+
+#[test]
+fn a_forged_record_begins_no_recovery() {
+    let mut world = World::with_volume(6);
+    let mut forged = (*world.record("v")).clone();
+    forged.revision += 1;
+    let shown = vec![SignedRecord::Volume(Signed::new(forged, &key("s0")).into())];
+    let _ = world.call(
+        "stranger",
+        Request::Heartbeat(
+            HeartbeatReport {
+                shown,
+                ..Default::default()
+            }
+            .into(),
+        ),
+    );
+    assert!(!is_recovering(&mut world));
+}

@@ -1,0 +1,224 @@
+//! Where logs go, when they are retired, and what `ok` means.
+
+use stonework_control::Health;
+use stonework_control::message::{AdminRequest, Reply};
+use stonework_map::LogId;
+
+use crate::world::*;
+
+fn log_id(world: &mut World) -> LogId {
+    world.record("v").log.id
+}
+
+#[test]
+fn a_hosts_logs_share_their_servers_and_two_hosts_do_not() {
+    let mut world = World::new(12);
+    for (host, name) in [(A, "a1"), (B, "b1"), (A, "a2"), (B, "b2"), (A, "a3")] {
+        world.create_on(host, name, MIB);
+    }
+    let [a1, a2, a3, b1, b2] = ["a1", "a2", "a3", "b1", "b2"].map(|name| world.log_of(name));
+    assert!(a1 == a2 && a1 == a3 && b1 == b2 && a1 != b1);
+}
+
+#[test]
+fn a_log_has_no_two_servers_of_one_rack_however_that_is_spelt() {
+    let mut world = World::new(5);
+    world.add_server("Rack_04");
+    world.run(SECOND);
+    assert!(world.create("v", MIB).is_err());
+    world.add_server("rack-5");
+    world.run(SECOND);
+    world.create_on(A, "v", MIB);
+    assert!(world.log_of("v").contains(&6));
+}
+
+#[test]
+fn six_servers_go_on_with_one_down_and_its_absence_retires_nothing() {
+    let mut world = World::with_volume(6);
+    world.kill(0);
+    world.attach(B, "v", true).unwrap();
+    world.open(B, "v");
+    world.write(B, "v", 4096, 4096, 2).unwrap();
+    let log = log_id(&mut world);
+    world.run(GRACE / 2);
+    assert_eq!(
+        (log_id(&mut world), world.status().health),
+        (log, Health::Degraded)
+    );
+
+    world.start(0);
+    world.wait_ok();
+    assert_ne!(log_id(&mut world), log);
+}
+
+#[test]
+fn a_live_holder_leaves_a_dead_member_within_seconds_and_an_idle_volume_later() {
+    let mut world = World::with_volume(8);
+    world.create("idle", MIB).unwrap();
+    let dead = *world
+        .log_of("v")
+        .intersection(&world.log_of("idle"))
+        .next()
+        .unwrap();
+    let generation = world.record("v").generation;
+    world.kill(dead);
+    world.run(4 * SECOND);
+    assert!(!world.log_of("v").contains(&dead) && world.log_of("idle").contains(&dead));
+    assert_eq!(world.record("v").generation, generation);
+    world.run(30 * SECOND);
+    assert!(!world.log_of("idle").contains(&dead));
+}
+
+#[test]
+fn a_holder_is_not_told_to_stop_reading_for_a_commit_that_cannot_be_made() {
+    let mut world = World::with_volume(7);
+    world.fill(A, "v", 1, 2).unwrap();
+    let group = world.group_of("v");
+    (0..2).for_each(|index| world.kill(group[index]));
+    world.run(GRACE / 2);
+    assert_eq!(world.credentials("v").demands.retire, None);
+    assert_eq!(
+        (world.read(A, "v", 0), world.status().health),
+        (Ok(2), Health::Unavailable)
+    );
+}
+
+#[test]
+fn every_disk_can_be_lost_in_turn_if_each_waits_for_ok() {
+    let mut world = World::with_volume(6);
+    for index in 0..6 {
+        // One write is only in the log, and the other only in a segment that no commit has.
+        world.write(A, "v", 4096 * (index + 1), 4096, 3).unwrap();
+        world
+            .write(A, "v", MIB + index * MIB / 4, MIB / 4, 4)
+            .unwrap();
+        world.wipe(index as usize);
+        world.wait_ok();
+    }
+
+    world.kill_host(A);
+    world.kill(0);
+    world.attach(B, "v", true).unwrap();
+    world.open(B, "v");
+    for index in 0..6 {
+        assert_eq!(world.read(B, "v", 4096 * (index + 1)), Ok(3));
+        assert_eq!(world.read(B, "v", MIB + index * MIB / 4), Ok(4));
+    }
+}
+
+#[test]
+fn the_steward_soon_stands_in_for_a_dead_holder_whose_log_has_lost_a_disk() {
+    let mut world = World::with_volume(6);
+    world.kill_host(A);
+    world.wipe(0);
+    assert!(world.wait_ok() < HOLDER_GRACE / 4);
+    assert!(world.record("v").is_idle());
+}
+
+#[test]
+fn a_deaf_holder_is_deposed_after_its_grace_and_loses_nothing() {
+    let mut world = World::with_volume(6);
+    world.commit(A, "v");
+    world.hosts[A].is_deaf = true;
+    world.wipe(0);
+    assert!(world.wait_ok() > HOLDER_GRACE);
+    assert_eq!(world.read(A, "v", 0), Ok(1));
+}
+
+#[test]
+fn a_server_that_keeps_restarting_has_logs_retired_at_doubling_intervals() {
+    let mut world = World::with_volume(6);
+    let mut logs = Vec::new();
+    for _ in 0..120 {
+        world.restart(0);
+        world.run(SECOND / 2);
+        logs.push(log_id(&mut world));
+    }
+    logs.dedup();
+    assert!((5..=12).contains(&logs.len()), "{logs:?}");
+    world.wait_ok();
+}
+
+#[test]
+fn a_disk_that_has_gone_back_is_noticed_by_a_later_manager_too() {
+    let mut world = World::with_volume(6);
+    let old_disk = world.servers[0].disk.after_crash(0);
+    world.write(A, "v", 0, 4096, 2).unwrap();
+    world.run(10 * SECOND);
+    world.kill(0);
+    world.restart_manager();
+    world.servers[0].disk = old_disk.into();
+    world.start(0);
+    assert!(
+        world
+            .status()
+            .notes
+            .iter()
+            .any(|it| it.contains("s0 is back with an empty or different disk"))
+    );
+}
+
+#[test]
+fn everything_comes_back_from_a_power_cut() {
+    let mut world = World::with_volume(6);
+    world.kill_host(A);
+    (0..6).for_each(|index| world.kill(index));
+    world.restart_manager();
+    (0..6).for_each(|index| world.start(index));
+    world.hosts[A].is_cut_off = false;
+    world.open(A, "v");
+    assert_eq!(world.read(A, "v", 0), Ok(1));
+    world.wait_ok();
+}
+
+#[test]
+fn servers_that_all_move_are_found_again() {
+    let mut world = World::with_volume(6);
+    for index in 0..6 {
+        world.kill(index);
+        world.servers[index].address = format!("elsewhere:{index}");
+    }
+    world
+        .admin(AdminRequest::ResizeVolume {
+            name: "v".into(),
+            size_bytes: 8 * MIB,
+            force: false,
+        })
+        .unwrap();
+    (0..6).for_each(|index| world.start(index));
+    world.wait_ok();
+    world.write(A, "v", 7 * MIB, MIB, 2).unwrap();
+}
+
+#[test]
+fn a_server_can_stop_only_while_the_others_have_everything() {
+    let mut world = World::with_volume(6);
+    let can_stop = |world: &mut World, names: &[&str]| {
+        let servers = names.iter().map(|&it| it.into()).collect();
+        world
+            .admin(AdminRequest::CanStop {
+                servers,
+                within_ms: 3000,
+            })
+            .map(|it| it == Reply::Blockers(Vec::new()))
+    };
+    assert_eq!(can_stop(&mut world, &["s0"]), Ok(true));
+    assert!(can_stop(&mut world, &["s0", "s1"]).is_err());
+
+    world.hosts[A].is_deaf = true;
+    world.restart(1);
+    world.run(5 * SECOND);
+    assert_eq!(can_stop(&mut world, &["s0"]), Ok(false));
+    world.wait_ok();
+    world.run(2 * SECOND);
+    assert_eq!(can_stop(&mut world, &["s0"]), Ok(true));
+}
+
+#[test]
+fn a_rolling_restart_waits_for_no_pause() {
+    let mut world = World::with_volume(6);
+    for index in (0..6).chain(0..6) {
+        world.restart(index);
+        assert!(world.wait_ok() < 2 * SECOND);
+    }
+}

@@ -1,0 +1,163 @@
+//! Quotas. The world checks of every record that no server is promised more than it has.
+
+use stonework_control::message::AdminRequest;
+use stonework_map::{Petition, SLOT_BYTES};
+use stonework_volume::Error;
+
+use crate::world::*;
+
+/// Servers whose raw capacity is twice this much data, of which one part in 25 goes to rows.
+fn twice(data_bytes: u64) -> World {
+    let raw_bytes = 2 * data_bytes / 6;
+    World::with_disks(6, raw_bytes / 25 * 24 / SLOT_BYTES, raw_bytes / 25)
+}
+
+/// Opens a volume without a holder, and asks for room as one would.
+fn ask(world: &mut World, name: &str, quota_parts: u64, wished_parts: u64) -> u64 {
+    let attachment = world.find(A, name).unwrap().attachment;
+    let record = world.record(name);
+    if record.is_idle() {
+        let open = Petition::Open {
+            incarnation: stonework_map::Incarnation(1),
+            after: record.generation,
+        };
+        world.petition(A, &attachment, open).unwrap();
+    }
+    world
+        .petition(
+            A,
+            &attachment,
+            Petition::Room {
+                quota_parts,
+                wished_parts,
+            },
+        )
+        .unwrap();
+    world.quota_parts(name)
+}
+
+#[test]
+fn sixteen_volumes_of_half_the_raw_capacity_all_fill_and_get_equal_slack_whoever_asks_first() {
+    let size_bytes = 512 * MIB;
+    let mut world = twice(16 * size_bytes);
+    let names = Vec::from_iter((0..16).map(|index| format!("v{index}")));
+    for name in &names {
+        world.create(name, size_bytes).unwrap();
+        world.attach(A, name, false).unwrap();
+    }
+
+    let needed_parts = stonework_volume::least_quota_parts(Default::default(), size_bytes / 4096);
+    let quotas = Vec::from_iter(
+        names
+            .iter()
+            .map(|name| ask(&mut world, name, needed_parts, 2 * needed_parts)),
+    );
+    assert!(
+        quotas
+            .iter()
+            .all(|&it| it > quotas[0] * 95 / 100 && it > needed_parts),
+        "{quotas:?}"
+    );
+    assert!(quotas.iter().sum::<u64>() > world.servers[0].usage.slots * 95 / 100);
+}
+
+#[test]
+fn four_hundred_volumes_are_opened_and_written_on_small_disks() {
+    let mut world = World::with_disks(6, 6000, 32 * MIB);
+    for index in 0..400 {
+        let name = format!("v{index}");
+        world.create_on(A, &name, 64 * MIB);
+        world.write(A, &name, 0, 4096, 1).unwrap();
+    }
+}
+
+#[test]
+fn spare_space_is_won_back_from_a_live_holder_for_another_volumes_need() {
+    let mut world = World::with_disks(6, 400, 8 * MIB);
+    world.create_on(A, "first", 64 * MIB);
+    world.fill(A, "first", 4, 1).unwrap();
+    let spare_parts = world.quota_parts("first");
+    assert!(spare_parts > 200);
+
+    world.create_on(B, "second", 64 * MIB);
+    world.fill(B, "second", 56, 2).unwrap();
+    assert!(world.quota_parts("first") < spare_parts / 2);
+    world.fill(A, "first", 4, 3).unwrap();
+}
+
+#[test]
+fn a_full_cluster_refuses_only_new_blocks_and_takes_them_again_after_a_deletion() {
+    let mut world = World::with_disks(6, 200, 8 * MIB);
+    world.create_on(A, "small", 8 * MIB);
+    world.fill(A, "small", 8, 1).unwrap();
+    world.create_on(B, "thin", 1024 * MIB);
+    assert_eq!(world.fill(B, "thin", 64, 2), Err(Error::Full));
+    assert!(
+        world
+            .status()
+            .reasons
+            .iter()
+            .any(|it| it.contains("has a full disk"))
+    );
+
+    let written = (0..)
+        .find(|index| world.read(B, "thin", index * MIB) != Ok(2))
+        .unwrap();
+    for byte in 3..6 {
+        world.fill(A, "small", 8, byte).unwrap();
+        world.fill(B, "thin", written, byte).unwrap();
+    }
+    world.attach(B, "small", true).unwrap();
+    world.open(B, "small");
+    world.fill(B, "small", 8, 6).unwrap();
+
+    world
+        .admin(AdminRequest::DeleteVolume {
+            name: "small".into(),
+            force: true,
+        })
+        .unwrap();
+    world.fill(B, "thin", written + 4, 7).unwrap();
+}
+
+#[test]
+fn a_liar_gets_no_more_than_its_volume_could_use() {
+    let mut world = World::new(6);
+    world.create("v", 64 * MIB).unwrap();
+    world.attach(A, "v", false).unwrap();
+    assert!(ask(&mut world, "v", u64::MAX, u64::MAX) < 4 * 256);
+}
+
+#[test]
+fn a_server_that_is_down_stops_no_growth() {
+    let mut world = World::with_volume(6);
+    world.kill(0);
+    world.restart_manager();
+    world.create_on(A, "w", 64 * MIB);
+    world.fill(A, "w", 8, 1).unwrap();
+}
+
+#[test]
+fn a_volume_that_is_large_for_its_servers_is_spread_and_can_be_filled() {
+    let mut world = World::with_disks(12, 200, 8 * MIB);
+    world.create_on(A, "v", 56 * MIB);
+    assert!(world.view("v").groups.len() > 1);
+    world.fill(A, "v", 56, 1).unwrap();
+}
+
+#[test]
+fn a_trim_gives_the_quota_back() {
+    let mut world = World::new(6);
+    world.create_on(A, "v", 64 * MIB);
+    world.fill(A, "v", 64, 1).unwrap();
+    world.commit(A, "v");
+    let full_parts = world.quota_parts("v");
+
+    let trim = stonework_volume::Request::Trim {
+        offset: 0,
+        length: 63 * MIB,
+    };
+    let task = world.begin(A, "v", |holder| holder.call(trim));
+    world.wait_for(task).unwrap();
+    world.run_until(|world| world.quota_parts("v") < full_parts - 250);
+}
