@@ -11,46 +11,11 @@ The write is one of `zeros`, if that is given. With `parts`, it is too large for
 With `exclusive`, nobody else writes, and the QEMU must get no error.
 """
 
-from contextlib import suppress
-
+from muting_proxy import Proxy
 from rig import *
 
 how, is_shared, is_zeros = sys.argv[1], "exclusive" not in sys.argv, "zeros" in sys.argv
 X, Y = bytes(4096) if is_zeros else b"X" * 4096, b"Y" * 4096
-
-
-class Proxy:
-    """Drops the replies on its first connection once that has carried a request, and passes no hang-up on."""
-
-    def __init__(self, port: int) -> None:
-        self.port, self.listener = port, socket.create_server(("127.0.0.1", 0))
-        self.is_muted, self.may_reconnect = threading.Event(), threading.Event()
-        self.clients: list[socket.socket] = []
-        threading.Thread(target=self.accept, daemon=True).start()
-
-    def accept(self) -> None:
-        while True:
-            self.clients.append(client := self.listener.accept()[0])
-            gateway = socket.create_connection(("127.0.0.1", self.port))
-            self.clients.append(gateway)
-            is_first = len(self.clients) == 2
-            threading.Thread(target=self.requests, args=(client, gateway), daemon=True).start()
-            threading.Thread(target=self.replies, args=(gateway, client, is_first), daemon=True).start()
-            self.may_reconnect.wait()
-
-    def requests(self, client: socket.socket, gateway: socket.socket) -> None:
-        with suppress(OSError):
-            while data := client.recv(1 << 16):
-                if Nbd.head(READ, 0, 0)[:4] in data:
-                    self.is_muted.set()
-                gateway.sendall(data)
-
-    def replies(self, gateway: socket.socket, client: socket.socket, is_first: bool) -> None:
-        with suppress(OSError):
-            while data := gateway.recv(1 << 16):
-                if not (is_first and self.is_muted.is_set()):
-                    client.sendall(data)
-
 
 with Cluster(gateways=2, tcp=True, gateway_toml=f"memory_bytes = {512 * M}") as c:
     c.sh("volume", "create", "v", "--size", "64M")
@@ -76,8 +41,7 @@ with Cluster(gateways=2, tcp=True, gateway_toml=f"memory_bytes = {512 * M}") as 
         if how != "cut":
             c.start("g0")
             c.wait(lambda: c.log("g0").count("serving v (") == 2)
-        proxy.may_reconnect.set()
-        proxy.clients[0].shutdown(socket.SHUT_RDWR)
+        proxy.cut()
         say(output := qemu.communicate(timeout=120)[0])
     finally:
         qemu.kill()

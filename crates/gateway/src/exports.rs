@@ -48,7 +48,8 @@ impl Export {
         stonework_nbd::Export {
             size_bytes: volume.size_bytes,
             read_only: access == Access::ReadOnly,
-            multi_connection: path == Path::Direct,
+            // A sharer's second copy may come on another connection before the first is seen to end.
+            multi_connection: path == Path::Direct && access != Access::Shared,
             // A sharer can write only whole blocks. But a client that is told so may read, patch and
             // rewrite a block, and so silently undo another sharer's write. It must get an error.
             minimum_block_bytes: 1,

@@ -8,8 +8,9 @@
 //! **Rule.** Before a write starts, its [`Fingerprint`] goes into the attachment's *ledger*, which is
 //! a file. A reply may be lost, so the entry stays until the client shows that it has the reply: it
 //! uses the request's cookie again, or says that it is leaving. A write that matches an entry from
-//! before its connection's first write is refused, and takes that entry's place, since the refusal
-//! may be lost too. A new write that happens to match is refused as well, once.
+//! before its connection's first write, or of a connection that has been lost, is refused. It takes
+//! that entry's place, since the refusal may be lost too. A new write that happens to match is
+//! refused as well, once.
 //!
 //! The file is synced only when it is opened and closed. So a crash of the host loses entries, and
 //! from then on the attachment takes no write of a client that may have outlived the host.
@@ -158,12 +159,29 @@ pub(crate) struct Ledger(Arc<Mutex<LedgerFile>>);
 /// ```
 struct LedgerFile {
     file: File,
-    /// Each entry's row and fingerprint, by its number. Numbers rise.
-    entries: BTreeMap<u64, (usize, Fingerprint)>,
+    /// By their numbers, which rise.
+    entries: BTreeMap<u64, Entry>,
     free_rows: Vec<usize>,
     last_number: u64,
     has_lost_entries: bool,
     is_closed: bool,
+}
+
+struct Entry {
+    row: usize,
+    fingerprint: Fingerprint,
+    /// The ledger's last number when the write's connection was lost, if this process has seen that.
+    lost_at: Option<u64>,
+}
+
+impl Entry {
+    fn new(row: usize, fingerprint: Fingerprint) -> Self {
+        Self {
+            row,
+            fingerprint,
+            lost_at: None,
+        }
+    }
 }
 
 impl Ledger {
@@ -192,7 +210,7 @@ impl Ledger {
         {
             match number {
                 0 => free_rows.push(row),
-                _ => drop(entries.insert(number, (row, Fingerprint(fingerprint)))),
+                _ => drop(entries.insert(number, Entry::new(row, Fingerprint(fingerprint)))),
             }
         }
         Ok(Self(Arc::new(Mutex::new(LedgerFile {
@@ -215,7 +233,7 @@ impl LedgerFile {
         let oldest = self.entries.keys().next().copied();
         let replaces = replaces.or(oldest.filter(|_| self.free_rows.is_empty()));
         let row = match replaces {
-            Some(number) => self.entries[&number].0,
+            Some(number) => self.entries[&number].row,
             None => *self
                 .free_rows
                 .last()
@@ -228,13 +246,13 @@ impl LedgerFile {
             Some(number) => drop(self.entries.remove(&number)),
             None => drop(self.free_rows.pop()),
         }
-        self.entries.insert(number, (row, fingerprint));
+        self.entries.insert(number, Entry::new(row, fingerprint));
         self.last_number = number;
         Ok(number)
     }
 
     fn remove(&mut self, number: u64) {
-        if let Some((row, _)) = self.entries.remove(&number) {
+        if let Some(Entry { row, .. }) = self.entries.remove(&number) {
             // An entry that stays in the file costs at most one needless refusal.
             let _ = self.write_row(row, [0, 0]);
             self.free_rows.push(row);
@@ -293,9 +311,13 @@ impl ResendGuard {
 
         self.writes += 1;
         let last_earlier_number = *self.last_earlier_number.get_or_insert(ledger.last_number);
-        let first_copy = (ledger.entries.range(..=last_earlier_number))
-            .take_while(|_| self.writes <= MAX_SUSPECT_WRITES)
-            .find_map(|(&number, entry)| (entry.1 == fingerprint).then_some(number));
+        let may_be_resent = |number, entry: &Entry| {
+            number <= last_earlier_number && self.writes <= MAX_SUSPECT_WRITES
+                || (entry.lost_at).is_some_and(|it| ledger.last_number - it < MAX_SUSPECT_WRITES)
+        };
+        let first_copy = ledger.entries.iter().find_map(|(&number, entry)| {
+            (entry.fingerprint == fingerprint && may_be_resent(number, entry)).then_some(number)
+        });
 
         let number = ledger.add(fingerprint, first_copy)?;
         (self.unanswered).push_back(UnconfirmedWrite { cookie, number });
@@ -316,6 +338,16 @@ impl ResendGuard {
     pub fn handle_request(&mut self, cookie: u64) {
         if let Some(write) = take(&mut self.answered, cookie) {
             lock(&self.ledger.0).remove(write.number);
+        }
+    }
+
+    /// The connection takes no further request, so its client may turn to one that is already open.
+    pub fn handle_loss(&mut self) {
+        let ledger = &mut *lock(&self.ledger.0);
+        for write in self.answered.drain(..).chain(self.unanswered.drain(..)) {
+            if let Some(entry) = ledger.entries.get_mut(&write.number) {
+                entry.lost_at = Some(ledger.last_number);
+            }
         }
     }
 
@@ -397,6 +429,15 @@ mod tests {
         let ledger = Host::new().start_gateway(BOOT);
         let (mut old, mut new) = (connect(&ledger), connect(&ledger));
         assert!(write(&mut old, 1, 7) && !write(&mut new, 1, 7));
+    }
+
+    #[test]
+    fn a_lost_connections_write_is_refused_on_one_that_has_written_before() {
+        let ledger = Host::new().start_gateway(BOOT);
+        let (mut lost, mut other) = (connect(&ledger), connect(&ledger));
+        assert!(write(&mut other, 1, 1) && write(&mut lost, 1, 7));
+        lost.handle_loss();
+        assert!(!write(&mut other, 1, 7) && write(&mut other, 1, 7));
     }
 
     #[test]
