@@ -24,7 +24,7 @@ use Remedy::{Convert, Decompress, Unknown, Unpack};
 /// The name, the offset and the magic number of each format that `file_format` lacks, knows only in
 /// some variants, or knows by too few bytes.
 #[rustfmt::skip]
-const HEADERS: [(&str, usize, &[u8], Remedy); 21] = [
+const HEADERS: [(&str, usize, &[u8], Remedy); 22] = [
     ("qcow", 0, b"QFI\xfb\0\0\0\x01", Convert("qcow")),
     ("qcow2", 0, b"QFI\xfb", Convert("qcow2")),
     ("QED", 0, b"QED\0", Convert("qed")),
@@ -40,6 +40,7 @@ const HEADERS: [(&str, usize, &[u8], Remedy); 21] = [
     ("Proxmox VMA", 0, b"VMA\0", Unpack),
     ("Partclone", 0, b"partclone-image", Unpack),
     ("RBD diff", 0, b"rbd diff v", Unknown),
+    ("OpenSSL's encryption", 0, b"Salted__", Unknown),
     ("cpio", 0, b"\xc7\x71", Unpack),
     ("gzip", 0, b"\x1f\x8b\x08", Decompress("zcat")),
     ("compress", 0, b"\x1f\x9d\x90", Decompress("zcat")),
@@ -70,6 +71,10 @@ impl Start {
             }
         }
 
+        if has_tar_checksum(head) {
+            return refuse("TAR", Unpack);
+        }
+
         let format = FileFormat::from_bytes(head);
         let remedy = match format {
             FileFormat::PlainText => return Ok(Self::Text),
@@ -96,12 +101,32 @@ impl Start {
         if matches!(self, Self::Text) && !size_bytes.is_multiple_of(SECTOR_BYTES as u64) {
             return refuse("plain text", Unknown);
         }
+        // The footer of an old VHD is one byte short.
+        let is_in_end = |magic| {
+            (0..2).any(|at| {
+                last_sector
+                    .get(at..)
+                    .is_some_and(|it| it.starts_with(magic))
+            })
+        };
         let mut footers = FOOTERS.into_iter();
-        match footers.find(|(_, magic, _)| last_sector.starts_with(magic)) {
+        match footers.find(|(_, magic, _)| is_in_end(magic)) {
             Some((name, _, remedy)) => refuse(name, remedy),
             None => Ok(()),
         }
     }
+}
+
+/// The oldest kind of tar has no magic number. Its header has the sum of its own bytes in octal,
+/// with that field counted as spaces.
+fn has_tar_checksum(head: &[u8]) -> bool {
+    let Some(header) = head.get(..SECTOR_BYTES) else {
+        return false;
+    };
+    let (before, field, after) = (&header[..148], &header[148..156], &header[156..]);
+    let bytes = before.iter().chain(b"        ").chain(after);
+    let sum: u32 = bytes.map(|&byte| u32::from(byte)).sum();
+    field.starts_with(format!("{sum:06o}").as_bytes())
 }
 
 /// Whether the format was recognised by only two bytes. One encrypted disk in about two thousand

@@ -224,6 +224,8 @@ fn only_a_raw_disk_is_imported_from_a_file_or_a_pipe() {
         ("xz <disk >image", "XZ"),
         ("xz --format=lzma -1 <disk >image", "LZMA"),
         ("tar -cf image disk", "TAR"),
+        ("tar --format=v7 -cf image disk", "TAR"),
+        ("(printf Salted__; cat disk) >image", "OpenSSL"),
         ("python3 -m zipfile -c image disk", "ZIP"),
         ("qemu-img convert -O qcow disk image", "qcow,"),
         ("qemu-img convert -O qcow2 disk image", "qcow2"),
@@ -234,6 +236,10 @@ fn only_a_raw_disk_is_imported_from_a_file_or_a_pipe() {
         ("qemu-img convert -O vpc disk image", "VHD,"),
         (
             "qemu-img convert -O vpc -o subformat=fixed disk image",
+            "VHD,",
+        ),
+        (
+            "qemu-img convert -O vpc -o subformat=fixed disk image; truncate -s -1 image",
             "VHD,",
         ),
         ("qemu-img convert -O vmdk disk image", "VMDK"),
