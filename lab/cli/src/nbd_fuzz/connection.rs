@@ -54,6 +54,9 @@ struct InFlight {
 struct Connection<'a> {
     fuzz: &'a Fuzz,
     number: usize,
+    /// Differs for each time that any connection is opened.
+    opening: u64,
+    address: String,
     stream: TcpStream,
     in_flight: Mutex<InFlight>,
     changed: Condvar,
@@ -71,6 +74,8 @@ pub(super) fn run(fuzz: &Fuzz, number: usize, mut rng: impl Rng) {
         let connection = Connection {
             fuzz,
             number,
+            opening: fuzz.openings.fetch_add(1, SeqCst),
+            address: target.address.clone(),
             stream,
             in_flight: Mutex::default(),
             changed: Condvar::new(),
@@ -171,6 +176,11 @@ impl Connection<'_> {
                 cells: cells.clone(),
                 effect,
             };
+            if self.fuzz.arguments.shared && matches!(command, CMD_TRIM | CMD_WRITE_ZEROES) {
+                let mut zeroers = self.fuzz.zeroers.lock().unwrap();
+                let place = (self.address.clone(), cells.clone());
+                zeroers.entry(place).or_default().insert(self.opening);
+            }
             let request = self.encode(cookie, &sent);
             in_flight.requests.insert(cookie, sent);
             drop(in_flight);
@@ -281,9 +291,7 @@ impl Connection<'_> {
         let model = || self.fuzz.model.lock().unwrap();
         match (&sent.effect, error) {
             (&Effect::Change(id), ENOSPC) => model().end_change(id, false),
-            (&Effect::Change(id), EIO)
-                if self.fuzz.arguments.shared && sent.command != CMD_WRITE =>
-            {
+            (&Effect::Change(id), EIO) if self.may_be_second_copy(sent) => {
                 model().end_change(id, false)
             }
             (&Effect::Change(id), 0) => {
@@ -312,6 +320,13 @@ impl Connection<'_> {
         }
         self.fuzz.replies.fetch_add(1, SeqCst);
         Ok(())
+    }
+
+    /// Whether another connection has sent this gateway the same zeros. No two writes of data are alike.
+    fn may_be_second_copy(&self, sent: &Sent) -> bool {
+        let zeroers = self.fuzz.zeroers.lock().unwrap();
+        let zeroers = zeroers.get(&(self.address.clone(), sent.cells.clone()));
+        sent.command != CMD_WRITE && zeroers.is_some_and(|it| it.len() > 1)
     }
 
     /// What a reply says of each cell. A hole in a status says that its cells are zeros.

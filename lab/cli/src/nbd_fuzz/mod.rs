@@ -5,6 +5,8 @@
 mod connection;
 mod model;
 
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
@@ -33,7 +35,7 @@ pub struct Arguments {
     /// The unit of all requests, a multiple of 8
     #[arg(long, default_value_t = 512)]
     cell_bytes: usize,
-    /// The volume is shared, so a trim or a write of zeros may be taken for a second copy, and refused
+    /// The volume is shared, so a trim or a write of zeros that repeats one of another connection may be refused
     #[arg(long)]
     shared: bool,
     /// How many connections to keep open
@@ -50,10 +52,16 @@ pub struct Arguments {
     seed: u64,
 }
 
+/// A gateway's address, and a range of cells.
+type Place = (String, Range<usize>);
+
 /// What the connections share.
 struct Fuzz {
     arguments: Arguments,
     model: Mutex<Model>,
+    /// The connections that have trimmed or zeroed each place of a shared volume.
+    zeroers: Mutex<HashMap<Place, HashSet<u64>>>,
+    openings: AtomicU64,
     is_over: AtomicBool,
     replies: AtomicU64,
     failures: AtomicU64,
@@ -67,7 +75,7 @@ impl Fuzz {
     }
 }
 
-/// Fails on a wrong answer, a hang, or any error but ENOSPC.
+/// Fails on a wrong answer, a hang, or any error but ENOSPC and a sharer's refused repeat.
 pub fn run(arguments: &Arguments) -> Result<()> {
     let Arguments {
         bytes, cell_bytes, ..
@@ -79,6 +87,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let fuzz = &Fuzz {
         arguments: arguments.clone(),
         model: Mutex::new(Model::new(bytes / cell_bytes)),
+        zeroers: Mutex::default(),
+        openings: 0.into(),
         is_over: false.into(),
         replies: 0.into(),
         failures: 0.into(),

@@ -164,7 +164,7 @@ fn a_write_waits_for_more_than_m_commits_only_where_m_is_4f() {
 
 /// A dead writer's Commit has reached servers 0 to 2, and server 3 tells a reader that it has committed too. It is then
 /// correct again, and server 2 reports the old value to the next reader.
-fn read_twice_beside_liars_in_turn(meanwhile: fn(&mut Group)) {
+fn read_twice_beside_liars_in_turn(first_read: fn(&mut Group) -> Value, meanwhile: fn(&mut Group)) {
     let mut group = Group::new("4+2");
     group.write();
     group.wait(SECOND);
@@ -183,7 +183,7 @@ fn read_twice_beside_liars_in_turn(meanwhile: fn(&mut Group)) {
         RequestBody::Read { .. } => vec![(request.id, claim.clone())],
         _ => Vec::new(),
     };
-    assert_eq!(group.play_briefly(3, script, Group::read), value);
+    assert_eq!(group.play_briefly(3, script, first_read), value);
     group.heal();
     group.lose(is_a_comparison);
     meanwhile(&mut group);
@@ -196,12 +196,26 @@ fn read_twice_beside_liars_in_turn(meanwhile: fn(&mut Group)) {
 /// The first reader cannot tell this from a run in which servers 4 and 5 are dead.
 #[test]
 fn a_value_stays_that_was_read_on_a_former_liars_word() {
-    read_twice_beside_liars_in_turn(|_| {});
+    read_twice_beside_liars_in_turn(Group::read, |_| {});
+}
+
+#[test]
+fn it_does_whoever_has_read_it() {
+    fn read(group: &mut Group, access: Option<Access>) -> Value {
+        let host = match access {
+            Some(access) => group.attach(access),
+            None => group.attach_standby(),
+        };
+        group.read_as(host)
+    }
+    read_twice_beside_liars_in_turn(|it| read(it, Some(Access::Shared)), |_| {});
+    read_twice_beside_liars_in_turn(|it| read(it, Some(Access::Exclusive)), |_| {});
+    read_twice_beside_liars_in_turn(|it| read(it, None), |_| {});
 }
 
 #[test]
 fn it_does_after_a_sync_check() {
-    read_twice_beside_liars_in_turn(|group| {
+    read_twice_beside_liars_in_turn(Group::read, |group| {
         group.heal();
         group.wait_until_in_sync();
     });

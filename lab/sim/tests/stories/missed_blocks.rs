@@ -157,19 +157,21 @@ fn a_leftover_at_the_full_member_holds_up_no_other_block() {
 
 #[test]
 fn nor_if_the_silent_member_answers_reads() {
-    close_beside_a_leftover_at_the_full_member(answer_only_reads_at_5);
+    close_beside_a_leftover_at_the_full_member(|group| answer_only_reads(group, 5));
 }
 
-/// Server 5 gives no list and no tag, and does not count in a check.
-fn answer_only_reads_at_5(group: &mut Group) {
-    group.lose(|it| it.server.0 == 5 && !is_a_hosts_read(it) && it.kind != Kind::Authorize);
-    group.lose(|it| it.server.0 == 5 && it.kind == Kind::Authorize && !it.is_request);
+/// The server gives no list and no tag, and does not count in a check.
+pub fn answer_only_reads(group: &mut Group, server: u32) {
+    group.lose(move |it| {
+        it.server.0 == server && !is_a_hosts_read(it) && it.kind != Kind::Authorize
+    });
+    group.lose(move |it| it.server.0 == server && it.kind == Kind::Authorize && !it.is_request);
 }
 
 #[test]
 fn a_member_that_has_missed_a_block_is_a_witness_in_its_check() {
     let (mut group, value) = miss_and_die("4+2", 0..1, 0..0);
-    answer_only_reads_at_5(&mut group);
+    answer_only_reads(&mut group, 5);
     let holder = group.attach(Access::Exclusive);
     group.wait(10 * SECOND);
     assert!(group.has_closed_generation(holder));

@@ -8,11 +8,15 @@ use stonework_protocol::{Positions, Run, RunVersion};
 use crate::SECOND;
 use crate::half_committed::{is_a_hosts_read, plant_in_a_hole};
 use crate::hidden_writes::imitate;
+use crate::missed_blocks::answer_only_reads;
 use crate::takeover::{hiding, try_to_surface};
+
+/// How a server comes to be unheard by the closer.
+type Silence = fn(&mut Group, u32);
 
 /// The last f servers are full, and have missed the block's value. The first 2f hold a dead write. The closer does not
 /// hear the first f, and the next f hide that write. All are then correct.
-fn skip_the_rewrite(mut group: Group) -> (Group, Host, Value, RunVersion) {
+fn skip_the_rewrite(mut group: Group, silence: Silence) -> (Group, Host, Value, RunVersion) {
     let f = group.record().code.faults() as u32;
     let dead_writer = group.ephemeral(Access::Shared);
     (5 * f..6 * f).for_each(|server| group.overfill(server));
@@ -31,7 +35,7 @@ fn skip_the_rewrite(mut group: Group) -> (Group, Host, Value, RunVersion) {
     group.play_each(&liars, move |liar, request| {
         scripts[(liar - f) as usize](request)
     });
-    (0..f).for_each(|server| group.silence(server));
+    (0..f).for_each(|server| silence(&mut group, server));
     let holder = group.attach(Access::Exclusive);
     group.wait(5 * SECOND);
     assert!(group.has_closed_generation(holder));
@@ -56,8 +60,17 @@ fn skip_the_rewrite(mut group: Group) -> (Group, Host, Value, RunVersion) {
 #[test]
 #[should_panic(expected = "group.has_closed_generation(holder)")]
 fn the_dead_write_stays_away_when_the_full_members_have_room_and_others_lie() {
+    lie_after_a_skipped_rewrite(Group::silence);
+}
+
+#[test]
+fn it_stays_away_if_the_unheard_members_answer_reads() {
+    lie_after_a_skipped_rewrite(answer_only_reads);
+}
+
+fn lie_after_a_skipped_rewrite(silence: Silence) {
     for (code, f) in [("4+2", 1), ("8+4", 2)] {
-        let (mut group, holder, value, dead) = skip_the_rewrite(Group::new(code));
+        let (mut group, holder, value, dead) = skip_the_rewrite(Group::new(code), silence);
         group.wait_until_in_sync();
         let liars = Vec::from_iter(2 * f..3 * f);
         let mut scripts = Vec::from_iter(liars.iter().map(|&it| hiding(&mut group, it, &dead)));
@@ -83,11 +96,21 @@ enum Fault {
 #[test]
 #[should_panic(expected = "group.has_closed_generation(holder)")]
 fn the_value_outlasts_any_two_faults_in_turn() {
+    fail_twice_after_a_skipped_rewrite(Group::silence);
+}
+
+#[test]
+fn it_outlasts_them_if_the_unheard_member_answers_reads() {
+    fail_twice_after_a_skipped_rewrite(answer_only_reads);
+}
+
+fn fail_twice_after_a_skipped_rewrite(silence: Silence) {
     let faults = [Fault::EmptyDisk, Fault::Restart, Fault::Move, Fault::Lie];
     let steps = faults.iter().flat_map(|&it| [0, 2, 5].map(|at| (it, at)));
     let steps = Vec::from_iter(steps);
     for (&first, &second) in steps.iter().flat_map(|a| steps.iter().map(move |b| (a, b))) {
-        let (mut group, holder, value, dead) = skip_the_rewrite(Group::with_spares("4+2", 2));
+        let (mut group, holder, value, dead) =
+            skip_the_rewrite(Group::with_spares("4+2", 2), silence);
         let mut members = Vec::from_iter(0..6);
         for ((fault, position), spare) in [first, second].into_iter().zip(6..) {
             group.wait_until_in_sync();
@@ -119,10 +142,19 @@ fn the_value_outlasts_any_two_faults_in_turn() {
 #[test]
 #[should_panic(expected = "group.has_closed_generation(holder)")]
 fn a_member_that_lacks_the_value_is_not_in_sync() {
+    sync_after_a_skipped_rewrite(Group::silence);
+}
+
+#[test]
+fn nor_is_it_if_the_unheard_member_answers_reads() {
+    sync_after_a_skipped_rewrite(answer_only_reads);
+}
+
+fn sync_after_a_skipped_rewrite(silence: Silence) {
     let mut group = Group::new("4+2");
     group.overfill(0);
     group.write();
-    group.silence(5);
+    silence(&mut group, 5);
     let holder = group.attach(Access::Exclusive);
     group.wait(5 * SECOND);
     assert!(group.has_closed_generation(holder));

@@ -205,8 +205,17 @@ fn reads_that_queue_for_the_disks_ask_only_m_members_and_still_pass_a_silent_one
 #[test]
 #[should_panic(expected = "it waited for the timer")]
 fn a_read_whose_first_members_are_late_soon_asks_the_rest() {
+    read_beside_two_late_members(Access::Shared);
+}
+
+#[test]
+fn a_holders_read_of_its_own_write_does() {
+    read_beside_two_late_members(Access::Exclusive);
+}
+
+fn read_beside_two_late_members(access: Access) {
     let mut group = Group::new("4+2");
-    let host = group.attach(Access::Shared);
+    let host = group.attach(access);
     let value = group.write_as(host).unwrap();
     group.wait(SECOND);
 

@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
 use std::sync::Mutex;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -23,10 +24,11 @@ const MAX_WAIT: Duration = Duration::from_millis(50);
 const EIO: u32 = 5;
 const ESHUTDOWN: u32 = 108;
 
-/// How often each range of a shared volume has been trimmed or zeroed through one gateway. The
-/// gateway may take a repeat for a second copy, and refuse it. No two writes of data are alike.
+/// Which connections to one gateway have trimmed or zeroed each range of a shared volume. The gateway
+/// may take a repeat on another connection for a second copy, and refuse it. No two writes of data
+/// are alike.
 #[derive(Default)]
-pub(crate) struct Zeroings(Mutex<HashMap<(u64, u32), u32>>);
+pub(crate) struct Zeroings(Mutex<HashMap<(u64, u32), BTreeSet<u64>>>);
 
 impl Zeroings {
     fn range_of(request: Request) -> Option<(u64, u32)> {
@@ -34,14 +36,15 @@ impl Zeroings {
             .then_some((request.offset, request.length))
     }
 
-    fn note(&self, request: Request) {
+    fn note(&self, request: Request, connection: u64) {
         if let Some(range) = Self::range_of(request) {
-            *self.0.lock().unwrap().entry(range).or_default() += 1;
+            let mut ranges = self.0.lock().unwrap();
+            ranges.entry(range).or_default().insert(connection);
         }
     }
 
     fn is_repeat(&self, request: Request) -> bool {
-        Self::range_of(request).is_some_and(|range| self.0.lock().unwrap()[&range] > 1)
+        Self::range_of(request).is_some_and(|range| self.0.lock().unwrap()[&range].len() > 1)
     }
 }
 
@@ -80,6 +83,8 @@ fn run_connection(
     state: &SessionState,
     zeroings: Option<&Zeroings>,
 ) -> Result<Option<IncidentKind>> {
+    static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
+    let connection = CONNECTIONS.fetch_add(1, Relaxed);
     let mut export = client.export();
     // A shared volume takes only whole blocks, and does not tell its clients.
     if zeroings.is_some() {
@@ -100,7 +105,7 @@ fn run_connection(
                 exhausted = true;
                 break;
             };
-            zeroings.inspect(|it| it.note(request));
+            zeroings.inspect(|it| it.note(request, connection));
             let call = caller.begin(request);
             open.insert(call.order());
             caller.fill(call, client.queue(request, call));
