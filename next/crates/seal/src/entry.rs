@@ -136,7 +136,7 @@ impl EntrySeal {
         self.hashes.len() == code.width() && self.fingerprints.len() == code.data()
     }
 
-    fn seed(&self, code: LogCode) -> Hash {
+    pub(crate) fn seed(&self, code: LogCode) -> Hash {
         Domain::EntrySeed.hash(&[
             &[code.faults() as u8],
             &self.payload_bytes.to_le_bytes(),

@@ -61,6 +61,7 @@ impl SealedSegment {
 }
 
 /// All that a writer works out, before it is divided among the members.
+#[derive(Clone)]
 pub(crate) struct Draft {
     pub shape: Shape,
     pub columns: Vec<Vec<u8>>,
@@ -73,12 +74,22 @@ pub(crate) struct Draft {
 
 impl Draft {
     pub fn new(name: &[u8], shape: Shape, columns: Vec<Vec<u8>>, lists: Vec<Vec<Hash>>) -> Self {
+        Self::with_seed(shape, columns, lists, |hashes| seed(name, shape, hashes))
+    }
+
+    /// Takes the point from what `seed` gives for the hashes of the lists.
+    pub fn with_seed(
+        shape: Shape,
+        columns: Vec<Vec<u8>>,
+        lists: Vec<Vec<Hash>>,
+        seed: impl FnOnce(&[Hash]) -> Hash,
+    ) -> Self {
         let code = shape.code();
         let list_hashes = (0..)
             .zip(&lists)
             .map(|(column, list)| hash_list(column, list));
         let list_hashes: Vec<_> = list_hashes.collect();
-        let seed = seed(name, shape, &list_hashes);
+        let seed = seed(&list_hashes);
 
         let mut table = vec![[0; SYMBOL_LEN]; shape.rows() * code.data()];
         for (column, leaves) in columns[..code.data()].iter().enumerate() {

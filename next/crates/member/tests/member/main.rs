@@ -3,6 +3,7 @@
 mod admission;
 mod hostile;
 mod log;
+mod lying_writer;
 mod pieces;
 mod proposals;
 mod reading;

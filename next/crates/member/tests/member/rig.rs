@@ -1,4 +1,4 @@
-//! One volume on a group of six, a spare server, and a test in the manager's place.
+//! One volume on one group, a spare server, and a test in the manager's place.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -94,7 +94,7 @@ impl Segment {
 
     /// The Put for the member at this position.
     pub fn put(&self, position: usize, epoch: Epoch) -> (Body, Bytes) {
-        let column = self.id().column_at(position as u8, Code::default());
+        let column = self.id().column_at(position as u8, self.line.shape.code());
         let column = self.sealed.columns[usize::from(column)].clone();
         let body = Body::Put {
             segment: self.id(),
@@ -127,18 +127,23 @@ pub struct Rig {
 impl Rig {
     /// The holder has generation 1 and log 1, and all servers are admitted.
     pub fn new() -> Self {
+        Self::with_code(Code::default())
+    }
+
+    /// The same on a group that may have more than six. The spare server is the last.
+    pub fn with_code(code: Code) -> Self {
         let group = Group {
             id: GROUP,
             revision: 1,
             epoch: Epoch(1),
-            code: Code::default(),
-            members: ALL.map(|server| seat(server, 1)).into(),
+            code,
+            members: (0..code.width()).map(|server| seat(server, 1)).collect(),
             former: None,
         };
-        let volume = first_record();
+        let volume = first_record(code);
         let client = Driver::new(key(MANAGER).public(), [9; 32]);
         let session = Session::new(client.context(), credentials(&volume, &group));
-        let servers = (0..=SPARE).map(|index| Server::start(index, Memory::default(), 0));
+        let servers = (0..=code.width()).map(|index| Server::start(index, Memory::default(), 0));
         let mut rig = Self {
             servers: servers.collect(),
             volume,
@@ -153,7 +158,7 @@ impl Rig {
             runs: 0,
         };
         rig.send_records();
-        (0..=SPARE).for_each(|server| rig.admit(server, 1, 1));
+        (0..=code.width()).for_each(|server| rig.admit(server, 1, 1));
         rig
     }
 
@@ -223,7 +228,8 @@ impl Rig {
     /// Gives a position to the spare server, in the test's record only.
     pub fn replace(&mut self, position: usize) {
         (self.group.revision, self.group.epoch) = (self.group.revision + 1, Epoch(2));
-        let seat = std::mem::replace(&mut self.group.members[position], seat(SPARE, 2));
+        let spare = seat(self.servers.len() - 1, 2);
+        let seat = std::mem::replace(&mut self.group.members[position], spare);
         let position = position as u8;
         self.group.former = Some(Former { position, seat });
     }
@@ -302,20 +308,31 @@ impl Rig {
 
     /// A segment with parts of one row, whose bytes are all `filling`.
     pub fn seal(&self, number: u64, parts: usize, filling: u8) -> Segment {
+        let shape = Shape::new(Code::default(), 1, 4 * parts).unwrap();
+        let data = Bytes::from(vec![filling; shape.blocks() * BLOCK_BYTES]);
+        self.seal_with(number, shape, |id| {
+            SealedSegment::new(&id.name(), shape, &[data])
+        })
+    }
+
+    pub fn seal_with(
+        &self,
+        number: u64,
+        shape: Shape,
+        seal: impl FnOnce(SegmentId) -> SealedSegment,
+    ) -> Segment {
         let segment = SegmentId {
             volume: VOLUME,
             group: GROUP,
             mark: self.mark(number),
             counter: 0,
         };
-        let shape = Shape::new(Code::default(), 1, 4 * parts).unwrap();
-        let data = Bytes::from(vec![filling; shape.blocks() * BLOCK_BYTES]);
-        let sealed = SealedSegment::new(&segment.name(), shape, &[data]);
+        let sealed = seal(segment);
         let line = Line {
             segment,
             descriptor: sealed.descriptor,
             shape,
-            live: Parts::first(parts),
+            live: Parts::first(shape.parts()),
         };
         Segment {
             line,
@@ -560,8 +577,8 @@ fn credentials(volume: &Volume, group: &Group) -> Credentials {
     }
 }
 
-fn first_record() -> Volume {
-    let seats = ALL.map(|server| LogSeat {
+fn first_record(code: Code) -> Volume {
+    let seats = (0..code.log().width()).map(|server| LogSeat {
         server: ServerId(server as u32),
         start: Start(1),
     });
@@ -570,14 +587,14 @@ fn first_record() -> Volume {
         revision: 1,
         size_bytes: 1 << 30,
         block_bytes: 4096,
-        code: Code::default(),
+        code,
         limits: Limits::default(),
         generation: Generation(1),
         user: Some(user(HOLDER)),
         last_writer: Incarnation::default(),
         log: Log {
             id: LogId(1),
-            members: seats.into(),
+            members: seats.collect(),
             quota_bytes: 1 << 20,
             is_fenced: false,
             sharing: None,

@@ -6,9 +6,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::*;
 use crate::descriptor::fingerprint_leaves;
-use crate::field::{self, SYMBOL_LEN};
-use crate::tree::Tree;
-use crate::{BLOCK_BYTES, Code, Inconsistent, Offer, Part, PartImage, Rows, Unusable, prove};
+use crate::{Code, Inconsistent, Offer, Part, Rows, Unusable, prove};
 
 const NAME: &[u8] = b"a segment";
 const ROWS: usize = 3;
@@ -29,16 +27,10 @@ fn part_of(draft: &Draft) -> Part {
     }
 }
 
-/// The tree that a reader works out from these leaves.
-fn own_tree(draft: &Draft, leaves: &[u8]) -> Tree {
-    let pairs = draft.part_seals()[0].descriptor.pairs_of(leaves);
-    Tree::new(hash::Domain::RowNode, &pairs)
-}
-
 /// What a server stores that takes these leaves unchecked.
 fn image(draft: &Draft, column: u8, leaves: &[u8]) -> PartImage {
     PartImage {
-        proof: draft.part_seals()[0].proof(column, &own_tree(draft, leaves)),
+        proof: draft.part_seals()[0].proof(column, &tree_over(draft.seed, leaves)),
         leaves: Bytes::copy_from_slice(leaves),
     }
 }
@@ -63,14 +55,7 @@ fn takers(draft: Draft) -> usize {
 
 /// Other leaves with the same fingerprints, which anybody can find who knows the point.
 fn with_same_fingerprints(draft: &Draft, leaves: &[u8]) -> Vec<u8> {
-    let mut other = leaves.to_vec();
-    let changes = [1, field::dot(1, hash::point(&draft.seed))].map(u128::to_le_bytes);
-    for (byte, change) in other[..2 * SYMBOL_LEN]
-        .iter_mut()
-        .zip(changes.as_flattened())
-    {
-        *byte ^= change;
-    }
+    let other = twins(&draft.seed, leaves).to_vec();
     assert_eq!(
         fingerprint_leaves(&draft.seed, &other),
         fingerprint_leaves(&draft.seed, leaves)
@@ -141,7 +126,7 @@ fn a_tree_over_a_leaf_that_is_off_the_codeword_gets_no_certificate() {
         hash::hash_leaves(&with_late_list.columns[at], &mut with_late_list.lists[at]);
 
         for mut draft in [with_junk_fingerprint, chosen_late, with_late_list] {
-            draft.roots[at] = own_tree(&draft, &draft.columns[at]).root();
+            draft.roots[at] = tree_over(draft.seed, &draft.columns[at]).root();
             let served = image(&draft, column, &draft.columns[at]);
             assert_eq!(read(part_of(&draft), column, served), Ok(()));
             assert!(takers(draft) + code.faults() < code.quorum());
@@ -156,7 +141,7 @@ fn a_list_that_changes_late_changes_the_point() {
         draft.columns[at] = with_same_fingerprints(&draft, &draft.columns[at]);
         hash::hash_leaves(&draft.columns[at], &mut draft.lists[at]);
         draft.list_hashes[at] = segment::hash_list(column, &draft.lists[at]);
-        draft.roots[at] = own_tree(&draft, &draft.columns[at]).root();
+        draft.roots[at] = tree_over(draft.seed, &draft.columns[at]).root();
         assert_eq!(takers(draft), 0);
     }
 }
