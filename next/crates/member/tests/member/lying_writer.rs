@@ -139,6 +139,30 @@ fn replacing_a_member_gains_the_writer_no_receipt_and_no_vote() {
     }
 }
 
+/// A former member may leave after that commit, and the certificate would then vouch for too few columns.
+#[test]
+fn a_former_members_receipt_adds_no_segment_once_a_commit_names_the_new_epoch() {
+    for (code, has_commit) in Code::ALL
+        .into_iter()
+        .flat_map(|code| [(code, false), (code, true)])
+    {
+        let (mut rig, (shape, data)) = (Rig::with_code(code), contents(code));
+        let seal = |id: SegmentId| SealedSegment::new(&id.name(), shape, &[data]);
+        let mut segment = rig.seal_with(5, shape, seal);
+        assert_eq!(offer(&mut rig, &mut segment), []);
+        segment.certificate.0.truncate(code.quorum());
+        rig.replace(0);
+        if has_commit {
+            rig.volume.shares[0].epoch = Epoch(2);
+            rig.sign_commit(rig.mark(1), CatalogRoot::default());
+        }
+        rig.send_records();
+
+        let joiner = amend(&mut rig, code.width(), segment.line, &segment.certificate);
+        assert_eq!(joiner.err(), has_commit.then_some(Refusal::Invalid));
+    }
+}
+
 #[test]
 fn a_piece_or_a_certificate_serves_for_no_other_line() {
     for code in Code::ALL {

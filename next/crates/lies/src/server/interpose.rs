@@ -1,0 +1,1 @@
+../../../../../lab/lies/src/server/interpose.rs

@@ -1,0 +1,1 @@
+../../../../../../lab/lies/src/server/lies/stutter.rs
