@@ -1,6 +1,7 @@
 //! Checks the second engine, which is a workspace of its own in `next/`.
 //!
-//! The first engine's black-box tests run whichever command `STONEWORK_BINARY` names.
+//! The first engine's black-box tests run whichever command `STONEWORK_BINARY` names, and whichever
+//! lying proxy `STONEWORK_LIE_BINARY` names.
 //! `next/passing-tests.txt` lists those that the second engine passes, and may only grow.
 
 use std::collections::BTreeMap;
@@ -22,7 +23,7 @@ pub fn check() -> Result<()> {
         "clippy --workspace --all-targets -- -D warnings",
     ))?;
     run(cargo_in_next("doc --workspace --no-deps --lib").env("RUSTDOCFLAGS", "-D warnings"))?;
-    // This builds the command too, since its package has tests that run it.
+    run(&mut cargo_in_next("build --workspace --bins"))?;
     run(&mut cargo_in_next("test --workspace --no-fail-fast"))?;
 
     let list = fs::read_to_string(root().join(PASSING_TESTS))?;
@@ -67,11 +68,15 @@ fn run_black_box_tests(target: &str, names: &[&str]) -> Result<()> {
     }
 
     run(test()
-        .arg("--exact")
+        .args(["--exact", "--include-ignored"])
         .args(names)
         .env(
             "STONEWORK_BINARY",
             root().join("next/target/debug/stonework"),
+        )
+        .env(
+            "STONEWORK_LIE_BINARY",
+            root().join("next/target/debug/stonework-lie"),
         )
         .env("PATH", packages::path()))
 }

@@ -1,7 +1,9 @@
 //! The two commands' arguments, and what they print.
 
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
@@ -84,7 +86,19 @@ pub struct LieClientArguments {
 }
 
 /// Runs `stonework-lab lie`.
+///
+/// If `STONEWORK_LIE_BINARY` is set, that program takes this one's place, with the same arguments.
+/// Servers of the second engine need the proxy that speaks their protocol.
 pub fn run_lie(arguments: LieArguments) -> Result<()> {
+    if let Some(binary) = std::env::var_os("STONEWORK_LIE_BINARY") {
+        let error = Command::new(&binary)
+            .args(std::env::args_os().skip(1))
+            .exec();
+        bail!(
+            "cannot run {}: {error}\nhint: correct or unset STONEWORK_LIE_BINARY",
+            binary.display()
+        );
+    }
     let LieArguments {
         dir,
         name,

@@ -1,13 +1,14 @@
 //! A dev cluster with two gateways, a lying server, and a volume that Linux boots from.
 
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
 use stonework_control::VolumeView;
 use stonework_dev::Shape;
 use stonework_lab_harness::{Fixture, eventually};
+use stonework_map::Code;
 
 use crate::qemu::Qemu;
 
@@ -16,6 +17,10 @@ pub const VOLUME: &str = "linux";
 /// It only turns a hang into a failure. The guest is emulated, on a machine that may be small and
 /// busy.
 pub const TIMEOUT: Duration = Duration::from_secs(300);
+
+fn product() -> PathBuf {
+    stonework_dev::binary_or(Path::new(LAB).with_file_name("stonework"))
+}
 
 pub struct Site {
     pub cluster: Fixture,
@@ -29,13 +34,17 @@ impl Site {
 
     /// The same, with another of the scripts in `image` for the guest to run.
     pub fn with_init(init: &str) -> Self {
-        let mut cluster = Fixture::for_test(stonework_dev::binary_or(
-            Path::new(LAB).with_file_name("stonework"),
-        ));
+        Self::with(Code::default(), 2, init)
+    }
+
+    /// The same, on the servers of one group of this code, and with so many gateways.
+    pub fn with(code: Code, gateways: u16, init: &str) -> Self {
+        let mut cluster = Fixture::for_test(product());
         cluster
             .create(Shape {
-                servers: Some(6),
-                gateways: Some(2),
+                code: Some(code),
+                servers: Some(code.width() as u16),
+                gateways: Some(gateways),
                 ..Shape::default()
             })
             .unwrap();
@@ -55,10 +64,8 @@ impl Site {
     /// Runs a line of shell as the admin. Returns what it printed.
     #[track_caller]
     pub fn run(&self, line: &str) -> String {
-        let (binaries, path) = (
-            Path::new(LAB).parent().unwrap(),
-            std::env::var("PATH").unwrap(),
-        );
+        let [product, lab] = [product(), LAB.into()].map(|binary| binary.with_file_name(""));
+        let path = std::env::var("PATH").unwrap();
         let mut shell = Command::new("sh");
         shell
             .args(["-ec", line])
@@ -67,7 +74,11 @@ impl Site {
         shell
             .env(
                 "PATH",
-                format!("{}:{path}:/usr/sbin:/sbin", binaries.display()),
+                format!(
+                    "{}:{}:{path}:/usr/sbin:/sbin",
+                    product.display(),
+                    lab.display()
+                ),
             )
             .env("LC_ALL", "C");
         shell.env(

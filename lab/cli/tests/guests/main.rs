@@ -1,6 +1,7 @@
 //! Linux under QEMU, booted from a volume, writes files while the cluster fails around it.
 
 mod harness;
+mod liars;
 mod qemu;
 
 use std::time::Duration;

@@ -1,5 +1,6 @@
 //! A lying writer in league with f members, against correct members and a correct reader.
 
+use std::slice::from_ref;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -167,7 +168,7 @@ fn a_former_members_receipt_adds_no_segment_once_a_commit_names_the_new_epoch() 
 fn a_piece_or_a_certificate_serves_for_no_other_line() {
     for code in Code::ALL {
         let (mut rig, (shape, data)) = (Rig::with_code(code), contents(code));
-        let seal = |id: SegmentId| SealedSegment::new(&id.name(), shape, &[data.clone()]);
+        let seal = |id: SegmentId| SealedSegment::new(&id.name(), shape, from_ref(&data));
         let [mut first, mut second] = [1, 2].map(|number| rig.seal_with(number, shape, seal));
         assert_eq!(offer(&mut rig, &mut first), []);
         assert_eq!(offer(&mut rig, &mut second), []);
@@ -204,7 +205,7 @@ fn two_descriptors_of_one_segment_do_not_both_get_a_certificate() {
         let (mut rig, (shape, data)) = (Rig::with_code(code), contents(code));
         let [mut first, mut second] = [&[][..], &[0]].map(|junk| {
             let seal =
-                |id: SegmentId| lies::segment_with_junk(&id.name(), shape, &[data.clone()], junk);
+                |id: SegmentId| lies::segment_with_junk(&id.name(), shape, from_ref(&data), junk);
             rig.seal_with(1, shape, seal)
         });
         for position in 0..code.data() {
@@ -274,7 +275,7 @@ fn junk_columns_read_alike_after_parts_are_freed_and_the_rest_is_rebuilt_again_a
         let (faults, members) = (code.faults(), 0..code.width());
         let junk = (0..code.data() as u8).choose_multiple(&mut random, 2 * faults);
         let seal =
-            |id: SegmentId| lies::segment_with_junk(&id.name(), shape, &[data.clone()], &junk);
+            |id: SegmentId| lies::segment_with_junk(&id.name(), shape, from_ref(&data), &junk);
         let mut segment = rig.seal_with(1, shape, seal);
         let refusers = offer(&mut rig, &mut segment);
         for &liar in &refusers[..faults] {

@@ -3,6 +3,8 @@
 //! The tests do not ask which check stops a lie. They ask what a user needs: if a descriptor could get
 //! a certificate, then all that a reader would take under it lies on one codeword.
 
+use std::slice::from_ref;
+
 use itertools::Itertools;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -224,7 +226,7 @@ fn twins_in_a_short_last_part_miss_a_certificate_by_one_receipt() {
         let (shape, truth) = (ragged(code), honest(NAME, ragged(code)));
         let data = random_blocks(shape.blocks(), &mut ChaCha8Rng::seed_from_u64(1));
         for column in 0..code.width() as u8 {
-            let (sealed, twins) = segment_with_twins(NAME, shape, &[data.clone()], column);
+            let (sealed, twins) = segment_with_twins(NAME, shape, from_ref(&data), column);
             let part = Part {
                 descriptor: sealed.descriptor,
                 shape,
