@@ -59,6 +59,7 @@ fn record(revision: u64) -> Signed<Volume> {
             members: (0..6).map(log_seat).collect(),
             quota_bytes: 100 * EntryHeader::OVERHEAD_BYTES,
             is_fenced: false,
+            sharing: None,
         },
         mark: mark(0),
         view: View::default(),
@@ -68,6 +69,7 @@ fn record(revision: u64) -> Signed<Volume> {
             epoch: Epoch(1),
             quota_parts: 100,
         }],
+        grants: Default::default(),
         is_deleted: false,
     };
     Signed::new(volume, &key(MANAGER))
@@ -85,6 +87,7 @@ fn shown() -> Box<Shown> {
     Box::new(Shown {
         volume: record(1),
         groups: vec![Signed::new(group, &key(MANAGER))],
+        grant: None,
     })
 }
 
