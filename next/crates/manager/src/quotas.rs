@@ -52,11 +52,9 @@ impl Needs {
     }
 }
 
-/// The quota at which a holder with so many parts of live data can overwrite for ever. A segment lies in
-/// one group, so each other group may be left with almost a segment's room.
+/// The quota at which a holder with so many parts of live data can overwrite for ever.
 fn need(volume: &Volume, live_parts: u64) -> u64 {
-    let stranded_parts = (volume.shares.len() as u64 - 1) * (segment_parts(volume) - 1);
-    least_quota_parts(volume.code, live_parts * part_blocks(volume)) + stranded_parts
+    least_quota_parts(volume.code, live_parts * part_blocks(volume))
 }
 
 fn segment_parts(volume: &Volume) -> u64 {
@@ -287,11 +285,11 @@ impl Quotas {
             return 0;
         }
         let asked_parts = self.needs.get(&volume.id).filter(|_| !volume.is_idle());
-        // Garbage takes the place of the tenth that is meant for it, but not that of the reserves.
+        // Garbage takes the place of the room that is meant for it, but not that of the reserves.
         let live_parts = live_parts(volume);
         let garbage_parts = committed_parts - live_parts;
         need(volume, live_parts)
-            .saturating_add(garbage_parts.saturating_sub(live_parts / 9))
+            .saturating_add(garbage_parts.saturating_sub(live_parts / 12))
             .max(asked_parts.copied().unwrap_or(0))
     }
 

@@ -23,6 +23,9 @@ pub use peers::Peers;
 pub use read::Blocks;
 use space::Space;
 
+/// Keeps a closer whose groups are all full from sending without pause.
+const MOVE_PAUSE: std::time::Duration = std::time::Duration::from_millis(20);
+
 /// The blocks in a whole part of a new segment.
 pub fn part_blocks(code: Code) -> usize {
     MAX_PART_ROWS * code.data()
@@ -59,6 +62,9 @@ impl Segments {
     /// Laid end to end, `data` is from 1 to `MAX_SEGMENT_BLOCKS` blocks, and each item is a whole
     /// number of blocks. The segment takes `blocks.div_ceil(part_blocks)` parts of the group with the
     /// most room. If that group has too few, this waits. The parts are counted from this call on.
+    ///
+    /// A closer does not know in which groups the deposed holder's unfinished segments take room. So its
+    /// segment goes on to the next group if the members say that theirs is full.
     pub fn put(
         &self,
         mark: Mark,
@@ -70,8 +76,19 @@ impl Segments {
         let shape = shape.expect("a segment has from 1 to MAX_SEGMENT_BLOCKS blocks");
 
         let claim = self.space.claim(mark, shape.parts() as u64);
-        let session = self.session.clone();
-        async move { put::put(&session, claim.place().await, shape, data, priority).await }
+        let (session, space) = (self.session.clone(), self.space.clone());
+        async move {
+            let mut segment = claim.place().await;
+            loop {
+                if let Some(certified) =
+                    put::put(&session, segment, shape, data.clone(), priority).await
+                {
+                    return certified;
+                }
+                segment = space.move_on(segment);
+                session.context().sleep(MOVE_PAUSE).await;
+            }
+        }
     }
 
     /// Counts a segment of the deposed holder, which a closer has found in a notice.

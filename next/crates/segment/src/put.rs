@@ -1,6 +1,9 @@
 //! Storing a segment, until n − f members have signed for it.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
+use futures::FutureExt;
 use stonework_map::{
     Certificate, Certified, Group, Line, Misbehaviour, Parts, Position, SeatSignature, SegmentId,
     Shape, Statement,
@@ -8,15 +11,16 @@ use stonework_map::{
 use stonework_mutant::mutant;
 use stonework_seal::{Column, SealedSegment};
 use stonework_task::{Session, first};
-use stonework_wire::{Body, Priority, Reply};
+use stonework_wire::{Body, Priority, Refusal, Reply};
 
+/// Gives `None` if a closer finds the group full, and has others to try.
 pub(crate) async fn put(
     session: &Session,
     segment: SegmentId,
     shape: Shape,
     data: Vec<Bytes>,
     priority: Priority,
-) -> Certified {
+) -> Option<Certified> {
     let seal = move || SealedSegment::new(&segment.name(), shape, &data);
     let sealed = session.context().compute(seal).await;
     let mut put = Put {
@@ -39,12 +43,13 @@ pub(crate) async fn put(
         session.changed().until(|| present().is_some()).await;
         let group = present().expect("it has just been there");
         let is_replaced = || present().is_none_or(|new| new.revision != group.revision);
-        first(session.changed().until(is_replaced), put.send_to(&group)).await;
+        let replaced = session.changed().until(is_replaced).map(|()| Some(()));
+        first(replaced, put.send_to(&group)).await?;
         if !is_replaced() {
-            return Certified {
+            return Some(Certified {
                 line: put.line,
                 certificate: Certificate(put.receipts),
-            };
+            });
         }
     }
 }
@@ -59,8 +64,8 @@ struct Put<'a> {
 }
 
 impl Put<'_> {
-    /// Ends once it has receipts from n − f seats of this record.
-    async fn send_to(&mut self, group: &Group) {
+    /// Ends once it has receipts from n − f seats of this record, or with `None` as [`put`] does.
+    async fn send_to(&mut self, group: &Group) -> Option<()> {
         let (statement, context) = (Statement::receipt(&self.line), self.session.context());
         let seat_at = |position: Position| &group.members[usize::from(position)];
         let is_valid =
@@ -89,6 +94,11 @@ impl Put<'_> {
             round.send(seat_at(position).endpoint.server, body, leaves);
         }
 
+        let volume = self.session.volume();
+        let (may_move, mut full) = (
+            volume.log.is_fenced && volume.shares.len() > 1,
+            BTreeSet::new(),
+        );
         while self.receipts.len() < group.code.quorum() - usize::from(mutant!(few_receipts)) {
             let answer = round.next().await;
             let position = asked[answer.index];
@@ -100,8 +110,13 @@ impl Put<'_> {
                 Ok(Reply::Receipt { signature, .. }) if signature.since > group.epoch => {}
                 Ok(Reply::Receipt { .. }) => context.accuse(answer.server, Misbehaviour::Forgery),
                 Ok(_) => context.accuse(answer.server, Misbehaviour::Malformed),
+                Err(Refusal::OverQuota) if may_move => _ = full.insert(position),
                 Err(_) => {}
             }
+            if full.len() > group.code.faults() {
+                return None;
+            }
         }
+        Some(())
     }
 }

@@ -63,6 +63,19 @@ impl Space {
         }
     }
 
+    /// Counts the segment in the next group instead, whatever room that seems to have, and gives its id there.
+    pub fn move_on(&self, segment: SegmentId) -> SegmentId {
+        let mut counts = self.counts();
+        let position = counts.room.iter().position(|&(id, _)| id == segment.group);
+        let (group, _) = counts.room[position.map_or(0, |at| (at + 1) % counts.room.len())];
+        let moved = SegmentId { group, ..segment };
+
+        let parts = counts.unsettled.get(&segment).copied().unwrap_or(0);
+        counts.add(segment, 0);
+        counts.add(moved, parts);
+        moved
+    }
+
     pub fn free_parts(&self) -> u64 {
         let counts = self.counts();
         let room: i128 = counts.room.iter().map(|&(_, room)| room.max(0)).sum();

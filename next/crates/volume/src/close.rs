@@ -7,9 +7,7 @@
 use std::collections::BTreeSet;
 
 use stonework_index::Cleaning;
-use stonework_map::{
-    Afterwards, Credentials, MAX_SEGMENT_BLOCKS, Mark, Petition, Statement, Volume,
-};
+use stonework_map::{Afterwards, Credentials, Mark, Petition, Statement, Volume};
 use stonework_mutant::mutant;
 use stonework_segment::part_blocks;
 use stonework_task::{Session, first};
@@ -19,9 +17,10 @@ use crate::buffer::Layer;
 use crate::commit::{Committer, MAX_RUNS, MAX_SEGMENTS};
 use crate::entry::{Body, Payload, Placed};
 use crate::extents::Place;
+use crate::pack::Layout;
 use crate::petitioner::Petitioner;
 use crate::space::quota_parts;
-use crate::{Resources, Tuning, pack};
+use crate::{Resources, Tuning};
 
 /// The numbers that a closer takes in its generation.
 const PACK_NUMBER: u64 = 1;
@@ -73,14 +72,18 @@ pub async fn close(committer: &Committer, afterwards: Afterwards) -> Findings {
     let in_memory = (layer.extents.iter()).filter(|one| matches!(one.place, Place::Memory(_)));
     let in_memory: Vec<_> = in_memory.cloned().collect();
     let blocks: u64 = in_memory.iter().map(|extent| extent.len()).sum();
-    let runs = layer.extents.len() + blocks.div_ceil(MAX_SEGMENT_BLOCKS as u64) as usize;
+    let layout = Layout::new(&committer.segments, in_memory);
+    let runs = layer.extents.len() + layout.segments() as usize;
     let parts =
         blocks.div_ceil(part_blocks(volume.code) as u64) + committer.index.commit_parts(runs);
 
     let draft = committer.draft(COMMIT_NUMBER, afterwards);
     let store = async {
         let mark = committer.mark(PACK_NUMBER);
-        for placed in pack::store(&committer.segments, mark, in_memory, Priority::Guest).await {
+        for placed in layout
+            .store(&committer.segments, mark, Priority::Guest)
+            .await
+        {
             layer.extents.extend(placed.extents(u64::MAX));
             layer.add_segment(&placed.segment);
         }

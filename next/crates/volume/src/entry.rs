@@ -10,7 +10,7 @@ use std::rc::Rc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stonework_log::EntryKind;
-use stonework_map::{BLOCK_BYTES, Certified, Code, MAX_SEGMENT_BLOCKS, Parts};
+use stonework_map::{BLOCK_BYTES, Certified, Code, Parts};
 
 use crate::extents::{Extent, Place};
 
@@ -98,11 +98,10 @@ impl Payload {
         borsh::to_vec(&(history, body)).expect("writing to memory cannot fail")
     }
 
-    /// At least the length of a head with so many runs, which names the segments of so many blocks.
-    pub(crate) fn max_head_bytes(code: Code, runs: u64, segment_blocks: u64) -> usize {
-        let segments = segment_blocks.div_ceil(MAX_SEGMENT_BLOCKS as u64) as usize;
+    /// At least the length of a head with so many runs, which names so many segments.
+    pub(crate) fn max_head_bytes(code: Code, runs: u64, segments: u64) -> usize {
         let segment_bytes = 128 + 72 * (code.width() + 1);
-        32 + runs as usize * size_of::<Range<u64>>() + segments * segment_bytes
+        32 + runs as usize * size_of::<Range<u64>>() + segments as usize * segment_bytes
     }
 
     /// Parses the payload of an entry of a volume of so many blocks. It may be any bytes at all.
@@ -223,7 +222,7 @@ mod tests {
     fn no_head_is_longer_than_the_log_was_charged_for() {
         for code in Code::ALL {
             let head = Payload::head(History::default(), &Body::Pack(vec![placed(code)]));
-            assert!(head.len() <= Payload::max_head_bytes(code, 2, 5));
+            assert!(head.len() <= Payload::max_head_bytes(code, 2, 1));
         }
         assert!(payloads()[1].len() <= Payload::max_head_bytes(Code::default(), 2, 0));
     }

@@ -5,60 +5,86 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::future::join_all;
 use stonework_map::{MAX_SEGMENT_BLOCKS, Mark};
-use stonework_segment::Segments;
+use stonework_segment::{Segments, part_blocks};
 use stonework_wire::Priority;
 
 use crate::entry::Placed;
 use crate::extents::Extent;
 
 /// The blocks of one segment.
-#[derive(Debug, Default, PartialEq)]
+#[derive(Default)]
 struct Filling {
     runs: Vec<Range<u64>>,
     data: Vec<Bytes>,
-    blocks: u64,
+    room: u64,
 }
 
-/// Stores extents that are in memory, and ends when every segment has its certificate. The extents
-/// ascend, so that neighbours share a part and die together. Only the very last part is not whole.
-///
-/// The segments take their share of the quota from this call on.
-pub fn store<I: IntoIterator<Item = Extent>>(
-    segments: &Segments,
-    mark: Mark,
-    extents: I,
-    priority: Priority,
-) -> impl Future<Output = Vec<Placed>> + use<I> {
-    join_all(fill(extents).into_iter().map(|Filling { runs, data, .. }| {
-        let segment = segments.put(mark, data, priority);
-        async {
-            let segment = segment.await;
-            Placed { segment, runs }
-        }
-    }))
-}
+/// Blocks that have been divided into segments, in which only the very last part is not whole.
+pub struct Layout(Vec<Filling>);
 
-fn fill(extents: impl IntoIterator<Item = Extent>) -> Vec<Filling> {
-    const FULL: u64 = MAX_SEGMENT_BLOCKS as u64;
-    let mut segments: Vec<Filling> = Vec::new();
+impl Layout {
+    /// Divides extents that are in memory. They ascend, so that neighbours share a part and die together.
+    ///
+    /// A segment must fit one group, and the group with the most room has at least the mean. So the
+    /// segments shrink with the room, and the quota can be used to its last part. A closer cannot know
+    /// how the room is spread over several groups, so each of its parts is a segment.
+    pub fn new(segments: &Segments, extents: impl IntoIterator<Item = Extent>) -> Self {
+        let volume = segments.session().volume();
+        let (groups, part_blocks) = (volume.shares.len() as u64, part_blocks(volume.code) as u64);
+        let mut free_parts = match volume.log.is_fenced && groups > 1 {
+            true => 0,
+            false => segments.free_parts(),
+        };
+        let mut fillings: Vec<Filling> = Vec::new();
 
-    for extent in extents {
-        let mut next = extent.blocks.start;
-        while next < extent.blocks.end {
-            if segments.last().is_none_or(|last| last.blocks == FULL) {
-                segments.push(Filling::default());
+        for extent in extents {
+            let mut next = extent.blocks.start;
+            while next < extent.blocks.end {
+                if fillings.last().is_none_or(|last| last.room == 0) {
+                    let parts =
+                        (free_parts / groups).clamp(1, MAX_SEGMENT_BLOCKS as u64 / part_blocks);
+                    free_parts = free_parts.saturating_sub(parts);
+                    fillings.push(Filling {
+                        room: parts * part_blocks,
+                        ..Filling::default()
+                    });
+                }
+                let filling = fillings.last_mut().expect("there is one with room");
+                let piece = extent.clip(&(next..next + filling.room));
+
+                match filling.runs.last_mut() {
+                    Some(run) if run.end == next => run.end = piece.blocks.end,
+                    _ => filling.runs.push(piece.blocks.clone()),
+                }
+                filling.data.push(piece.data().clone());
+                filling.room -= piece.len();
+                next = piece.blocks.end;
             }
-            let segment = segments.last_mut().expect("there is one with room");
-            let piece = extent.clip(&(next..next + FULL - segment.blocks));
-
-            match segment.runs.last_mut() {
-                Some(run) if run.end == next => run.end = piece.blocks.end,
-                _ => segment.runs.push(piece.blocks.clone()),
-            }
-            segment.data.push(piece.data().clone());
-            segment.blocks += piece.len();
-            next = piece.blocks.end;
         }
+        Self(fillings)
     }
-    segments
+
+    pub fn segments(&self) -> u64 {
+        self.0.len() as u64
+    }
+
+    pub fn runs(&self) -> u64 {
+        self.0.iter().map(|filling| filling.runs.len() as u64).sum()
+    }
+
+    /// Ends when every segment has its certificate. They take their share of the quota from this call on.
+    pub fn store(
+        self,
+        segments: &Segments,
+        mark: Mark,
+        priority: Priority,
+    ) -> impl Future<Output = Vec<Placed>> + use<> {
+        join_all(self.0.into_iter().map(|Filling { runs, data, .. }| {
+            let segment = segments.put(mark, data, priority);
+            async {
+                let segment = segment.await;
+                Placed { segment, runs }
+            }
+        }))
+    }
 }

@@ -5,14 +5,15 @@
 //!
 //! - **Reserves.** A change begins only if the quota then still has room for the holder to pack and
 //!   commit, for a closer to do the same again should the holder die at any point, and for the cleaner.
-//! - **A tenth for garbage.** A block that was a hole is taken only while the data fill at most nine
-//!   tenths of the rest. The cleaner then always finds parts that are worth copying.
+//! - **Room for garbage.** A block that was a hole is taken only while the data leave a thirteenth of
+//!   the rest, which with the index and the reserves is a tenth of the quota. The cleaner
+//!   then always finds parts that are worth copying.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use stonework_index::{Cleaning, Index, Usage};
-use stonework_map::{BLOCK_BYTES, Code, MAX_SEGMENT_BLOCKS, Petition, Volume};
+use stonework_map::{BLOCK_BYTES, Code, Petition, Volume};
 use stonework_segment::{Segments, part_blocks};
 use stonework_task::Time;
 
@@ -21,13 +22,13 @@ use crate::commit::Committer;
 use crate::pace::Pace;
 use crate::writer::Load;
 
-/// With a tenth of garbage, copying this many parts gains at least one.
+/// With a thirteenth of garbage, copying this many parts gains at least one.
 const MIN_CLEANING_PARTS: u64 = 16;
 
 /// About what the index takes for each block, once random overwrites have left no runs.
 const INDEX_BYTES_PER_BLOCK: u64 = 24;
 
-/// The least quota with which a holder takes so many blocks of data, on one group. The index of
+/// The least quota with which a holder takes so many blocks of data. The index of
 /// scattered blocks in a large volume may need a little more.
 pub fn least_quota_parts(code: Code, live_blocks: u64) -> u64 {
     quota_with_index(part_blocks(code) as u64, live_blocks, 0)
@@ -40,7 +41,7 @@ fn quota_with_index(part_blocks: u64, live_blocks: u64, index_parts: u64) -> u64
 
     // The index has as much garbage as pages, and the holder and a closer may each write it anew. Each
     // of the two also packs a part, and one more is being written.
-    data + data.div_ceil(9) + 4 * index + 3 + min_cleaning_parts(data)
+    data + data.div_ceil(12) + 4 * index + 3 + min_cleaning_parts(data)
 }
 
 /// The least room in which the cleaner can gain a part, which for little data is room for all of it.
@@ -115,9 +116,8 @@ struct Committing {
     effort: Effort,
     began: (Moment, Time),
     new_blocks: u64,
-    /// The parts that were free when it began, and the most that its index takes.
+    /// The parts that were free when it began.
     free_parts: u64,
-    index_parts: u64,
     /// While the index is being stored: the most parts that the volume may then take, apart from what
     /// is begun above the commit.
     ceiling_parts: Option<u64>,
@@ -213,16 +213,10 @@ impl Space {
         min_cleaning_parts(self.parts(self.live_blocks(0)))
     }
 
-    /// A segment lies in one group, so all the others may be left with almost a segment's room.
-    fn stranded_parts(&self) -> u64 {
-        let others = self.segments.session().volume().shares.len() as u64 - 1;
-        others * (self.parts(MAX_SEGMENT_BLOCKS as u64) - 1)
-    }
-
     /// The quota in which so many blocks can be overwritten for ever.
     fn quota_for(&self, live_blocks: u64) -> u64 {
         let index_parts = self.index.commit_parts(0);
-        quota_with_index(self.part_blocks, live_blocks, index_parts) + self.stranded_parts()
+        quota_with_index(self.part_blocks, live_blocks, index_parts)
     }
 
     /// How far ahead of its data the volume's quota should be.
@@ -287,16 +281,7 @@ impl Space {
     }
 
     /// Whether there is a petition for room to send.
-    pub fn wants_room(&mut self) -> bool {
-        // A pin, a lowered quota or a liar can leave a commit without its reserve. It then waits for room.
-        if let Some(commit) = &self.committing
-            && commit.ceiling_parts.is_some()
-            && commit.free_parts.max(self.segments.free_parts()) < commit.index_parts
-            && self.time() >= self.ask_after
-        {
-            let needed = self.quota() + commit.index_parts + self.target_room();
-            self.want(needed, needed);
-        }
+    pub fn wants_room(&self) -> bool {
         (self.wanted_room).is_some_and(|(_, wished)| wished > self.quota())
     }
 
@@ -338,13 +323,13 @@ impl Space {
     /// needs none if the log is empty, so a volume that a close has left short can still be cleaned.
     fn reserved_parts(&self, load: &Load) -> u64 {
         let unpacked = self.parts(load.unpacked_blocks);
-        let runs = load.frozen.runs + load.active_runs();
+        let runs = load.frozen.runs + load.active_runs(self.part_blocks);
         let holders = unpacked + self.index.commit_parts(runs as usize);
         let closers = match runs {
             0 => 0,
             _ => holders + load.packing_parts,
         };
-        holders + closers + self.stranded_parts()
+        holders + closers
     }
 
     /// What the guest and the cleaner can share.
@@ -437,7 +422,6 @@ impl Space {
             began: (self.moment(), self.time()),
             new_blocks: std::mem::take(&mut self.new_blocks),
             free_parts,
-            index_parts,
             ceiling_parts: Some(taken + index_parts + cleaning.allowed_parts),
             copied_parts: cleaning.allowed_parts,
             pace,

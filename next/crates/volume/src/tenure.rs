@@ -298,7 +298,7 @@ impl Tenure {
         let mut backoff = self.shared.manager.backoff();
         loop {
             self.progress
-                .until(|| self.space.borrow_mut().wants_room())
+                .until(|| self.space.borrow().wants_room())
                 .await;
             let asking = self.space.borrow_mut().take_petition();
             let is_answered = self.shared.manager.ask(asking.petition()).await;

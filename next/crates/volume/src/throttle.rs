@@ -128,8 +128,11 @@ impl Throttle {
             return Some(Shortage::Memory);
         }
 
-        let segments = load.frozen.segments + load.active.segments + load.unpacked_segments();
-        if segments > MAX_SEGMENTS || load.frozen.runs + load.active_runs() > MAX_RUNS {
+        let segments =
+            load.frozen.segments + load.active.segments + load.unpacked_parts(space.part_blocks());
+        if segments > MAX_SEGMENTS
+            || load.frozen.runs + load.active_runs(space.part_blocks()) > MAX_RUNS
+        {
             return Some(Shortage::Commit);
         }
         (!space.allows(&present, &load)).then_some(Shortage::Space)

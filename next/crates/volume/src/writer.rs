@@ -14,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use stonework_index::Changes;
 use stonework_log::Entry;
-use stonework_map::{Code, Generation, Log, MAX_SEGMENT_BLOCKS, Mark};
+use stonework_map::{BLOCK_BYTES, Code, Generation, Log, Mark};
 use stonework_mutant::mutant;
 use stonework_segment::{Segments, part_blocks};
 use stonework_task::Time;
@@ -25,7 +25,7 @@ use crate::buffer::Buffer;
 use crate::entry::{Body, History, Payload, Placed};
 use crate::extents::{Extent, Extents};
 use crate::log_book::{Kind, LogBook};
-use crate::pack;
+use crate::pack::Layout;
 use crate::ticket::Ticket;
 
 /// What has been begun for one commit to cover.
@@ -76,22 +76,23 @@ impl Load {
             }
             Next::Write { blocks } => {
                 self.active.written_blocks += blocks;
-                self.active.runs += 2;
-                self.active.segments += 1;
-                self.active.parts += blocks.div_ceil(part_blocks);
+                let parts = blocks.div_ceil(part_blocks);
+                self.active.runs += 1 + parts;
+                self.active.segments += parts;
+                self.active.parts += parts;
             }
         }
         self
     }
 
-    /// The segments that a pack would store now. Each may split a run.
-    pub fn unpacked_segments(&self) -> u64 {
-        self.unpacked_blocks.div_ceil(MAX_SEGMENT_BLOCKS as u64)
+    /// The parts that a pack would store now. Each may be a segment of its own, and so split a run.
+    pub fn unpacked_parts(&self, part_blocks: u64) -> u64 {
+        self.unpacked_blocks.div_ceil(part_blocks)
     }
 
     /// At least the runs of the next commit.
-    pub fn active_runs(&self) -> u64 {
-        self.active.runs + self.unpacked_segments()
+    pub fn active_runs(&self, part_blocks: u64) -> u64 {
+        self.active.runs + self.unpacked_parts(part_blocks)
     }
 }
 
@@ -110,6 +111,18 @@ struct Change {
 }
 
 impl Change {
+    fn new(kind: Kind, history: History) -> Self {
+        Self {
+            kind,
+            history,
+            extents: Vec::new(),
+            body: None,
+            packing: (0, 0),
+            tickets: Vec::new(),
+            step: None,
+        }
+    }
+
     fn segments(&self) -> &[Placed] {
         self.body.as_ref().map_or(&[], Body::segments)
     }
@@ -181,32 +194,39 @@ impl Writer {
 
     /// The most that the entry takes of the log's quota.
     pub fn charge(&self, next: Next) -> u64 {
-        let bytes = match next {
-            Next::Data { blocks, runs } => {
-                let data_bytes = blocks as usize * stonework_map::BLOCK_BYTES;
-                Payload::max_head_bytes(self.code, runs, 0) + data_bytes
-            }
-            Next::Trim { runs } => Payload::max_head_bytes(self.code, runs, 0),
-            Next::Write { blocks } => Payload::max_head_bytes(self.code, 1, blocks),
-        };
-        stonework_log::charge(self.code.log(), bytes)
+        match next {
+            Next::Data { blocks, runs } => self.charge_for(runs, 0, blocks),
+            Next::Trim { runs } => self.charge_for(runs, 0, 0),
+            Next::Write { blocks } => self.charge_for(self.parts(blocks), self.parts(blocks), 0),
+        }
     }
 
     /// The most that the notice of a pack of so many blocks takes of the log's quota.
     pub fn pack_charge(&self, blocks: u64) -> u64 {
-        let bytes = Payload::max_head_bytes(self.code, blocks, blocks);
-        stonework_log::charge(self.code.log(), bytes)
+        self.charge_for(blocks, self.parts(blocks), 0)
+    }
+
+    fn charge_for(&self, runs: u64, segments: u64, data_blocks: u64) -> u64 {
+        let head_bytes = Payload::max_head_bytes(self.code, runs, segments);
+        stonework_log::charge(
+            self.code.log(),
+            head_bytes + data_blocks as usize * BLOCK_BYTES,
+        )
+    }
+
+    fn parts(&self, blocks: u64) -> u64 {
+        blocks.div_ceil(part_blocks(self.code) as u64)
     }
 
     /// Begins what has been taken from the backlog.
     pub fn begin(&mut self, next: Next, batch: Batch) {
-        let kind = match next {
-            Next::Data { .. } => Kind::Data,
-            Next::Trim { .. } => Kind::Trim,
-            Next::Write { .. } => Kind::Write,
+        let runs = || batch.extents.iter().map(|one| one.blocks.clone()).collect();
+        let (number, change) = match next {
+            Next::Data { .. } => self.log_entry(Kind::Data, self.charge(next), Body::Data(runs())),
+            Next::Trim { .. } => self.log_entry(Kind::Trim, self.charge(next), Body::Trim(runs())),
+            Next::Write { .. } => self.store(Kind::Write, batch.extents.clone(), Priority::Guest),
         };
-        let (number, history) = self.book.begin(kind, self.charge(next));
-        let trimmed_blocks = u64::from(kind == Kind::Trim) * batch.extents.blocks();
+        let (kind, blocks) = (change.kind, batch.extents.blocks());
         let extents = batch.extents.into_iter();
         let extents: Vec<_> = extents.map(|one| Extent { number, ..one }).collect();
         for extent in &extents {
@@ -216,68 +236,82 @@ impl Writer {
             }
         }
 
-        self.load = self.load.with(next, part_blocks(self.code) as u64);
+        if kind != Kind::Write {
+            self.load = self.load.with(next, part_blocks(self.code) as u64);
+        }
         self.load.unpacked_blocks = self.buffer.unpacked().blocks();
         let active = &mut self.load.active;
-        active.trimmed_blocks = active.trimmed_blocks.saturating_add(trimmed_blocks);
         (active.since).get_or_insert(self.segments.session().context().now());
+        match kind {
+            Kind::Trim => active.trimmed_blocks = active.trimmed_blocks.saturating_add(blocks),
+            Kind::Write => {
+                active.written_blocks += blocks;
+                active.runs += 1;
+            }
+            Kind::Data | Kind::Pack => {}
+        }
 
-        let runs = || extents.iter().map(|one| one.blocks.clone()).collect();
-        let body = match kind {
-            Kind::Data => Some(Body::Data(runs())),
-            Kind::Trim => Some(Body::Trim(runs())),
-            _ => None,
-        };
-        let to_store = body.is_none().then(|| extents.clone());
-        let change = Change {
-            kind,
-            history,
-            extents,
-            body,
-            packing: (0, 0),
-            tickets: batch.tickets,
-            step: None,
-        };
-        self.changes.insert(number, change);
-        match to_store {
-            Some(extents) => self.store(number, extents, Priority::Guest),
-            None => self.append(number),
+        let tickets = batch.tickets;
+        self.changes.insert(
+            number,
+            Change {
+                extents,
+                tickets,
+                ..change
+            },
+        );
+        if kind != Kind::Write {
+            self.append(number);
         }
     }
 
     /// Begins a pack, for which room has been kept in the log and in the quota.
     pub fn pack(&mut self) {
-        let blocks = self.load.unpacked_blocks;
-        let (number, history) = self.book.begin(Kind::Pack, self.pack_charge(blocks));
-        let parts = blocks.div_ceil(part_blocks(self.code) as u64);
-        let logged_blocks = mem::take(&mut self.load.logged_blocks);
-
-        self.load.active.runs = self.load.active_runs();
-        self.load.active.segments += self.load.unpacked_segments();
-        self.load.active.parts += parts;
-        self.load.packing_blocks += logged_blocks;
-        self.load.packing_parts += parts;
+        let extents = self.buffer.take_unpacked();
+        let packing = (
+            mem::take(&mut self.load.logged_blocks),
+            self.parts(extents.blocks()),
+        );
+        self.load.packing_blocks += packing.0;
+        self.load.packing_parts += packing.1;
         self.load.unpacked_blocks = 0;
 
-        let change = Change {
-            kind: Kind::Pack,
-            history,
-            extents: Vec::new(),
-            body: None,
-            packing: (logged_blocks, parts),
-            tickets: Vec::new(),
-            step: None,
-        };
-        self.changes.insert(number, change);
-        let extents = self.buffer.take_unpacked();
-        self.store(number, extents.into_iter().collect(), Priority::Background);
+        let (number, change) = self.store(Kind::Pack, extents, Priority::Background);
+        self.changes.insert(number, Change { packing, ..change });
     }
 
-    fn store(&mut self, number: u64, extents: Vec<Extent>, priority: Priority) {
+    /// Takes the number of an entry that needs no segment.
+    fn log_entry(&mut self, kind: Kind, charge: u64, body: Body) -> (u64, Change) {
+        let (number, history) = self.book.begin(kind, charge);
+        let body = Some(body);
+        (
+            number,
+            Change {
+                body,
+                ..Change::new(kind, history)
+            },
+        )
+    }
+
+    /// Takes the number of a notice, and begins to store its segments.
+    fn store(&mut self, kind: Kind, extents: Extents, priority: Priority) -> (u64, Change) {
+        self.load.active.parts += self.parts(extents.blocks());
+        let layout = Layout::new(&self.segments, extents);
+        self.load.active.segments += layout.segments();
+        self.load.active.runs += layout.segments();
+
+        let charge = self.charge_for(layout.runs(), layout.segments(), 0);
+        let (number, history) = self.book.begin(kind, charge);
         let generation = self.generation;
-        let mark = Mark { generation, number };
-        let stored = pack::store(&self.segments, mark, extents, priority);
-        self.await_step(number, stored.map(Event::Stored));
+        let stored = layout.store(&self.segments, Mark { generation, number }, priority);
+        let step = Some(self.await_step(number, stored.map(Event::Stored)));
+        (
+            number,
+            Change {
+                step,
+                ..Change::new(kind, history)
+            },
+        )
     }
 
     fn append(&mut self, number: u64) {
@@ -306,15 +340,19 @@ impl Writer {
             drop_through: self.book.drop_through(),
         };
         let appended = stonework_log::append(self.segments.session(), &self.log, entry);
-        self.await_step(number, appended.map(|()| Event::Appended));
+        let step = self.await_step(number, appended.map(|()| Event::Appended));
+        self.changes.get_mut(&number).expect("it has begun").step = Some(step);
     }
 
-    fn await_step(&mut self, number: u64, step: impl Future<Output = Event> + 'static) {
+    fn await_step(
+        &mut self,
+        number: u64,
+        step: impl Future<Output = Event> + 'static,
+    ) -> AbortHandle {
         let step = step.map(move |event| (number, event)).boxed_local();
         let (step, handle) = futures::future::abortable(step);
         self.steps.push(step);
-        let change = self.changes.get_mut(&number).expect("it has begun");
-        change.step = Some(handle);
+        handle
     }
 
     /// Takes the changes as far as their answers allow, and is ready if any has come further. It must

@@ -76,7 +76,10 @@ fn a_close_finds_room_wherever_the_holder_dies() {
 fn overwrites_go_on_over_several_groups() {
     let mut guest = Guest::new(Setup {
         groups: 3,
-        ..limited(16 * MIB, 45)
+        ..limited(
+            16 * MIB,
+            least_quota_parts(Code::default(), 4096).div_ceil(3),
+        )
     });
     guest.fill(0..16 * MIB);
     guest.overwrite(0..4096, 1, 3000, 32);
@@ -125,7 +128,8 @@ fn writes_wait_and_never_fail_while_no_manager_runs() {
             guest.finish(write).unwrap();
         }
     }
-    guest.check_all();
+    // The overwrite that waits may have taken effect for some of its blocks.
+    guest.check(MIB..4 * MIB);
 
     guest.step(Action::Outage);
     for write in waiting {
@@ -175,11 +179,11 @@ fn live_at_the_brim(seed: u64) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let code = Code::ALL[[0, 0, 0, 1, 2, 3][rng.random_range(0..6)]];
     let (groups, live_blocks) = (
-        [1, 1, 1, 2][rng.random_range(0..4)],
+        [1, 1, 2, 7][rng.random_range(0..4)],
         rng.random_range(256..4096),
     );
     let size_bytes = [16 * MIB, 1024 * MIB, 16 << 40][rng.random_range(0..3)];
-    let quota_parts = (least_quota_parts(code, live_blocks) + 20 * (groups - 1)).div_ceil(groups);
+    let quota_parts = least_quota_parts(code, live_blocks).div_ceil(groups);
     let mut guest = Guest::new(Setup {
         code,
         groups: groups as usize,
