@@ -183,10 +183,15 @@ impl Generator {
         // An open loop must not count the start of its threads as latency.
         let start_ns = monotonic_ns() + offered_iops.map_or(0, |_| 10_000_000);
         let mut total = StepStats::new();
+        let busy_workers = match step.pace {
+            Pace::Lone => 1,
+            Pace::Open(_) | Pace::Closed(_) => self.workers.len(),
+        };
         std::thread::scope(|scope| {
             let running: Vec<_> = self
                 .workers
                 .iter_mut()
+                .take(busy_workers)
                 .map(|worker| scope.spawn(move || worker.run(step, start_ns)))
                 .collect();
             running.into_iter().try_for_each(|thread| -> Result<()> {

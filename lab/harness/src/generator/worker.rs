@@ -49,6 +49,8 @@ pub enum Pace {
     Open(f64),
     /// A closed loop, with this many requests in flight on each connection.
     Closed(usize),
+    /// One request at a time, on the first connection alone.
+    Lone,
 }
 
 /// The end of a step.
@@ -210,6 +212,7 @@ impl Worker {
             Pace::Closed(depth) => {
                 self.run_closed(depth, &mut requests, end_ns, passes, &mut stats)?
             }
+            Pace::Lone => self.run_closed(1, &mut requests[..1], end_ns, passes, &mut stats)?,
         }
         while self.in_flight > 0 {
             self.poll_once(MAX_WAIT_NS, &mut stats)?;
@@ -291,9 +294,10 @@ impl Worker {
             passes.saturating_mul(connection.share.end - connection.share.start)
         };
         let mut bytes_left: Vec<u64> = self.connections.iter().map(budget).collect();
-        self.touched = (0..self.connections.len()).collect();
+        self.touched = (0..requests.len()).collect();
         while monotonic_ns() < end_ns {
-            for &index in &self.touched {
+            let count = requests.len();
+            for &index in self.touched.iter().filter(|&&index| index < count) {
                 let connection = &mut self.connections[index];
                 while connection.client.in_flight() < depth && bytes_left[index] > 0 {
                     let request = requests[index].next(&mut self.random);

@@ -129,6 +129,8 @@ enum Row {
     /// 4 KiB random writes
     #[value(name = "write-4k")]
     Write4k,
+    /// 4 KiB random writes, one at a time
+    LoneWrite,
     /// 4 KiB random reads, and the disk reads for each cold fragment
     #[value(name = "read-4k")]
     Read4k,

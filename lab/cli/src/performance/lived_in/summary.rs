@@ -28,7 +28,7 @@ enum Goal {
     TimesReplicas(f64),
 }
 
-const LINES: [(&str, Figure, Goal); 34] = {
+const LINES: [(&str, Figure, Goal); 35] = {
     use Figure::{Milliseconds, Plain, Quotient, Rate};
     [
         ("times overwritten", Plain("/age_passes"), Goal::None),
@@ -44,6 +44,11 @@ const LINES: [(&str, Figure, Goal); 34] = {
         ),
         ("disk bytes/byte", Plain("/write-4k-disk"), Goal::None),
         ("network bytes/byte", Plain("/write-4k-network"), Goal::None),
+        (
+            "lone write ms",
+            Milliseconds("/lone-write/write/p50_us"),
+            Goal::None,
+        ),
         (
             "4K reads/s",
             Rate("/read-4k/iops"),
@@ -284,13 +289,14 @@ mod tests {
 
     /// Every row that is measured by default, with this rate in all of them.
     fn column(subject: Subject, fill_percent: Option<u8>, rate: f64) -> Column {
-        let latency = json!({ "p999_us": 12_345.0, "max_us": 1_234_567.0 });
+        let latency = json!({ "p50_us": 750.0, "p999_us": 12_345.0, "max_us": 1_234_567.0 });
         let step = json!({
             "iops": rate, "ios_per_cpu_second": rate, "megabytes_per_second": rate / 10.0, "read": latency, "write": latency,
         });
         let steps = [
             "fresh-read",
             "write-4k",
+            "lone-write",
             "read-4k",
             "aged-read",
             "write-64k",

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{RecvTimeoutError, channel};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use stonework_lab_harness::{Generator, Measurement, Pace, Pattern, Until};
@@ -16,6 +16,7 @@ use crate::performance::subject::{self, KIB, LIAR, MIB, Stonework, sweep};
 // The depths are for each of the 16 volumes.
 const READ_4K: Load = Load(Pattern::Randread, 4 * KIB, Pace::Closed(8));
 const WRITE_4K: Load = Load(Pattern::Randwrite, 4 * KIB, Pace::Closed(8));
+const LONE_WRITE: Load = Load(Pattern::Randwrite, 4 * KIB, Pace::Lone);
 const WRITE_64K: Load = Load(Pattern::Randwrite, 64 * KIB, Pace::Closed(4));
 const READ_1M: Load = Load(Pattern::Read, MIB, Pace::Closed(2));
 const WRITE_1M: Load = Load(Pattern::Write, MIB, Pace::Closed(2));
@@ -154,6 +155,7 @@ impl Trial<'_> {
 
         self.age()?;
         self.row(Row::Write4k, "write-4k", WRITE_4K)?;
+        self.row(Row::LoneWrite, "lone-write", LONE_WRITE)?;
         self.small_reads()?;
         self.row(Row::AgedRead, "aged-read", READ_1M)?;
         self.row(Row::Write64k, "write-64k", WRITE_64K)?;
@@ -265,11 +267,18 @@ impl Trial<'_> {
         Load(pattern, block_bytes, Pace::Closed(OVERWRITE_DEPTH))
     }
 
+    /// Measures each pass by itself, so that the results show whether cleaning has become steady.
     fn age(&mut self) -> Result<()> {
-        let until = Until::PassesWithin(self.arguments.age, self.arguments.max_age_duration);
-        let aged = self.step("age", self.scattered_writes(), until)?;
+        let (began, mut written_bytes) = (Instant::now(), 0.0);
+        for pass in 1..=self.arguments.age {
+            let Some(left) = self.arguments.max_age_duration.checked_sub(began.elapsed()) else {
+                break;
+            };
+            let until = Until::PassesWithin(1, left);
+            let aged = self.step(&format!("age-{pass}"), self.scattered_writes(), until)?;
+            written_bytes += aged.megabytes_per_second * 1e6 * aged.seconds;
+        }
 
-        let written_bytes = aged.megabytes_per_second * 1e6 * aged.seconds;
         self.column.add(
             "age_passes",
             written_bytes / self.generator.data_bytes() as f64,
