@@ -49,6 +49,9 @@ enum Task {
     Mutants {
         /// Only these mutants
         names: Vec<String>,
+        /// Those of the second engine, in next/
+        #[arg(long)]
+        next: bool,
         /// Count how many of this many seeds catch each
         #[arg(long, value_name = "SEEDS")]
         sample: Option<u64>,
@@ -157,7 +160,7 @@ fn test(filter: Option<String>) -> Result<()> {
         return Ok(());
     }
     test_python()?;
-    mutants::run(&[], None)?;
+    mutants::run(&mutants::FIRST, &[], None)?;
     next::check()
 }
 
@@ -192,7 +195,18 @@ fn main() -> ExitCode {
         Task::Deny { checks } => deny(&checks),
         Task::Deb => deb::run(),
         Task::Bench { arguments } => bench::run(&arguments),
-        Task::Mutants { names, sample } => mutants::run(&names, sample),
+        Task::Mutants {
+            names,
+            next,
+            sample,
+        } => {
+            let engine = if next {
+                &mutants::NEXT
+            } else {
+                &mutants::FIRST
+            };
+            mutants::run(engine, &names, sample)
+        }
     };
     done.inspect_err(|error| eprintln!("error: {error:#}"))
         .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)

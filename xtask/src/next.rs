@@ -10,7 +10,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::{cargo, output, packages, root, run};
+use crate::{cargo, mutants, output, packages, root, run};
 
 const PASSING_TESTS: &str = "next/passing-tests.txt";
 
@@ -25,6 +25,8 @@ pub fn check() -> Result<()> {
     run(cargo_in_next("doc --workspace --no-deps --lib").env("RUSTDOCFLAGS", "-D warnings"))?;
     run(&mut cargo_in_next("build --workspace --bins"))?;
     run(&mut cargo_in_next("test --workspace --no-fail-fast"))?;
+
+    mutants::run(&mutants::NEXT, &[], None)?;
 
     let list = fs::read_to_string(root().join(PASSING_TESTS))?;
     for (target, names) in parse(&list)? {

@@ -4,6 +4,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use stonework_map::{Admission, Incarnation, LogSeat, MemberReport, ServerId, Start, Term};
 use stonework_mutant::mutant;
 
+/// A disk that is behind goes on from this far above the last heartbeat. The disk that it replaces had come
+/// further than that heartbeat said, and would otherwise look sound if it came back.
+const POSITION_LEAP: u64 = 1 << 32;
+
+/// Leaves room to count on from whatever a liar reports.
+const MAX_POSITION: u64 = u64::MAX / 2;
+
 /// What the manager keeps of one server's runs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Standing {
@@ -24,7 +31,7 @@ impl Standing {
         term: Term,
     ) -> Option<Admission> {
         if report.is_admitted && report.incarnation == self.incarnation {
-            self.position = self.position.max(report.position.min(u64::MAX / 2));
+            self.position = self.position.max(report.position.min(MAX_POSITION));
             return None;
         }
 
@@ -33,6 +40,9 @@ impl Standing {
             self.incarnation = report.incarnation;
             if report.position < self.position || report.position == 0 {
                 self.sound_since = self.start;
+                if !mutant!(admit_former_disk) {
+                    self.position = (self.position + POSITION_LEAP).min(MAX_POSITION);
+                }
             } else if mutant!(admit_forgets_refusal) {
                 self.sound_since = Start(0);
             }
@@ -56,6 +66,7 @@ impl Standing {
     /// The server's seat in a new log.
     pub fn seat(&self, server: ServerId, term: Term) -> LogSeat {
         let start = self.latest(term);
+        mutant!(seats_from_backup => let start = self.start);
         LogSeat { server, start }
     }
 

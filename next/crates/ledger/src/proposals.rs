@@ -17,9 +17,8 @@ use stonework_wire::{Body, Priority, Reply};
 pub async fn propose(session: &Session, proposal: Signed<Proposal>) {
     let (before, next) = (session.volume(), &proposal.claim().volume);
     assert_eq!(next.revision, before.revision + 1);
-    if mutant!(fence_unstored) && next.log.is_fenced {
-        return;
-    }
+    mutant!(fence_unstored => if next.log.is_fenced { return });
+    mutant!(detached_has_no_log => if before.is_idle() { return });
 
     // A lying closer may never have shown the fence to the log, and the deposed holder would then go on
     // reading. The q members learn of the fence here at the latest.
@@ -51,6 +50,13 @@ pub enum Relearned {
 pub async fn relearn(session: &Session, term: Term) -> Relearned {
     let (known, manager) = (session.volume(), session.context().manager_key());
     let mut round = ask_log(session, Body::Promise { term });
+    mutant!(relearns_from_group => round = {
+        let mut round = session.round(Priority::Guest);
+        for seat in &session.credentials().groups[0].members {
+            round.send(seat.endpoint.server, Body::Promise { term }, Bytes::new());
+        }
+        round
+    });
     let mut highest: Option<Verified<Proposal>> = None;
 
     let mut answers = 0;
@@ -70,11 +76,14 @@ pub async fn relearn(session: &Session, term: Term) -> Relearned {
             (proposal.and_then(|proposal| proposal.verify(&manager).ok())).filter(|found| {
                 (found.volume.id, found.volume.revision) == (known.id, known.revision + 1)
             });
-        highest = highest
-            .into_iter()
-            .chain(found)
-            .max_by_key(|found| found.term);
+        highest = highest.into_iter().chain(found).max_by_key(|found| {
+            (
+                mutant!(lowest_proposal).then_some(!found.term.0),
+                found.term,
+            )
+        });
     }
+    mutant!(ignores_proposals => highest = None);
     highest.map_or(Relearned::Nothing, |found| {
         Relearned::Proposal(found.volume.clone().into())
     })

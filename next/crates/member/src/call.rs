@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use stonework_map::{Accusation, Misbehaviour, PublicKey, Suspect, Verified, Volume};
+use stonework_mutant::mutant;
 use stonework_task::Context;
 use stonework_wire::{Refusal, Reply};
 
@@ -25,7 +26,7 @@ impl Call {
     /// Lets only the volume's user pass. `is_current` says that the request names something which no
     /// earlier user has had, so that it cannot be a deposed one's.
     pub fn require_user(&self, is_current: bool) -> Result<(), Refusal> {
-        if self.volume.is_used_by(&self.caller) {
+        if self.volume.is_used_by(&self.caller) || mutant!(anybody_is_the_user) {
             Ok(())
         } else if is_current {
             Err(self.convict(Misbehaviour::Unauthorized))
@@ -39,7 +40,7 @@ impl Call {
     }
 
     pub fn require_manager(&self) -> Result<(), Refusal> {
-        if !self.is_managers() {
+        if !self.is_managers() && !mutant!(anybody_is_the_manager) {
             return Err(self.convict(Misbehaviour::Unauthorized));
         }
         Ok(())

@@ -203,6 +203,7 @@ impl Log {
         if !fits {
             return Err(Refusal::OverQuota);
         }
+        mutant!(acks_unsynced => return Ok(Answer::Now(Reply::Done)));
         Ok(Answer::OnceDurable(Reply::Done))
     }
 

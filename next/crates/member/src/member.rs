@@ -356,6 +356,7 @@ impl State {
             return Err(Refusal::Conflict);
         }
         self.host.records.offer_proposal(proposal);
+        mutant!(stores_unsynced => return Ok(Answer::Now(Reply::Done)));
         Ok(Answer::OnceDurable(Reply::Done))
     }
 

@@ -149,7 +149,9 @@ impl Pieces {
             let parts = (0..).zip(checked.parts);
             let parts = parts.filter(|&(part, _)| lacking.contains(part)).collect();
             let written = host.storage.write_parts(segment, descriptor, column, parts);
-            written.await.map_err(|_| Refusal::OverQuota)?;
+            if !mutant!(receipts_unsynced) {
+                written.await.map_err(|_| Refusal::OverQuota)?;
+            }
         }
         records.await;
 

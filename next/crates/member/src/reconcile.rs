@@ -268,7 +268,10 @@ impl Reconciler {
     async fn compare(&self, last: &Volume, seated: &Seated) -> Result<(), Unavailable> {
         let (pace, group) = (&self.place.host.prompt_pace, self.place.group);
         let mut compared = BTreeSet::new();
-        for view in last.views().filter(|view| compared.insert(view.commit)) {
+        let views = last
+            .views()
+            .filter(|view| view.commit == last.view.commit || !mutant!(lazy_delete));
+        for view in views.filter(|view| compared.insert(view.commit)) {
             let roots = [
                 view.catalog(group),
                 self.deciding_root(&seated.volume, view.mark),

@@ -143,7 +143,9 @@ impl Voter {
         };
         let (position, seat) = seated.seat();
         let signature = vote.sign(&host.key, position, seat.since);
-        durable.await;
+        if !mutant!(votes_unsynced) {
+            durable.await;
+        }
         Ok((Reply::Vote { catalog, signature }, Bytes::new()))
     }
 
@@ -197,7 +199,10 @@ impl Voter {
             let (group, volume) = (seated.group.clone(), seated.volume.clone());
             let job = host.context.compute(move || {
                 let mut claims = claims.into_iter();
-                claims.find(|(receipt, certificate)| !certificate.proves(receipt, &group, &volume))
+                claims.find(|(receipt, certificate)| {
+                    !certificate.proves(receipt, &group, &volume)
+                        || mutant!(waits_for_any_seat) && certificate.is_ahead_of(&group)
+                })
             });
             match job.await {
                 Some((_, failed)) if failed.is_ahead_of(&seated.group) => {

@@ -15,7 +15,7 @@ use stonework_volume::Holder;
 use crate::history::SECTORS_IN_BLOCK;
 use crate::judge::Snapshot;
 use crate::lying_host::Misdeed;
-use crate::{Lie, NodeId, Site, World};
+use crate::{Lie, LyingHost, NodeId, Site, World};
 
 /// A write of this many blocks goes straight into a segment.
 pub(crate) const LARGE_BLOCKS: u64 = 32;
@@ -364,7 +364,12 @@ impl World {
 
         let rng = ChaCha8Rng::from_rng(&mut self.rng);
         let known = self.judge.borrow().segments.clone();
-        let misdeed = async |host| Misdeed { host, rng, known }.commit().await;
+        let manager = self.manager().filter(|_| self.rng.random_ratio(1, 4));
+        let news = manager.map(|manager| manager.credentials());
+        let misdeed = async |host: LyingHost| {
+            news.into_iter().for_each(|news| host.overhear(news));
+            Misdeed { host, rng, known }.commit().await
+        };
         self.with_liar(liar, misdeed).detach();
         Some(())
     }
@@ -377,9 +382,7 @@ impl World {
         if self.rng.random() {
             self.heartbeat(server, false);
         }
-        let machine = self.machine(server);
-        let is_behind = machine.image_position < machine.noted_position;
-        let is_emptied = !is_behind || self.rng.random_ratio(1, 4);
+        let is_emptied = !self.machine(server).is_image_behind || self.rng.random_ratio(1, 4);
         self.lose_rows(server, is_emptied);
         Some(())
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use stonework_map::{Parts, SegmentId};
-use stonework_storage::Storage;
+use stonework_storage::{Piece, Storage};
 
 use crate::actions::landmarks;
 use crate::history::SECTORS_IN_BLOCK;
@@ -213,7 +213,14 @@ impl World {
                         .get(&segment)
                         .filter(|_| is_member)
                         .map(|line| line.live);
-                    let held = disk.piece(segment).map(|piece| piece.held);
+                    let is_genuine = |piece: &Piece| {
+                        (lines.get(&segment))
+                            .is_none_or(|line| line.descriptor == piece.descriptor || !is_member)
+                    };
+                    let held = disk
+                        .piece(segment)
+                        .filter(is_genuine)
+                        .map(|piece| piece.held);
                     if is_misfit(wanted.unwrap_or_default(), held.unwrap_or_default()) {
                         return Some(format!(
                             "server {server} holds {held:?} of {segment:?}, and not {wanted:?}"

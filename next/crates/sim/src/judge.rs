@@ -126,6 +126,9 @@ impl Judge {
     }
 
     pub(crate) fn convict(&mut self, verdict: Verdict, evidence: String) {
+        // A false accusation is often only the first sign of something worse.
+        (self.violation)
+            .take_if(|first| first.verdict == Verdict::Slander && verdict != first.verdict);
         self.violation
             .get_or_insert(Violation { verdict, evidence });
     }

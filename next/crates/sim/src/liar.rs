@@ -13,7 +13,7 @@ use crate::keys;
 pub enum Lie {
     /// It says nothing at all.
     Silent,
-    /// It signs for everything, and then denies having anything.
+    /// It signs for everything, stores none of it, and denies having anything.
     Deny,
     /// It lists its entries, and then hands over neither them nor a denial.
     Boast,
@@ -40,11 +40,11 @@ impl Lie {
         Self::Invent,
     ];
 
-    /// The answer that the liar gives without asking its member, if any. The member sees the request anyway.
+    /// The answer that the liar gives without asking its member, if any.
     pub(crate) fn answer(self, request: &Request, knowledge: &Knowledge) -> Option<Response> {
         let result = match (&request.body, self) {
             (_, Self::Silent) => return None,
-            (_, Self::Invent) if request.id % 3 != 0 => knowledge.invention(request),
+            (_, Self::Invent) if !request.id.is_multiple_of(3) => knowledge.invention(request),
             (Body::Append { .. } | Body::Confirm { .. } | Body::Propose(_), _) => Ok(Reply::Done),
             (Body::Put { .. }, _) => Ok(knowledge.receipt(request)?),
             (Body::List { .. }, Self::Deny) => Ok(Reply::Entries(Vec::new())),

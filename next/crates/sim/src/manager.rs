@@ -7,6 +7,7 @@ use std::rc::Rc;
 use stonework_ledger::next::{self, LogPlan};
 use stonework_ledger::{Relearned, Standing, may_dismiss_former, propose, relearn, replace_member};
 use stonework_map::*;
+use stonework_mutant::mutant;
 use stonework_task::{Context, PetitionId, Session, Signal};
 use stonework_volume::{Resources, settle};
 
@@ -344,6 +345,9 @@ impl Manager {
         while !self.is_ready() {
             match relearn(&Session::new(&self.context, self.credentials()), self.term).await {
                 Relearned::Record(volume) => self.adopt(volume),
+                Relearned::Proposal(volume) if mutant!(trusts_proposal) => {
+                    self.adopt(sign(*volume))
+                }
                 Relearned::Proposal(volume) => self.make(*volume).await,
                 Relearned::Nothing => self.rows.borrow_mut().must_relearn = false,
             }

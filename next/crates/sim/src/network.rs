@@ -38,6 +38,8 @@ pub(crate) enum Event {
         verdict: Result<Credentials, Declined>,
     },
     Orders {
+        server: ServerId,
+        /// The run that has reported.
         to: NodeId,
         orders: Orders,
     },
@@ -250,7 +252,10 @@ impl Network {
         let Some(hold) = self.holds.iter_mut().find(catches) else {
             return Some(event);
         };
-        hold.caught.insert(identity);
+        // Orders are never sent again: the next ones answer another report.
+        if site != Site::Orders {
+            hold.caught.insert(identity);
+        }
         hold.parked.push(event);
         None
     }

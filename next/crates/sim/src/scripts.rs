@@ -95,7 +95,7 @@ pub const SCRIPTS: &[(&str, &str)] = &[
     ),
     (
         "old-disk",
-        "Backup Write OldDisk Write Write Write Admit Restart Admit Takeover Read",
+        "Admit Backup Write OldDisk Write Write Write Admit Restart Admit Takeover Read",
     ),
     (
         "late-admission",

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rand::Rng;
-use stonework_map::{MemberReport, PublicKey, ServerId};
+use stonework_map::{MemberReport, Orders, PublicKey, ServerId};
 use stonework_member::Member;
 use stonework_storage::Memory;
 use stonework_task::Time;
@@ -23,9 +23,10 @@ pub(crate) struct Machine {
     pub disk: Rc<Memory>,
     /// An earlier state of the disk, to which it may go back.
     pub image: Memory,
-    /// The position that the server had on that image, and the highest that the manager has noted.
-    pub image_position: u64,
-    pub noted_position: u64,
+    /// The position that the server had on that image, if it ran.
+    image_position: Option<u64>,
+    /// Whether the manager has since noted a heartbeat that was not of the image's state.
+    pub is_image_behind: bool,
     pub node: Option<NodeId>,
     pub lie: Option<Lie>,
 }
@@ -37,12 +38,16 @@ pub(crate) struct Server {
     disk: Rc<Memory>,
     lie: Option<Lie>,
     is_syncing: bool,
+    /// Whether nothing becomes durable any more.
+    is_stalled: bool,
 }
 
 impl Server {
     pub fn sync(&mut self) {
-        self.is_syncing = false;
-        self.disk.finish();
+        if !self.is_stalled {
+            self.is_syncing = false;
+            self.disk.finish();
+        }
     }
 
     pub fn drain(&mut self, node: NodeId, now: Time, network: &mut Network, judge: &mut Judge) {
@@ -98,6 +103,7 @@ impl World {
                 disk,
                 lie,
                 is_syncing: false,
+                is_stalled: false,
             })
         });
         self.machine_mut(id).node = Some(node);
@@ -106,7 +112,8 @@ impl World {
 
     /// Cuts the server's power, which loses some of what it had not synced.
     pub fn stop_server(&mut self, id: ServerId) {
-        let surviving_batches = self.rng.random_range(0..3);
+        let is_stalled = self.with_server(id, |server| server.is_stalled) == Some(true);
+        let surviving_batches = self.rng.random_range(0..3) * usize::from(!is_stalled);
         let machine = self.machine_mut(id);
         let Some(node) = machine.node.take() else {
             return;
@@ -139,19 +146,37 @@ impl World {
         self.start_server(id);
     }
 
+    /// Nothing more reaches the server's disk, until its power is cut.
+    pub fn stall_disk(&mut self, id: ServerId) {
+        self.with_server(id, |server| server.is_stalled = true);
+    }
+
     /// Copies every disk and the manager's database.
     pub(crate) fn back_up(&mut self) {
-        self.heartbeats(false);
         for id in self.server_ids() {
-            let position = self.report(id).map_or(u64::MAX, |report| report.position);
+            let position = self.report(id).map(|report| report.position);
             let machine = self.machine_mut(id);
-            (machine.image, machine.image_position) = (machine.disk.after_crash(0), position);
+            machine.image = machine.disk.after_crash(0);
+            (machine.image_position, machine.is_image_behind) = (position, false);
         }
         self.backup = self.rows.borrow().clone();
     }
 
-    pub(crate) fn report(&mut self, id: ServerId) -> Option<MemberReport> {
-        self.turn(self.machine(id).node?, |node| node.server().member.report())?
+    fn report(&mut self, id: ServerId) -> Option<MemberReport> {
+        self.with_server(id, |server| server.member.report())?
+    }
+
+    fn with_server<T>(&mut self, id: ServerId, input: impl FnOnce(&mut Server) -> T) -> Option<T> {
+        self.turn(self.machine(id).node?, |node| input(node.server()))
+    }
+
+    /// Makes the server tell the truth from now on. It still lacks what it has falsely acknowledged.
+    pub fn reform(&mut self, id: ServerId) {
+        self.judge.borrow_mut().faulty.remove(&id);
+        self.facts.borrow_mut().liars.remove(&id);
+        self.network.eager.remove(&id);
+        self.machine_mut(id).lie = None;
+        self.with_server(id, |server| server.lie = None);
     }
 
     /// Makes the server lie from now on.
@@ -160,9 +185,7 @@ impl World {
         self.facts.borrow_mut().liars.insert(id);
         self.network.eager.insert(id);
         self.machine_mut(id).lie = Some(lie);
-        if let Some(node) = self.machine(id).node {
-            self.turn(node, |node| node.server().lie = Some(lie));
-        }
+        self.with_server(id, |server| server.lie = Some(lie));
     }
 
     /// Each server reports to the manager. Unless `sends_records`, only those that need an admission get orders.
@@ -184,13 +207,28 @@ impl World {
         let position = report.position;
         let orders = self.with_manager(|manager| manager.handle_report(id, report))??;
         if orders.admission.is_none() {
-            self.machine_mut(id).noted_position = position;
+            let machine = self.machine_mut(id);
+            machine.is_image_behind |= machine.image_position.is_some_and(|old| old != position);
         }
         if sends_records || orders.admission.is_some() {
-            self.network
-                .send(self.now, Event::Orders { to: node, orders });
+            self.network.send(
+                self.now,
+                Event::Orders {
+                    server: id,
+                    to: node,
+                    orders,
+                },
+            );
         }
         Some(())
+    }
+
+    /// Records reach only the run that has asked, but a later run may get hold of its admission.
+    pub(crate) fn deliver_orders(&mut self, id: ServerId, to: NodeId, mut orders: Orders) {
+        if self.machine(id).node != Some(to) {
+            (orders.groups, orders.volumes) = Default::default();
+        }
+        self.with_server(id, |server| server.member.handle_orders(orders));
     }
 
     pub(crate) fn deliver_request(
@@ -216,6 +254,7 @@ impl World {
             };
             lie.answer(&request, &knowledge)
         });
+        let is_kept_from_the_member = answer.is_some() && lie == Some(Lie::Deny);
         if let Some(response) = answer {
             self.network.send(
                 self.now,
@@ -226,9 +265,11 @@ impl World {
                 },
             );
         }
-        self.turn(node, |node| {
-            node.server().member.handle_request(from, caller, request)
-        });
+        if !is_kept_from_the_member {
+            self.turn(node, |node| {
+                node.server().member.handle_request(from, caller, request)
+            });
+        }
     }
 
     fn tell_all(&mut self, news: impl Fn(&stonework_task::Driver)) {

@@ -3,13 +3,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use stonework_map::{ServerId, Verified, Volume};
+use stonework_map::{Certified, Credentials, ServerId, Verified, Volume};
 use stonework_volume::{Holder, Tuning};
 
 use crate::actions::LARGE_BLOCKS;
 use crate::history::SECTORS_IN_BLOCK;
 use crate::network::HoldId;
-use crate::{Action, Call, Lie, LyingHost, NodeId, Setup, Site, World};
+use crate::{Action, Call, Lie, LyingHost, NodeId, Setup, Site, Verdict, World};
 
 /// Each step is followed by this much time, in which all ends that is not held up.
 const STEP: Duration = Duration::from_millis(30);
@@ -109,6 +109,34 @@ impl Story {
     pub fn lying_takeover(&mut self) -> NodeId {
         let liar = self.world.start_liar().expect("a manager is up");
         self.then(liar)
+    }
+
+    /// Attaches the volume to a lying host, which opens it and closes the log without reading it.
+    pub fn lying_holder(&mut self) -> NodeId {
+        let liar = self.lying_takeover();
+        self.lie(liar, async |liar| liar.commit(1, &[]).await);
+        liar
+    }
+
+    /// What the manager would tell a holder now.
+    pub fn credentials(&self) -> Credentials {
+        self.world.manager().expect("a manager is up").credentials()
+    }
+
+    /// Every segment that a member has signed for, the newest last.
+    pub fn segments(&self) -> Vec<Certified> {
+        self.world.judge.borrow().segments.clone()
+    }
+
+    /// A promise is broken unless the call has succeeded by now.
+    pub fn must_succeed(&mut self, call: Call) {
+        if !call.is_done() {
+            let evidence = format!("a call has the outcome {:?}", call.outcome());
+            self.world
+                .judge
+                .borrow_mut()
+                .convict(Verdict::Stall, evidence);
+        }
     }
 
     /// Has a lying host do something, and returns the result.
@@ -235,6 +263,13 @@ impl Story {
             self.world.lose_rows(server, false);
         }
         self.then(());
+    }
+
+    /// Nothing more reaches these servers' disks, until they restart.
+    pub fn stall_disks(&mut self, servers: impl Servers) {
+        for server in servers.ids() {
+            self.world.stall_disk(server);
+        }
     }
 
     /// Every later log is on these servers.

@@ -327,9 +327,7 @@ impl World {
             }
             Event::Timer(id) => _ = self.turn(id, |node| node.timer.take_if(|timer| *timer <= now)),
             Event::Sync(id) => _ = self.turn(id, |node| node.server().sync()),
-            Event::Orders { to, orders } => {
-                _ = self.turn(to, |node| node.server().member.handle_orders(orders))
-            }
+            Event::Orders { server, to, orders } => self.deliver_orders(server, to, orders),
             Event::Petition {
                 from,
                 caller,
@@ -395,7 +393,7 @@ fn describe(event: &Event) -> String {
                 .as_ref()
                 .map(|credentials| record(&credentials.volume))
         ),
-        Event::Orders { to, orders } => format!(
+        Event::Orders { to, orders, .. } => format!(
             "node {to} has orders: {:?} {:?}",
             orders.volumes.first().map(|volume| record(volume)),
             orders.admission

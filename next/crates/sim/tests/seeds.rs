@@ -1,9 +1,27 @@
 //! The first seeds of the simulator.
 
+use stonework_lab_sim::{fingerprint, search};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[test]
 fn the_first_seeds_break_no_promise() {
-    let failures = stonework_lab_sim::search(0..3000, 1);
-    if let Some((seed, violation)) = failures.first() {
+    if let Some((seed, violation)) = search(0..3000, 1).first() {
         panic!("seed {seed}: {violation}");
+    }
+}
+
+/// Each thread has hash maps and caches of its own, and the second one plays the seeds in another order.
+#[test]
+fn a_seed_sends_the_same_messages_in_every_run() {
+    let seeds = 0..100;
+    let backwards = seeds.clone().rev();
+    let other = std::thread::spawn(|| backwards.map(fingerprint).collect::<Vec<_>>());
+    let own: Vec<_> = seeds.clone().map(fingerprint).collect();
+
+    let other = other.join().unwrap().into_iter().rev();
+    for (seed, (own, other)) in seeds.zip(own.into_iter().zip(other)) {
+        assert_eq!(own, other, "seed {seed}");
     }
 }

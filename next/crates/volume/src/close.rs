@@ -107,6 +107,7 @@ async fn borrow_room<Never>(committer: &Committer, parts: u64) -> Never {
     let volume = session.volume();
     let needed = quota_parts(&volume) + parts * volume.shares.len() as u64;
     let wished = needed + committer.segments.held_parts() * volume.shares.len() as u64;
+    mutant!(borrows_only_its_own => let wished = needed);
     loop {
         session.context().sleep(manager.tuning().patience).await;
         if quota_parts(&session.volume()) < wished {
@@ -131,17 +132,6 @@ async fn replay(committer: &Committer, volume: &Volume) -> (Layer, Findings) {
             ))
         })
         .collect();
-
-    // The holder may have had receipts from a member that joined after the closer's credentials were made.
-    let credentials = committer.session().credentials();
-    let is_ahead = |Placed { segment, .. }: &Placed| {
-        let group = credentials.group(segment.line.segment.group);
-        group.is_some_and(|group| segment.certificate.is_ahead_of(group))
-    };
-    let mut segments = entries.iter().flat_map(|(_, entry)| entry.body.segments());
-    if segments.any(is_ahead) && !mutant!(closes_with_old_group) {
-        committer.manager.insist(Petition::Refresh).await;
-    }
 
     let credentials = committer.session().credentials();
     let (mut layer, mut applied) = (Layer::default(), 0);

@@ -72,7 +72,7 @@ impl Committer {
         let mut backoff = self.manager.backoff();
         loop {
             let lacking = self.segments.lacking_parts();
-            if lacking > 0 {
+            if lacking > 0 && !stonework_mutant::mutant!(waits_for_room_in_silence) {
                 let needed = quota_parts(&self.session().volume()) + lacking;
                 let petition = Petition::Room {
                     quota_parts: needed,

@@ -2,7 +2,11 @@
 //!
 //! Most of each misdeed is right, since the members would otherwise refuse it at once.
 
-use bytes::Bytes;
+#![allow(
+    clippy::single_range_in_vec_init,
+    reason = "an entry has a list of runs, often of one"
+)]
+
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, RngCore};
 use rand_chacha::ChaCha8Rng;
@@ -41,7 +45,7 @@ impl Misdeed {
             19..21 => self.commit_nothing().await,
             21 => self.hoard().await,
             22 => self.host.open().await,
-            _ => self.pose_as_the_manager().await,
+            _ => self.host.pose_as_the_manager().await,
         }
     }
 
@@ -206,29 +210,13 @@ impl Misdeed {
         self.host.submit(commit).await;
     }
 
-    /// Fills every member's quota, and leaves each member out in turn, so that more is certified than
-    /// the quota allows. It then commits the segments, announces them, or leaves them.
+    /// Gets more certified than the quota allows, and commits it, announces it or leaves it.
     async fn hoard(&mut self) {
-        let (volume, number) = (self.host.volume(), self.number());
-        let (share, mark) = (volume.shares[0], self.host.mark(number));
-        let group = self.host.group(share.group);
-        let quota = Some(share.quota_parts).filter(|&parts| parts <= MAX_HOARD_PARTS);
-
-        let mut hoard = Vec::new();
-        for counter in 0..quota.unwrap_or(0) as u32 * 5 / 4 {
-            let omitted = &group.members[counter as usize % group.members.len()];
-            let spread = Spread::omitting([omitted.endpoint.server.0]);
-            let segment = SegmentId {
-                counter,
-                ..self.host.segment(mark)
-            };
-            let stored = self.host.put(segment, Vec::new(), &spread).await;
-            let receipt = Statement::receipt(&stored.line);
-            if stored.certificate.proves(&receipt, &group, &volume) {
-                hoard.push(stored);
-            }
+        if self.host.volume().shares[0].quota_parts > MAX_HOARD_PARTS {
+            return;
         }
-
+        let number = self.number();
+        let hoard = self.host.hoard(self.host.mark(number)).await;
         match self.rng.random_range(0..3) {
             0 => (self.host.commit(number, &hoard.iter().collect::<Vec<_>>())).await,
             1 => {
@@ -240,23 +228,6 @@ impl Misdeed {
             }
             _ => {}
         }
-    }
-
-    /// Tries to make the members refuse every manager, or keep a record of its own making.
-    async fn pose_as_the_manager(&mut self) {
-        let (volume, term) = (self.host.volume(), Term(u64::MAX));
-        let proposal = Proposal {
-            term,
-            volume: stonework_ledger::next::delete(&volume),
-        };
-        let proposal = Box::new(Signed::new(proposal, crate::keys::host(0)));
-        let body = self.pick([
-            stonework_wire::Body::Promise { term },
-            stonework_wire::Body::Propose(proposal),
-        ]);
-        let members = volume.log.members.iter();
-        let requests = members.map(|seat| (seat.server, body.clone(), Bytes::new()));
-        self.host.ask(requests, &Spread::all()).await;
     }
 
     async fn put(&mut self, mark: Mark) -> Certified {

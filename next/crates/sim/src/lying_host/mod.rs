@@ -13,7 +13,7 @@ use bytes::Bytes;
 use stonework_map::*;
 use stonework_seal::{Column, lies};
 use stonework_task::{Round, Session};
-use stonework_volume::{History, Payload};
+use stonework_volume::{History, Payload, Placed};
 use stonework_wire::{Body, EntryHeader, EntryKind, Priority, Reply};
 
 pub(crate) use misdeeds::Misdeed;
@@ -99,6 +99,11 @@ impl LyingHost {
         self.session.volume()
     }
 
+    /// Takes records that were not meant for it.
+    pub fn overhear(&self, credentials: Credentials) {
+        self.session.update(credentials);
+    }
+
     /// Sends one petition.
     pub async fn petition(&self, petition: Petition) {
         _ = self.session.petition(petition).await;
@@ -126,6 +131,16 @@ impl LyingHost {
             mark,
             counter: 0,
         }
+    }
+
+    /// Stores one block of this byte, under this number.
+    pub async fn store(&self, number: u64, byte: u8, spread: &Spread) -> Certified {
+        self.put(
+            self.segment(self.mark(number)),
+            vec![byte; BLOCK_BYTES],
+            spread,
+        )
+        .await
     }
 
     /// Stores a segment, and returns it with whatever receipts it has got.
@@ -190,6 +205,18 @@ impl LyingHost {
         let requests = servers().zip(fragments);
         let requests = requests.map(|(server, fragment)| (server, body.clone(), fragment));
         self.ask(requests, spread).await;
+    }
+
+    /// Appends a notice which says that the segment holds the volume's first blocks.
+    pub async fn announce(&self, number: u64, segment: Certified) {
+        let blocks = 0..segment.line.shape.blocks() as u64;
+        let placed = Placed {
+            segment,
+            runs: vec![blocks],
+        };
+        let notice = stonework_volume::Body::Write(vec![placed]);
+        self.append(FalseEntry::new(number, &notice), &Spread::all())
+            .await;
     }
 
     /// A change to the first group's catalog that adds these segments, with their certificates.
@@ -279,6 +306,42 @@ impl LyingHost {
             catalogs.push(self.amend(self.change(mark, adds), &Spread::all()).await);
         }
         self.submit(self.draft(mark, catalogs)).await;
+    }
+
+    /// Fills every member's quota, and leaves each member out in turn, so that more is certified than
+    /// the quota allows.
+    pub async fn hoard(&self, mark: Mark) -> Vec<Certified> {
+        let volume = self.volume();
+        let (group, mut hoard) = (self.group(volume.shares[0].group), Vec::new());
+        for counter in 0..volume.shares[0].quota_parts as u32 * 5 / 4 {
+            let omitted = &group.members[counter as usize % group.members.len()];
+            let spread = Spread::omitting([omitted.endpoint.server.0]);
+            let segment = SegmentId {
+                counter,
+                ..self.segment(mark)
+            };
+            let stored = self.put(segment, Vec::new(), &spread).await;
+            let receipt = Statement::receipt(&stored.line);
+            if stored.certificate.proves(&receipt, &group, &volume) {
+                hoard.push(stored);
+            }
+        }
+        hoard
+    }
+
+    /// Tries to make the members refuse every manager, and keep a proposal of its own making.
+    pub async fn pose_as_the_manager(&self) {
+        let (volume, term) = (self.volume(), Term(u64::MAX));
+        let proposal = Proposal {
+            term,
+            volume: stonework_ledger::next::delete(&volume),
+        };
+        let proposal = Box::new(Signed::new(proposal, keys::host(0)));
+        for body in [Body::Promise { term }, Body::Propose(proposal)] {
+            let members = volume.log.members.iter();
+            let requests = members.map(|seat| (seat.server, body.clone(), Bytes::new()));
+            self.ask(requests, &Spread::all()).await;
+        }
     }
 
     fn group(&self, id: GroupId) -> Verified<Group> {

@@ -1,0 +1,177 @@
+//! Whatever index a liar has committed, each block means the same to every reader until it is overwritten.
+
+use stonework_index::Target;
+use stonework_index::lies::{self, Claim};
+use stonework_lab_sim::{Action, Call, LyingHost, Setup, Spread, Story};
+use stonework_map::{Afterwards, BLOCK_BYTES, Commit, Generation, Mark, Parts, SegmentId};
+use stonework_volume::Error;
+
+/// The number of the commit that has the liar's index, and of its one segment.
+const NUMBER: u64 = 2;
+
+/// Where a page is that follows one block of data in the liar's segment.
+fn claim(liar: &LyingHost, level: u8, page: &[u8]) -> Claim {
+    Claim {
+        segment: liar.segment(liar.mark(NUMBER)),
+        bytes: BLOCK_BYTES as u32..(BLOCK_BYTES + page.len()) as u32,
+        level,
+        hint: 0,
+    }
+}
+
+/// Commits a block of sevens and this page, with this root, and releases the volume.
+async fn leave(liar: &LyingHost, page: &[u8], root: Vec<u8>) {
+    let (mark, all) = (liar.mark(NUMBER), Spread::all());
+    let bytes = [&[7; BLOCK_BYTES], page].concat();
+    let segment = liar.put(liar.segment(mark), bytes, &all).await;
+    let voted = liar.amend(liar.change(mark, &[&segment]), &all).await;
+    let commit = Commit {
+        root,
+        afterwards: Afterwards::Release,
+        ..liar.draft(mark, vec![voted])
+    };
+    liar.submit(commit).await;
+    assert!(liar.volume().is_idle());
+}
+
+async fn leave_as_the_top(liar: &LyingHost, page: &[u8], hint: u64) {
+    let top = Claim {
+        hint,
+        ..claim(liar, 1, page)
+    };
+    leave(liar, page, lies::root(liar.volume().blocks(), &top)).await;
+}
+
+fn pointing_at(segment: SegmentId, blocks: std::ops::Range<u64>) -> Vec<u8> {
+    let target = Target::Data { segment, first: 0 };
+    let runs: Vec<_> = blocks.map(|block| (block..block + 1, target)).collect();
+    lies::page(1, &runs, &[])
+}
+
+fn is_invalid(read: Call) -> bool {
+    read.outcome() == Some(Err(Error::Invalid))
+}
+
+/// Block 0 is an error, stays one across a commit, and is healed by a write.
+fn an_error_lasts_until_it_is_overwritten(story: &mut Story) {
+    let holder = story.takeover();
+    assert!(is_invalid(story.read(holder, 0)));
+    story.write(holder, 1);
+    story.commit(holder);
+    story.read(holder, 0);
+
+    story.write(holder, 0);
+    let read = story.read(holder, 0);
+    story.must_succeed(read);
+}
+
+#[test]
+fn a_pointer_to_the_next_holders_segment_never_turns_into_data() {
+    Story::tell(|story| {
+        let liar = story.lying_holder();
+        story.lie(liar, async |liar| {
+            // The next holder's first write takes the number 1, and its first pack the number 2.
+            let generation = Generation(liar.volume().revision + 2);
+            let future = liar.segment(Mark {
+                generation,
+                number: 2,
+            });
+            leave_as_the_top(&liar, &pointing_at(future, 0..1), 0).await;
+        });
+        an_error_lasts_until_it_is_overwritten(story);
+    });
+}
+
+#[test]
+fn a_pointer_to_a_part_that_only_a_snapshot_keeps_is_an_error_at_once() {
+    Story::tell(|story| {
+        let holder = story.takeover();
+        story.patch(holder, 0..1024);
+        story.step(Action::Snapshot);
+
+        let (liar, segment) = (story.lying_holder(), story.segments()[0].line.segment);
+        story.lie(liar, async move |liar| {
+            let (mut change, _) = liar.change(liar.mark(NUMBER), &[]);
+            change.drops.push((segment, Parts::first(1)));
+            let voted = liar.amend((change, Vec::new()), &Spread::all()).await;
+            liar.submit(liar.draft(liar.mark(NUMBER), vec![voted]))
+                .await;
+        });
+
+        let holder = story.takeover();
+        story.read(holder, 0);
+        story.step(Action::Delete);
+        story.heartbeats(Story::ALL);
+        story.read(holder, 0);
+    });
+}
+
+#[test]
+fn a_page_that_points_at_itself_is_an_error() {
+    Story::tell(|story| {
+        let liar = story.lying_holder();
+        story.lie(liar, async |liar| {
+            let with_child = |child: &[u8]| lies::page(1, &[], &[(0, claim(&liar, 1, child))]);
+            let page = with_child(&with_child(&[0]));
+            assert_eq!(page, with_child(&page));
+            leave_as_the_top(&liar, &page, 0).await;
+        });
+        an_error_lasts_until_it_is_overwritten(story);
+    });
+}
+
+#[test]
+fn a_root_of_garbage_is_an_error() {
+    Story::tell(|story| {
+        let liar = story.lying_holder();
+        story.lie(liar, async |liar| leave(&liar, &[], vec![0xff; 40]).await);
+        an_error_lasts_until_it_is_overwritten(story);
+    });
+}
+
+#[test]
+fn blocks_that_share_their_bytes_keep_them_when_one_is_overwritten_and_the_rest_are_cleaned() {
+    let setup = Setup {
+        quota_parts: 24,
+        max_quota_parts: 24,
+        ..Story::setup()
+    };
+    Story::tell_with(setup, |story| {
+        let liar = story.lying_holder();
+        story.lie(liar, async |liar| {
+            let own = liar.segment(liar.mark(NUMBER));
+            leave_as_the_top(&liar, &pointing_at(own, 0..200), 0).await;
+        });
+
+        let holder = story.takeover();
+        let read = story.read(holder, 1);
+        story.must_succeed(read);
+        for block in 200..240 {
+            story.write(holder, 0);
+            story.write(holder, block);
+            story.commit(holder);
+        }
+    });
+}
+
+/// A holder keeps room to write the index anew, and must not take the last holder's word for its size.
+#[test]
+fn a_false_size_of_the_index_does_not_make_an_empty_volume_full() {
+    let setup = Setup {
+        blocks: 1 << 27,
+        max_quota_parts: 4096,
+        ..Story::setup()
+    };
+    Story::tell_with(setup, |story| {
+        let liar = story.lying_holder();
+        story.lie(liar, async |liar| {
+            let own = liar.segment(liar.mark(NUMBER));
+            leave_as_the_top(&liar, &pointing_at(own, 0..1), u64::MAX).await;
+        });
+
+        let holder = story.takeover();
+        let write = story.write(holder, 1);
+        story.wait(10);
+        story.must_succeed(write);
+    });
+}

@@ -1,0 +1,17 @@
+//! Schedules in which a simpler protocol loses a write, answers wrongly, stalls or leaks.
+//!
+//! Most stories assert nothing themselves. When one is over, a new holder reads the volume, and the judge
+//! checks all that was asked and answered. `cargo xtask mutants` shows that each story is sharp: it breaks
+//! the rule that the story is about, and the judge must then object.
+
+mod admission;
+mod commits;
+mod durability;
+mod fences;
+mod lying_closers;
+mod lying_holders;
+mod lying_indexes;
+mod numbers;
+mod quorums;
+mod replacement;
+mod restores;

@@ -1,0 +1,98 @@
+//! Server 6 replaces member 5, whose receipts must count for just long enough.
+
+use stonework_lab_sim::{Action, Lie, NodeId, Site, Spread, Story};
+use stonework_map::Petition;
+
+/// Member 0 misses a large write, so its certificate needs the receipt of 5.
+fn write_large_without_0(story: &mut Story, holder: NodeId) {
+    story.delay(Site::Put, [0], |story| {
+        assert!(story.write_large(holder).is_done());
+    });
+}
+
+#[test]
+fn a_write_outlives_the_replacement_of_a_member_that_signed_for_it() {
+    Story::tell(|story| {
+        let holder = story.takeover();
+        write_large_without_0(story, holder);
+        story.replace(5, 6);
+        story.takeover();
+    });
+}
+
+#[test]
+fn a_commit_that_was_on_its_way_does_not_void_the_former_members_receipts() {
+    Story::tell(|story| {
+        let holder = story.takeover();
+        story.write(holder, 0);
+        let commit = story.delay(Site::Submit, [], |story| story.commit(holder));
+        write_large_without_0(story, holder);
+        story.replace(5, 6);
+
+        story.world.kill(holder);
+        story.go(commit);
+        story.takeover();
+    });
+}
+
+#[test]
+fn a_replacement_ends_beside_a_silent_member() {
+    Story::tell(|story| {
+        let holder = story.takeover();
+        story.corrupt(0, Lie::Silent);
+        story.write_large(holder);
+        story.commit(holder);
+        story.replace(5, 6);
+    });
+}
+
+#[test]
+fn the_former_member_stays_while_it_has_one_of_only_four_true_columns() {
+    Story::tell(|story| {
+        let holder = story.takeover();
+        story.corrupt(1, Lie::Deny);
+        write_large_without_0(story, holder);
+        story.hold(Site::Get, Story::ALL);
+        story.replace(5, 6);
+
+        // Before the commit nobody lacks anything. After it, 0 and 6 do, and cannot rebuild.
+        story.heartbeats(Story::ALL);
+        story.heartbeats(Story::ALL);
+        story.step(Action::Notify);
+        story.heartbeats(Story::ALL);
+        story.heartbeats(Story::ALL);
+    });
+}
+
+#[test]
+fn a_member_and_its_successor_count_once() {
+    Story::tell(|story| {
+        let liar = story.lying_holder();
+        story.corrupt(2, Lie::Deny);
+        story.replace(5, 6);
+        story.lie(liar, async |liar| {
+            liar.petition(Petition::Refresh).await;
+            let thin = liar.store(2, 7, &Spread::omitting([0, 1])).await;
+            liar.commit(3, &[&thin]).await;
+        });
+    });
+}
+
+#[test]
+fn the_former_members_receipt_is_void_once_it_is_free_to_leave() {
+    Story::tell(|story| {
+        let liar = story.lying_holder();
+        story.corrupt(1, Lie::Deny);
+        story.replace(5, 6);
+        let segment = story.lie(liar, async |liar| {
+            liar.petition(Petition::Refresh).await;
+            liar.commit(2, &[]).await;
+            liar.store(3, 7, &Spread::omitting([0, 6])).await
+        });
+
+        // The members lack nothing of the first commit, and say so only after the second.
+        story.heartbeats(Story::ALL);
+        story.lie(liar, async move |liar| liar.commit(4, &[&segment]).await);
+        story.heartbeats(Story::ALL);
+    });
+}

@@ -1,0 +1,150 @@
+//! A manager that is restored from a back-up must find every record that its predecessor has signed.
+//!
+//! Growing the volume makes a record of which no server hears but through its proposal. Each story ends
+//! with a takeover, which would use that record's revision again.
+
+use stonework_lab_sim::{Action, Lie, Site, Story};
+
+fn hold_and_back_up(story: &mut Story) {
+    let holder = story.takeover();
+    story.write(holder, 0);
+    story.step(Action::Backup);
+}
+
+/// Restores the manager while it cannot hear these servers.
+fn restore_without(story: &mut Story, servers: impl stonework_lab_sim::Servers) {
+    story.delay(Site::Promise, servers, |story| story.step(Action::Restore));
+}
+
+#[test]
+fn a_restored_manager_asks_the_log_and_not_the_group() {
+    Story::tell(|story| {
+        story.place_logs_on(6..12);
+        story.takeover();
+        story.step(Action::Backup);
+        let holder = story.takeover();
+        story.write(holder, 0);
+        story.step(Action::Restore);
+        story.takeover();
+    });
+}
+
+#[test]
+fn a_restored_manager_finds_a_record_that_members_know_only_as_a_proposal() {
+    Story::tell(|story| {
+        hold_and_back_up(story);
+        story.step(Action::Grow);
+        story.step(Action::Restore);
+        story.takeover();
+    });
+}
+
+#[test]
+fn a_record_that_a_liar_and_one_member_have_stored_is_not_signed() {
+    Story::tell(|story| {
+        hold_and_back_up(story);
+        story.corrupt(0, Lie::Deny);
+        story.delay(Site::Propose, 2..6, |story| story.step(Action::Grow));
+        restore_without(story, [1]);
+        story.takeover();
+    });
+}
+
+#[test]
+fn a_restored_manager_does_not_make_do_with_four_answers() {
+    Story::tell(|story| {
+        hold_and_back_up(story);
+        story.corrupt(0, Lie::Deny);
+        story.delay(Site::Propose, 3..6, |story| story.step(Action::Grow));
+        restore_without(story, [1, 2]);
+        story.step(Action::Takeover);
+    });
+}
+
+#[test]
+fn the_old_manager_signs_nothing_once_the_restored_one_has_asked() {
+    Story::tell(|story| {
+        hold_and_back_up(story);
+        let late = story.delay(Site::Propose, 0..6, |story| story.step(Action::Grow));
+        story.step(Action::Restore);
+        story.step(Action::Detach);
+        story.go(late);
+    });
+}
+
+#[test]
+fn a_proposal_that_was_found_at_one_member_is_proposed_again() {
+    Story::tell(|story| {
+        hold_and_back_up(story);
+        story.delay(Site::Propose, 1..6, |story| story.step(Action::Grow));
+        let answers = story.delay(Site::Answer, 0..5, |story| restore_without(story, [5]));
+
+        // The restored manager has its answers, and then reaches nobody.
+        story.cut_off(Story::ALL);
+        story.go(answers);
+        story.cut_off([]);
+        restore_without(story, [0]);
+        story.takeover();
+    });
+}
+
+#[test]
+fn of_two_proposals_that_of_the_later_term_is_taken() {
+    Story::tell(|story| {
+        hold_and_back_up(story);
+        story.delay(Site::Propose, 1..6, |story| story.step(Action::Grow));
+        restore_without(story, [0]);
+        story.delay(Site::Propose, [0], |story| story.step(Action::Detach));
+        restore_without(story, [5]);
+    });
+}
+
+#[test]
+fn a_generation_is_not_given_out_twice() {
+    Story::tell(|story| {
+        hold_and_back_up(story);
+        story.delay(Site::List, 0..6, |story| _ = story.takeover());
+        story.step(Action::Restore);
+        story.takeover();
+    });
+}
+
+#[test]
+fn a_member_does_not_act_on_a_commit_that_is_never_signed() {
+    Story::tell(|story| {
+        let holder = story.takeover();
+        story.write(holder, 0);
+        story.step(Action::Backup);
+        story.delay(Site::Propose, 1..6, |story| story.commit(holder));
+        story.world.kill(holder);
+        restore_without(story, [0]);
+
+        // The closer now depends on the member that has seen the proposal.
+        story.corrupt(1, Lie::Silent);
+        let closer = story.takeover();
+        let read = story.read(closer, 0);
+        story.must_succeed(read);
+    });
+}
+
+#[test]
+fn the_records_of_a_detached_volume_are_found_too() {
+    Story::tell(|story| {
+        story.takeover();
+        story.step(Action::Release);
+        story.step(Action::Backup);
+        story.step(Action::Grow);
+        story.step(Action::Restore);
+        story.takeover();
+    });
+}
+
+#[test]
+fn a_manager_from_before_the_servers_starts_makes_a_log_that_they_speak_for() {
+    Story::tell(|story| {
+        story.step(Action::Restore);
+        let holder = story.takeover();
+        let write = story.write(holder, 0);
+        story.must_succeed(write);
+    });
+}
