@@ -29,11 +29,13 @@ fn cluster() -> TestCluster {
 }
 
 fn attach(cluster: &TestCluster, gateway: usize, access: Access, force: bool) -> Disk {
-    cluster
-        .admin()
-        .unwrap()
-        .attach(VOLUME, &format!("gateway-{gateway}"), access, force)
-        .unwrap();
+    let (mut admin, node) = (cluster.admin().unwrap(), format!("gateway-{gateway}"));
+    admin.attach(VOLUME, &node, access, force).unwrap();
+    // Until the gateway hears of a new attachment, the name leads to the one that it replaces.
+    eventually("the gateway has the attachment", || {
+        let attachments = admin.show_volume(VOLUME).unwrap().attachments;
+        attachments.iter().any(|it| it.node == node && it.serving)
+    });
     let mut disk = None;
     eventually("the gateway serves the volume", || {
         disk = open(cluster, gateway).ok();
