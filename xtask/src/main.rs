@@ -6,6 +6,7 @@ mod docs;
 mod mutants;
 mod next;
 mod packages;
+mod python;
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
@@ -25,7 +26,7 @@ enum Task {
     },
     /// Lint and test the second engine, and run the black-box tests that it passes; `test` does too
     Next,
-    /// Check formatting, clippy's lints and the documentation's links
+    /// Check formatting, the lints of clippy, ruff and mypy, and the documentation's links
     Lint,
     /// Check that the files, tests and mutants which the design documents name exist; `lint` does too
     Docs,
@@ -126,6 +127,7 @@ fn cargo(arguments: &str) -> Command {
 
 fn lint() -> Result<()> {
     docs::check()?;
+    python::lint()?;
     packages::install_linters()?;
     run(&mut cargo("fmt --all --check"))?;
     run(&mut cargo(

@@ -87,6 +87,10 @@ pub fn install_for_packaging() -> Result<()> {
     install(FOR_PACKAGING).map(drop)
 }
 
+pub fn install_pip() -> Result<()> {
+    install(&[("pip3", "python3-pip")]).map(drop)
+}
+
 /// A minimal Rust toolchain has neither rustfmt nor clippy.
 pub fn install_linters() -> Result<()> {
     for (command, component) in [("fmt --version", "rustfmt"), ("clippy --version", "clippy")] {
