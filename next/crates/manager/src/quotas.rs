@@ -13,11 +13,9 @@
 //! proposed ones, and the lowered ones that the member has yet to act on.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use stonework_map::{
-    BLOCK_BYTES, MAX_PART_ROWS, MAX_SEGMENT_BLOCKS, ServerId, Share, Volume, VolumeId,
-};
+use stonework_map::{BLOCK_BYTES, MAX_PART_ROWS, ServerId, Share, Volume, VolumeId};
 use stonework_volume::least_quota_parts;
 
 use crate::liveness::{Liveness, MAX_SILENCE};
@@ -29,6 +27,8 @@ const PROMISED_PERCENT: u64 = 97;
 /// The holders on one server are given room for about this many bytes of new data between them, ahead
 /// of their need, so that their guests go on for a while if the manager stops.
 const AHEAD_BYTES: u64 = 256 << 20;
+
+const QUIET_TIME: Duration = Duration::from_secs(5);
 
 /// A server with less room than this refuses a large write.
 const FULL_MARGIN_PARTS: u64 = 16;
@@ -43,11 +43,13 @@ pub(crate) struct Needs {
 
 impl Needs {
     pub(crate) fn of(volume: &Volume, share: &Share) -> Self {
-        let shares = volume.shares.len() as u64;
-        let present_parts = need(volume, live_parts(volume)).div_ceil(shares);
+        // The data lies where the quota is, which on unequal disks is not evenly.
+        let all_parts = quota_parts(volume);
+        let needed_parts = need(volume, live_parts(volume)).min(all_parts);
+        let present_parts = u128::from(share.quota_parts) * u128::from(needed_parts);
         Self {
-            present_parts: present_parts.min(share.quota_parts),
-            full_parts: need(volume, size_parts(volume)).div_ceil(shares),
+            present_parts: present_parts.div_ceil(all_parts.max(1).into()) as u64,
+            full_parts: need(volume, size_parts(volume)).div_ceil(volume.shares.len() as u64),
         }
     }
 }
@@ -55,10 +57,6 @@ impl Needs {
 /// The quota at which a holder with so many parts of live data can overwrite for ever.
 fn need(volume: &Volume, live_parts: u64) -> u64 {
     least_quota_parts(volume.code, live_parts * part_blocks(volume))
-}
-
-fn segment_parts(volume: &Volume) -> u64 {
-    (MAX_SEGMENT_BLOCKS as u64).div_ceil(part_blocks(volume))
 }
 
 fn part_blocks(volume: &Volume) -> u64 {
@@ -112,8 +110,10 @@ pub(crate) struct Quotas {
     needs: BTreeMap<VolumeId, u64>,
     /// The volumes whose spare space is wanted back.
     shrinking: BTreeSet<VolumeId>,
-    /// The most parts that each volume has had committed since its quotas last fell.
+    /// The most that each volume has needed or stored since its quotas last fell.
     peaks: BTreeMap<VolumeId, u64>,
+    /// The volumes that need less than half of that, each with the time of its last commit.
+    surplus_since: BTreeMap<VolumeId, Instant>,
     is_spare_space_withheld: bool,
 }
 
@@ -215,7 +215,7 @@ impl Quotas {
         }
 
         while let missing_parts @ 1.. = target_parts.saturating_sub(quota_parts(next)) {
-            let step_parts = missing_parts.div_ceil(next.shares.len() as u64);
+            let shares = next.shares.len() as u64;
             let room = |share: &Share| {
                 members(registry.group(share.group))
                     .map(|it| left[&it])
@@ -228,7 +228,8 @@ impl Quotas {
                 return left.into_keys().collect();
             };
 
-            let step_parts = step_parts.min(room(share));
+            // Groups share their servers, so the first must not take all the room.
+            let step_parts = missing_parts.min(room(share)).div_ceil(shares);
             share.quota_parts += step_parts;
             for server in members(registry.group(share.group)) {
                 left.entry(server).and_modify(|parts| *parts -= step_parts);
@@ -270,9 +271,18 @@ impl Quotas {
         self.is_spare_space_withheld = is_withheld;
     }
 
-    /// Whether the volume should leave its log, so that its quotas can fall.
-    pub(crate) fn is_shrinking(&self, volume: VolumeId) -> bool {
-        self.shrinking.contains(&volume)
+    /// Whether the volume should leave its log, so that its quotas can fall. That pauses the guest, so a
+    /// surplus that nobody needs waits until the volume has been quiet for a while.
+    pub(crate) fn is_shrinking(
+        &self,
+        registry: &Registry,
+        liveness: &Liveness,
+        volume: &Volume,
+    ) -> bool {
+        let has_waited = |since: &Instant| *since + QUIET_TIME <= liveness.now();
+        self.shrinking.contains(&volume.id)
+            || self.surplus_since.get(&volume.id).is_some_and(has_waited)
+                && stored_parts(registry, liveness, volume) <= committed_parts(volume)
     }
 
     /// The sum below which the volume's quotas never fall, so that overwrites and the cleaner go on.
@@ -294,15 +304,23 @@ impl Quotas {
     }
 
     /// Takes a commit's record, before it is proposed. Servers allocate what they promise, so a volume
-    /// whose guest has trimmed half its data gives the space back unasked.
-    pub(crate) fn handle_commit(&mut self, next: &Volume) {
+    /// whose guest has trimmed half its data is to give the space back unasked.
+    pub(crate) fn handle_commit(
+        &mut self,
+        registry: &Registry,
+        liveness: &Liveness,
+        next: &Volume,
+    ) {
         self.needs.remove(&next.id);
-        let committed_parts = committed_parts(next);
+        let least_parts = self.least_parts(next);
         let peak_parts = self.peaks.entry(next.id).or_default();
-        *peak_parts = committed_parts.max(*peak_parts);
-        if committed_parts.saturating_add(segment_parts(next)) <= *peak_parts / 2 {
-            self.shrinking.insert(next.id);
-        }
+        *peak_parts = least_parts
+            .max(stored_parts(registry, liveness, next))
+            .max(*peak_parts);
+        match least_parts <= *peak_parts / 2 {
+            true => self.surplus_since.insert(next.id, liveness.now()),
+            false => self.surplus_since.remove(&next.id),
+        };
     }
 
     /// Takes the spare space out of a record that begins a new log, if the volume is idle or its space is
@@ -312,7 +330,8 @@ impl Quotas {
             next.log.id.0, next.revision,
             "acknowledged writes may count on the quota"
         );
-        if !self.shrinking.remove(&next.id) && !next.is_idle() {
+        let has_surplus = self.surplus_since.remove(&next.id).is_some();
+        if !self.shrinking.remove(&next.id) && !has_surplus && !next.is_idle() {
             return;
         }
 
@@ -357,6 +376,7 @@ impl Quotas {
         if new.is_idle() || new.is_deleted {
             self.needs.remove(&new.id);
             self.peaks.remove(&new.id);
+            self.surplus_since.remove(&new.id);
             self.shrinking.remove(&new.id);
         }
     }
@@ -407,6 +427,21 @@ impl Quotas {
         };
         holds.extract_if(.., |hold| is_released(hold)).count() > 0
     }
+}
+
+/// The parts that the volume has, committed or not, by what f+1 members of each group say.
+fn stored_parts(registry: &Registry, liveness: &Liveness, volume: &Volume) -> u64 {
+    let of_share = |share: &Share| {
+        let statuses = members(registry.group(share.group))
+            .filter_map(|it| liveness[it].share(volume.id, share.group));
+        let mut claims = Vec::from_iter(statuses.map(|it| it.stored_parts.min(share.quota_parts)));
+        claims.sort_unstable();
+        claims
+            .into_iter()
+            .nth_back(volume.code.faults())
+            .unwrap_or(0)
+    };
+    volume.shares.iter().map(of_share).sum()
 }
 
 /// What a record takes at each server.

@@ -434,6 +434,12 @@ impl Parts<'_> {
                 },
                 after,
             ),
+            // No attachment is shared, so no log may be.
+            Petition::Commit(ref commit)
+                if matches!(commit.afterwards, Afterwards::Share { .. }) =>
+            {
+                Outcome::Nothing
+            }
             Petition::Commit(ref commit) => self.commit(&volume, &ticket.key, commit).into(),
             Petition::Room { .. } if !volume.is_used_by(&ticket.key) => Outcome::Nothing,
             Petition::Room {
@@ -483,7 +489,8 @@ impl Parts<'_> {
             _ => self.placer().successor(volume),
         };
         let mut next = next::commit(&self.registry.credentials(volume.id), sender, commit, plan)?;
-        self.quotas.handle_commit(&next);
+        self.quotas
+            .handle_commit(self.registry, self.liveness, &next);
         if next.log.id != volume.log.id {
             self.quotas.lower(&mut next);
         }

@@ -201,7 +201,11 @@ impl Upkeep {
         {
             return false;
         }
-        if placer.quotas.is_shrinking(id) || placer.is_too_large(volume) {
+        if placer
+            .quotas
+            .is_shrinking(placer.registry, placer.liveness, volume)
+            || placer.is_too_large(volume)
+        {
             return placer.can_be_replaced(volume);
         }
 

@@ -276,7 +276,7 @@ impl Plan<'_> {
             }
         }
         Err(format!(
-            "no server has room for its shard of group {}",
+            "no server that could take its shard of group {} is up and has room",
             group.id
         ))
     }

@@ -33,7 +33,7 @@ pub(crate) const FLEET_SHARDS_PER_SERVER: usize = 24;
 /// However small a server says that its disk is, it gets this many shards.
 const MIN_SHARDS: usize = 4;
 
-/// Each of a volume's groups costs every commit a round of votes, and may strand a segment's room. So a
+/// Each of a volume's groups costs every commit a round of votes. So a
 /// volume has a group only for each so many bytes, or for each such fraction of a server.
 const GROUP_BYTES: u64 = 8 << 30;
 const SERVER_FRACTION: u64 = 8;
@@ -41,10 +41,6 @@ const SERVER_FRACTION: u64 = 8;
 /// The first volumes are cut finer, while the pool grows. They then use every server, and a new server can
 /// take a share of them.
 const FIRST_GROUP_BYTES: u64 = 4 << 20;
-
-/// On small disks a volume has a group only for each so many parts of a server, which bounds the share of
-/// stranded room.
-const SERVER_PARTS_PER_GROUP: u64 = 192;
 
 /// The lengths of a large volume's list of groups in a small cluster.
 const USUAL_GROUPS: usize = 8;
@@ -147,7 +143,7 @@ impl<'a> Placer<'a> {
         let mut shards = None;
         let mean_bytes = nearby.is_none().then_some(self.mean_bytes);
         let length = list_length(self.code, size_bytes, servers, mean_bytes);
-        let useful = self.useful_groups(size_bytes, servers);
+        let useful = self.useful_groups(size_bytes);
         for index in 0..length.min(*useful.end()) {
             let near = nearby.as_ref().and_then(|nearby| self.group_near(nearby));
             let group = near
@@ -173,7 +169,7 @@ impl<'a> Placer<'a> {
     }
 
     /// How many groups the volume should have, and how many new ones it may.
-    fn useful_groups(&self, size_bytes: u64, servers: usize) -> RangeInclusive<usize> {
+    fn useful_groups(&self, size_bytes: u64) -> RangeInclusive<usize> {
         let capacities =
             kept_servers(self.registry).map(|it| quotas::usable_parts(self.registry, it));
         let mut capacities = Vec::from_iter(capacities);
@@ -183,9 +179,7 @@ impl<'a> Placer<'a> {
         let fraction_bytes = median_parts * SLOT_BYTES / SERVER_FRACTION * self.code.data() as u64;
         let needed = size_bytes.div_ceil(GROUP_BYTES.min(fraction_bytes).max(1));
         let finest = size_bytes.div_ceil(FIRST_GROUP_BYTES).max(needed);
-        let most =
-            (median_parts / SERVER_PARTS_PER_GROUP).max(servers.div_ceil(self.code.width()) as u64);
-        needed.min(most) as usize..=finest.min(most) as usize
+        needed as usize..=finest as usize
     }
 
     /// The first of a host's groups that has room, unless a server has fallen behind and needs the

@@ -69,9 +69,10 @@ impl<'a> HealthReport<'a> {
     pub(crate) fn status(&self, check: u64) -> Status {
         let groups = self.registry.all_groups();
         let healths = Vec::from_iter(groups.map(|group| (group.id, self.group_health(group))));
-        let unwritable = healths
-            .iter()
-            .filter(|(_, health)| *health == Health::Unavailable)
+        let unwritable = self
+            .registry
+            .all_groups()
+            .filter(|it| !self.liveness.can_write(it))
             .count();
 
         let mut affected = BTreeMap::new();
@@ -204,13 +205,24 @@ impl<'a> HealthReport<'a> {
             self.liveness.is_whole(self.registry, server, group)
                 && !quotas::is_full(self.registry, server)
         };
-        if !self.liveness.can_write(group) {
+        if !self.liveness.can_write(group) || self.has_lost_data(group) {
             Health::Unavailable
         } else if group.former.is_none() && members(group).all(is_sound) {
             Health::Ok
         } else {
             Health::Degraded
         }
+    }
+
+    /// Whether fewer than m members have the disks that they had, while the others lack parts.
+    fn has_lost_data(&self, group: &Group) -> bool {
+        let is_emptied = |&server: &ServerId| {
+            let heard = &self.liveness[server];
+            let mut shares = heard.volumes().flat_map(|it| &it.shares);
+            heard.disk_changed_at.is_some()
+                && shares.any(|it| it.group == group.id && it.lacking_parts > 0)
+        };
+        members(group).filter(is_emptied).count() > 2 * group.code.faults()
     }
 
     /// What is wrong with the volume's log, in words that its name completes.
@@ -322,7 +334,11 @@ impl<'a> HealthReport<'a> {
             );
             (whole.len() < needed).then(|| format!("reads may hang in group {id}: they need {needed} members, and {lacking} may lack data; wipe nothing"))
         };
-        BTreeSet::from_iter(waiting.flatten())
+        let emptied = self
+            .registry
+            .all_groups()
+            .filter(|it| self.has_lost_data(it));
+        BTreeSet::from_iter(waiting.flatten().chain(emptied.map(|it| it.id)))
             .into_iter()
             .filter_map(explain)
             .collect()

@@ -2,6 +2,7 @@
 
 mod admins;
 mod attachments;
+mod faults;
 mod membership;
 mod restores;
 mod retirement;

@@ -222,3 +222,23 @@ fn a_rolling_restart_waits_for_no_pause() {
         assert!(world.wait_ok() < 2 * SECOND);
     }
 }
+
+#[test]
+fn a_volume_is_unavailable_while_too_many_disks_are_missing_and_whole_once_they_are_back() {
+    let mut world = World::with_volume(6);
+    world.fill(A, "v", 1, 2).unwrap();
+    world.commit(A, "v");
+    let disks = Vec::from_iter((0..3).map(|index| world.servers[index].disk.after_crash(0)));
+    (0..3).for_each(|index| world.wipe(index));
+    world.run(10 * SECOND);
+    let status = world.status();
+    assert!(status.health == Health::Unavailable && status.reasons[0].ends_with("wipe nothing"));
+
+    for (index, disk) in disks.into_iter().enumerate() {
+        world.kill(index);
+        world.servers[index].disk = disk.into();
+        world.start(index);
+    }
+    world.wait_ok();
+    assert_eq!(world.read(A, "v", 0), Ok(2));
+}

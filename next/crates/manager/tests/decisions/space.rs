@@ -150,7 +150,7 @@ fn a_trim_gives_the_quota_back() {
     let mut world = World::new(6);
     world.create_on(A, "v", 64 * MIB);
     world.fill(A, "v", 64, 1).unwrap();
-    world.commit(A, "v");
+    world.run(2 * SECOND);
     let full_parts = world.quota_parts("v");
 
     let trim = stonework_volume::Request::Trim {
@@ -160,4 +160,26 @@ fn a_trim_gives_the_quota_back() {
     let task = world.begin(A, "v", |holder| holder.call(trim));
     world.wait_for(task).unwrap();
     world.run_until(|world| world.quota_parts("v") < full_parts - 250);
+}
+
+#[test]
+fn two_small_disks_do_not_stop_a_cluster_that_has_room() {
+    let mut world = World::with_disks(6, 400, 8 * MIB);
+    (6..8).for_each(|index| world.add_server(&format!("rack-{index}")));
+    (6..8).for_each(|index| world.servers[index].usage.slots = 100);
+    world.run(5 * SECOND);
+    world.create_on(A, "v", 1024 * MIB);
+    world.fill(A, "v", 72, 1).unwrap();
+}
+
+#[test]
+fn adding_servers_cures_a_full_cluster() {
+    let mut world = World::with_disks(6, 200, 8 * MIB);
+    world.create_on(A, "v", 1024 * MIB);
+    assert_eq!(world.fill(A, "v", 64, 1), Err(Error::Full));
+
+    (6..8).for_each(|index| world.add_server(&format!("rack-{index}")));
+    world.run(GRACE);
+    world.wait_ok();
+    world.fill(A, "v", 48, 2).unwrap();
 }
