@@ -73,7 +73,7 @@ impl Standing {
     /// A number that no admitted run is above. This standing may be from a back-up, and so miss runs
     /// that were admitted in earlier terms.
     fn latest(&self, term: Term) -> Start {
-        self.start.max(Start(term.0 << 16))
+        self.start.max(Start::beginning_of(term))
     }
 
     /// Whether the server has started since it took this seat, so that the log should be retired soon.

@@ -51,6 +51,20 @@ number! {
     Start(u64)
 }
 
+impl Start {
+    const TERM_SHIFT: u32 = 16;
+
+    /// Above the runs that were admitted in earlier terms, and below those of this one.
+    pub fn beginning_of(term: Term) -> Self {
+        Self(term.0 << Self::TERM_SHIFT)
+    }
+
+    /// The term that this number belongs to.
+    pub fn term(self) -> Term {
+        Term(self.0 >> Self::TERM_SHIFT)
+    }
+}
+
 /// A point in a volume's history. Whatever a holder begins takes its generation's next number.
 #[derive(
     Clone,

@@ -84,6 +84,12 @@ impl Log {
     /// The largest quota, at which a list of the entries still fits one message.
     pub const MAX_QUOTA_BYTES: u64 = 64 << 20;
 
+    /// The term of the manager that made the log.
+    pub fn term(&self) -> Term {
+        let terms = self.members.iter().map(|seat| seat.start.term());
+        terms.min().unwrap_or_default()
+    }
+
     /// The position and the seat of `server`, if it is a member.
     pub fn seat_of(&self, server: ServerId) -> Option<(Position, LogSeat)> {
         (0..)

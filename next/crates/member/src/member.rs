@@ -352,7 +352,11 @@ impl State {
             let record = Signed::new(proposal.volume.clone(), &self.host.key).verified_before();
             self.take_volume(record.expect("a proposal is well formed"));
         }
-        if proposal.term < self.host.standing.promised() && !mutant!(no_promise) {
+        // A restored manager has had a promise only from the log that it found. An earlier manager that is
+        // still relearning follows the records to the logs that the restored one has made since.
+        let promised = self.host.standing.promised().max(call.volume.log.term());
+        mutant!(new_log_takes_any_term => let promised = self.host.standing.promised());
+        if proposal.term < promised && !mutant!(no_promise) {
             return Err(Refusal::Conflict);
         }
         self.host.records.offer_proposal(proposal);
