@@ -81,7 +81,7 @@ impl Segments {
             let mut segment = claim.place().await;
             loop {
                 if let Some(certified) =
-                    put::put(&session, segment, shape, data.clone(), priority).await
+                    put::put(&session, &space, segment, shape, data.clone(), priority).await
                 {
                     return certified;
                 }
@@ -101,9 +101,9 @@ impl Segments {
         self.space.free_parts()
     }
 
-    /// The parts that the volume takes of its quotas, at most.
-    pub fn held_parts(&self) -> u64 {
-        self.space.held_parts()
+    /// Whether a member has refused a Put for its quota since the last call.
+    pub fn take_refusal(&self) -> bool {
+        self.space.is_refused.take()
     }
 
     /// How far the sum of the quotas must rise, evenly, for the Puts that wait for room to go on.

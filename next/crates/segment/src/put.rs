@@ -13,9 +13,12 @@ use stonework_seal::{Column, SealedSegment};
 use stonework_task::{Session, first};
 use stonework_wire::{Body, Priority, Refusal, Reply};
 
+use crate::space::Space;
+
 /// Gives `None` if a closer finds the group full, and has others to try.
 pub(crate) async fn put(
     session: &Session,
+    space: &Space,
     segment: SegmentId,
     shape: Shape,
     data: Vec<Bytes>,
@@ -25,6 +28,7 @@ pub(crate) async fn put(
     let sealed = session.context().compute(seal).await;
     let mut put = Put {
         session,
+        space,
         priority,
         line: Line {
             segment,
@@ -56,6 +60,7 @@ pub(crate) async fn put(
 
 struct Put<'a> {
     session: &'a Session,
+    space: &'a Space,
     priority: Priority,
     line: Line,
     columns: Vec<Column>,
@@ -110,7 +115,10 @@ impl Put<'_> {
                 Ok(Reply::Receipt { signature, .. }) if signature.since > group.epoch => {}
                 Ok(Reply::Receipt { .. }) => context.accuse(answer.server, Misbehaviour::Forgery),
                 Ok(_) => context.accuse(answer.server, Misbehaviour::Malformed),
-                Err(Refusal::OverQuota) if may_move => _ = full.insert(position),
+                Err(Refusal::OverQuota) => {
+                    self.space.is_refused.set(true);
+                    full.extend(may_move.then_some(position));
+                }
                 Err(_) => {}
             }
             if full.len() > group.code.faults() {

@@ -4,7 +4,7 @@
 //! members do. A segment counts from its start until the record has settled it, even if its Put was
 //! given up, since members may have it by then. From there on it counts through the catalogs.
 
-use std::cell::{RefCell, RefMut};
+use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -14,6 +14,8 @@ use stonework_task::Session;
 pub(crate) struct Space {
     session: Session,
     counts: RefCell<Counts>,
+    /// Whether a member has lately refused a Put for its quota.
+    pub is_refused: Cell<bool>,
 }
 
 #[derive(Default)]
@@ -35,6 +37,7 @@ impl Space {
         Self {
             session: session.clone(),
             counts: RefCell::default(),
+            is_refused: Cell::new(false),
         }
     }
 
@@ -80,16 +83,6 @@ impl Space {
         let counts = self.counts();
         let room: i128 = counts.room.iter().map(|&(_, room)| room.max(0)).sum();
         (room - i128::from(counts.waiting_parts)).clamp(0, u64::MAX.into()) as u64
-    }
-
-    pub fn held_parts(&self) -> u64 {
-        let room: i128 = self.counts().room.iter().map(|&(_, room)| room).sum();
-        let volume = self.session.volume();
-        let quotas = volume
-            .shares
-            .iter()
-            .map(|share| i128::from(share.quota_parts));
-        (quotas.sum::<i128>() - room) as u64
     }
 
     pub fn lacking_parts(&self) -> u64 {

@@ -99,18 +99,18 @@ pub async fn close(committer: &Committer, afterwards: Afterwards) -> Findings {
     findings
 }
 
-/// A correct holder has left room for its closer. A liar may have filled a member's quota with segments
-/// that no notice names, and the member then rebuilds all the rest on top. So a closer whose Puts do not
-/// end asks for its own room beyond the quota, and wishes for the rest's.
+/// A correct holder has left room for its closer. A liar may have filled the members with segments that
+/// no notice names, even beyond the quota: before it fell, or before they rebuilt what they had missed.
+/// So a closer whose Puts are refused needs its own room beyond the quota, and wishes for twice as much.
 async fn borrow_room<Never>(committer: &Committer, parts: u64) -> Never {
     let (session, manager) = (committer.session(), &committer.manager);
     let volume = session.volume();
     let needed = quota_parts(&volume) + parts * volume.shares.len() as u64;
-    let wished = needed + committer.segments.held_parts() * volume.shares.len() as u64;
-    mutant!(borrows_only_its_own => let wished = needed);
     loop {
         session.context().sleep(manager.tuning().patience).await;
-        if quota_parts(&session.volume()) < wished {
+        if committer.segments.take_refusal() {
+            let wished = needed.max(2 * quota_parts(&session.volume()));
+            mutant!(borrows_only_its_own => let wished = needed);
             let petition = Petition::Room {
                 quota_parts: needed,
                 wished_parts: wished,
