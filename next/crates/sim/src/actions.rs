@@ -120,7 +120,7 @@ actions! {
     ///
     /// [`Setup::loses_logs`]: crate::Setup::loses_logs
     OldDisk,
-    /// A part rots on a server, within the bound.
+    /// A part or a row rots on a server, within the bound.
     Rot,
     /// The manager stops, or starts again.
     Outage,
@@ -303,8 +303,13 @@ impl World {
                 let victim = self.victim()?;
                 self.judge.borrow_mut().count_as_faulty(victim);
                 let disk = self.machine(victim).disk.clone();
-                let (segment, piece) = self.pick(disk.pieces(Default::default(), usize::MAX))?;
-                disk.rot(segment, self.pick(piece.held.iter())?);
+                if self.rng.random() {
+                    disk.rot_row(self.pick(disk.all_keys())?);
+                } else {
+                    let (segment, piece) =
+                        self.pick(disk.pieces(Default::default(), usize::MAX))?;
+                    disk.rot(segment, self.pick(piece.held.iter())?);
+                }
             }
             _ => return None,
         }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
+use stonework_ledger::next;
 use stonework_map::{Parts, SegmentId};
 use stonework_storage::{Piece, Storage};
 
@@ -31,7 +32,10 @@ impl World {
     /// Lets everything go that is held or down. The liars may fall silent for good.
     pub fn calm_down(&mut self) {
         self.note(|| "-- the network is calm".into());
-        self.set_weather(Weather::default());
+        self.set_weather(Weather {
+            has_jitter: self.network.weather.has_jitter,
+            ..Weather::default()
+        });
         self.network.cut_off.clear();
         while self.network.release(self.now) {}
         if self.leader.is_none() {
@@ -177,6 +181,19 @@ impl World {
         }
         self.act(Action::Release);
         self.settle()?;
+        self.find_misfits()?;
+
+        if self.rng.random_ratio(1, 8) {
+            self.with_manager(|manager| {
+                manager.change(|present| Some(next::delete(&present.volume)))
+            });
+            self.settle()?;
+            self.find_misfits()?;
+        }
+        Some(())
+    }
+
+    fn find_misfits(&mut self) -> Option<()> {
         self.wait_until(Verdict::Thin, |world| {
             world.find_misfit(|wanted, held| !wanted.without(held).is_empty())
         })?;

@@ -341,10 +341,11 @@ impl World {
         });
         let (credentials, judge) = (Credentials { volume, ..present }, self.judge.clone());
 
-        let read_before = self.judge.borrow().snapshots[&id].contents.clone();
-        let runs = match read_before {
-            Some(contents) => contents.into_iter().map(|(blocks, _)| blocks).collect(),
-            None => self.blocks_of_interest(u64::MAX),
+        let runs = self.blocks_of_interest(u64::MAX);
+        let runs = {
+            let snapshots = &mut self.judge.borrow_mut().snapshots;
+            let snapshot = snapshots.get_mut(&id).expect("the pin was asked for");
+            snapshot.runs.get_or_insert(runs).clone()
         };
 
         // No process has this id, under which the snapshot's read is recorded.

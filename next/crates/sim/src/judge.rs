@@ -56,7 +56,8 @@ pub(crate) struct Snapshot {
     /// From when it was asked for until it was made.
     pub times: Range<u64>,
     pub era: usize,
-    /// The blocks that were read the first time, and their sectors' values.
+    /// The blocks that every inspection reads, and what the first has found in them.
+    pub runs: Option<Vec<Range<u64>>>,
     pub contents: Option<Vec<(Range<u64>, Vec<Value>)>>,
 }
 

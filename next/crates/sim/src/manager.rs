@@ -9,7 +9,7 @@ use stonework_ledger::{Relearned, Standing, may_dismiss_former, propose, relearn
 use stonework_map::*;
 use stonework_mutant::mutant;
 use stonework_task::{Context, PetitionId, Session, Signal};
-use stonework_volume::{Resources, settle};
+use stonework_volume::{Resources, least_quota_parts, settle};
 
 use crate::network::Event;
 use crate::{Judge, NodeId, Setup, keys};
@@ -115,6 +115,22 @@ impl Rows {
             standings: BTreeMap::new(),
             must_relearn: false,
         }
+    }
+}
+
+/// Leaves just what a holder needs for the committed parts.
+fn lower_quotas(volume: &mut Volume) {
+    let parts: u64 = volume
+        .view
+        .catalogs
+        .iter()
+        .map(|(_, root)| root.parts)
+        .sum();
+    let blocks = parts * stonework_segment::part_blocks(volume.code) as u64;
+    let spare =
+        (least_quota_parts(volume.code, blocks) - parts).div_ceil(volume.shares.len() as u64);
+    for share in &mut volume.shares {
+        share.quota_parts = (share.quota_parts).min(volume.view.catalog(share.group).parts + spare);
     }
 }
 
@@ -256,7 +272,16 @@ impl Manager {
                 &keys::manager().public(),
                 || self.plan_log(),
             ),
-            Petition::Commit(ref commit) => next::commit(present, &key, commit, || self.plan_log()),
+            Petition::Commit(ref commit) => {
+                let mut next = next::commit(present, &key, commit, || self.plan_log())?;
+                if self.setup.lowers_quotas
+                    && next.log.id != volume.log.id
+                    && next.log.sharing.is_none()
+                {
+                    lower_quotas(&mut next);
+                }
+                Some(next)
+            }
             Petition::Room { wished_parts, .. } => {
                 let each = wished_parts
                     .div_ceil(volume.shares.len() as u64)

@@ -45,6 +45,8 @@ pub(crate) enum Event {
     },
     Timer(NodeId),
     Sync(NodeId),
+    /// One of the jobs ends that the node has given to other threads.
+    Job(NodeId),
 }
 
 /// A place at which a step of a script can be held up.
@@ -142,6 +144,9 @@ pub struct Weather {
     pub repetition: f64,
     /// The chance that it takes so long that whole commits and closes overtake it.
     pub hiccup: f64,
+    /// Whether work within a node ends in any order too: its disk's reads and syncs, and its other threads'
+    /// jobs. A node then also takes several inputs before its tasks run.
+    pub has_jitter: bool,
 }
 
 /// Names some messages that are held up.
@@ -231,6 +236,16 @@ impl Network {
             Duration::from_micros(self.rng.random_range(50..200))
         };
         self.schedule(now + delay, event);
+    }
+
+    /// With jitter, how long some work within a node takes.
+    pub fn jitter(&mut self) -> Option<Duration> {
+        self.weather
+            .has_jitter
+            .then(|| match self.rng.random_ratio(1, 32) {
+                true => Duration::from_micros(500 << self.rng.random_range(0..7)),
+                false => Duration::from_micros(self.rng.random_range(0..200)),
+            })
     }
 
     fn long_delay(&mut self) -> Duration {

@@ -90,6 +90,10 @@ pub const SCRIPTS: &[(&str, &str)] = &[
         "Write Move@Propose Restore Write Restore Takeover Go Write Restore Tidy Read",
     ),
     (
+        "overtaken-restore",
+        "Write Backup Restore@Promise Grow Restore Takeover Tidy Go Takeover Write Read",
+    ),
+    (
         "power-cut",
         "Write Burst Restart Kill Outage Outage Admit Reopen Read",
     ),
@@ -197,14 +201,13 @@ fn play_in(world: &mut World, seed: u64) -> Result<(), Violation> {
         world.step(Action::Corrupt, Duration::ZERO);
     }
     world.step(Action::Takeover, Duration::from_millis(10));
-    if is_stormy {
-        let mut chance = || pick(rng, [0.0, 0.0, 0.01, 0.08]);
-        world.set_weather(Weather {
-            loss: chance(),
-            repetition: chance(),
-            hiccup: chance(),
-        });
-    }
+    let mut chance = || pick(rng, [0.0, 0.0, 0.01, 0.08]) * f64::from(is_stormy);
+    world.set_weather(Weather {
+        loss: chance(),
+        repetition: chance(),
+        hiccup: chance(),
+        has_jitter: rng.random(),
+    });
 
     let longest_pause_us = pick(rng, [1_000, 5_000, 50_000]);
     for (action, site) in script {
@@ -282,6 +285,7 @@ fn world_of(seed: u64) -> World {
             [64 << 10, 1 << 20, usual.memory_bytes, usual.memory_bytes],
         ),
         tuning: usual.tuning,
+        lowers_quotas: rng.random_ratio(1, 3),
         loses_logs: loses_logs && rng.random_ratio(1, if seed % 2 == 1 { 2 } else { 8 }),
     };
     World::new(setup, seed)

@@ -43,10 +43,17 @@ pub(crate) struct Server {
 }
 
 impl Server {
-    pub fn sync(&mut self) {
-        if !self.is_stalled {
-            self.is_syncing = false;
-            self.disk.finish();
+    /// Ends one kind of the disk's work, or all.
+    pub fn sync(&mut self, choice: Option<u8>) {
+        if self.is_stalled {
+            return;
+        }
+        self.is_syncing = false;
+        match choice {
+            Some(0) => self.disk.finish_rows(),
+            Some(1) => self.disk.finish_parts(),
+            Some(2) => self.disk.finish_reads(),
+            _ => self.disk.finish(),
         }
     }
 
@@ -69,7 +76,11 @@ impl Server {
             }
         }
         if self.disk.is_busy() && !std::mem::replace(&mut self.is_syncing, true) {
-            network.schedule(now + SYNC_TIME, Event::Sync(node));
+            let due = now + network.jitter().unwrap_or(SYNC_TIME);
+            network.schedule(due, Event::Sync(node));
+        }
+        if network.weather.has_jitter {
+            self.disk.delay_reads();
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The nodes, and the loop that carries their messages.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash};
 use std::rc::Rc;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use stonework_map::{Code, Declined, PublicKey, ServerId};
-use stonework_task::{Driver, Time};
+use stonework_task::{Driver, Job, Time};
 use stonework_volume::Tuning;
 
 use crate::hosts::Host;
@@ -45,6 +45,8 @@ pub struct Setup {
     pub memory_bytes: usize,
     /// Each holder's sizes and times.
     pub tuning: Tuning,
+    /// Whether the manager takes spare quota back whenever a log ends.
+    pub lowers_quotas: bool,
     /// Whether any number of servers may lose their logs, beside the f faulty ones. The manager notices
     /// each loss and is never restored. Anything may then stall, but no answer may be wrong.
     pub loses_logs: bool,
@@ -62,6 +64,7 @@ impl Default for Setup {
             log_quota_bytes: 1 << 20,
             memory_bytes: 16 << 20,
             tuning: Tuning::tiny(),
+            lowers_quotas: false,
             loses_logs: false,
         }
     }
@@ -79,6 +82,9 @@ pub(crate) struct Node {
     pub driver: Driver,
     pub key: PublicKey,
     timer: Option<Time>,
+    /// What the driver has given to other threads, and how many of those have their event.
+    jobs: Rc<RefCell<Vec<Job>>>,
+    scheduled_jobs: usize,
 }
 
 /// A cluster with one volume.
@@ -102,6 +108,8 @@ pub struct World {
     pub(crate) leader: Option<NodeId>,
     pub(crate) attachments: usize,
     last_node: NodeId,
+    /// The weather's, as the drivers see it.
+    has_jitter: Rc<Cell<bool>>,
     /// Takes in every line of the trace, if somebody wants to compare two runs.
     pub(crate) fingerprint: Option<RefCell<DefaultHasher>>,
     is_traced: bool,
@@ -132,6 +140,7 @@ impl World {
             leader: None,
             attachments: 0,
             last_node: 0,
+            has_jitter: Rc::default(),
             fingerprint: None,
             is_traced: std::env::var_os("TRACE").is_some(),
         };
@@ -150,6 +159,7 @@ impl World {
     /// Changes how the network treats messages.
     pub fn set_weather(&mut self, weather: Weather) {
         self.network.weather = weather;
+        self.has_jitter.set(weather.has_jitter);
     }
 
     /// Lets this much time pass.
@@ -211,7 +221,13 @@ impl World {
         key: PublicKey,
         role: impl FnOnce(&Driver) -> Role,
     ) -> NodeId {
-        let driver = Driver::new(keys::manager().public(), self.rng.random());
+        let jobs = Rc::<RefCell<Vec<Job>>>::default();
+        let (queue, has_jitter) = (jobs.clone(), self.has_jitter.clone());
+        let offload = move |job: Job| match has_jitter.get() {
+            true => queue.borrow_mut().push(job),
+            false => job(),
+        };
+        let driver = Driver::with_offload(keys::manager().public(), self.rng.random(), offload);
         driver.set_time(self.now);
         for server in self
             .server_ids()
@@ -229,6 +245,8 @@ impl World {
                 driver,
                 key,
                 timer: None,
+                jobs,
+                scheduled_jobs: 0,
             },
         );
         self.network
@@ -241,7 +259,18 @@ impl World {
         let node = self.nodes.get_mut(&id)?;
         node.driver.set_time(self.now);
         let output = input(node);
+        if self.has_jitter.get() && self.rng.random_ratio(1, 4) {
+            let due = self.now + Duration::from_micros(self.rng.random_range(0..100));
+            self.network.schedule(due, Event::Timer(id));
+            return Some(output);
+        }
         node.driver.run();
+
+        for _ in node.scheduled_jobs..node.jobs.borrow().len() {
+            let due = self.now + self.network.jitter().unwrap_or_default();
+            self.network.schedule(due, Event::Job(id));
+            node.scheduled_jobs += 1;
+        }
 
         let (network, now, caller) = (&mut self.network, self.now, node.key);
         while let Some((to, mut request)) = node.driver.poll_request() {
@@ -304,6 +333,7 @@ impl World {
             event,
             Event::Timer(_)
                 | Event::Sync(_)
+                | Event::Job(_)
                 | Event::Verdict {
                     verdict: Err(Declined::Unreachable),
                     ..
@@ -326,7 +356,18 @@ impl World {
                 _ = self.turn(to, |node| node.driver.handle_verdict(id, verdict))
             }
             Event::Timer(id) => _ = self.turn(id, |node| node.timer.take_if(|timer| *timer <= now)),
-            Event::Sync(id) => _ = self.turn(id, |node| node.server().sync()),
+            Event::Sync(id) => {
+                let choice = self.has_jitter.get().then(|| self.rng.random_range(0..4));
+                self.turn(id, |node| node.server().sync(choice));
+            }
+            Event::Job(id) => {
+                let choice = self.rng.random::<u16>();
+                self.turn(id, |node| {
+                    let at = usize::from(choice) % node.scheduled_jobs;
+                    node.scheduled_jobs -= 1;
+                    node.jobs.borrow_mut().remove(at)();
+                });
+            }
             Event::Orders { server, to, orders } => self.deliver_orders(server, to, orders),
             Event::Petition {
                 from,
@@ -398,6 +439,6 @@ fn describe(event: &Event) -> String {
             orders.volumes.first().map(|volume| record(volume)),
             orders.admission
         ),
-        Event::Timer(_) | Event::Sync(_) => String::new(),
+        Event::Timer(_) | Event::Sync(_) | Event::Job(_) => String::new(),
     }
 }

@@ -28,6 +28,8 @@ struct State {
     syncs: Vec<oneshot::Sender<()>>,
     pieces: BTreeMap<SegmentId, StoredPiece>,
     writes: Vec<(SegmentId, Parts, oneshot::Sender<()>)>,
+    /// The reads that wait, unless reads end at once.
+    reads: Option<Vec<oneshot::Sender<()>>>,
     damage: VecDeque<Damage>,
     rotten_rows: BTreeSet<Key>,
 }
@@ -37,19 +39,38 @@ struct State {
 pub struct Memory(RefCell<State>);
 
 impl Memory {
-    /// Whether anything waits to become durable.
+    /// Whether anything waits for [`Memory::finish`].
     pub fn is_busy(&self) -> bool {
         let state = self.0.borrow();
-        !state.unsynced.is_empty() || !state.writes.is_empty()
+        let is_reading = state.reads.as_ref().is_some_and(|reads| !reads.is_empty());
+        !state.unsynced.is_empty() || !state.writes.is_empty() || is_reading
     }
 
-    /// Makes everything durable.
+    /// Makes every later read wait for [`Memory::finish_reads`].
+    pub fn delay_reads(&self) {
+        self.0.borrow_mut().reads.get_or_insert_default();
+    }
+
+    /// Makes everything durable, and ends the reads.
     pub fn finish(&self) {
+        self.finish_rows();
+        self.finish_parts();
+        self.finish_reads();
+    }
+
+    /// Makes the batches durable.
+    pub fn finish_rows(&self) {
         let state = &mut *self.0.borrow_mut();
         for batch in state.unsynced.drain(..) {
             apply_to(&mut state.durable_rows, &batch);
             state.position += 1;
         }
+        state.syncs.drain(..).for_each(|done| _ = done.send(()));
+    }
+
+    /// Makes the parts durable.
+    pub fn finish_parts(&self) {
+        let state = &mut *self.0.borrow_mut();
         for (segment, parts, done) in state.writes.drain(..) {
             let piece = &mut state
                 .pieces
@@ -57,9 +78,24 @@ impl Memory {
                 .expect("parts are arriving")
                 .piece;
             (piece.held, piece.arriving) = (piece.held.union(parts), piece.arriving.without(parts));
-            state.syncs.push(done);
+            _ = done.send(());
         }
-        state.syncs.drain(..).for_each(|done| _ = done.send(()));
+    }
+
+    /// Ends the reads, each with what the disk had when it began.
+    pub fn finish_reads(&self) {
+        if let Some(reads) = &mut self.0.borrow_mut().reads {
+            reads.drain(..).for_each(|done| _ = done.send(()));
+        }
+    }
+
+    fn read<T: 'static>(&self, outcome: T) -> Pending<T> {
+        let Some(reads) = &mut self.0.borrow_mut().reads else {
+            return ready(outcome).boxed_local();
+        };
+        let (sender, done) = oneshot::channel();
+        reads.push(sender);
+        wait(done).map(|()| outcome).boxed_local()
     }
 
     /// The disk as a power cut would leave it, if so many of the unsynced batches survived.
@@ -104,6 +140,11 @@ impl Memory {
             .borrow_mut()
             .damage
             .push_back(Damage::Part(segment, part));
+    }
+
+    /// The key of every row.
+    pub fn all_keys(&self) -> Vec<Key> {
+        self.0.borrow().rows.keys().copied().collect()
     }
 
     /// Makes a row unreadable until it is put again, as a scrub would that found it rotten.
@@ -174,7 +215,7 @@ impl Storage for Memory {
             return ready(Err(Unreadable::Damaged)).boxed_local();
         }
         let value = self.0.borrow().rows.get(&key).cloned();
-        ready(value.ok_or(Unreadable::Absent)).boxed_local()
+        self.read(value.ok_or(Unreadable::Absent))
     }
 
     fn write_parts(
@@ -253,7 +294,7 @@ impl Storage for Memory {
                 leaves,
             })
         };
-        ready(read().ok_or(Unreadable::Absent)).boxed_local()
+        self.read(read().ok_or(Unreadable::Absent))
     }
 
     fn piece(&self, segment: SegmentId) -> Option<Piece> {

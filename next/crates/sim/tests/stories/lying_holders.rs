@@ -282,3 +282,23 @@ fn a_volume_is_closed_after_a_liar_has_made_one_member_store_twice_its_quota() {
         story.corrupt(1, Lie::Silent);
     });
 }
+
+#[test]
+fn a_volume_is_closed_after_its_quota_has_fallen_below_what_a_liar_has_stored() {
+    let setup = Setup {
+        lowers_quotas: true,
+        ..small_quota()
+    };
+    Story::tell_with(setup, |story| {
+        story.takeover();
+        let liar = story.lying_takeover();
+        story.lie(liar, async |liar| {
+            for number in 0..24 {
+                liar.store(100 + number, 8, &Spread::all()).await;
+            }
+            liar.commit(1, &[]).await;
+            assert!(liar.volume().shares[0].quota_parts < 12);
+            liar.append(write_of(2, 7), &Spread::all()).await;
+        });
+    });
+}

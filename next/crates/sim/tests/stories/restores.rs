@@ -73,6 +73,22 @@ fn the_old_manager_signs_nothing_once_the_restored_one_has_asked() {
 }
 
 #[test]
+fn a_manager_that_is_overtaken_while_it_relearns_signs_nothing_in_its_successors_log() {
+    Story::tell(|story| {
+        hold_and_back_up(story);
+        let slow = story.delay(Site::Promise, 0..6, |story| story.step(Action::Restore));
+        story.step(Action::Grow);
+
+        // The second restored manager moves the log to servers of which it has asked no promise.
+        story.step(Action::Restore);
+        story.place_logs_on(6..12);
+        story.takeover();
+        story.heartbeats(Story::ALL);
+        story.go(slow);
+    });
+}
+
+#[test]
 fn a_proposal_that_was_found_at_one_member_is_proposed_again() {
     Story::tell(|story| {
         hold_and_back_up(story);
