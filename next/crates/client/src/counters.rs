@@ -12,6 +12,6 @@ pub fn add_counters(mut sum: Counters, more: Counters) -> Counters {
     }
     add!(openings closes lost_entries skipped_entries entries logged_blocks direct_blocks);
     add!(merged_blocks repeated_blocks packs packed_blocks commits cleanings new_logs);
-    add!(read_retries log_waits memory_waits space_waits full_writes);
+    add!(commit_parts read_retries log_waits memory_waits space_waits full_writes);
     sum
 }
