@@ -6,8 +6,8 @@
 //! - **Reserves.** A change begins only if the quota then still has room for the holder to pack and
 //!   commit, for a closer to do the same again should the holder die at any point, and for the cleaner.
 //! - **Room for garbage.** A block that was a hole is taken only while the data leave a thirteenth of
-//!   the rest, which with the index and the reserves is a tenth of the quota. The cleaner
-//!   then always finds parts that are worth copying.
+//!   the rest. With the index and the reserves, that is about a tenth of the quota. The cleaner then
+//!   always finds parts that are worth copying.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -447,7 +447,10 @@ impl Space {
             recount: allowed_parts == 0,
         };
         let expected = self.time_per_part.mul_f64(allowed_parts as f64);
-        let blocks = (room - allowed_parts + load.packing_parts) * self.part_blocks;
+
+        // The blocks that are not yet packed take their room twice.
+        let share = (room - allowed_parts + load.packing_parts) * self.part_blocks;
+        let blocks = share - self.pack_blocks().min(share / 2);
         (cleaning, Some(Pace::new(self.time(), expected, blocks)))
     }
 
