@@ -149,6 +149,14 @@ impl Fixture {
         Ok(())
     }
 
+    /// Whether the second engine's proxy in front of this server has lied about this kind of request,
+    /// in the mode that it was last told.
+    pub fn has_lied(&self, server: &str, request: &str) -> bool {
+        let log = fs::read_to_string(self.directory.join(format!("logs/lie-{server}.log")));
+        let (log, line) = (log.unwrap_or_default(), format!(": lied about {request}\n"));
+        (log.rsplit_once("now: ")).is_some_and(|(_, since)| since.contains(&line))
+    }
+
     /// Fails if any process has logged a panic, even one that it survived.
     pub fn check_logs(&self) -> Result<()> {
         let logs = self.directory.join("logs");

@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
@@ -86,18 +85,10 @@ pub struct LieClientArguments {
 }
 
 /// Runs `stonework-lab lie`.
-///
-/// If `STONEWORK_LIE_BINARY` is set, that program takes this one's place, with the same arguments.
-/// Servers of the second engine need the proxy that speaks their protocol.
 pub fn run_lie(arguments: LieArguments) -> Result<()> {
-    if let Some(binary) = std::env::var_os("STONEWORK_LIE_BINARY") {
-        let error = Command::new(&binary)
-            .args(std::env::args_os().skip(1))
-            .exec();
-        bail!(
-            "cannot run {}: {error}\nhint: correct or unset STONEWORK_LIE_BINARY",
-            binary.display()
-        );
+    if let Some(mut other) = server::other_proxy() {
+        let error = other.args(std::env::args_os().skip(1)).exec();
+        return Err(error).context(server::CANNOT_RUN);
     }
     let LieArguments {
         dir,

@@ -80,16 +80,10 @@ fn carries_a_guest_and_fio_beside_each_liar(code: &str) {
     let liars = 0..site.cluster.settings().code.faults();
     let liars: Vec<_> = liars.map(|index| format!("server-{index}")).collect();
     let tell_liars = |mode| liars.iter().for_each(|liar| site.lie(liar, mode));
-    let has_lied = |mode: &str, request: &str| {
-        liars.iter().all(|liar| {
-            let log = site
-                .cluster
-                .directory()
-                .join(format!("logs/lie-{liar}.log"));
-            let log = std::fs::read_to_string(log).unwrap();
-            let (_, since) = log.rsplit_once("now: ").unwrap();
-            since.contains(&format!("{mode}: lied about {request}\n"))
-        })
+    let has_lied = |request| {
+        liars
+            .iter()
+            .all(|liar| site.cluster.has_lied(liar, request))
     };
 
     tell_liars("honest");
@@ -110,7 +104,7 @@ fn carries_a_guest_and_fio_beside_each_liar(code: &str) {
             );
             round += 1;
             crash_the_gateway(&site, &mut guest, round);
-            untold.retain(|request| !has_lied(mode, request));
+            untold.retain(|request| !has_lied(*request));
             eprintln!("{code}, round {round}: {mode} for {:.1?}", began.elapsed());
         }
     }

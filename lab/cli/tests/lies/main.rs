@@ -11,5 +11,6 @@ mod intake;
 mod membership;
 mod old_disk;
 mod page;
+mod rebuilds;
 mod servers;
 mod space;
