@@ -53,7 +53,7 @@ impl Site {
         let site = Self { cluster };
         site.run(&format!(r#""$MAKE_IMAGE" "$PARTS" disk.img {init}"#));
         site.run(&format!(
-            "stonework volume import {VOLUME} disk.img --create && rm disk.img"
+            "stonework volume import {VOLUME} disk.img --create --code {code} && rm disk.img"
         ));
         site.run(&format!(
             "stonework volume attach {VOLUME} --node gateway-0"

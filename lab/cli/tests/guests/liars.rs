@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use stonework_control::Confidence;
 
-use crate::harness::{Site, TIMEOUT};
+use crate::harness::{Site, TIMEOUT, VOLUME};
 use crate::qemu::Qemu;
 
 /// Each mode, with requests that it must have lied about before the next takes over. Only a close
@@ -74,9 +74,14 @@ fn crash_the_gateway(site: &Site, guest: &mut Qemu, round: u8) {
 fn carries_a_guest_and_fio_beside_each_liar(code: &str) {
     let site = Site::with(code.parse().unwrap(), 1, "root-init");
     site.run(&format!(
-        "stonework volume create {FIO_VOLUME} --size 36M && \
+        "stonework volume create {FIO_VOLUME} --size 36M --code {code} && \
         stonework volume attach {FIO_VOLUME} --node gateway-0"
     ));
+    for volume in [VOLUME, FIO_VOLUME] {
+        let view = site.cluster.admin().unwrap().show_volume(volume).unwrap();
+        assert_eq!(view.code.to_string(), code);
+    }
+
     let liars = 0..site.cluster.settings().code.faults();
     let liars: Vec<_> = liars.map(|index| format!("server-{index}")).collect();
     let tell_liars = |mode| liars.iter().for_each(|liar| site.lie(liar, mode));
