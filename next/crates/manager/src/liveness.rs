@@ -385,8 +385,8 @@ impl Liveness {
                     .get(&it.group)
                     .is_none_or(|group| group.epoch < it.epoch)
             };
-            let is_ahead = known.is_none_or(|it| it.revision < status.revision)
-                || status.shares.iter().any(has_new_epoch);
+            let is_ahead = known.map_or(0, |it| it.revision) < status.revision
+                || status.revision > 0 && status.shares.iter().any(has_new_epoch);
             if is_ahead && server.ahead_in.len() < MAX_WANTED {
                 server.ahead_in.push(status.volume);
             }

@@ -242,16 +242,19 @@ impl Plan<'_> {
         let lagging =
             members(group).filter(|&it| it != leaver && !liveness.is_whole(registry, it, group));
         let lagging = Vec::from_iter(lagging);
-        if cause == Cause::Drain && !lagging.is_empty() {
+        if cause == Cause::Drain {
             let down = lagging.iter().filter(|&&it| !liveness.is_probably_up(it));
             let down = names::list(down.map(|it| registry.servers[it].name.as_str()));
-            return match down.is_empty() {
-                true => Ok(None),
-                false => Err(format!(
+            if !down.is_empty() {
+                return Err(format!(
                     "group {} cannot spare it while {down} is down",
                     group.id
-                )),
-            };
+                ));
+            }
+            // A liar may never say that it is whole. The leaver stays until n − f members are.
+            if lagging.len() > group.code.faults() {
+                return Ok(None);
+            }
         }
 
         let eligible = self.eligible(loads, group, leaver, loads.candidates.iter().copied());

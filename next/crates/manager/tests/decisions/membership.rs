@@ -194,3 +194,29 @@ fn a_rebuild_wins_the_room_for_itself_back_from_spare_quotas() {
     world.kill(0);
     world.wait_ok();
 }
+
+#[test]
+fn a_drain_ends_beside_a_member_or_a_joiner_that_is_never_whole() {
+    for liar in [1, 6] {
+        let mut world = with_data(6);
+        world.add_server("rack-0");
+        world.servers[liar].is_never_whole = true;
+        world.admin(drain(0)).unwrap();
+        world.run_until(|world| world.server_views()[0].state == ServerState::Drained);
+        check_data(&mut world);
+    }
+}
+
+/// An open bug: a close needs q members of the log, and nothing lowers q for those that are given up.
+#[test]
+#[should_panic(expected = "stalled")]
+fn a_log_is_closed_once_two_of_its_members_are_removed_by_force() {
+    let mut world = World::with_volume(8);
+    world.kill_host(A);
+    for dead in world.log_of("v").into_iter().take(2) {
+        world.kill(dead);
+        world.admin(remove(dead, true)).unwrap();
+    }
+    world.attach(B, "v", true).unwrap();
+    world.open(B, "v");
+}

@@ -183,3 +183,14 @@ fn adding_servers_cures_a_full_cluster() {
     world.wait_ok();
     world.fill(A, "v", 48, 2).unwrap();
 }
+
+/// An open bug: a server's word on its own capacity is believed.
+#[test]
+#[should_panic(expected = "Full")]
+fn one_server_that_claims_a_tiny_disk_stops_no_new_blocks() {
+    let mut world = World::new(6);
+    world.servers[0].usage.slots = 1;
+    world.run(5 * SECOND);
+    world.create_on(A, "v", MIB);
+    world.fill(A, "v", 1, 1).unwrap();
+}

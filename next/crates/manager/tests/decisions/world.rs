@@ -55,6 +55,8 @@ pub struct Server {
     pub address: String,
     /// It answers the manager's heartbeats, and nothing else.
     pub is_deaf: bool,
+    /// It never says that it has all its parts.
+    pub is_never_whole: bool,
     pub revocations: Revocations,
     id: ServerId,
     domain: String,
@@ -197,6 +199,7 @@ impl World {
             usage: self.usage,
             address: format!("{name}:1"),
             is_deaf: false,
+            is_never_whole: false,
             revocations: Revocations::default(),
             id: view.id,
             domain: view.domain,
@@ -724,7 +727,13 @@ impl World {
         else {
             return;
         };
-        let Some(own) = member.report() else { return };
+        let Some(mut own) = member.report() else {
+            return;
+        };
+        let shares = own.volumes.iter_mut().flat_map(|it| &mut it.shares);
+        shares
+            .filter(|_| server.is_never_whole)
+            .for_each(|it| it.whole_at = 0);
         let mut report = HeartbeatReport {
             address: server.address.clone(),
             member: own,
