@@ -82,6 +82,15 @@ fn live_parts(volume: &Volume) -> u64 {
     committed_parts(volume).min(size_parts(volume))
 }
 
+/// The most that the volume's user is granted. No correct holder asks for more, and a liar must not take
+/// what it could not fill. The steward has no limit, since a liar may have filled all this with litter.
+pub(crate) fn limit_parts(registry: &Registry, volume: &Volume) -> u64 {
+    match volume.is_used_by(&registry.meta.manager) {
+        true => u64::MAX / 2,
+        false => 2 * need(volume, size_parts(volume)),
+    }
+}
+
 pub(crate) fn quota_parts(volume: &Volume) -> u64 {
     volume.shares.iter().map(|share| share.quota_parts).sum()
 }
@@ -155,13 +164,16 @@ impl Quotas {
         needed_parts: u64,
         wished_parts: u64,
     ) -> Result<(), Reclaiming> {
-        // No correct holder asks for more, and a liar must not take what it could not fill.
-        let limit_parts = 2 * need(next, size_parts(next));
+        let limit_parts = limit_parts(registry, next);
         let needed_parts = needed_parts.min(limit_parts);
         let mut granted = next.clone();
         let short = self.raise(registry, &mut granted, needed_parts, next.log.is_fenced);
         if self.reclaim(registry, &short, Some(next.id)) {
             return Err(Reclaiming);
+        }
+        if next.log.is_fenced {
+            // A closer cannot tell how much litter takes its room, so its wish may be its need.
+            self.raise(registry, &mut granted, wished_parts.min(limit_parts), true);
         }
         self.needs
             .insert(next.id, needed_parts.min(quota_parts(&granted)));

@@ -508,6 +508,15 @@ impl Parts<'_> {
             };
         }
 
+        let held_parts = quotas::quota_parts(volume);
+        if volume.log.is_fenced
+            && (quotas::limit_parts(self.registry, volume)..needed_parts.max(wished_parts))
+                .contains(&held_parts)
+        {
+            self.upkeep.call_steward(volume.id, self.liveness.now());
+            return Outcome::Nothing;
+        }
+
         let mut next = next::copy(volume);
         match self
             .quotas

@@ -47,6 +47,8 @@ struct Watch {
     heard_at: Instant,
     /// Since when a commit has been due, and could have been made.
     owing_since: Option<Instant>,
+    /// Its closer needs more room than any but the steward gets.
+    needs_steward: bool,
     retired_at: Option<Instant>,
     /// How many of its logs in a row have soon had a mute member.
     mute_logs: u32,
@@ -91,6 +93,12 @@ impl Upkeep {
         self.watch(volume, now).heard_at = now;
     }
 
+    /// The volume's closer cannot finish, so the steward is to take its place at once.
+    pub(crate) fn call_steward(&mut self, volume: VolumeId, now: Instant) {
+        self.watch(volume, now).needs_steward = true;
+        self.due.insert(volume);
+    }
+
     pub(crate) fn handle_record(&mut self, old: &Volume, new: &Volume) {
         if !old
             .shares
@@ -108,6 +116,7 @@ impl Upkeep {
             && let Some(watch) = self.watches.get_mut(&new.id)
         {
             watch.owing_since = None;
+            watch.needs_steward = false;
         }
         if new.user.is_none() {
             self.due.insert(new.id);
@@ -187,6 +196,7 @@ impl Upkeep {
         self.watches.entry(volume).or_insert(Watch {
             heard_at: now,
             owing_since: None,
+            needs_steward: false,
             retired_at: None,
             mute_logs: 0,
         })
@@ -313,7 +323,8 @@ impl Upkeep {
             grace
         };
         !is_excused
-            && (silence > grace
+            && (watch.needs_steward
+                || silence > grace
                 || watch
                     .owing_since
                     .is_some_and(|since| now - since > patience))

@@ -194,3 +194,18 @@ fn one_server_that_claims_a_tiny_disk_stops_no_new_blocks() {
     world.create_on(A, "v", MIB);
     world.fill(A, "v", 1, 1).unwrap();
 }
+
+#[test]
+fn a_volume_that_a_liar_has_filled_with_litter_is_closed_and_written_again() {
+    let mut world = World::with_volume(6);
+    ask(&mut world, "v", u64::MAX, u64::MAX);
+    world.litter(A, "v");
+    world.kill_host(A);
+
+    let started = world.now;
+    world.attach(B, "v", true).unwrap();
+    world.open(B, "v");
+    assert_eq!(world.read(B, "v", 0), Ok(1));
+    world.fill(B, "v", 4, 2).unwrap();
+    assert!(world.now < started + HOLDER_GRACE / 4);
+}

@@ -11,9 +11,11 @@ use stonework_control::*;
 use stonework_manager::{DatabaseCopy, Simulated, SimulatedSettings, Steward};
 use stonework_map::*;
 use stonework_member::Member;
+use stonework_segment::{Peers, Segments};
 use stonework_storage::Memory;
-use stonework_task::{Driver, PetitionId, Task};
+use stonework_task::{Driver, PetitionId, Session, Task};
 use stonework_volume::{self as volume, Holder, Resources, Tuning};
+use stonework_wire::Priority;
 
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const GRACE: Duration = Duration::from_secs(60);
@@ -529,6 +531,36 @@ impl World {
         let id = self.view(name).id;
         let host = &self.hosts[host];
         host.driver.context().spawn(work(&host.holders[&id].1))
+    }
+
+    /// Has the host fill its volume's quota with segments that nothing names.
+    pub fn litter(&mut self, host: usize, name: &str) {
+        let credentials = self.credentials(name);
+        let mark = Mark {
+            generation: credentials.volume.generation,
+            number: 1 << 32,
+        };
+        let context = self.hosts[host].driver.context().clone();
+        let segments = Segments::new(&Session::new(&context, credentials), &Peers::new(&context));
+        let task = context.spawn(async move {
+            for number in mark.number.. {
+                let put = segments.put(
+                    Mark { number, ..mark },
+                    vec![vec![9; 4096].into()],
+                    Priority::Guest,
+                );
+                if segments
+                    .session()
+                    .context()
+                    .timeout(SECOND, put)
+                    .await
+                    .is_none()
+                {
+                    return;
+                }
+            }
+        });
+        self.wait_for(task);
     }
 
     pub fn wait_for<T>(&mut self, task: Task<T>) -> T {
