@@ -151,7 +151,7 @@ mod tests {
         }
     }
 
-    /// N681: the power fails during a commit's write of the header, which may overtake its pages.
+    /// The power fails during a commit's write of the header, which may overtake its pages.
     #[test]
     fn a_header_that_a_power_cut_garbles_loses_no_commit() {
         let directory = tempfile::tempdir().unwrap();
