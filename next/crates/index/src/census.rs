@@ -17,6 +17,7 @@ use stonework_map::{BLOCK_BYTES, Mark, Parts, SegmentId, Shape};
 use stonework_wire::Priority;
 
 use crate::extent::{Extent, gaps, split_by_part};
+use crate::stamps;
 use crate::tree::Tree;
 use crate::walk::{Place, Sight, Walk};
 
@@ -201,7 +202,11 @@ impl Survey {
         steps: &mut u64,
         take: impl Fn(&mut Self, Sight),
     ) -> Option<()> {
-        let ranges = gaps(changes, self.position..tree.root.blocks);
+        let end = match tree.root.stamps {
+            Some(_) => stamps::addresses(tree.root.blocks).end,
+            None => tree.root.blocks,
+        };
+        let ranges = gaps(changes, self.position..end);
         let mut walk = Walk::new(tree, &ranges, Priority::Background);
         while !walk.is_finished() {
             if *steps == 0 {

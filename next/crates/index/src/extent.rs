@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use stonework_map::{SegmentId, Shape};
 
+use crate::Stamp;
+
 /// What the index says about a run of blocks, before any catalog has been asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Value {
@@ -15,6 +17,8 @@ pub(crate) enum Value {
         /// The commit that took in the guest's write. The cleaner's copies keep it.
         commit: u64,
     },
+    /// For a run of sectors, in the tree of stamps. Among blocks it is invalid.
+    Stamp(Stamp),
 }
 
 /// The blocks from `start` to just before `end`, which are at least one.

@@ -22,7 +22,7 @@ use crate::root::Root;
 use crate::tree::{Tree, is_live};
 use crate::walk::{Sight, Walk};
 use crate::writer::{self, Writer};
-use crate::{Changes, Cleaning, Found, PageCache, Prepared, Target, Usage};
+use crate::{Changes, Cleaning, Found, PageCache, Prepared, Stamp, Target, Usage, stamps};
 
 /// A lookup of at most this many blocks covers them all.
 const MAX_WHOLE_LOOKUP: u64 = 8192;
@@ -93,6 +93,17 @@ impl Index {
         if blocks.is_empty() {
             return Vec::new();
         }
+        self.look(async |tree| find(tree, &blocks).await).await
+    }
+
+    /// Whether closes have given all these sectors this stamp or higher ones. It is `None` if a holder's
+    /// commit has discarded the stamps of that log.
+    pub async fn is_stamped(&self, sectors: Range<u64>, stamp: Stamp) -> Option<bool> {
+        self.look(async |tree| stamps::reach(tree, sectors.clone(), stamp).await)
+            .await
+    }
+
+    async fn look<T>(&self, look: impl AsyncFn(&Rc<Tree>) -> T) -> T {
         let session = &self.0.session;
         loop {
             let tree = self.tree();
@@ -101,11 +112,11 @@ impl Index {
                 session.changed().until(is_outdated).await;
                 None
             };
-            let runs = first(async { Some(find(&tree, &blocks).await) }, outdated).await;
+            let answer = first(async { Some(look(&tree).await) }, outdated).await;
 
             // An answer that outlasted its commit may have used the lines of the next one.
-            if let Some(runs) = runs.filter(|_| !is_outdated()) {
-                return runs;
+            if let Some(answer) = answer.filter(|_| !is_outdated()) {
+                return answer;
             }
         }
     }
@@ -126,15 +137,21 @@ impl Index {
         writer::max_parts(&self.tree(), &self.0.session.volume(), runs as u64)
     }
 
+    /// What so many runs of stamps add to [`Index::commit_parts`].
+    pub fn stamp_parts(&self, runs: usize) -> u64 {
+        writer::max_stamp_parts(&self.tree(), &self.0.session.volume(), runs as u64)
+    }
+
     /// Stores the index that has these changes, in segments with this mark, and cleans. It stores
     /// nothing if nothing has changed or is worth cleaning, but every commit must take its root from here.
     ///
     /// Lookups go on meanwhile, and see the result once the session has the record of this commit. One
     /// commit is prepared at a time, and it is either committed or the generation ends. The call may
     /// then never end.
-    pub async fn prepare(&self, mark: Mark, changes: Changes, cleaning: Cleaning) -> Prepared {
+    pub async fn prepare(&self, mark: Mark, mut changes: Changes, cleaning: Cleaning) -> Prepared {
         let (tree, volume) = (self.tree(), self.0.session.volume());
         assert!(mark > tree.view().mark);
+        let stamped = std::mem::take(&mut changes.stamps);
         let (extents, mut adds) = take_in(changes, &volume);
 
         // A census has left out what its commits changed, so it is wrong if one of them has failed.
@@ -158,13 +175,15 @@ impl Index {
             root.churn_blocks = 0;
         }
 
-        let extents = overlay(cleaned.extents.iter().copied(), &extents);
+        let mut extents = overlay(cleaned.extents.iter().copied(), &extents);
+        extents.extend(stamped.into_iter().map(stamps::extent));
         let (mut replaced, mut index_parts) = (Vec::new(), 0);
         if !extents.is_empty() || !cleaned.pages.is_empty() {
             let writer = Writer::new(&tree, &volume, mark);
             let written = writer.write(&extents, &cleaned.pages).await;
             index_parts = parts_of(&written.segments);
             (root.top, root.blocks, replaced) = (written.top, volume.blocks(), written.replaced);
+            root.stamps = written.stamps;
             adds.extend(written.segments);
         }
         root.churn_blocks = (root.churn_blocks).saturating_add(index_parts * tree.part_blocks());
@@ -190,6 +209,7 @@ impl Index {
             root: root.encode(),
             catalogs: by_group(tree.view(), mark, adds, drops),
             has_more,
+            live_blocks: root.live_blocks,
         }
     }
 
@@ -249,7 +269,7 @@ fn judge(
                 push_run(&mut runs, extent.len(), Found::Hole);
                 continue;
             }
-            Value::Invalid => None,
+            Value::Invalid | Value::Stamp(_) => None,
             Value::Data { segment, .. } => line_of(segment)?,
         };
 

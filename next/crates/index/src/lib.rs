@@ -26,6 +26,7 @@ mod index;
 pub mod lies;
 mod page;
 mod root;
+mod stamps;
 #[cfg(test)]
 mod tests;
 mod tree;
@@ -38,6 +39,7 @@ use stonework_map::{CatalogChange, Certificate, Certified, Line, SegmentId};
 
 pub use cache::PageCache;
 pub use index::Index;
+pub use stamps::Stamp;
 
 /// The most segments in one commit's [`Changes`]. The rest of a catalog's additions are the index's.
 pub const MAX_CHANGED_SEGMENTS: usize = CatalogChange::MAX_ADDS - 900;
@@ -71,6 +73,8 @@ pub struct Changes {
     pub runs: Vec<(Range<u64>, Target)>,
     /// Every segment that the runs name. Any other is left to be passed over.
     pub segments: Vec<Certified>,
+    /// Ascending runs of sectors within the volume, which the steward's close of a shared log has changed.
+    pub stamps: Vec<(Range<u64>, Stamp)>,
 }
 
 /// What a commit may do about space.
@@ -96,6 +100,8 @@ pub struct Prepared {
     pub catalogs: Vec<(CatalogChange, Vec<Certificate>)>,
     /// Whether another commit with the same [`Cleaning`] would get further, even with no changes.
     pub has_more: bool,
+    /// What [`Usage::live_blocks`] is at most, once the commit has landed.
+    pub live_blocks: u64,
 }
 
 /// What the last commit holds. A liar can falsify it for its own volume, so only space depends on it.

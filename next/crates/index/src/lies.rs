@@ -5,10 +5,10 @@ use std::ops::Range;
 
 use stonework_map::SegmentId;
 
-use crate::Target;
 use crate::extent::{Extent, Value};
 use crate::page::{self, Child, Link, Page, Pointer, Site};
 use crate::root::Root;
+use crate::{Stamp, Target};
 
 /// Where a liar says that a page is.
 #[derive(Clone, Debug)]
@@ -65,6 +65,22 @@ pub fn root(blocks: u64, top: &Claim) -> Vec<u8> {
         live_blocks: top.hint,
         churn_blocks: top.hint,
         top: Some(top.child()),
+        stamps: None,
+    };
+    root.encode()
+}
+
+/// A page of level 1 that gives the first sectors this stamp.
+pub fn stamps_page(sectors: u64, stamp: Stamp) -> Vec<u8> {
+    Page::encode(1, 0, &[Extent::new(0..sectors, Value::Stamp(stamp))], &[])
+}
+
+/// The root of a volume of so many blocks that has nothing but stamps.
+pub fn stamps_root(blocks: u64, top: &Claim) -> Vec<u8> {
+    let root = Root {
+        blocks,
+        stamps: Some(top.child()),
+        ..Root::default()
     };
     root.encode()
 }

@@ -6,6 +6,7 @@
 //! extent's kind 0: a hole
 //!               1: invalid
 //!               2: data: segment, first block, commit of the guest's write
+//!               3: a stamp: log, timestamp
 //! child's kind  1: invalid
 //!               2: a page: segment, site
 //!               3: a page in this page's segment: site
@@ -15,13 +16,14 @@
 //! ```
 //!
 //! Extents count blocks from the page's first, and children count slots. Pages lie end to end in
-//! their segments. Stamps, compression and encryption will take another format byte.
+//! their segments. Compression and encryption will take another format byte.
 
 use std::ops::Range;
 
-use stonework_map::{BLOCK_BYTES, MAX_SEGMENT_BLOCKS, Mark, SegmentId};
+use stonework_map::{BLOCK_BYTES, LogId, MAX_SEGMENT_BLOCKS, Mark, SegmentId};
 use stonework_mutant::mutant;
 
+use crate::Stamp;
 use crate::encoding::{Input, List, Run, put_list, put_number, put_segment};
 use crate::extent::{Extent, Value};
 
@@ -31,6 +33,7 @@ const HOLE: u8 = 0;
 const INVALID: u8 = 1;
 const POINTER: u8 = 2;
 const LOCAL_POINTER: u8 = 3;
+const STAMP: u8 = 3;
 
 /// A page of this level spans the largest volume.
 pub(crate) const MAX_LEVEL: u8 = 8;
@@ -243,6 +246,11 @@ fn put_value(bytes: &mut Vec<u8>, value: Value) -> u8 {
     match value {
         Value::Hole => HOLE,
         Value::Invalid => INVALID,
+        Value::Stamp(stamp) => {
+            put_number(bytes, stamp.log.0);
+            put_number(bytes, stamp.time);
+            STAMP
+        }
         Value::Data {
             segment,
             first,
@@ -261,6 +269,10 @@ fn parse_value(run: &Run, own: SegmentId) -> Option<Value> {
     let value = match run.kind {
         HOLE => Value::Hole,
         INVALID => Value::Invalid,
+        STAMP => Value::Stamp(Stamp {
+            log: LogId(body.number()?),
+            time: body.number()?,
+        }),
         POINTER => {
             let segment = body.segment(own.volume)?;
             let (first, commit): (u16, u64) = (body.number()?, body.number()?);

@@ -1,17 +1,20 @@
 //! What a volume's record says about the index.
 //!
 //! ```text
-//! root = format (1), blocks, live blocks, churn, kind of the top page or 0, its pointer
+//! root   = [stamps], format (1), blocks, live blocks, churn, kind of the top page or 0, its pointer
+//! stamps = 2, kind of their top page, the length of its pointer, its pointer
 //! ```
 //!
 //! An empty root is that of an empty volume.
 
 use stonework_map::{BLOCK_BYTES, SegmentId, View, VolumeId};
+use stonework_mutant::mutant;
 
 use crate::encoding::{Input, put_number};
 use crate::page::{Child, Link, MAX_LEVEL, Site};
 
 const FORMAT: u8 = 1;
+const STAMPS: u8 = 2;
 const NO_PAGE: u8 = 0;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -23,6 +26,8 @@ pub(crate) struct Root {
     /// A hint: at least the number of blocks that have become garbage since the last census began.
     pub churn_blocks: u64,
     pub top: Option<Child>,
+    /// The top page of the stamps, unless those are a holder's.
+    pub stamps: Option<Child>,
 }
 
 impl Root {
@@ -38,6 +43,7 @@ impl Root {
             live_blocks: 0,
             churn_blocks: blocks,
             top: Some(Child::Invalid),
+            stamps: None,
         })
     }
 
@@ -45,7 +51,14 @@ impl Root {
         let mut pointer = Vec::new();
         let kind = (self.top).map_or(NO_PAGE, |top| Link::put(&mut pointer, Link::Stored(top)));
 
-        let mut bytes = vec![FORMAT];
+        let mut bytes = Vec::new();
+        if let Some(stamps) = self.stamps {
+            let mut pointer = Vec::new();
+            let kind = Link::put(&mut pointer, Link::Stored(stamps));
+            bytes.extend([STAMPS, kind, pointer.len() as u8]);
+            bytes.extend(pointer);
+        }
+        bytes.push(FORMAT);
         put_number(&mut bytes, self.blocks);
         put_number(&mut bytes, self.live_blocks);
         put_number(&mut bytes, self.churn_blocks);
@@ -59,17 +72,27 @@ impl Root {
     }
 
     fn parse(volume: VolumeId, view: &View) -> Option<Self> {
-        let mut input = Input(&view.root);
-        input.byte().filter(|&format| format == FORMAT)?;
-        let (blocks, live_blocks, churn_blocks) =
-            (input.number()?, input.number()?, input.number()?);
-
         // The root is judged like a page that has the commit's mark.
         let own = SegmentId {
             volume,
             mark: view.mark,
             ..SegmentId::default()
         };
+        let (stamps, mut input) = match view.root[..] {
+            [STAMPS, kind, length, ref rest @ ..] => {
+                let (pointer, rest) = rest.split_at_checked(length.into())?;
+                (
+                    Some(Child::parse(kind, Input(pointer), own, MAX_LEVEL + 1)?),
+                    Input(rest),
+                )
+            }
+            _ => (None, Input(&view.root)),
+        };
+
+        input.byte().filter(|&format| format == FORMAT)?;
+        let (blocks, live_blocks, churn_blocks) =
+            (input.number()?, input.number()?, input.number()?);
+
         let top = match input.byte()? {
             NO_PAGE => input.finish(None)?,
             kind => Some(Child::parse(kind, input, own, MAX_LEVEL + 1)?),
@@ -79,6 +102,7 @@ impl Root {
             live_blocks: u64::min(live_blocks, blocks),
             churn_blocks,
             top,
+            stamps: stamps.filter(|_| view.has_stamps() || mutant!(future_stamps)),
         })
     }
 }

@@ -12,6 +12,7 @@ use stonework_wire::Priority;
 
 use crate::extent::{Extent, Value};
 use crate::page::{Child, MAX_LEVEL, Page, Pointer, span};
+use crate::stamps;
 use crate::tree::{MAX_FETCHES, Tree};
 
 /// The most extents in one [`Walk::advance`].
@@ -114,7 +115,13 @@ impl<F: FnMut(Sight)> Pass<'_, '_, F> {
                 Some(top) => self.visit_child(top, 0, inside)?,
                 None => self.emit_run(inside, Value::Hole)?,
             }
+
+            let (beyond, stamped) = split(beyond, stamps::BASE);
             self.emit_run(beyond, Value::Hole)?;
+            match root.stamps {
+                Some(top) => self.visit_child(top, stamps::BASE, stamped)?,
+                None => self.emit_run(stamped, Value::Hole)?,
+            }
         }
         ControlFlow::Continue(())
     }

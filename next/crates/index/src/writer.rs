@@ -1,6 +1,7 @@
 //! Writes the pages that a commit changes.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 
 use futures::future::join_all;
@@ -12,6 +13,7 @@ use crate::page::{
     Child, Link, MAX_CHILD_BYTES, MAX_CHILDREN, MAX_EXTENT_BYTES, MAX_EXTENTS, MAX_HEADER_BYTES,
     MAX_LEVEL, Page, Pointer, Site, span,
 };
+use crate::stamps;
 use crate::tree::{MAX_FETCHES, Tree};
 use crate::walk::Place;
 
@@ -24,8 +26,28 @@ const PAGE_OVERHEAD_BYTES: u64 = (MAX_HEADER_BYTES + MAX_CHILD_BYTES) as u64;
 
 /// The most parts that the pages of a commit with so many runs take. The commit may rewrite them all.
 pub(crate) fn max_parts(tree: &Tree, volume: &Volume, runs: u64) -> u64 {
-    let (blocks, top) = (volume.blocks(), top_level(tree, volume.blocks()));
     let old_bytes = tree.bytes() + tree.growth_bytes();
+    let top = top_level(tree.root.top, volume.blocks());
+    parts_of_tree(tree, volume, (volume.blocks(), top), old_bytes, runs)
+}
+
+/// Like [`max_parts`], for the stamps.
+pub(crate) fn max_stamp_parts(tree: &Tree, volume: &Volume, runs: u64) -> u64 {
+    let old = tree.root.stamps.and_then(|top| top.site());
+    let old_bytes = old.map_or(0, |site| site.tree_bytes + site.growth_bytes);
+    let sectors = stamps::addresses(volume.blocks()).end - stamps::BASE;
+    let top = top_level(tree.root.stamps, sectors);
+    parts_of_tree(tree, volume, (sectors, top), old_bytes, runs)
+}
+
+/// For a tree of so many addresses, whose top page has this level.
+fn parts_of_tree(
+    tree: &Tree,
+    volume: &Volume,
+    (blocks, top): (u64, u8),
+    old_bytes: u64,
+    runs: u64,
+) -> u64 {
     // A run may cut an older extent in two. One more run clears what the volume has grown by.
     let run_bytes = 2 * MAX_EXTENT_BYTES as u64 + growth_bytes(top);
     let by_contents = old_bytes.saturating_add(runs.saturating_add(1).saturating_mul(run_bytes));
@@ -52,8 +74,10 @@ fn growth_bytes(level: u8) -> u64 {
     }
 }
 
-fn top_level(tree: &Tree, blocks: u64) -> u8 {
-    let lowest = tree.root.site().map_or(1, |site| site.level.max(1));
+fn top_level(old: Option<Child>, blocks: u64) -> u8 {
+    let lowest = old
+        .and_then(|old| old.site())
+        .map_or(1, |site| site.level.max(1));
     let level = (lowest..=MAX_LEVEL).find(|&level| span(level) >= blocks);
     level.expect("the highest level spans every volume")
 }
@@ -181,6 +205,7 @@ impl Node {
 /// What [`Writer::write`] has stored.
 pub(crate) struct Written {
     pub top: Option<Child>,
+    pub stamps: Option<Child>,
     pub segments: Vec<Certified>,
     /// The pages that the new tree no longer has.
     pub replaced: Vec<Pointer>,
@@ -191,6 +216,8 @@ pub(crate) struct Writer<'a> {
     tree: &'a Rc<Tree>,
     volume: &'a Volume,
     mark: Mark,
+    /// Those of the tree that is being written: of the blocks, and then of the stamps.
+    addresses: Range<u64>,
     stored: Vec<Certified>,
     /// The next segment, and the pages in it.
     buffer: Vec<u8>,
@@ -204,6 +231,7 @@ impl<'a> Writer<'a> {
             tree,
             volume,
             mark,
+            addresses: 0..volume.blocks(),
             stored: Vec::new(),
             buffer: Vec::new(),
             sites: Vec::new(),
@@ -214,28 +242,43 @@ impl<'a> Writer<'a> {
     /// Stores a tree that has these extents, and none of the old pages at the ascending places `moving`.
     pub async fn write(mut self, extents: &[Extent], moving: &[Place]) -> Written {
         let (root, blocks) = (self.tree.root, self.volume.blocks());
-        let place = Place {
-            base: 0,
-            level: top_level(self.tree, blocks),
-        };
-        let mut node = Node::open(self.tree, place, root.top, blocks).await;
-        self.note_replaced(root.top, place);
+        let (extents, stamped) =
+            extents.split_at(extents.partition_point(|e| e.start < stamps::BASE));
+        let (moving, moving_stamps) =
+            moving.split_at(moving.partition_point(|p| p.base < stamps::BASE));
+        let mut node = self.open_top(root.top).await;
 
         // A liar's pages may speak of blocks that the volume did not have yet.
         if root.blocks < blocks {
             node.take_in(&[Extent::new(root.blocks..blocks, Value::Hole)], blocks);
         }
         let top = self.rewrite(node, extents, moving).await;
+
+        let mut stamps = root.stamps.map(Draft::Kept);
+        if !stamped.is_empty() || !moving_stamps.is_empty() {
+            self.addresses = stamps::addresses(blocks);
+            let node = self.open_top(root.stamps).await;
+            stamps = self.rewrite(node, stamped, moving_stamps).await;
+        }
         self.store().await;
 
+        let stored = |top| match self.link(top) {
+            Link::Stored(child) => child,
+            Link::Local(_) => unreachable!("every segment is stored"),
+        };
         Written {
-            top: top.map(|top| match self.link(top) {
-                Link::Stored(child) => child,
-                Link::Local(_) => unreachable!("every segment is stored"),
-            }),
+            top: top.map(stored),
+            stamps: stamps.map(stored),
             segments: self.stored,
             replaced: self.replaced,
         }
+    }
+
+    async fn open_top(&mut self, old: Option<Child>) -> Node {
+        let Range { start: base, end } = self.addresses;
+        let level = top_level(old, end - base);
+        self.note_replaced(old, Place { base, level });
+        Node::open(self.tree, Place { base, level }, old, end).await
     }
 
     async fn rewrite(
@@ -244,8 +287,8 @@ impl<'a> Writer<'a> {
         newer: &[Extent],
         moving: &[Place],
     ) -> Option<Draft> {
-        let blocks = self.volume.blocks();
-        node.take_in(newer, blocks);
+        let blocks = self.addresses.end - self.addresses.start;
+        node.take_in(newer, self.addresses.end);
         if node.place.level > 0 {
             let chosen = node.hand_down(moving, max_extents(node.place.level, blocks));
             let chosen: Vec<_> = chosen.into_iter().collect();
@@ -277,7 +320,7 @@ impl<'a> Writer<'a> {
                 level: parent.place.level - 1,
             };
             self.note_replaced(old, place);
-            Node::open(tree, place, old, self.volume.blocks())
+            Node::open(tree, place, old, self.addresses.end)
         });
         let nodes = join_all(opening).await;
 

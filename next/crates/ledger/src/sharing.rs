@@ -7,6 +7,7 @@
 use stonework_map::{
     AttachmentId, Grant, Grants, Incarnation, PublicKey, SharedRoom, Sharing, Volume,
 };
+use stonework_mutant::mutant;
 
 use crate::next::{LogPlan, begin_generation_afresh, copy, fence};
 
@@ -42,10 +43,11 @@ pub fn revoke(volume: &Volume, attachment: AttachmentId, may_write: bool) -> Opt
         return None;
     }
     let is_full = volume.grants.fenced.len() >= Grants::MAX_FENCED;
-    let mut next = match volume.is_shared() && (may_write || is_full) {
-        true => fence(volume),
-        false => copy(volume),
-    };
+    let mut next =
+        match volume.is_shared() && (may_write && !mutant!(detaches_without_close) || is_full) {
+            true => fence(volume),
+            false => copy(volume),
+        };
     if is_full {
         next.grants = Grants {
             epoch: next.revision,
@@ -68,5 +70,7 @@ pub(crate) fn begin_shared_log(next: &mut Volume, plan: LogPlan, room: SharedRoo
     begin_generation_afresh(next);
 
     // Others may write from now on, so a deposed holder must not repeat its writes.
-    next.last_writer = Incarnation(0);
+    if !mutant!(keeps_last_writer) {
+        next.last_writer = Incarnation(0);
+    }
 }

@@ -71,6 +71,15 @@ impl Call {
         }
     }
 
+    /// Refuses a caller of whose right the member knows nothing. It may have a grant or a record that has
+    /// not arrived, so it is first asked to show those.
+    pub fn turn_away(&self, has_shown: bool) -> Refusal {
+        match has_shown {
+            true => self.superseded_or(Refusal::Unauthorized),
+            false => Refusal::Behind,
+        }
+    }
+
     /// Accuses the caller, and returns the refusal.
     pub fn convict(&self, misbehaviour: Misbehaviour) -> Refusal {
         convict(&self.context, self.caller, misbehaviour)

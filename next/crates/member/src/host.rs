@@ -1,6 +1,6 @@
 //! What all of a member's volumes share.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +12,7 @@ use stonework_segment::Peers;
 use stonework_storage::Storage;
 use stonework_task::Context;
 
+use crate::grants::Grants;
 use crate::pace::{Pace, Throttle};
 use crate::records::Records;
 use crate::standing::Standing;
@@ -33,6 +34,9 @@ pub struct Host {
     pub storage: Rc<dyn Storage>,
     pub records: Records,
     pub standing: Standing,
+    pub grants: Grants,
+    /// What the wall clock is ahead of the context's.
+    pub clock_offset: Cell<Duration>,
     pub counters: RefCell<MemberCounters>,
     pub nodes: NodeCache,
     pub peers: Peers,
@@ -55,6 +59,8 @@ impl Host {
             records: Records::new(context, &storage),
             standing: Standing::new(context, &storage),
             storage,
+            grants: Grants::default(),
+            clock_offset: Cell::default(),
             counters: RefCell::default(),
             nodes: NodeCache::new(NODE_CACHE_BYTES),
             peers: Peers::new(context),
@@ -64,6 +70,10 @@ impl Host {
             rebuilds: Semaphore::new(MAX_REBUILDS),
             throttle: Throttle::new(context),
         }
+    }
+
+    pub fn wall_clock(&self) -> Duration {
+        self.context.now() + self.clock_offset.get()
     }
 
     /// Whether the endpoint is this server's, under any key that it has had.

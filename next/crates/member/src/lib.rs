@@ -9,6 +9,8 @@
 //! | `records` | the newest records and proposals | server |
 //! | `standing` | the admission, the position and the promised term | server |
 //! | `log` | the fragments of entries | volume |
+//! | `shared_log`, `registers` | the entries and the floors of a shared log | volume |
+//! | `grants` | nothing durable | server |
 //! | `pieces` | the columns of segments | share |
 //! | `catalogs` | the nodes of catalogs, and the last vote | share |
 //! | `reconcile`, `rebuild` | nothing durable | share |
@@ -17,6 +19,7 @@
 
 mod call;
 mod catalogs;
+mod grants;
 mod host;
 mod log;
 mod member;
@@ -26,8 +29,10 @@ mod place;
 mod rebuild;
 mod reconcile;
 mod records;
+mod registers;
 mod responses;
 mod rows;
+mod shared_log;
 mod standing;
 mod vote;
 

@@ -15,12 +15,13 @@ use stonework_map::{LogCode, LogId, Misbehaviour, Position, Volume, VolumeId};
 use stonework_mutant::mutant;
 use stonework_seal::EntrySeal;
 use stonework_storage::{Change, Key, Storage};
-use stonework_wire::{EntryHeader, EntryKind, EntryName, Refusal, Reply};
+use stonework_wire::{Ask, EntryHeader, EntryKind, EntryName, Refusal, Reply};
 
 use crate::call::Call;
 use crate::host::Host;
 use crate::responses::Answer;
 use crate::rows::{self, Table};
+use crate::shared_log::SharedLog;
 
 /// A small request has a large answer, so only so many of each are in progress for one log.
 const MAX_LISTS: usize = 1;
@@ -69,6 +70,8 @@ pub struct Log {
     is_from_the_manager: bool,
     data: Entries,
     notices: Entries,
+    /// A shared log has only these entries, and any other log has none of them.
+    shared: SharedLog,
     /// The holder has let the data entries up to here go.
     dropped_through: u64,
     /// The entries whose rows cannot be read. They are still listed, and never denied.
@@ -86,6 +89,7 @@ impl Log {
             is_from_the_manager: false,
             data: Entries::new(Table::Data),
             notices: Entries::new(Table::Notice),
+            shared: SharedLog::new(record.id),
             dropped_through: 0,
             damaged: BTreeSet::new(),
             lists: Arc::new(Semaphore::new(MAX_LISTS)),
@@ -94,8 +98,11 @@ impl Log {
     }
 
     /// The record's log, with the entries that are on the disk.
-    pub fn load(record: &Volume, storage: &dyn Storage) -> Self {
+    pub async fn load(record: &Volume, storage: &dyn Storage) -> Self {
         let mut log = Self::new(record);
+        if record.log.sharing.is_some() {
+            log.shared = SharedLog::load(record, storage).await;
+        }
         for entries in [&mut log.data, &mut log.notices] {
             let rows = storage.keys(entries.table.range(record.id, ALL), usize::MAX);
             if rows.is_empty() {
@@ -111,8 +118,10 @@ impl Log {
     }
 
     /// Removes the entries of a volume whose record is lost, for nothing tells of which log they are.
-    pub fn forget(volume: VolumeId) -> [Change; 2] {
-        [Table::Data, Table::Notice].map(|table| Change::Remove(table.range(volume, ALL)))
+    pub fn forget(volume: VolumeId) -> impl Iterator<Item = Change> {
+        let own =
+            [Table::Data, Table::Notice].map(|table| Change::Remove(table.range(volume, ALL)));
+        own.into_iter().chain(SharedLog::forget(volume))
     }
 
     /// Drops what a newer record has made obsolete. The changes must be stored with that record.
@@ -128,6 +137,9 @@ impl Log {
         self.data.drop_through(self.volume, covered, &mut batch);
         self.notices.drop_through(self.volume, covered, &mut batch);
         if has_ended {
+            if self.shared.names().next().is_some() {
+                batch.extend(SharedLog::forget(self.volume));
+            }
             *self = Self::new(record);
         }
         batch
@@ -143,13 +155,19 @@ impl Log {
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.data.used_bytes + self.notices.used_bytes
+        self.data.used_bytes + self.notices.used_bytes + self.shared.used_bytes()
+    }
+
+    /// Drops the shared entries that are due, for a log that nobody asks anything.
+    pub fn collect_due(&mut self, host: &Host) {
+        self.shared.collect_due(host);
     }
 
     /// Whether the member speaks for the log, and can read all that it holds of it.
     pub fn is_sound(&self, host: &Host, record: &Volume) -> bool {
         self.seat(host, record, false).is_ok()
             && !record.is_deleted
+            && self.shared.is_readable()
             && self.damaged.iter().all(|name| self.key_of(name).is_none())
     }
 
@@ -215,13 +233,28 @@ impl Log {
         Ok(Answer::Now(Reply::Done))
     }
 
+    /// Answers a client of a shared log. `is_granted` is what to say if the caller has no grant.
+    pub fn ask(
+        &mut self,
+        host: &Host,
+        call: &Call,
+        (id, ask, payload): (LogId, Ask, Bytes),
+        is_granted: Result<(), Refusal>,
+    ) -> Result<Answer, Refusal> {
+        let is_excused = mutant!(fenced_answers) && matches!(ask, Ask::Highest { .. });
+        call.require(id == self.id && (call.volume.is_shared() || is_excused))?;
+        is_granted?;
+        let position = self.seat(host, &call.volume, false)?;
+        self.shared.answer(host, call, position, (ask, payload))
+    }
+
     pub fn list(&self, host: &Host, call: &Call, id: LogId) -> Result<Answer, Refusal> {
         self.require_closer(call, id)?;
         self.seat(host, &call.volume, mutant!(admit_late_denials))?;
         let permit = self.lists.try_acquire_arc().ok_or(Refusal::Busy)?;
 
         let both = self.data.charges.keys().chain(self.notices.charges.keys());
-        let mut names: Vec<_> = both.copied().collect();
+        let mut names: Vec<_> = both.chain(self.shared.names()).copied().collect();
         names.sort();
         let fence = host.storage.sync();
         Ok(Answer::after(async move {
@@ -242,8 +275,14 @@ impl Log {
         self.require_closer(call, id)?;
         let Some(key) = self.key_of(&name) else {
             self.seat(host, &call.volume, mutant!(admit_late_denials))?;
+            if mutant!(closer_hears_superseded) && self.shared.has_floors() {
+                return Err(Refusal::Collected);
+            }
             return Ok(Answer::OnceDurable(Reply::Denied));
         };
+        if call.volume.log.sharing.is_some() {
+            return Ok(self.shared.replica(host, &name));
+        }
         let permit = self.fetches.try_acquire_arc().ok_or(Refusal::Busy)?;
 
         let (fence, row) = (host.storage.sync(), host.storage.read_row(key));
@@ -281,12 +320,14 @@ impl Log {
     /// The row of an entry that is held.
     fn key_of(&self, name: &EntryName) -> Option<Key> {
         let mut kinds = [&self.data, &self.notices].into_iter();
-        let entries = kinds.find(|entries| entries.charges.contains_key(name))?;
+        let Some(entries) = kinds.find(|entries| entries.charges.contains_key(name)) else {
+            return self.shared.key_of(name);
+        };
         Some((entries.table).hashed_key(self.volume, name.number, name.digest))
     }
 }
 
-fn name_of(key: Key) -> EntryName {
+pub fn name_of(key: Key) -> EntryName {
     EntryName {
         number: key.number,
         digest: key.digest,

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::time::Duration;
 
 use stonework_map::{
     Group, GroupId, MemberReport, Misbehaviour, NodeKey, Orders, Proposal, PublicKey, Record,
@@ -78,6 +79,14 @@ impl Member {
         self.0.handle(Input::Orders(orders));
     }
 
+    /// Sets the wall clock, as the time since 1970. The member takes no timestamp of a shared log above
+    /// it, so a clock that is behind the others' can delay writes, and do no other harm.
+    pub fn set_wall_clock(&self, now: Duration) {
+        let host = &self.0.host;
+        host.clock_offset
+            .set(now.saturating_sub(host.context.now()));
+    }
+
     /// The next response.
     pub fn poll_response(&self) -> Option<(ReplyTo, Response)> {
         let response = self.0.responses.pop();
@@ -95,10 +104,11 @@ impl Member {
         })
     }
 
-    /// Whether the key is the manager's, or one that a record names as a user's or a member's.
+    /// Whether the key is the manager's, or one that a record names as a user's or a member's, or
+    /// one whose grant has been shown.
     pub fn knows(&self, key: &PublicKey) -> bool {
         let host = &self.0.host;
-        *key == host.context.manager_key() || host.records.names(key)
+        *key == host.context.manager_key() || host.records.names(key) || host.grants.names(*key)
     }
 
     /// The sums of this server's quotas: the parts of its shares, and the bytes of its logs.
@@ -142,7 +152,9 @@ impl State {
         let mut strays: Vec<_> = unreadable.into_iter().map(rows::remove).collect();
         for (table, key) in found {
             match table {
-                Table::Data | Table::Notice if host.records.volume(key.volume).is_none() => {
+                Table::Data | Table::Notice | Table::Shared
+                    if host.records.volume(key.volume).is_none() =>
+                {
                     strays.extend(Log::forget(key.volume));
                 }
                 Table::Vote | Table::Node => {
@@ -166,7 +178,7 @@ impl State {
             };
         }
         for record in host.records.volumes() {
-            let log = Log::load(&record, storage);
+            let log = Log::load(&record, storage).await;
             self.logs.borrow_mut().insert(record.id, log);
             self.review_shares(&record);
         }
@@ -285,12 +297,18 @@ impl State {
             }
             Body::Propose(proposal) => self.propose(&call, *proposal),
             Body::Promise { term } => self.promise(&call, term),
-            Body::Shared { .. } => Err(Refusal::Unauthorized),
+            Body::Shared { log: named, ask } => {
+                let is_granted = match host.grants.has(caller, id) {
+                    true => Ok(()),
+                    false => Err(call.turn_away(has_shown)),
+                };
+                let question = (named, ask, request.payload);
+                self.with_log(id, |log| log.ask(host, &call, question, is_granted))
+            }
         }
     }
 
-    /// Lets the user, the manager and the group's members read. Anybody else may be a new member whose
-    /// record of the group has not arrived, and is first asked to show it.
+    /// Lets the user, the manager, the group's members and those with a grant read.
     fn require_reader(&self, call: &Call, group: GroupId, has_shown: bool) -> Result<(), Refusal> {
         let is_peer = || {
             let group = self.host.records.group(group);
@@ -299,12 +317,14 @@ impl State {
                 (group.sources()).any(|(_, seat)| seat.endpoint.key == call.caller)
             })
         };
-        if call.volume.is_used_by(&call.caller) || call.is_managers() || is_peer() {
+        if call.volume.is_used_by(&call.caller)
+            || call.is_managers()
+            || self.host.grants.has(call.caller, call.volume.id)
+            || is_peer()
+        {
             Ok(())
-        } else if has_shown {
-            Err(call.superseded_or(Refusal::Unauthorized))
         } else {
-            Err(Refusal::Behind)
+            Err(call.turn_away(has_shown))
         }
     }
 
@@ -397,6 +417,11 @@ impl State {
         if shown.volume.claim().revision > host.records.revision(id) {
             self.take_volume(shown.volume.verify(&manager).map_err(forgery)?);
         }
+        if let Some((grant, record)) = shown.grant.zip(host.records.volume(id)) {
+            host.grants
+                .take(&record, &grant, &manager)
+                .map_err(forgery)?;
+        }
         Ok(())
     }
 
@@ -420,6 +445,9 @@ impl State {
     fn take_volume(self: &Rc<Self>, record: Verified<Volume>) {
         if record.revision <= self.host.records.revision(record.id) {
             return;
+        }
+        if let Some(old) = self.host.records.volume(record.id) {
+            self.host.grants.follow(&old, &record);
         }
         let obsolete = (self.logs.borrow_mut().entry(record.id))
             .or_insert_with(|| Log::new(&record))
@@ -495,7 +523,7 @@ impl State {
                 Some(table @ (Table::Group | Table::Record | Table::Proposal)) => {
                     host.records.mend(table, key);
                 }
-                Some(Table::Data | Table::Notice) => {
+                Some(Table::Data | Table::Notice | Table::Shared) => {
                     let mut logs = self.logs.borrow_mut();
                     logs.entry(key.volume)
                         .and_modify(|log| log.note_damage(key));
@@ -504,6 +532,7 @@ impl State {
                     let share = self.share(key.volume, GroupId(key.number as u32));
                     share.inspect(|share| share.reconciler.handle_damaged_row(key));
                 }
+                Some(Table::Floor) => host.storage.apply(vec![rows::put(key, &())]),
                 None => {}
             }
         }
@@ -540,6 +569,7 @@ impl State {
         };
 
         self.with_log(volume, |log| {
+            log.collect_due(host);
             status.log = log.is_sound(host, &record).then_some(record.log.id);
             status.log_bytes = log.used_bytes();
         });

@@ -29,15 +29,21 @@ pub enum Table {
     Vote = 7,
     /// A node of a catalog, by the group's id and the node's name.
     Node = 8,
+    /// An entry of the record's shared log, by its name.
+    Shared = 9,
+    /// Says that the shared entry of this name is a floor. It has no value.
+    Floor = 10,
 }
 
 impl Table {
     /// The table of a row, unless that is no member's.
     pub fn of(key: Key) -> Option<Self> {
-        use Table::{Data, Group, Node, Notice, Proposal, Record, Standing, Vote};
-        [Standing, Group, Record, Proposal, Data, Notice, Vote, Node]
-            .into_iter()
-            .find(|&table| table as u8 == key.table)
+        use Table::{Data, Floor, Group, Node, Notice, Proposal, Record, Shared, Standing, Vote};
+        [
+            Standing, Group, Record, Proposal, Data, Notice, Vote, Node, Shared, Floor,
+        ]
+        .into_iter()
+        .find(|&table| table as u8 == key.table)
     }
 
     /// The key of a row that is named by no hash.

@@ -28,6 +28,18 @@ pub struct Fragment {
     fingerprint: Symbol,
 }
 
+impl Fragment {
+    /// The position that it is for.
+    pub fn position(&self) -> Position {
+        self.position as Position
+    }
+
+    /// Its bytes.
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
 impl EntrySeal {
     /// Codes `payload`, laid end to end, into the t fragments.
     pub fn new(code: LogCode, payload: &[&[u8]]) -> (Self, Vec<Bytes>) {
@@ -68,6 +80,11 @@ impl EntrySeal {
 
         let fragments = all.chunks(fragment_bytes).map(|bytes| all.slice_ref(bytes));
         (seal, fragments.collect())
+    }
+
+    /// The payload's length.
+    pub fn payload_bytes(&self) -> usize {
+        self.payload_bytes as usize
     }
 
     /// The length of each fragment of a payload of this length.

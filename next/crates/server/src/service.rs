@@ -12,7 +12,7 @@ use std::net::IpAddr;
 use std::os::fd::AsRawFd;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use mio::unix::SourceFd;
@@ -385,6 +385,8 @@ impl<'a> Service<'a> {
         let (slots, log_bytes) = self.member.promised();
         self.store.promise(slots, log_bytes);
         self.store.tick(self.now - last);
+        let wall_clock = SystemTime::UNIX_EPOCH.elapsed();
+        self.member.set_wall_clock(wall_clock.unwrap_or_default());
 
         let knows = |key: &_| knows(&self.member, &self.node.revoked, key);
         self.admission

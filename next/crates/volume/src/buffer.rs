@@ -41,7 +41,11 @@ impl Layer {
 
         let runs = runs.collect();
         segments.sort_by_key(|segment| segment.line.segment);
-        Changes { runs, segments }
+        Changes {
+            runs,
+            segments,
+            stamps: Vec::new(),
+        }
     }
 }
 

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use stonework_index::Cleaning;
+use stonework_index::{Changes, Cleaning};
 use stonework_map::{Afterwards, Credentials, Mark, Petition, Statement, Volume};
 use stonework_mutant::mutant;
 use stonework_segment::part_blocks;
@@ -20,7 +20,7 @@ use crate::extents::Place;
 use crate::pack::Layout;
 use crate::petitioner::Petitioner;
 use crate::space::quota_parts;
-use crate::{Resources, Tuning};
+use crate::{Resources, Tuning, sharing};
 
 /// The numbers that a closer takes in its generation.
 const PACK_NUMBER: u64 = 1;
@@ -34,7 +34,8 @@ pub struct Findings {
 }
 
 /// The steward's work: opens the volume in the generation after that of these credentials, closes its
-/// log if that needs it, commits and releases it. It ends early if somebody else gets the volume.
+/// log if that needs it, and commits. It leaves the volume idle, or shared if the manager wants that.
+/// It ends early if somebody else gets the volume.
 pub async fn settle(resources: Resources, tuning: Tuning, credentials: Credentials) {
     let (context, after) = (&resources.context, credentials.volume.generation);
     let manager = Petitioner::new(Session::new(context, credentials), tuning);
@@ -45,7 +46,7 @@ pub async fn settle(resources: Resources, tuning: Tuning, credentials: Credentia
             return;
         }
         let committer = Committer::new(&manager, &resources);
-        let release = async { _ = close(&committer, Afterwards::Release).await };
+        let release = async { _ = close(&committer, committer.parting()).await };
         let refresh = async {
             loop {
                 context.sleep(tuning.patience).await;
@@ -61,10 +62,18 @@ pub async fn settle(resources: Resources, tuning: Tuning, credentials: Credentia
 /// Commits all that counts in the log of the session's record. It never ends if the closer is deposed.
 pub async fn close(committer: &Committer, afterwards: Afterwards) -> Findings {
     let volume = committer.session().volume();
-    let (mut layer, findings) = match volume.log.is_fenced {
-        true => replay(committer, &volume).await,
-        false => Default::default(),
-    };
+    let (mut stamps, mut findings) = Default::default();
+    let mut layer = Layer::default();
+    if volume.log.is_fenced && volume.log.sharing.is_some() {
+        (layer, stamps) = sharing::replay(committer, &volume).await;
+    } else if volume.log.is_fenced {
+        (layer, findings) = replay(committer, &volume).await;
+    }
+
+    // Nobody would trust the stamps of a closer that goes on as the holder.
+    if afterwards == Afterwards::Continue {
+        stamps = Vec::new();
+    }
     for segment in layer.segments.values() {
         committer.segments.adopt(&segment.line);
     }
@@ -72,12 +81,31 @@ pub async fn close(committer: &Committer, afterwards: Afterwards) -> Findings {
     let in_memory = (layer.extents.iter()).filter(|one| matches!(one.place, Place::Memory(_)));
     let in_memory: Vec<_> = in_memory.cloned().collect();
     let blocks: u64 = in_memory.iter().map(|extent| extent.len()).sum();
-    let layout = Layout::new(&committer.segments, in_memory);
-    let runs = layer.extents.len() + layout.segments() as usize;
-    let parts =
-        blocks.div_ceil(part_blocks(volume.code) as u64) + committer.index.commit_parts(runs);
+    let parts = |runs| {
+        let stamp_parts = if stamps.is_empty() {
+            0
+        } else {
+            committer.index.stamp_parts(stamps.len())
+        };
+        blocks.div_ceil(part_blocks(volume.code) as u64)
+            + committer.index.commit_parts(runs)
+            + stamp_parts
+    };
+    let cleaning = match afterwards {
+        Afterwards::Share(_) => {
+            sharing::room::prepare(committer, blocks, parts(layer.extents.len())).await
+        }
+        _ => Cleaning::default(),
+    };
 
-    let draft = committer.draft(COMMIT_NUMBER, afterwards);
+    // A petition may have brought a later generation's record, on which nothing may be prepared.
+    if !committer.manager.is_current(committer.generation) {
+        return std::future::pending().await;
+    }
+    let layout = Layout::new(&committer.segments, in_memory);
+    let parts = parts(layer.extents.len() + layout.segments() as usize);
+
+    let mut draft = committer.draft(COMMIT_NUMBER, afterwards);
     let store = async {
         let mark = committer.mark(PACK_NUMBER);
         for placed in layout
@@ -87,7 +115,10 @@ pub async fn close(committer: &Committer, afterwards: Afterwards) -> Findings {
             layer.extents.extend(placed.extents(u64::MAX));
             layer.add_segment(&placed.segment);
         }
-        let (changes, cleaning) = (layer.into_changes(), Cleaning::default());
+        let changes = Changes {
+            stamps,
+            ..layer.into_changes()
+        };
         committer.index.prepare(draft.mark, changes, cleaning).await
     };
     let room = first(
@@ -95,6 +126,7 @@ pub async fn close(committer: &Committer, afterwards: Afterwards) -> Findings {
         borrow_room(committer, parts),
     );
     let prepared = first(store, room).await;
+    sharing::room::allot(committer, &mut draft, &prepared);
     committer.land(draft, prepared, || ()).await;
     findings
 }

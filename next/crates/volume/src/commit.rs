@@ -3,7 +3,9 @@
 use futures::future::join_all;
 use stonework_catalog::Catalogs;
 use stonework_index::{Index, Prepared};
-use stonework_map::{Afterwards, CatalogChange, Commit, Generation, Mark, Petition};
+use stonework_map::{
+    Afterwards, CatalogChange, Commit, Generation, Mark, Mode, Petition, SharedRoom,
+};
 use stonework_segment::Segments;
 use stonework_task::{Session, first};
 
@@ -48,6 +50,14 @@ impl Committer {
     pub fn mark(&self, number: u64) -> Mark {
         let generation = self.generation;
         Mark { generation, number }
+    }
+
+    /// What follows the commit with which the user leaves the volume. A shared log has no room yet.
+    pub fn parting(&self) -> Afterwards {
+        match self.session().credentials().demands.mode {
+            Mode::Sole => Afterwards::Release,
+            Mode::SharedReads | Mode::Shared => Afterwards::Share(SharedRoom::default()),
+        }
     }
 
     /// A commit that changes nothing yet, at the moment when it takes its number. It must not name an

@@ -9,17 +9,18 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::try_join_all;
 use stonework_map::{Afterwards, Credentials, PublicKey};
-use stonework_task::{Signal, Task, first};
+use stonework_task::{Session, Signal, Task, first};
 
 use crate::backlog::{Piece, Pieces};
 use crate::close::close;
 use crate::commit::Committer;
+use crate::petitioner::Petitioner;
 use crate::request::blocks_of;
 use crate::shared::Shared;
 use crate::tenure::Tenure;
 use crate::ticket::Ticket;
 use crate::watchdog::Busy;
-use crate::{Counters, Data, Error, Reply, Request, Resources, Tuning};
+use crate::{Counters, Error, Reply, Request, Resources, Tuning};
 
 #[derive(Clone)]
 enum Status {
@@ -59,8 +60,19 @@ impl Holder {
         key: PublicKey,
         credentials: Credentials,
     ) -> Self {
+        let manager = Petitioner::new(Session::new(&resources.context, credentials), tuning);
+        Self::resume(resources, manager, key, Counters::default())
+    }
+
+    /// Like [`Self::start`], for a process that may have used the volume before.
+    pub(crate) fn resume(
+        resources: &Resources,
+        manager: Petitioner,
+        key: PublicKey,
+        counters: Counters,
+    ) -> Self {
         let state = Rc::new(State {
-            shared: Rc::new(Shared::new(resources, tuning, credentials)),
+            shared: Rc::new(Shared::new(resources, manager, counters)),
             status: RefCell::new(Status::Opening),
             is_releasing: Cell::new(false),
             stopping: Signal::default(),
@@ -115,7 +127,7 @@ impl Holder {
     }
 
     /// Waits for the requests in progress, commits, and leaves the volume idle, so that the next user
-    /// needs no close. Later requests fail.
+    /// needs no close. It leaves the volume shared if the manager wants that. Later requests fail.
     pub fn release(&self) -> impl Future<Output = Result<(), Error>> + use<> {
         let state = self.state.clone();
         state.is_releasing.set(true);
@@ -298,18 +310,8 @@ impl State {
         if let Some(error) = (self.ending()).or(self.is_releasing.get().then_some(Error::Closed)) {
             return responder.respond(Err(error));
         }
-        if bytes.end > size_bytes {
-            return responder.respond(Err(Error::OutOfRange { size_bytes }));
-        }
-        if bytes.is_empty() {
-            return responder.respond(Ok(match request {
-                Request::Read { .. } => Reply::Read {
-                    data: Data::default(),
-                    rounds: 0,
-                },
-                Request::Status { .. } => Reply::Status(Vec::new()),
-                Request::Write { .. } | Request::Trim { .. } => Reply::Done,
-            }));
+        if let Some(outcome) = request.at_once(size_bytes) {
+            return responder.respond(outcome);
         }
 
         match request {

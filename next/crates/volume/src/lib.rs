@@ -11,6 +11,8 @@
 //! has the contents of its highest-numbered change. The holder, a commit and a closer all apply that
 //! one rule, so it does not matter in which order things end.
 //!
+//! A [`Handle`] runs a holder while its attachment is the only one in use, and shares the volume otherwise.
+//!
 //! This crate knows nothing of codes, quorums or the index's format, and does no I/O.
 
 mod backlog;
@@ -22,6 +24,7 @@ mod counters;
 mod edges;
 mod entry;
 mod extents;
+mod handle;
 mod holder;
 mod log_book;
 mod pace;
@@ -31,6 +34,7 @@ mod reader;
 mod request;
 mod resources;
 mod shared;
+mod sharing;
 mod space;
 mod tenure;
 mod throttle;
@@ -42,6 +46,7 @@ mod writer;
 pub use close::settle;
 pub use counters::Counters;
 pub use entry::{Body, History, Payload, Placed};
+pub use handle::{Handle, Role};
 pub use holder::Holder;
 pub use request::{Data, Error, Reply, Request, Span};
 pub use resources::Resources;

@@ -46,28 +46,13 @@ pub struct Reader<'a> {
 impl Reader<'_> {
     /// Reads a range that is not empty.
     pub async fn read(&self, bytes: Range<u64>) -> Result<Reply, Error> {
-        let (mut items, rounds) = self.load(blocks_of(&bytes)).await?;
-
-        let last = items.last_mut().expect("the range is not empty");
-        last.truncate(last.len() - (bytes.end.next_multiple_of(BLOCK) - bytes.end) as usize);
-        drop(items[0].split_to((bytes.start % BLOCK) as usize));
-        let data = Data(items.into());
-        Ok(Reply::Read { data, rounds })
+        let (items, rounds) = self.load(blocks_of(&bytes)).await?;
+        Ok(reply_of(bytes, items, rounds))
     }
 
     /// Tells holes from data, from the start of a range that is not empty.
     pub async fn status(&self, bytes: Range<u64>) -> Reply {
-        let mut spans: Vec<Span> = Vec::new();
-        for extent in self.locate_settled(blocks_of(&bytes)).await {
-            let start = (extent.blocks.start * BLOCK).max(bytes.start);
-            let length = (extent.blocks.end * BLOCK).min(bytes.end) - start;
-            let hole = extent.place == Place::Zeros;
-            match spans.last_mut() {
-                Some(last) if last.hole == hole => last.length += length,
-                _ => spans.push(Span { length, hole }),
-            }
-        }
-        Reply::Status(spans)
+        spans_of(self.locate_settled(blocks_of(&bytes)).await, bytes)
     }
 
     /// A block after every change that has begun, in memory or as zeros.
@@ -100,53 +85,10 @@ impl Reader<'_> {
         holes
     }
 
-    /// The blocks laid end to end, and the round trips that the slowest took.
     async fn load(&self, blocks: Range<u64>) -> Result<(Vec<Bytes>, u32), Error> {
-        let mut backoff = None;
-        loop {
-            let (mut items, mut wanted) = (Vec::new(), Vec::new());
-            let mut next = blocks.start;
-            while next < blocks.end {
-                for extent in self.locate_settled(next..blocks.end).await {
-                    next = extent.blocks.end;
-                    lay_out(extent, &mut items, &mut wanted)?;
-                }
-            }
-
-            if let Ok(rounds) = self.fetch(&mut wanted, &mut items).await {
-                return Ok((items, rounds));
-            }
-            self.shared.count(|counters| counters.read_retries += 1);
-            match &mut backoff {
-                None => backoff = Some(self.shared.manager.backoff()),
-                Some(backoff) => backoff.pause().await,
-            }
-        }
-    }
-
-    /// Asks each segment once for all its blocks.
-    async fn fetch(&self, wanted: &mut [Wanted], items: &mut [Bytes]) -> Result<u32, Unavailable> {
-        wanted.sort_unstable_by_key(|one| (one.line.segment, one.line.live.0, one.block));
-        let by_segment = wanted.chunk_by(|a, b| a.line == b.line);
-
-        // A lying holder's index may give one block of a segment to several of the volume's.
-        let reads = by_segment.clone().map(|same| async {
-            let mut blocks: Vec<u16> = same.iter().map(|one| one.block).collect();
-            blocks.dedup();
-            let segments = &self.committer.segments;
-            segments.read(&same[0].line, &blocks, Priority::Guest).await
-        });
-
-        let mut rounds = 1;
-        for (same, read) in by_segment.zip(try_join_all(reads).await?) {
-            rounds = rounds.max(read.rounds);
-            for (aliases, data) in same.chunk_by(|a, b| a.block == b.block).zip(read.data) {
-                aliases
-                    .iter()
-                    .for_each(|one| items[one.item] = data.clone());
-            }
-        }
-        Ok(rounds)
+        let locate = async |blocks| self.locate_settled(blocks).await;
+        let on_retry = || self.shared.count(|counters| counters.read_retries += 1);
+        load(self.committer, blocks, locate, on_retry).await
     }
 
     /// Like [`Self::locate`], but never older than what a commit may have shown.
@@ -163,27 +105,130 @@ impl Reader<'_> {
             return found;
         }
 
-        let mut next = blocks.start;
-        for (length, committed) in self.committer.index.lookup(blocks.clone()).await {
-            let place = match committed {
-                Found::Hole => Place::Zeros,
-                Found::Invalid => Place::Invalid,
-                Found::Data { line, first } => Place::Stored {
-                    line: Rc::new(line),
-                    first,
-                },
-            };
-            found.insert(Extent {
-                blocks: next..next + length,
-                number: 0,
-                place,
-            });
-            next += length;
-        }
-        if next < blocks.end {
-            found.remove_through(&(next..blocks.end), u64::MAX);
-        }
+        fill_in(self.committer, &mut found, blocks).await;
         found
+    }
+}
+
+/// Reads blocks as of the session's commit. See [`load`].
+pub async fn load_committed(
+    committer: &Committer,
+    blocks: Range<u64>,
+) -> Result<(Vec<Bytes>, u32), Error> {
+    let locate = async |blocks| locate_committed(committer, blocks).await;
+    load(committer, blocks, locate, || ()).await
+}
+
+/// Where the session's commit has the blocks, without a gap from the first one on, and for at least that one.
+pub async fn locate_committed(committer: &Committer, blocks: Range<u64>) -> Extents {
+    let mut found = Extents::default();
+    fill_in(committer, &mut found, blocks).await;
+    found
+}
+
+/// The reply to a read of these bytes, given all the blocks that they touch.
+pub fn reply_of(bytes: Range<u64>, mut items: Vec<Bytes>, rounds: u32) -> Reply {
+    let last = items.last_mut().expect("the range is not empty");
+    last.truncate(last.len() - (bytes.end.next_multiple_of(BLOCK) - bytes.end) as usize);
+    drop(items[0].split_to((bytes.start % BLOCK) as usize));
+    let data = Data(items.into());
+    Reply::Read { data, rounds }
+}
+
+/// The reply to a status of these bytes, given where their first blocks are.
+pub fn spans_of(extents: Extents, bytes: Range<u64>) -> Reply {
+    let mut spans: Vec<Span> = Vec::new();
+    for extent in extents {
+        let start = (extent.blocks.start * BLOCK).max(bytes.start);
+        let length = (extent.blocks.end * BLOCK).min(bytes.end) - start;
+        let hole = extent.place == Place::Zeros;
+        match spans.last_mut() {
+            Some(last) if last.hole == hole => last.length += length,
+            _ => spans.push(Span { length, hole }),
+        }
+    }
+    Reply::Status(spans)
+}
+
+/// The blocks laid end to end, and the round trips that the slowest took.
+async fn load(
+    committer: &Committer,
+    blocks: Range<u64>,
+    locate: impl AsyncFn(Range<u64>) -> Extents,
+    on_retry: impl Fn(),
+) -> Result<(Vec<Bytes>, u32), Error> {
+    let mut backoff = None;
+    loop {
+        let (mut items, mut wanted) = (Vec::new(), Vec::new());
+        let mut next = blocks.start;
+        while next < blocks.end {
+            for extent in locate(next..blocks.end).await {
+                next = extent.blocks.end;
+                lay_out(extent, &mut items, &mut wanted)?;
+            }
+        }
+
+        if let Ok(rounds) = fetch(committer, &mut wanted, &mut items).await {
+            return Ok((items, rounds));
+        }
+        on_retry();
+        match &mut backoff {
+            None => backoff = Some(committer.manager.backoff()),
+            Some(backoff) => backoff.pause().await,
+        }
+    }
+}
+
+/// Asks each segment once for all its blocks.
+async fn fetch(
+    committer: &Committer,
+    wanted: &mut [Wanted],
+    items: &mut [Bytes],
+) -> Result<u32, Unavailable> {
+    wanted.sort_unstable_by_key(|one| (one.line.segment, one.line.live.0, one.block));
+    let by_segment = wanted.chunk_by(|a, b| a.line == b.line);
+
+    // A lying holder's index may give one block of a segment to several of the volume's.
+    let reads = by_segment.clone().map(|same| async {
+        let mut blocks: Vec<u16> = same.iter().map(|one| one.block).collect();
+        blocks.dedup();
+        let segments = &committer.segments;
+        segments.read(&same[0].line, &blocks, Priority::Guest).await
+    });
+
+    let mut rounds = 1;
+    for (same, read) in by_segment.zip(try_join_all(reads).await?) {
+        rounds = rounds.max(read.rounds);
+        for (aliases, data) in same.chunk_by(|a, b| a.block == b.block).zip(read.data) {
+            aliases
+                .iter()
+                .for_each(|one| items[one.item] = data.clone());
+        }
+    }
+    Ok(rounds)
+}
+
+/// Adds what the index says below the changes that were found, and forgets those beyond its answer.
+async fn fill_in(committer: &Committer, found: &mut Extents, blocks: Range<u64>) {
+    let mut next = blocks.start;
+    for (length, committed) in committer.index.lookup(blocks.clone()).await {
+        let place = match committed {
+            Found::Hole => Place::Zeros,
+            Found::Invalid => Place::Invalid,
+            Found::Data { line, first } => Place::Stored {
+                line: Rc::new(line),
+                first,
+            },
+        };
+        found.insert(Extent {
+            blocks: next..next + length,
+            number: 0,
+            place,
+        });
+        next += length;
+    }
+    if next < blocks.end {
+        found.remove_through(&(next..blocks.end), u64::MAX);
     }
 }
 

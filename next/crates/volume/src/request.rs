@@ -48,6 +48,28 @@ impl Request {
         offset..offset.saturating_add(length)
     }
 
+    /// Whether it is a write or a trim.
+    pub(crate) fn is_change(&self) -> bool {
+        matches!(self, Self::Write { .. } | Self::Trim { .. })
+    }
+
+    /// The outcome of a request that is empty, or does not fit a volume of this size.
+    pub(crate) fn at_once(&self, size_bytes: u64) -> Option<Result<Reply, Error>> {
+        if self.bytes().end > size_bytes {
+            return Some(Err(Error::OutOfRange { size_bytes }));
+        }
+        self.bytes().is_empty().then(|| {
+            Ok(match self {
+                Self::Read { .. } => Reply::Read {
+                    data: Data::default(),
+                    rounds: 0,
+                },
+                Self::Status { .. } => Reply::Status(Vec::new()),
+                Self::Write { .. } | Self::Trim { .. } => Reply::Done,
+            })
+        })
+    }
+
     /// How much data the request carries or asks for.
     pub fn data_bytes(&self) -> u64 {
         match self {

@@ -3,7 +3,6 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use stonework_map::Credentials;
 use stonework_segment::part_blocks;
 use stonework_task::{Context, Session, Signal, Time};
 
@@ -28,17 +27,17 @@ pub struct Shared {
 }
 
 impl Shared {
-    pub fn new(resources: &Resources, tuning: Tuning, credentials: Credentials) -> Self {
-        let part_blocks = part_blocks(credentials.volume.code) as u64;
+    pub fn new(resources: &Resources, manager: Petitioner, counters: Counters) -> Self {
+        let part_blocks = part_blocks(manager.session().volume().code) as u64;
         Self {
             resources: resources.clone(),
-            manager: Petitioner::new(Session::new(&resources.context, credentials), tuning),
-            backlog: Backlog::new(part_blocks, tuning.direct_blocks).into(),
+            backlog: Backlog::new(part_blocks, manager.tuning().direct_blocks).into(),
+            manager,
             watchdog: Rc::default(),
             work: Rc::default(),
             interrupt: Signal::default(),
             may_release: Cell::new(false),
-            counters: RefCell::default(),
+            counters: counters.into(),
         }
     }
 

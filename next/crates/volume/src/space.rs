@@ -45,7 +45,7 @@ fn quota_with_index(part_blocks: u64, live_blocks: u64, index_parts: u64) -> u64
 }
 
 /// The least room in which the cleaner can gain a part, which for little data is room for all of it.
-fn min_cleaning_parts(data_parts: u64) -> u64 {
+pub fn min_cleaning_parts(data_parts: u64) -> u64 {
     MIN_CLEANING_PARTS.min(data_parts + 1)
 }
 

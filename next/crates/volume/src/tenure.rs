@@ -14,6 +14,7 @@ use crate::Error;
 use crate::commit::Committer;
 use crate::reader::Reader;
 use crate::shared::Shared;
+use crate::sharing::room;
 use crate::space::{Effort, Space, Verdict};
 use crate::throttle::Throttle;
 use crate::writer::Writer;
@@ -76,7 +77,7 @@ impl Tenure {
     /// Whether the generation has ended with the holder's own release.
     pub fn is_released(&self) -> bool {
         let mark = self.shared.session().newest().view.mark;
-        self.leaving.get() == Some((mark, Afterwards::Release))
+        matches!(self.leaving.get(), Some((own, Afterwards::Release | Afterwards::Share(_))) if own == mark)
     }
 
     /// Gives the changes that are not acknowledged back to the backlog. The tenure must not run again.
@@ -204,7 +205,7 @@ impl Tenure {
         let (credentials, writer) = (self.shared.session().credentials(), self.writer.borrow());
         let (volume, demands) = (&credentials.volume, &credentials.demands);
         if self.shared.may_release.get() {
-            return Ok((Afterwards::Release, Effort::Drop));
+            return Ok((self.committer.parting(), Effort::Drop));
         }
         if demands.retire == Some(writer.log().id) {
             return Ok((Afterwards::NewLog, Effort::None));
@@ -238,7 +239,7 @@ impl Tenure {
             let cleaning = self.space.borrow_mut().begin_commit(&writer.load(), effort);
             (writer.freeze(), cleaning)
         };
-        let draft = committer.draft(number, afterwards);
+        let mut draft = committer.draft(number, afterwards);
         if afterwards != Afterwards::Continue {
             self.leaving.set(Some((draft.mark, afterwards)));
         }
@@ -261,6 +262,10 @@ impl Tenure {
         let own = adds.filter(|line| line.segment.mark == draft.mark);
         let parts: usize = own.map(|line| line.shape.parts()).sum();
 
+        if let Afterwards::Share(_) = afterwards {
+            room::ask(committer, &prepared).await;
+            room::allot(committer, &mut draft, &prepared);
+        }
         let on_petition = || self.writer.borrow_mut().note_petition(number);
         committer.land(draft, prepared, on_petition).await;
         shared.count(|counters| {

@@ -44,10 +44,15 @@ impl Watchdog {
         self.changed.until(|| self.is_idle()).await;
     }
 
+    /// Ends when some work is in progress.
+    pub async fn busy(&self) {
+        self.changed.until(|| !self.is_idle()).await;
+    }
+
     /// Refreshes the credentials whenever some work has lasted for a whole period.
     pub async fn run<Never>(&self, manager: &Petitioner) -> Never {
         loop {
-            self.changed.until(|| !self.is_idle()).await;
+            self.busy().await;
             self.old.update(|old| old + self.young.take());
             self.period.update(|period| period + 1);
 
@@ -59,7 +64,7 @@ impl Watchdog {
         }
     }
 
-    fn is_idle(&self) -> bool {
+    pub fn is_idle(&self) -> bool {
         self.young.get() + self.old.get() == 0
     }
 }

@@ -30,7 +30,17 @@ pub struct EntryHeader {
 
 /// Names an entry within its log. Only a lying holder gives two entries one number, but sharers do.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
 )]
 pub struct EntryName {
     /// The entry's number.

@@ -81,6 +81,7 @@ fn a_root_has_these_bytes() {
         live_blocks: 10,
         churn_blocks: 11,
         top: Some(Child::Page(POINTER)),
+        stamps: Default::default(),
     };
     assert_eq!(root.encode(), bytes(ROOT));
     assert_eq!(Root::of(SEGMENT.volume, &view(bytes(ROOT))), root);

@@ -1,0 +1,244 @@
+//! The decision rule, for a closer and for a reader of a shared log.
+//!
+//! Ask all members for an entry, and take q answers. An answer is a consistent fragment or a denial, and
+//! anything else is silence. With k fragments the entry *counts*. With fewer, no quorum had stored it, so
+//! it was never acknowledged and is passed over.
+//!
+//! Within the fault bound, q answers are enough. But a member that has acknowledged falsely and another
+//! that lies later would make an entry look unacknowledged, and the last member could tell otherwise. So
+//! where the answers leave that possible, a closer waits a while for the rest.
+
+use std::cell::OnceCell;
+use std::time::Duration;
+
+use bytes::Bytes;
+use stonework_map::{LogCode, Misbehaviour, Position, ServerId, Volume};
+use stonework_mutant::mutant;
+use stonework_seal::{EntrySeal, Fragment};
+use stonework_task::{Answer, Round, Session, Time};
+use stonework_wire::{Author, Body, EntryHeader, EntryName, Priority, Refusal, Replica, Reply};
+
+use crate::replica;
+
+/// How long a whole close waits for members beyond a quorum that are not known to be down.
+const SLACK: Duration = Duration::from_secs(2);
+
+/// An open log has moved on, and what a reader has asked for is gone. The reader starts again.
+pub(crate) struct Overtaken;
+
+/// Who asks the members.
+pub(crate) enum Asker {
+    /// The time is when its slack ends, and is set when it first waits for more than a quorum.
+    Closer(OnceCell<Time>),
+    /// It gives up this long after a member has said `Collected`, since that may be a lie.
+    Reader(Duration),
+}
+
+/// The questions of one asker to the log of one record.
+pub(crate) struct Inquiry<'a> {
+    pub session: &'a Session,
+    pub volume: &'a Volume,
+    pub asker: Asker,
+}
+
+/// One question to all members.
+pub(crate) struct Poll {
+    round: Round,
+    /// The members that have not replied.
+    silent: Vec<ServerId>,
+    /// The members that have said `Collected`, and when the first did.
+    collectors: Vec<ServerId>,
+    collected_at: Time,
+    /// The replies that were valid.
+    pub answers: usize,
+}
+
+/// An entry that counts.
+pub(crate) struct Counted {
+    pub header: EntryHeader,
+    pub seal: EntrySeal,
+    pub payload: Bytes,
+    pub fragments: Vec<Fragment>,
+    /// That of a shared entry, if its [`Tally`] has checked one.
+    pub author: Option<Author>,
+}
+
+/// The fragments of one entry that have been gathered.
+pub(crate) struct Tally {
+    name: EntryName,
+    /// Whether the name may be a liar's invention. A liar can give k fragments all by itself.
+    needs_author: bool,
+    author: Option<Author>,
+    fragments: Vec<Fragment>,
+}
+
+impl Tally {
+    pub fn new(name: EntryName, needs_author: bool) -> Self {
+        Self {
+            name,
+            needs_author,
+            author: None,
+            fragments: Vec::new(),
+        }
+    }
+}
+
+impl Inquiry<'_> {
+    pub fn code(&self) -> LogCode {
+        self.volume.code.log()
+    }
+
+    /// The entry, if it counts. `question` asks a member for it.
+    pub async fn decide(
+        &self,
+        mut tally: Tally,
+        question: Body,
+    ) -> Result<Option<Counted>, Overtaken> {
+        let mut poll = self.ask_all(question);
+        let needed = self.code().quorum() - usize::from(mutant!(few_verdicts));
+        tally.fragments.clear();
+
+        loop {
+            let is_in_doubt = self.is_doubtful(tally.fragments.len());
+            let Some(answer) = self.next(&mut poll, needed, is_in_doubt).await? else {
+                return Ok(None);
+            };
+            let (position, payload) = (answer.index as Position, answer.payload);
+            let taken = match answer.result {
+                Ok(Reply::Fragment { header, seal }) if self.volume.log.sharing.is_none() => {
+                    let check = |seal: &EntrySeal| seal.check(self.code(), position, payload);
+                    let fragment = check(&seal).map_err(|_| Misbehaviour::FalseFragment);
+                    fragment.and_then(|fragment| self.add(&mut tally, header, seal, vec![fragment]))
+                }
+                Ok(Reply::Replica(replica)) => {
+                    self.add_replica(&mut tally, position, *replica, payload)
+                }
+                Ok(Reply::Denied) => Ok(None),
+                Ok(_) => Err(Misbehaviour::Malformed),
+                Err(_) => continue,
+            };
+            match taken {
+                Ok(None) => poll.answers += 1,
+                Ok(counted) => return Ok(counted),
+                Err(misbehaviour) => self.accuse(answer.server, misbehaviour),
+            }
+        }
+    }
+
+    /// Takes what the member at `position` has of a shared entry, and gives the entry once it counts.
+    pub fn add_replica(
+        &self,
+        tally: &mut Tally,
+        position: Position,
+        replica: Replica,
+        payload: Bytes,
+    ) -> Result<Option<Counted>, Misbehaviour> {
+        replica::named(&replica).ok_or(Misbehaviour::Malformed)?;
+        let fragments = replica::check_fragments(self.code(), position, &replica, payload)?;
+
+        if tally.needs_author && tally.author.is_none() {
+            let manager = self.session.context().manager_key();
+            let is_granted = replica.author.grant.clone().verify(&manager).is_ok();
+            if !is_granted || !replica::is_authored(self.volume, &replica.author, tally.name) {
+                return Err(Misbehaviour::Forgery);
+            }
+            tally.author = Some(replica.author);
+        }
+        self.add(tally, replica.header, replica.seal, fragments)
+    }
+
+    fn add(
+        &self,
+        tally: &mut Tally,
+        header: EntryHeader,
+        seal: EntrySeal,
+        fragments: Vec<Fragment>,
+    ) -> Result<Option<Counted>, Misbehaviour> {
+        if header.log != self.volume.log.id || header.name(&seal) != tally.name {
+            return Err(Misbehaviour::Malformed);
+        }
+        tally.fragments.extend(fragments);
+        let payload = seal.decode(self.code(), &tally.fragments);
+        mutant!(junk_passed_over => let payload = payload.clone().filter(|payload| {
+            EntrySeal::new(self.code(), &[payload]).0 == seal
+        }));
+        Ok(payload.map(|payload| Counted {
+            header,
+            seal,
+            payload,
+            fragments: std::mem::take(&mut tally.fragments),
+            author: tally.author.take(),
+        }))
+    }
+
+    /// Whether so many members have an entry that it is no liar's invention, and yet too few to count.
+    pub fn is_doubtful(&self, members: usize) -> bool {
+        (self.code().faults() + 1..self.code().data()).contains(&members) && !mutant!(no_slack)
+    }
+
+    pub fn ask_all(&self, body: Body) -> Poll {
+        let mut round = self.session.round(Priority::Guest);
+        let members = &self.volume.log.members;
+        let silent: Vec<_> = members.iter().map(|seat| seat.server).collect();
+        for &server in &silent {
+            round.send(server, body.clone(), Bytes::new());
+        }
+        Poll {
+            round,
+            silent,
+            collectors: Vec::new(),
+            collected_at: Time::ZERO,
+            answers: 0,
+        }
+    }
+
+    /// The next answer, or `None` if the poll is over.
+    pub async fn next(
+        &self,
+        poll: &mut Poll,
+        needed: usize,
+        is_in_doubt: bool,
+    ) -> Result<Option<Answer>, Overtaken> {
+        let context = self.session.context();
+        let mut before = async |end: Time| {
+            let left = end.saturating_sub(context.now());
+            context.timeout(left, poll.round.next()).await
+        };
+        let may_hear_more = || !poll.silent.iter().all(|&server| context.is_down(server));
+
+        let answer = match &self.asker {
+            Asker::Closer(slack_ends)
+                if poll.answers >= needed && is_in_doubt && may_hear_more() =>
+            {
+                before(*slack_ends.get_or_init(|| context.now() + SLACK)).await
+            }
+            _ if poll.answers >= needed => None,
+            Asker::Reader(_) if poll.collectors.len() > self.code().faults() => {
+                return Err(Overtaken);
+            }
+            Asker::Reader(patience) if !poll.collectors.is_empty() => {
+                Some((before(poll.collected_at + *patience).await).ok_or(Overtaken)?)
+            }
+            _ => Some(poll.round.next().await),
+        };
+
+        let Some(answer) = answer else {
+            return Ok(None);
+        };
+        match answer.result {
+            Ok(_) => poll.silent.retain(|&server| server != answer.server),
+            Err(Refusal::Collected) if !poll.collectors.contains(&answer.server) => {
+                if poll.collectors.is_empty() {
+                    poll.collected_at = context.now();
+                }
+                poll.collectors.push(answer.server);
+            }
+            Err(_) => {}
+        }
+        Ok(Some(answer))
+    }
+
+    pub fn accuse(&self, server: ServerId, misbehaviour: Misbehaviour) {
+        self.session.context().accuse(server, misbehaviour);
+    }
+}

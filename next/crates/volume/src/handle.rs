@@ -1,0 +1,414 @@
+//! One attachment's use of a volume, in whichever mode the manager wants.
+//!
+//! A handle runs a [`Holder`] while its attachment is the only one in use, and is one of the sharers
+//! otherwise. Requests wait while it changes over. A holder first ends its requests, and shares the volume
+//! with its last commit. A sharer first finds out what became of its entries, and then opens the volume.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::Either;
+use stonework_log::SharedLog;
+use stonework_map::{Credentials, Incarnation, Mode, NodeKey, SECTOR_BYTES};
+use stonework_task::{Session, Signal, Task, first};
+
+use crate::petitioner::Petitioner;
+use crate::sharing::{Change, Sharer};
+use crate::watchdog::Watchdog;
+use crate::{Counters, Error, Holder, Reply, Request, Resources, Tuning};
+
+const SECTOR: u64 = SECTOR_BYTES as u64;
+
+/// What an attachment may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It reads and writes, alone or beside others.
+    Writer,
+    /// It only reads.
+    Reader,
+    /// It only reads, and leaves the volume's holder in sole mode until it does.
+    Standby,
+}
+
+/// A volume as a block device, for any attachment. Dropping it is like a crash.
+///
+/// While the volume is shared, writes and trims must be whole sectors. The writes that are in progress
+/// fail with [`Error::Fenced`] if others get the volume from a holder that has fallen silent, and the
+/// handle then goes on.
+pub struct Handle {
+    state: Rc<State>,
+    _life: Task<()>,
+}
+
+impl Handle {
+    /// Begins to use the volume, as the node with this key.
+    pub fn start(
+        resources: &Resources,
+        tuning: Tuning,
+        key: Arc<NodeKey>,
+        role: Role,
+        credentials: Credentials,
+    ) -> Self {
+        let manager = Petitioner::new(Session::new(&resources.context, credentials), tuning);
+        let state = Rc::new(State {
+            sharer: Sharer::new(&manager, resources, key.clone()),
+            resources: resources.clone(),
+            manager,
+            key,
+            role,
+            watchdog: Rc::default(),
+            holder: RefCell::new(None),
+            is_holding: Cell::new(false),
+            is_releasing: Cell::new(false),
+            outcome: Cell::new(None),
+            ended: Signal::default(),
+            counters: Cell::default(),
+        });
+        Self {
+            _life: resources.context.spawn(state.clone().live()),
+            state,
+        }
+    }
+
+    /// Ends once requests need no manager, or with the reason why they never will. A standby is ready at
+    /// once.
+    pub fn ready(&self) -> impl Future<Output = Result<(), Error>> + use<> {
+        self.state.spawn(async |state| {
+            if state.role != Role::Standby
+                && let Way::Shared(log) = state.way().await
+                && state.role == Role::Writer
+                && log.entry_sectors() == 0
+            {
+                state.sharer.retire(&log).await;
+                state.way().await;
+            }
+            Ok(())
+        })
+    }
+
+    /// Begins a request, which goes on even if the future is dropped. The caller bounds their number.
+    pub fn call(&self, request: Request) -> impl Future<Output = Result<Reply, Error>> + use<> {
+        let state = self.state.clone();
+        let Some(holder) = state.open_holder().filter(|_| !state.is_releasing.get()) else {
+            return Either::Right(state.begin(request));
+        };
+        let again = (!request.is_change()).then(|| request.clone());
+        let outcome = holder.call(request);
+        Either::Left(async move {
+            match (outcome.await, again) {
+                (Err(Error::Fenced), Some(request)) => state.begin(request).await,
+                (outcome, _) => outcome,
+            }
+        })
+    }
+
+    /// Takes credentials that have come without a petition.
+    pub fn update(&self, credentials: Credentials) {
+        self.state.session().update(credentials);
+    }
+
+    /// The newest credentials that the handle has.
+    pub fn credentials(&self) -> Rc<Credentials> {
+        self.state.session().credentials()
+    }
+
+    /// The holder, while the volume is open in sole mode.
+    pub fn holder(&self) -> Option<Rc<Holder>> {
+        self.state.open_holder()
+    }
+
+    /// Waits for the requests in progress, and then [releases](Holder::release) the volume if it holds it.
+    /// Later requests fail.
+    pub fn release(&self) -> impl Future<Output = Result<(), Error>> + use<> {
+        let state = self.state.clone();
+        state.is_releasing.set(true);
+        state.changed().notify();
+        async move { state.outcome().await }
+    }
+
+    /// Fails every request with this error, from now on. The attachment has ended.
+    pub fn end(&self, error: Error) {
+        self.state.end(Err(error));
+    }
+
+    /// Why the handle has ended, if it has.
+    pub fn ending(&self) -> Option<Error> {
+        self.state.outcome.get().map(reason)
+    }
+
+    /// Ends when the handle has, with the reason.
+    pub fn ended(&self) -> impl Future<Output = Error> + use<> {
+        let state = self.state.clone();
+        async move { reason(state.outcome().await) }
+    }
+
+    /// What its holders have done so far.
+    pub fn counters(&self) -> Counters {
+        let holder = self.state.holder.borrow();
+        (holder.as_ref()).map_or(self.state.counters.get(), |holder| holder.counters())
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.end(Error::Closed);
+    }
+}
+
+fn reason(outcome: Result<(), Error>) -> Error {
+    outcome.err().unwrap_or(Error::Closed)
+}
+
+/// Where a request can go now.
+enum Way {
+    Sole(Rc<Holder>),
+    Shared(SharedLog),
+}
+
+/// The session's signal is notified whenever there may be a new way.
+struct State {
+    resources: Resources,
+    manager: Petitioner,
+    key: Arc<NodeKey>,
+    role: Role,
+    sharer: Sharer,
+    /// Knows the requests that have not gone straight to a holder.
+    watchdog: Rc<Watchdog>,
+    holder: RefCell<Option<Rc<Holder>>>,
+    /// Whether the holder has opened the volume, and has not begun to leave it.
+    is_holding: Cell<bool>,
+    is_releasing: Cell<bool>,
+    /// Set when the handle is released or fails.
+    outcome: Cell<Option<Result<(), Error>>>,
+    ended: Signal,
+    /// Those of the last holder, from which the next one counts on.
+    counters: Cell<Counters>,
+}
+
+impl State {
+    fn session(&self) -> &Session {
+        self.manager.session()
+    }
+
+    fn changed(&self) -> &Signal {
+        self.session().changed()
+    }
+
+    fn wants_sole(&self) -> bool {
+        self.role == Role::Writer && self.session().credentials().demands.mode == Mode::Sole
+    }
+
+    fn open_holder(&self) -> Option<Rc<Holder>> {
+        let holder = self.holder.borrow().clone();
+        holder.filter(|holder| self.is_holding.get() && holder.ending().is_none())
+    }
+
+    fn end(&self, outcome: Result<(), Error>) {
+        if self.outcome.get().is_none() {
+            self.outcome.set(Some(outcome));
+            self.holder
+                .borrow()
+                .iter()
+                .for_each(|holder| holder.end(reason(outcome)));
+            self.ended.notify();
+        }
+    }
+
+    async fn outcome(&self) -> Result<(), Error> {
+        self.ended.until(|| self.outcome.get().is_some()).await;
+        self.outcome.get().expect("it has ended")
+    }
+
+    async fn live(self: Rc<Self>) {
+        let detached = self.manager.detached().map(|()| Err(Error::Fenced));
+        let work = first(self.change_modes(), self.watchdog.run(&self.manager));
+        self.end(first(self.outcome(), first(detached, work)).await);
+    }
+
+    async fn change_modes(&self) -> Result<(), Error> {
+        while !(self.is_releasing.get() && self.watchdog.is_idle()) {
+            if self.wants_sole() && self.sharer.is_settled() {
+                self.hold().await?;
+            } else {
+                let may_hold = self
+                    .changed()
+                    .until(|| self.wants_sole() && self.sharer.is_settled());
+                first(
+                    first(may_hold, self.released()),
+                    self.sharer.run(&self.watchdog),
+                )
+                .await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends when a release has begun, and no request is in progress but those that a holder has.
+    async fn released(&self) {
+        self.changed().until(|| self.is_releasing.get()).await;
+        self.watchdog.idle().await;
+    }
+
+    /// Runs a holder until it has left the volume, or sharers have got it.
+    async fn hold(&self) -> Result<(), Error> {
+        let (session, key) = (self.session(), self.key.public());
+        let holder = Holder::resume(
+            &self.resources,
+            self.manager.clone(),
+            key,
+            self.counters.get(),
+        );
+        let holder = Rc::new(holder);
+        self.holder.replace(Some(holder.clone()));
+
+        let serve = async {
+            holder.ready().await?;
+            self.is_holding.set(true);
+            self.changed().notify();
+            first(self.changed().until(|| !self.wants_sole()), self.released()).await;
+            self.is_holding.set(false);
+            holder.release().await
+        };
+        // The manager lets nobody open a shared log that others use.
+        let is_overtaken = || !self.wants_sole() && session.newest().is_shared();
+        let overtaken = self.changed().until(is_overtaken).map(Ok);
+        let outcome = first(serve, first(holder.ended().map(Err), overtaken)).await;
+
+        holder.end(Error::Fenced);
+        self.is_holding.set(false);
+        self.holder.take();
+        self.counters.set(holder.counters());
+
+        // A holder that another one has deposed must not take the volume back.
+        let newest = session.newest();
+        let has_been_shared = newest.last_writer == Incarnation(0) || !self.wants_sole();
+        outcome.or_else(|error| {
+            (has_been_shared && !newest.is_deleted)
+                .then_some(())
+                .ok_or(error)
+        })
+    }
+
+    async fn way(&self) -> Way {
+        loop {
+            if let Some(holder) = self.open_holder() {
+                return Way::Sole(holder);
+            }
+            if let Some(log) = self
+                .sharer
+                .log()
+                .filter(|_| !self.wants_sole() && self.holder.borrow().is_none())
+            {
+                return Way::Shared(log);
+            }
+            self.changed().next().await;
+        }
+    }
+
+    /// Runs work that counts as a request, until the handle ends.
+    fn spawn<T: 'static, W: AsyncFnOnce(&Self) -> Result<T, Error> + 'static>(
+        self: &Rc<Self>,
+        work: W,
+    ) -> impl Future<Output = Result<T, Error>> + use<T, W> {
+        let (state, (sender, receiver)) = (self.clone(), futures::channel::oneshot::channel());
+        let (busy, is_late) = (self.watchdog.begin(), self.is_releasing.get());
+        let task = async move {
+            let ended = state.outcome().map(|outcome| Err(reason(outcome)));
+            let work = async {
+                if is_late {
+                    Err(Error::Closed)
+                } else {
+                    work(&state).await
+                }
+            };
+            // The caller may have dropped its future.
+            let _ = sender.send(first(ended, work).await);
+            drop(busy);
+        };
+        self.resources.context.spawn(task).detach();
+        receiver.map(|outcome| outcome.unwrap_or(Err(Error::Closed)))
+    }
+
+    fn begin(
+        self: &Rc<Self>,
+        request: Request,
+    ) -> impl Future<Output = Result<Reply, Error>> + use<> {
+        let (bytes, arrival) = (request.bytes(), self.session().newest().revision);
+        self.spawn(async move |state| {
+            if request.is_change() && state.role != Role::Writer {
+                return Err(Error::ReadOnly);
+            }
+            if let Some(outcome) = request.at_once(state.session().volume().size_bytes) {
+                return outcome;
+            }
+            match request {
+                Request::Write { data, .. } => state.change(bytes, Some(data), arrival).await,
+                Request::Trim { .. } => state.change(bytes, None, arrival).await,
+                Request::Read { .. } | Request::Status { .. } => state.look(request).await,
+            }
+        })
+    }
+
+    async fn look(&self, request: Request) -> Result<Reply, Error> {
+        loop {
+            let outcome = match self.way().await {
+                Way::Sole(holder) => {
+                    Some(holder.call(request.clone()).await).filter(|it| *it != Err(Error::Fenced))
+                }
+                Way::Shared(log) => {
+                    let look = async {
+                        match request {
+                            Request::Read { .. } => self.sharer.read(&log, request.bytes()).await,
+                            _ => Ok(self.sharer.status(&log, request.bytes()).await),
+                        }
+                    };
+                    self.sharer.while_open(&log, look).await
+                }
+            };
+            if let Some(outcome) = outcome {
+                return outcome;
+            }
+        }
+    }
+
+    /// Writes `data`, or else trims.
+    async fn change(
+        &self,
+        bytes: Range<u64>,
+        data: Option<Bytes>,
+        arrival: u64,
+    ) -> Result<Reply, Error> {
+        let mut left = VecDeque::from([(bytes, data)]);
+        while let Some((Range { start, end }, data)) = left.pop_front() {
+            match self.way().await {
+                Way::Sole(holder) => {
+                    let (offset, length) = (start, end - start);
+                    let write = data.map(|data| Request::Write { offset, data });
+                    holder
+                        .call(write.unwrap_or(Request::Trim { offset, length }))
+                        .await?;
+                }
+                Way::Shared(_) if start % SECTOR != 0 || end % SECTOR != 0 => {
+                    let block_bytes = SECTOR as u32;
+                    return Err(Error::PartialBlock { block_bytes });
+                }
+                Way::Shared(log) => {
+                    let sectors = start / SECTOR..end / SECTOR;
+                    let rest = self
+                        .sharer
+                        .change(&log, Change { sectors, data }, arrival)
+                        .await?;
+                    let in_bytes =
+                        |it: Change| (it.sectors.start * SECTOR..it.sectors.end * SECTOR, it.data);
+                    left.extend(rest.into_iter().map(in_bytes));
+                }
+            }
+        }
+        Ok(Reply::Done)
+    }
+}

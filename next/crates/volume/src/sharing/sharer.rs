@@ -1,0 +1,372 @@
+//! One client of a shared volume: its reads and writes on one log, and its way to the next log.
+
+use std::cell::{Cell, RefCell};
+use std::future::pending;
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{join, join_all, maybe_done, try_join_all};
+use stonework_index::Stamp;
+use stonework_log::SharedLog;
+use stonework_log::replica::BLOCK_SECTORS;
+use stonework_map::{BLOCK_BYTES, Mode, NodeKey, Petition, SECTOR_BYTES};
+use stonework_mutant::mutant;
+use stonework_task::{Session, Signal, first};
+use stonework_wire::{Ask, Sectors};
+
+use super::overlay::{Overlay, edges, filled, sectors_of, touched};
+use crate::commit::Committer;
+use crate::extents::{Extent, Extents, Place};
+use crate::petitioner::Petitioner;
+use crate::reader::{load_committed, locate_committed, reply_of, spans_of};
+use crate::request::blocks_of;
+use crate::watchdog::Watchdog;
+use crate::{Error, Reply, Resources};
+
+/// The most blocks of which one question to the log is sure to tell.
+const READ_BLOCKS: u64 = Ask::MAX_RUNS as u64 / BLOCK_SECTORS;
+
+/// The most blocks that one block status covers.
+const STATUS_BLOCKS: u64 = 1 << 20;
+
+/// The most entries that one write has in flight.
+const MAX_ENTRIES: u64 = 64;
+
+/// A write or a trim, or what is left of one.
+#[derive(Clone)]
+pub struct Change {
+    pub sectors: Range<u64>,
+    /// `None` for a trim.
+    pub data: Option<Bytes>,
+}
+
+impl Change {
+    fn clip(&self, sectors: Range<u64>) -> Self {
+        let offset = |sector: u64| (sector - self.sectors.start) as usize * SECTOR_BYTES;
+        let bytes = offset(sectors.start)..offset(sectors.end);
+        let data = self.data.as_ref().map(|data| data.slice(bytes));
+        Self { sectors, data }
+    }
+}
+
+pub struct Sharer {
+    /// Only reads segments and the index.
+    committer: Committer,
+    key: Arc<NodeKey>,
+    log: RefCell<Option<SharedLog>>,
+    /// The changes that have entries of which it is not yet known whether they count.
+    unsettled: Cell<usize>,
+}
+
+/// Counts one change as unsettled until it is dropped.
+struct Unsettled<'a>(&'a Sharer);
+
+impl Drop for Unsettled<'_> {
+    fn drop(&mut self) {
+        self.0.unsettled.update(|count| count - 1);
+        if self.0.is_settled() && self.0.session().credentials().demands.mode == Mode::Sole {
+            self.0.changed().notify();
+        }
+    }
+}
+
+impl Sharer {
+    pub fn new(manager: &Petitioner, resources: &Resources, key: Arc<NodeKey>) -> Self {
+        Self {
+            committer: Committer::new(manager, resources),
+            key,
+            log: RefCell::new(None),
+            unsettled: Cell::new(0),
+        }
+    }
+
+    /// The log on which requests may begin. The session's signal is notified when there is a new one.
+    pub fn log(&self) -> Option<SharedLog> {
+        self.log.borrow().clone().filter(|log| self.is_open(log))
+    }
+
+    /// Whether no change needs a stamp any more, so that a holder's commit may discard those.
+    pub fn is_settled(&self) -> bool {
+        self.unsettled.get() == 0
+    }
+
+    /// Finds one open log after the other, until it is dropped. It asks the manager only while the
+    /// watchdog knows of requests that wait.
+    pub async fn run<Never>(&self, watchdog: &Watchdog) -> Never {
+        let manager = &self.committer.manager;
+        let mut futile_closes = manager.backoff();
+        loop {
+            let is_usable = || {
+                let (volume, newest) = (self.session().volume(), self.session().newest());
+                let credentials = self.session().credentials();
+                newest.is_shared()
+                    && volume.log.id == newest.log.id
+                    && (credentials.grant.as_ref()).is_some_and(|grant| newest.honours(grant))
+            };
+            let ask = async {
+                let mut backoff = manager.backoff();
+                loop {
+                    watchdog.busy().await;
+                    manager.ask(Petition::Share).await;
+                    backoff.pause().await;
+                }
+            };
+            first(self.changed().until(is_usable), ask).await;
+
+            let log = SharedLog::new(self.session());
+            self.log.replace(Some(log.clone()));
+            self.changed().notify();
+
+            // Closes that bring no room follow each other ever more slowly.
+            if log.entry_sectors() > 0 {
+                futile_closes = manager.backoff();
+            }
+            let retire = async {
+                log.until_full().await;
+                if log.entry_sectors() == 0 {
+                    futile_closes.pause().await;
+                }
+                let mut backoff = manager.backoff();
+                loop {
+                    manager.ask(Petition::Retire(log.volume().log.id)).await;
+                    backoff.pause().await;
+                }
+            };
+            first(self.closed(&log), retire).await;
+        }
+    }
+
+    /// Has the log closed, and ends when that has begun.
+    pub async fn retire(&self, log: &SharedLog) {
+        log.note_lack_of_room();
+        self.closed(log).await;
+    }
+
+    /// The outcome of a read or a status, unless the log is found closed first. The index shows the
+    /// session's newest commit, which is the log's initial value only until then.
+    pub async fn while_open<T>(&self, log: &SharedLog, look: impl Future<Output = T>) -> Option<T> {
+        let outcome = first(look.map(Some), self.closed(log).map(|()| None)).await;
+        outcome.filter(|_| self.is_open(log))
+    }
+
+    /// Reads a range that is not empty.
+    pub async fn read(&self, log: &SharedLog, bytes: Range<u64>) -> Result<Reply, Error> {
+        let blocks = blocks_of(&bytes);
+        let starts = blocks.clone().step_by(READ_BLOCKS as usize);
+        let loads = starts.map(|start| self.load(log, start..blocks.end.min(start + READ_BLOCKS)));
+        let (items, rounds): (Vec<_>, Vec<_>) = try_join_all(loads).await?.into_iter().unzip();
+        Ok(reply_of(
+            bytes,
+            items.concat(),
+            rounds.into_iter().max().unwrap_or(0),
+        ))
+    }
+
+    /// Tells holes from data, from the start of a range that is not empty.
+    pub async fn status(&self, log: &SharedLog, bytes: Range<u64>) -> Reply {
+        spans_of(self.locate(log, blocks_of(&bytes)).await, bytes)
+    }
+
+    /// Does what it can of a change in this log, and returns what is left to do. `arrival` is the
+    /// revision of the newest record when the request arrived.
+    pub async fn change(
+        &self,
+        log: &SharedLog,
+        change: Change,
+        arrival: u64,
+    ) -> Result<Vec<Change>, Error> {
+        let first_round = join(log.next_time(), self.finds_room(log, &change, arrival));
+        let Some((time, finds_room)) = self.while_open(log, first_round).await else {
+            return Ok(vec![change]);
+        };
+        if !finds_room? {
+            self.retire(log).await;
+            return Ok(vec![change]);
+        }
+        let Some(grant) = self.session().credentials().grant.clone() else {
+            return Err(Error::Fenced);
+        };
+
+        self.unsettled.update(|count| count + 1);
+        let _unsettled = Unsettled(self);
+        let (pieces, rest) = cut(log, &change);
+        let stamp = Stamp {
+            log: log.volume().log.id,
+            time,
+        };
+        let append = async |piece: Change| {
+            let sectors = Sectors {
+                start: piece.sectors.start,
+                end: piece.sectors.end,
+                is_trim: piece.data.is_none(),
+            };
+            let data = piece.data.clone().unwrap_or_default();
+            let append = log.append((&self.key, grant.signed()), time, sectors, &data);
+            match first(append.map(|()| true), self.closed(log).map(|()| false)).await {
+                true => Ok(None),
+                false => self.left_by_close(piece, stamp).await,
+            }
+        };
+
+        let outcomes = join_all(pieces.into_iter().map(append)).await;
+        let left: Vec<_> = outcomes.into_iter().collect::<Result<_, _>>()?;
+        Ok(left.into_iter().flatten().chain(rest).collect())
+    }
+
+    /// The change of an entry whose log has been closed, if it must be written again.
+    ///
+    /// An entry that anybody has read leaves no lower stamp on any of its sectors. So one lower stamp shows
+    /// that the entry has had no effect at all, and it is repeated whole, which keeps its blocks atomic.
+    /// Without one, the entry was kept, or counts as overwritten.
+    async fn left_by_close(&self, piece: Change, stamp: Stamp) -> Result<Option<Change>, Error> {
+        let has_ended = || self.session().volume().log.id > stamp.log;
+        self.changed().until(has_ended).await;
+
+        // Only another process can have discarded the stamps, by taking the volume from this one.
+        let is_done = self
+            .committer
+            .index
+            .is_stamped(piece.sectors.clone(), stamp)
+            .await;
+        let is_done = is_done.ok_or(Error::Fenced)? && !mutant!(always_retries);
+        Ok((!is_done && !mutant!(never_retries)).then_some(piece))
+    }
+
+    /// Whether the change may go into this log. It fails as full only if the steward has found no room
+    /// since it arrived.
+    async fn finds_room(
+        &self,
+        log: &SharedLog,
+        change: &Change,
+        arrival: u64,
+    ) -> Result<bool, Error> {
+        for block in edges(&change.sectors) {
+            let found = locate_committed(&self.committer, block..block + 1).await;
+            if found.iter().any(|extent| extent.place == Place::Invalid) {
+                self.load(log, block..block + 1).await?;
+            }
+        }
+
+        let (record, mut blocks) = (&log.volume().log, touched(&change.sectors));
+        let takes_new_blocks = record
+            .sharing
+            .as_ref()
+            .is_some_and(|it| it.takes_new_blocks);
+        if log.entry_sectors() == 0 || takes_new_blocks || change.data.is_none() {
+            return Ok(log.entry_sectors() > 0);
+        }
+        while !blocks.is_empty() {
+            for extent in self.locate(log, blocks.clone()).await {
+                if extent.place == Place::Zeros {
+                    return if record.id.0 > arrival {
+                        Err(Error::Full)
+                    } else {
+                        Ok(false)
+                    };
+                }
+                blocks.start = extent.blocks.end;
+            }
+        }
+        Ok(true)
+    }
+
+    /// At most [`READ_BLOCKS`] blocks laid end to end, and the round trips. The last commit is read beside
+    /// the log, since most blocks have no entry.
+    async fn load(&self, log: &SharedLog, blocks: Range<u64>) -> Result<(Vec<Bytes>, u32), Error> {
+        let mut committed = pin!(maybe_done(load_committed(&self.committer, blocks.clone())));
+        let meanwhile = committed.as_mut().then(|()| pending());
+        let reading = first(log.read(sectors_of(&blocks), true), meanwhile).await;
+        assert_eq!(reading.end, sectors_of(&blocks).end);
+
+        let is_unchanged = reading.entries.is_empty();
+        let overlay =
+            Overlay::new((reading.entries.into_iter()).map(|(named, data)| (named.sectors, data)));
+        let offset = |block: u64| (block - blocks.start) as usize * BLOCK_BYTES;
+        let (mut contents, mut rounds) = (Vec::new(), reading.rounds);
+
+        if overlay.uncovered(&blocks).next().is_some() {
+            committed.as_mut().await;
+            match committed.take_output().expect("it has ended") {
+                Ok((items, own)) if is_unchanged => return Ok((items, own.max(rounds))),
+                Ok((items, own)) => (contents, rounds) = (items.concat(), own.max(rounds)),
+                // The invalid blocks may be among those that have been overwritten.
+                Err(_) => {
+                    contents.resize(offset(blocks.end), 0);
+                    for run in overlay.uncovered(&blocks) {
+                        let (items, _) = load_committed(&self.committer, run.clone()).await?;
+                        contents[offset(run.start)..offset(run.end)]
+                            .copy_from_slice(&items.concat());
+                    }
+                }
+            }
+        }
+        contents.resize(offset(blocks.end), 0);
+        overlay.paint(&blocks, &mut contents);
+        Ok((vec![contents.into()], rounds))
+    }
+
+    /// Which blocks are holes, without a gap from the first one on, and for at least that one. Any other
+    /// place only says that a block may hold data.
+    async fn locate(&self, log: &SharedLog, blocks: Range<u64>) -> Extents {
+        let blocks = blocks.start..blocks.end.min(blocks.start + STATUS_BLOCKS);
+        let committed = locate_committed(&self.committer, blocks.clone());
+        let (reading, mut found) = join(log.read(sectors_of(&blocks), false), committed).await;
+
+        let end = (blocks.start + found.blocks()).min(reading.end / BLOCK_SECTORS);
+        for (number, named) in (1..).zip(reading.entries.keys()) {
+            let (changed, place) = match named.sectors.is_trim {
+                true => (filled(&named.sectors.range()), Place::Zeros),
+                false => (touched(&named.sectors.range()), Place::Invalid),
+            };
+            let blocks = changed.start.max(blocks.start)..changed.end.min(end);
+            if !blocks.is_empty() {
+                found.insert(Extent {
+                    blocks,
+                    number,
+                    place,
+                });
+            }
+        }
+        found.remove_through(&(end..u64::MAX), u64::MAX);
+        found
+    }
+
+    fn is_open(&self, log: &SharedLog) -> bool {
+        let newest = self.session().newest();
+        newest.log.id == log.volume().log.id && !newest.log.is_fenced
+    }
+
+    async fn closed(&self, log: &SharedLog) {
+        self.changed().until(|| !self.is_open(log)).await;
+    }
+
+    fn session(&self) -> &Session {
+        self.committer.session()
+    }
+
+    fn changed(&self) -> &Signal {
+        self.session().changed()
+    }
+}
+
+/// The entries that go into the log side by side, and the rest of the change. They end at multiples of
+/// their size, so that each block is written by one, and a later write of that size replaces one whole.
+fn cut(log: &SharedLog, change: &Change) -> (Vec<Change>, Option<Change>) {
+    if change.data.is_none() {
+        return (vec![change.clone()], None);
+    }
+    let (step, Range { mut start, end }) = (log.entry_sectors(), change.sectors.clone());
+    let count =
+        (log.volume().log.quota_bytes / 2 / (step * SECTOR_BYTES as u64)).clamp(1, MAX_ENTRIES);
+
+    let mut pieces = Vec::new();
+    while start < end && (pieces.len() as u64) < count {
+        let next = (start + 1).next_multiple_of(step).min(end);
+        pieces.push(change.clip(start..next));
+        start = next;
+    }
+    (pieces, (start < end).then(|| change.clip(start..end)))
+}
