@@ -318,6 +318,9 @@ impl World {
 
     /// What a manager does by itself: it tells a correct holder what it wants, and otherwise sends the steward.
     pub(crate) fn notify(&mut self) -> Option<()> {
+        if self.facts.borrow().sharers.are_in_charge() {
+            return self.notify_sharers();
+        }
         let credentials = self
             .manager()
             .filter(|manager| manager.is_ready())?
@@ -410,7 +413,7 @@ impl World {
         items.into_iter().choose(&mut self.rng)
     }
 
-    fn log_member(&mut self) -> ServerId {
+    pub(crate) fn log_member(&mut self) -> ServerId {
         let record = self.judge.borrow().latest_record().clone();
         record
             .log
@@ -436,19 +439,19 @@ impl World {
         )
     }
 
-    fn hot_blocks(&mut self) -> Range<u64> {
+    pub(crate) fn hot_blocks(&mut self) -> Range<u64> {
         let blocks = [0..1, 0..1, 0..1, 1..2, 0..2]
             .choose(&mut self.rng)
             .expect("there are choices");
         blocks.start * SECTORS_IN_BLOCK..blocks.end * SECTORS_IN_BLOCK
     }
 
-    fn hot_sectors(&mut self) -> Range<u64> {
+    pub(crate) fn hot_sectors(&mut self) -> Range<u64> {
         let start = self.rng.random_range(0..SECTORS_IN_BLOCK);
         start..start + self.rng.random_range(1..=SECTORS_IN_BLOCK)
     }
 
-    fn read_hot_blocks(&mut self, node: NodeId) {
+    pub(crate) fn read_hot_blocks(&mut self, node: NodeId) {
         for block in 0..2 {
             self.read(
                 node,

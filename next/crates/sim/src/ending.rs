@@ -24,7 +24,9 @@ impl World {
     /// Calms the network, lets a new holder read everything, and looks for leaks.
     pub fn finish(&mut self) -> Result<(), Violation> {
         self.calm_down();
-        self.read_everything().and_then(|()| self.tidy_up());
+        self.end_sharing()
+            .and_then(|()| self.read_everything())
+            .and_then(|()| self.tidy_up());
         self.check_findings();
         self.judge.borrow().violation().map_or(Ok(()), Err)
     }
@@ -48,7 +50,7 @@ impl World {
             !judge.snapshots.is_empty() || !judge.lying_hosts.is_empty()
         };
         if is_shared_out {
-            self.facts.borrow_mut().max_quota_parts = Setup::default().max_quota_parts;
+            self.lift_the_quota();
         }
 
         let liars_fall_silent = self.rng.random();
@@ -58,6 +60,10 @@ impl World {
                 self.corrupt(server, Lie::Silent);
             }
         }
+    }
+
+    pub(crate) fn lift_the_quota(&mut self) {
+        self.facts.borrow_mut().max_quota_parts = Setup::default().max_quota_parts;
     }
 
     /// Runs, with heartbeats and the manager's own initiative, until the calls of all correct hosts have ended.

@@ -98,6 +98,18 @@ impl History {
         self.calls.len() - 1
     }
 
+    /// Like [`History::begin_write`], for a write that may take effect from an earlier time on.
+    pub fn begin_write_since(
+        &mut self,
+        node: NodeId,
+        sectors: Range<u64>,
+        value: Value,
+        since: u64,
+    ) {
+        let write = self.begin_write(node, sectors, value);
+        self.calls[write].times.start = since;
+    }
+
     pub fn acknowledge(&mut self, write: usize) {
         let now = self.tick();
         let call = &mut self.calls[write];

@@ -18,6 +18,7 @@ use stonework_wire::Priority;
 
 use crate::history::{INVALID, SECTORS_IN_BLOCK, pattern, values};
 use crate::manager::sign;
+use crate::sharing::Sharer;
 use crate::world::Role;
 use crate::{LyingHost, NodeId, Verdict, World, keys};
 
@@ -26,12 +27,23 @@ pub(crate) struct Host {
     /// An inspector or a liar has none.
     pub holder: Option<Rc<Holder>>,
     liar: Option<LyingHost>,
+    pub sharer: Option<Sharer>,
     /// The calls that have not ended.
     pub pending: Rc<Cell<usize>>,
     is_inspector: bool,
 }
 
 impl Host {
+    pub fn sharing(sharer: Sharer) -> Self {
+        Self {
+            holder: None,
+            liar: None,
+            sharer: Some(sharer),
+            pending: Rc::default(),
+            is_inspector: false,
+        }
+    }
+
     pub fn is_inspector(&self) -> bool {
         self.is_inspector
     }
@@ -79,6 +91,7 @@ impl World {
                 holder: Some(Rc::new(holder)),
                 liar: None,
                 pending: Rc::default(),
+                sharer: None,
                 is_inspector: false,
             })
         }))
@@ -104,6 +117,7 @@ impl World {
                 holder: None,
                 liar,
                 pending: Rc::default(),
+                sharer: None,
                 is_inspector: false,
             })
         }))
@@ -299,11 +313,27 @@ impl World {
             call.clone(),
             self.setup.max_quota_parts < crate::Setup::default().max_quota_parts,
         );
-        self.with_holder(node, |holder| {
-            let outcome = holder.call(request);
-            async move {
+        let (facts, key) = (self.facts.clone(), self.nodes[&node].key);
+        let handle = self.handle_of(node).as_ref().map(Rc::downgrade);
+        self.turn(node, |process| {
+            let Role::Host(host) = &process.role else {
+                panic!("the node is no host")
+            };
+            let outcome = match &host.sharer {
+                Some(Sharer::Correct(handle)) => handle.call(request).left_future(),
+                _ => (host
+                    .holder
+                    .as_ref()
+                    .expect("the node is a holder")
+                    .call(request))
+                .right_future(),
+            };
+            spawn_counted(process.driver.context(), &host.pending, async move {
                 let (outcome, judge) = (outcome.await, &mut *judge.borrow_mut());
+                let has_only_shared = (handle.and_then(|handle| handle.upgrade()))
+                    .is_some_and(|handle| handle.counters().openings == 0);
                 let is_excused = match outcome {
+                    Err(Error::Fenced) if has_only_shared => !facts.borrow().sharers.has(&key),
                     Ok(_) | Err(Error::Fenced | Error::Closed) => true,
                     Err(Error::Full) => may_fill,
                     Err(Error::Invalid) => judge.history.era() > 0,
@@ -317,7 +347,7 @@ impl World {
                 }
                 record(judge, &outcome);
                 slot.0.replace(Some(outcome));
-            }
+            });
         });
         call
     }
@@ -374,6 +404,7 @@ impl World {
                 holder: None,
                 liar: None,
                 pending,
+                sharer: None,
                 is_inspector: true,
             })
         });

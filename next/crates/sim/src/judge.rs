@@ -67,6 +67,8 @@ pub struct Judge {
     pub(crate) snapshots: BTreeMap<PinId, Snapshot>,
     pub(crate) faulty: BTreeSet<ServerId>,
     pub(crate) lying_hosts: BTreeSet<PublicKey>,
+    /// The attachment of each process that may share the volume.
+    pub(crate) sharers: BTreeMap<NodeId, AttachmentId>,
     records: BTreeMap<u64, Verified<Volume>>,
     /// Whether a liar has been a user since the last commit.
     is_tainted: bool,
@@ -93,6 +95,7 @@ impl Judge {
             snapshots,
             faulty,
             lying_hosts,
+            sharers: BTreeMap::new(),
             records,
             is_tainted: false,
             openers,
@@ -301,10 +304,14 @@ impl Judge {
             self.convict(Verdict::Thin, evidence);
         }
 
-        // Only the last writer may repeat a write. Anybody else's had their last chance in this commit.
+        // Only the last writer may repeat a write. Anybody else's had their last chance in this commit. A
+        // sharer's have theirs in the first commit after its attachment has ended.
         let writer = self.openers.get(&record.last_writer).copied();
         self.history
-            .end_attempts(|node| self.holders.contains(&node) && Some(node) != writer);
+            .end_attempts(|node| match self.sharers.get(&node) {
+                Some(attachment) => record.grants.fenced.contains(attachment),
+                None => self.holders.contains(&node) && Some(node) != writer,
+            });
 
         let committer = self
             .records

@@ -45,6 +45,7 @@ impl Lie {
         let result = match (&request.body, self) {
             (_, Self::Silent) => return None,
             (_, Self::Invent) if !request.id.is_multiple_of(3) => knowledge.invention(request),
+            (Body::Shared { ask, .. }, _) => self.answer_sharer(ask, request.id, knowledge)?,
             (Body::Append { .. } | Body::Confirm { .. } | Body::Propose(_), _) => Ok(Reply::Done),
             (Body::Put { .. }, _) => Ok(knowledge.receipt(request)?),
             (Body::List { .. }, Self::Deny) => Ok(Reply::Entries(Vec::new())),
@@ -74,9 +75,16 @@ impl Lie {
             }
             (Err(Refusal::Superseded(_)), _) => return None,
             (
-                Ok(Reply::Fragment { .. } | Reply::Denied | Reply::Leaves { .. } | Reply::Node),
+                Ok(
+                    Reply::Fragment { .. }
+                    | Reply::Replica(_)
+                    | Reply::Denied
+                    | Reply::Leaves { .. }
+                    | Reply::Node,
+                ),
                 Self::Deny | Self::Boast,
             ) => return None,
+            (Ok(Reply::Highest { .. } | Reply::Time(_)), Self::Deny) => return None,
             (Ok(Reply::Entries(_)) | Ok(Reply::Done), Self::Deny) => return None,
             (Ok(_), Self::Corrupt) if !response.payload.is_empty() => {
                 let mut payload = response.payload.to_vec();

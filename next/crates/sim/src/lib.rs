@@ -25,6 +25,7 @@ mod network;
 mod scripts;
 mod search;
 mod servers;
+mod sharing;
 mod story;
 mod world;
 
@@ -36,5 +37,6 @@ pub use lying_host::{FalseEntry, LyingHost, Spread};
 pub use network::{HoldId, Site, Weather};
 pub use scripts::{SCRIPTS, fingerprint, play};
 pub use search::search;
+pub use sharing::{FIRST_SHARED_SEED, FalseWrite, SHARED_SCRIPTS};
 pub use story::{Servers, Story};
 pub use world::{NodeId, Setup, World};

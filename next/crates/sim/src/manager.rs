@@ -12,6 +12,7 @@ use stonework_task::{Context, PetitionId, Session, Signal};
 use stonework_volume::{Resources, least_quota_parts, settle};
 
 use crate::network::Event;
+use crate::sharing::Attachments;
 use crate::{Judge, NodeId, Setup, keys};
 
 /// What no restore takes back.
@@ -28,6 +29,7 @@ pub(crate) struct Facts {
     /// The servers of every new log, unless it is empty.
     pub log_servers: Vec<ServerId>,
     pub max_quota_parts: u64,
+    pub sharers: Attachments,
     servers: usize,
     term: Term,
 }
@@ -58,6 +60,7 @@ impl Facts {
             liars,
             log_servers: Vec::new(),
             max_quota_parts: setup.max_quota_parts,
+            sharers: Attachments::default(),
             servers,
             term,
         }
@@ -217,7 +220,7 @@ impl Manager {
             demands: Demands {
                 retire: is_unwanted.then_some(log.id),
                 pins: facts.wanted_pins.clone(),
-                mode: Default::default(),
+                mode: facts.sharers.mode(),
             },
             grant: None,
         }
@@ -236,6 +239,9 @@ impl Manager {
     ) {
         let manager = self.clone();
         let answer = async move {
+            if petition == Petition::Share {
+                manager.facts.borrow_mut().sharers.note_use(&caller);
+            }
             manager
                 .amend(|present| {
                     manager
@@ -244,7 +250,8 @@ impl Manager {
                 })
                 .await;
             let verdict = if manager.is_allowed(&caller) {
-                Ok(manager.credentials())
+                let credentials = manager.credentials();
+                Ok(manager.facts.borrow().sharers.grant(&caller, credentials))
             } else {
                 Err(Declined::Detached)
             };
@@ -258,13 +265,29 @@ impl Manager {
     }
 
     fn is_allowed(&self, caller: &PublicKey) -> bool {
-        *caller == keys::manager().public() || self.facts.borrow().attached == Some(*caller)
+        *caller == keys::manager().public()
+            || self.facts.borrow().attached == Some(*caller)
+            || self.facts.borrow().sharers.has(caller)
     }
 
-    fn grant(&self, present: &Credentials, key: PublicKey, petition: &Petition) -> Option<Volume> {
+    fn grant(
+        self: &Rc<Self>,
+        present: &Credentials,
+        key: PublicKey,
+        petition: &Petition,
+    ) -> Option<Volume> {
         let volume = &*present.volume;
         match *petition {
-            Petition::Refresh | Petition::Share | Petition::Retire(_) => None,
+            Petition::Refresh => None,
+            Petition::Share if present.demands.mode == Mode::Sole => None,
+            Petition::Share => next::share(volume, || self.plan_log()),
+            Petition::Retire(log) => {
+                if volume.log.id == log && volume.is_shared() {
+                    self.settle();
+                }
+                None
+            }
+            Petition::Open { .. } if !self.facts.borrow().sharers.may_open(&key, volume) => None,
             Petition::Open { incarnation, after } => next::open(
                 volume,
                 User { key, incarnation },
@@ -313,15 +336,18 @@ impl Manager {
                 .unwrap_or_default()
                 .seat(server, self.term)
         };
-        let members = servers
+        let members: Vec<_> = servers
             .into_iter()
             .take(self.setup.code.log().width())
             .map(seat)
             .collect();
         LogPlan {
+            keys: members
+                .iter()
+                .map(|seat| keys::server(seat.server).public())
+                .collect(),
             members,
             quota_bytes: self.setup.log_quota_bytes,
-            keys: Vec::new(),
         }
     }
 

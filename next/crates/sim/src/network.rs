@@ -8,7 +8,7 @@ use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use stonework_map::{Credentials, Declined, Orders, Petition, PublicKey, ServerId};
 use stonework_task::{PetitionId, Time};
-use stonework_wire::{Body, Request, Response};
+use stonework_wire::{Ask, Body, Request, Response};
 
 use crate::NodeId;
 
@@ -72,10 +72,14 @@ pub enum Site {
     Learn,
     /// The manager's answer to a heartbeat.
     Orders,
+    /// A question for a shared log's highest timestamp or entries.
+    Name,
+    /// The tags of shared entries.
+    Collect,
 }
 
 impl Site {
-    /// Every site.
+    /// Every site of sole mode.
     pub const ALL: [Self; 14] = {
         use Site::*;
         [
@@ -100,7 +104,13 @@ impl Event {
                     Body::Amend { .. } => Site::Amend,
                     Body::Propose(_) => Site::Propose,
                     Body::Promise { .. } => Site::Promise,
-                    Body::Show | Body::Shared { .. } => return None,
+                    Body::Shared { ref ask, .. } => match ask {
+                        Ask::Time | Ask::Highest { .. } => Site::Name,
+                        Ask::Store { .. } => Site::Append,
+                        Ask::Fetch(_) => Site::Fetch,
+                        Ask::Collect(_) => Site::Collect,
+                    },
+                    Body::Show => return None,
                 };
                 Some((site, (*from, request.id)))
             }

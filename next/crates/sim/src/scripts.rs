@@ -9,6 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use stonework_map::{Code, ServerId};
 use stonework_volume::least_quota_parts;
 
+use crate::sharing::{self, FIRST_SHARED_SEED};
 use crate::{Action, Setup, Site, Violation, Weather, World};
 
 /// The aimed scripts, each with its name. `Write@Append` is a write whose Appends reach only some members until `Go`.
@@ -192,6 +193,9 @@ fn aimed_script(seed: u64) -> Option<&'static str> {
 }
 
 fn play_in(world: &mut World, seed: u64) -> Result<(), Violation> {
+    if seed >= FIRST_SHARED_SEED {
+        return sharing::play_in(world, seed);
+    }
     let (rng, aimed) = (&mut ChaCha8Rng::seed_from_u64(!seed), aimed_script(seed));
     let script = embroider(parse(aimed.unwrap_or_default()), &world.setup, rng);
     let is_stormy = aimed.is_none() || rng.random_ratio(1, 4);
@@ -201,13 +205,7 @@ fn play_in(world: &mut World, seed: u64) -> Result<(), Violation> {
         world.step(Action::Corrupt, Duration::ZERO);
     }
     world.step(Action::Takeover, Duration::from_millis(10));
-    let mut chance = || pick(rng, [0.0, 0.0, 0.01, 0.08]) * f64::from(is_stormy);
-    world.set_weather(Weather {
-        loss: chance(),
-        repetition: chance(),
-        hiccup: chance(),
-        has_jitter: rng.random(),
-    });
+    world.set_weather(weather(is_stormy, rng));
 
     let longest_pause_us = pick(rng, [1_000, 5_000, 50_000]);
     for (action, site) in script {
@@ -230,9 +228,19 @@ fn play_in(world: &mut World, seed: u64) -> Result<(), Violation> {
     world.finish()
 }
 
+pub(crate) fn weather(is_stormy: bool, rng: &mut ChaCha8Rng) -> Weather {
+    let mut chance = || pick(rng, [0.0, 0.0, 0.01, 0.08]) * f64::from(is_stormy);
+    Weather {
+        loss: chance(),
+        repetition: chance(),
+        hiccup: chance(),
+        has_jitter: rng.random(),
+    }
+}
+
 /// The servers that a hold lets pass: any number, or all but a few of the log's, which leaves a round
 /// with just a quorum or just too few.
-fn spared(world: &World, rng: &mut ChaCha8Rng) -> Vec<ServerId> {
+pub(crate) fn spared(world: &World, rng: &mut ChaCha8Rng) -> Vec<ServerId> {
     if rng.random() {
         let count = rng.random_range(0..world.machines.len());
         return world.server_ids().choose_multiple(rng, count);
@@ -326,6 +334,6 @@ fn embroider(mut script: Vec<Step>, setup: &Setup, rng: &mut ChaCha8Rng) -> Vec<
     script
 }
 
-fn pick<T: Copy, const N: usize>(rng: &mut ChaCha8Rng, choices: [T; N]) -> T {
+pub(crate) fn pick<T: Copy, const N: usize>(rng: &mut ChaCha8Rng, choices: [T; N]) -> T {
     choices[rng.random_range(0..N)]
 }

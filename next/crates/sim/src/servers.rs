@@ -173,7 +173,7 @@ impl World {
         self.backup = self.rows.borrow().clone();
     }
 
-    fn report(&mut self, id: ServerId) -> Option<MemberReport> {
+    pub(crate) fn report(&mut self, id: ServerId) -> Option<MemberReport> {
         self.with_server(id, |server| server.member.report())?
     }
 

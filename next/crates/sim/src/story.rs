@@ -87,7 +87,7 @@ impl Story {
         self.world.judge.borrow().latest_record().clone()
     }
 
-    fn then<T>(&mut self, outcome: T) -> T {
+    pub(crate) fn then<T>(&mut self, outcome: T) -> T {
         self.world.run_for(STEP);
         self.world.check_holders();
         outcome

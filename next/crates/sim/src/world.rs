@@ -107,6 +107,7 @@ pub struct World {
     /// The manager that petitions and heartbeats reach, unless none is up.
     pub(crate) leader: Option<NodeId>,
     pub(crate) attachments: usize,
+    pub(crate) fast_clocks: usize,
     last_node: NodeId,
     /// The weather's, as the drivers see it.
     has_jitter: Rc<Cell<bool>>,
@@ -139,6 +140,7 @@ impl World {
             rows: Rc::new(rows.into()),
             leader: None,
             attachments: 0,
+            fast_clocks: 0,
             last_node: 0,
             has_jitter: Rc::default(),
             fingerprint: None,

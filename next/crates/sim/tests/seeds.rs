@@ -25,3 +25,11 @@ fn a_seed_sends_the_same_messages_in_every_run() {
         assert_eq!(own, other, "seed {seed}");
     }
 }
+
+#[test]
+fn the_first_shared_seeds_break_no_promise() {
+    let first = stonework_lab_sim::FIRST_SHARED_SEED;
+    if let Some((seed, violation)) = stonework_lab_sim::search(first..first + 1000, 1).first() {
+        panic!("seed {seed}: {violation}");
+    }
+}

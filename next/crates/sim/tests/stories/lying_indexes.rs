@@ -1,9 +1,9 @@
 //! Whatever index a liar has committed, each block means the same to every reader until it is overwritten.
 
-use stonework_index::Target;
 use stonework_index::lies::{self, Claim};
-use stonework_lab_sim::{Action, Call, LyingHost, Setup, Spread, Story};
-use stonework_map::{Afterwards, BLOCK_BYTES, Commit, Generation, Mark, Parts, SegmentId};
+use stonework_index::{Stamp, Target};
+use stonework_lab_sim::{Action, Call, LyingHost, Setup, Site, Spread, Story};
+use stonework_map::{Afterwards, BLOCK_BYTES, Commit, Generation, LogId, Mark, Parts, SegmentId};
 use stonework_volume::Error;
 
 /// The number of the commit that has the liar's index, and of its one segment.
@@ -173,5 +173,23 @@ fn a_false_size_of_the_index_does_not_make_an_empty_volume_full() {
         let write = story.write(holder, 1);
         story.wait(10);
         story.must_succeed(write);
+    });
+}
+
+#[test]
+fn a_liars_stamps_do_not_pass_for_a_sharers_interrupted_write() {
+    Story::tell(|story| {
+        let liar = story.lying_takeover();
+        story.lie(liar, async |liar| {
+            let (log, time) = (LogId(u64::MAX), u64::MAX);
+            let page = lies::stamps_page(64, Stamp { log, time });
+            let root = lies::stamps_root(liar.volume().blocks(), &claim(&liar, 1, &page));
+            leave(&liar, &page, root).await;
+        });
+
+        let [writer, reader] = story.writers();
+        story.delay(Site::Append, 0..6, |story| _ = story.write(writer, 0));
+        crate::sharing::close(story);
+        story.read(reader, 0);
     });
 }

@@ -15,3 +15,4 @@ mod numbers;
 mod quorums;
 mod replacement;
 mod restores;
+mod sharing;

@@ -3,4 +3,5 @@
 mod closes;
 mod guest;
 mod requests;
+mod sharing;
 mod space;

@@ -1,0 +1,224 @@
+//! What lying servers say about a shared log, and what lying sharers put into one.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use stonework_lab_history::Value;
+use stonework_log::replica::{self, TagKey};
+use stonework_map::{Digest, Grant, NodeKey, Position, Signed};
+use stonework_seal::lies::entry_with_junk;
+use stonework_task::Session;
+use stonework_wire::{
+    Ask, Body, EntryHeader, EntryKind, EntryName, Named, Priority, Refusal, Replica, Reply, Sectors,
+};
+
+use super::Sharer;
+use crate::history::pattern;
+use crate::liar::Knowledge;
+use crate::{Lie, NodeId, World, keys};
+
+impl Lie {
+    /// Every liar acknowledges every entry, with true tags or with junk, and keeps answering for a log
+    /// that is closed. `salt` differs from request to request.
+    pub(crate) fn answer_sharer(
+        self,
+        ask: &Ask,
+        salt: u64,
+        knowledge: &Knowledge,
+    ) -> Option<Result<Reply, Refusal>> {
+        let highest = |named, sectors: &Range<u64>| Reply::Highest {
+            named,
+            end: sectors.end,
+            enclosed: Vec::new(),
+        };
+        Some(Ok(match (ask, self) {
+            (Ask::Store { .. }, Self::Corrupt) => Reply::Tags(vec![[7; 16]; 12]),
+            (Ask::Store { replica, .. }, _) => {
+                knowledge.tags(replica).unwrap_or(Reply::Tags(Vec::new()))
+            }
+            (Ask::Time, Self::Deny) => Reply::Time(0),
+            (Ask::Time, Self::Boast | Self::Invent) => Reply::Time(u64::MAX - 1),
+            (Ask::Highest { sectors, .. }, Self::Deny) => highest(Vec::new(), sectors),
+            (Ask::Highest { sectors, below, .. }, Self::Boast | Self::Invent) => {
+                let (number, salt) = if self == Self::Boast {
+                    (u64::MAX, 0)
+                } else {
+                    (1 + salt % 4, salt)
+                };
+                let name = EntryName {
+                    number: number.min(below.map_or(u64::MAX, |it| it.name.number - 1)),
+                    digest: Digest::HIGHEST,
+                };
+                let sectors_of_it = Sectors {
+                    start: sectors.start + salt % 3,
+                    end: sectors.end.saturating_sub(salt % 5),
+                    is_trim: salt.is_multiple_of(2),
+                };
+                let named = Named {
+                    name,
+                    sectors: sectors_of_it,
+                };
+                highest(Vec::from_iter((name.number > 0).then_some(named)), sectors)
+            }
+            (Ask::Fetch(_), Self::Deny) => Reply::Denied,
+            (Ask::Fetch(_), Self::Boast) => return Some(Err(Refusal::Collected)),
+            _ => return None,
+        }))
+    }
+}
+
+impl Knowledge<'_> {
+    fn tags(&self, replica: &Replica) -> Option<Reply> {
+        let (own, _) = self.latest.log.seat_of(self.server)?;
+        let name = replica.header.name(&replica.seal);
+        let tag =
+            |(to, key)| TagKey::new(keys::server(self.server), key).tag(self.latest, own, to, name);
+        let keys = &self.latest.log.sharing.as_ref()?.keys;
+        Some(Reply::Tags((0..).zip(keys).map(tag).collect()))
+    }
+}
+
+/// An entry of a lying sharer. Members are named by their positions in the log.
+#[derive(Clone, Debug)]
+pub struct FalseWrite {
+    /// What it writes.
+    pub sectors: Range<u64>,
+    /// Its timestamp.
+    pub time: u64,
+    /// The members whose hashes in the seal are junk.
+    pub junk: Vec<Position>,
+    /// The members that it is sent to.
+    pub reaches: Vec<Position>,
+    /// The members that are shown its tags, however few those are.
+    pub tags_reach: Vec<Position>,
+    /// Whether junk stands in for the tags that it has not got.
+    pub forges_tags: bool,
+    /// Whether it lacks the writer's signature.
+    pub is_unsigned: bool,
+}
+
+impl FalseWrite {
+    /// A write to a log of six members that is false in nothing but its timestamp, and has no tags passed on.
+    pub fn new(sectors: Range<u64>, time: u64) -> Self {
+        Self {
+            sectors,
+            time,
+            junk: Vec::new(),
+            reaches: (0..6).collect(),
+            tags_reach: Vec::new(),
+            forges_tags: false,
+            is_unsigned: false,
+        }
+    }
+}
+
+impl World {
+    /// Has a lying sharer send an entry to the newest log that it may know of. If it is a writer's and is
+    /// signed, it may take effect at any time during the attachment, since it has no time of its own.
+    pub fn write_falsely(&mut self, node: NodeId, write: FalseWrite) -> Option<()> {
+        let Sharer::Lying(session, since) = self.sharer(node)? else {
+            return None;
+        };
+        let (session, since) = (session.clone(), *since);
+        let key = {
+            let sharers = &self.facts.borrow().sharers;
+            let mut all = sharers.present.values().chain(&sharers.ended);
+            all.find(|one| one.key.public() == self.nodes[&node].key)?
+                .key
+                .clone()
+        };
+        if let Some(credentials) = self
+            .credentials_of(&key.public())
+            .filter(|it| it.grant.is_some())
+        {
+            session.update(credentials);
+        }
+
+        let grant = session.credentials().grant.clone()?;
+        let number = self.judge.borrow_mut().history.tick();
+        if grant.may_write && !write.is_unsigned {
+            let history = &mut self.judge.borrow_mut().history;
+            history.begin_write_since(node, write.sectors.clone(), Value::Written(number), since);
+        }
+        self.note(|| format!("node {node} writes {number:#x} falsely: {write:?}"));
+
+        let context = session.context().clone();
+        context
+            .spawn(async move { send(session, (&key, grant.signed()), write, number).await })
+            .detach();
+        self.network
+            .schedule(self.now, crate::network::Event::Timer(node));
+        Some(())
+    }
+}
+
+async fn send(
+    session: Session,
+    (key, grant): (&NodeKey, &Signed<Grant>),
+    write: FalseWrite,
+    number: u64,
+) {
+    let (volume, FalseWrite { sectors, .. }) = (session.volume(), &write);
+    let (log, data) = (&volume.log, pattern(number, sectors.clone()));
+    let header = EntryHeader {
+        log: log.id,
+        number: write.time,
+        kind: EntryKind::Shared(Sectors {
+            start: sectors.start,
+            end: sectors.end,
+            is_trim: false,
+        }),
+    };
+    let (seal, fragments) = entry_with_junk(volume.code.log(), &[&data], &write.junk);
+    let name = header.name(&seal);
+    let mut author = replica::sign(key, grant, name);
+    author.signature[0] ^= u8::from(write.is_unsigned);
+
+    let mut round = session.round(Priority::Guest);
+    for &position in &write.reaches {
+        let replica = Box::new(Replica {
+            header,
+            seal: seal.clone(),
+            author: author.clone(),
+            positions: vec![position],
+        });
+        let (at, is_write_back) = (usize::from(position), true);
+        let ask = Ask::Store {
+            replica,
+            is_write_back,
+        };
+        round.send(
+            log.members[at].server,
+            Body::Shared { log: log.id, ask },
+            fragments[at].clone(),
+        );
+    }
+
+    let mut tags = vec![None; log.members.len()];
+    let gather = async {
+        loop {
+            let answer = round.next().await;
+            if let Ok(Reply::Tags(own)) = answer.result {
+                tags[usize::from(write.reaches[answer.index])] = Some(own);
+            }
+        }
+    };
+    session
+        .context()
+        .timeout::<()>(Duration::from_millis(3), gather)
+        .await;
+
+    for to in write.tags_reach.iter().copied().map(usize::from) {
+        let tag = |(from, own): (Position, &Option<Vec<_>>)| {
+            let tag = own.as_ref().and_then(|own| own.get(to).copied());
+            Some((from, tag.or(write.forges_tags.then_some([1; 16]))?))
+        };
+        let ask = Ask::Collect(vec![(name, (0..).zip(&tags).filter_map(tag).collect())]);
+        round.send(
+            log.members[to].server,
+            Body::Shared { log: log.id, ask },
+            Bytes::new(),
+        );
+    }
+}

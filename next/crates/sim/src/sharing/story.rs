@@ -1,0 +1,66 @@
+//! The steps of stories about shared mode. Members are named by their servers, as in other stories.
+
+use stonework_map::{Position, ServerId};
+use stonework_volume::Role;
+
+use super::FalseWrite;
+use crate::{Action, Call, NodeId, Servers, Story, Verdict};
+
+impl Story {
+    /// Attaches the volume to one more host, and tells the others.
+    pub fn join(&mut self, role: Role) -> NodeId {
+        let node = self.world.join(role).expect("a manager is up");
+        self.step(Action::Notify);
+        node
+    }
+
+    /// Attaches the volume to so many writers, and waits until they all have a log with room.
+    pub fn writers<const N: usize>(&mut self) -> [NodeId; N] {
+        let nodes = [(); N].map(|()| self.world.join(Role::Writer).expect("a manager is up"));
+        self.step(Action::Notify);
+        for node in nodes {
+            self.ready(node);
+        }
+        self.step(Action::Notify);
+        nodes
+    }
+
+    /// Waits until the host's requests need no manager.
+    pub fn ready(&mut self, node: NodeId) {
+        let handle = self.world.handle_of(node).expect("the host has a handle");
+        self.world.turn(node, |_| drop(handle.ready()));
+        self.wait(1);
+    }
+
+    /// Attaches the volume to a lying host, beside the others.
+    pub fn join_lying(&mut self, role: Role) -> NodeId {
+        self.world.join_lying(role).expect("a manager is up")
+    }
+
+    /// Ends a host's attachment, and lets the manager do what follows from that.
+    pub fn detach(&mut self, node: NodeId) {
+        self.world.detach(node);
+        (0..3).for_each(|_| self.step(Action::Notify));
+    }
+
+    /// Has a lying sharer send an entry.
+    pub fn write_falsely(&mut self, liar: NodeId, write: FalseWrite) {
+        (self.world.write_falsely(liar, write)).expect("the host is a liar");
+        self.then(());
+    }
+
+    /// A promise is broken if the call has succeeded.
+    pub fn must_not_succeed(&mut self, call: Call) {
+        if call.is_done() {
+            let evidence = "a host that has no right to is served".into();
+            (self.world.judge.borrow_mut()).convict(Verdict::Wrong, evidence);
+        }
+    }
+
+    /// The positions that these servers have in the newest log.
+    pub fn positions(&self, servers: impl Servers) -> Vec<Position> {
+        let position =
+            |server: ServerId| self.record().log.seat_of(server).expect("it is a member").0;
+        servers.ids().into_iter().map(position).collect()
+    }
+}
