@@ -21,6 +21,8 @@ mod cleaner;
 mod copy;
 mod encoding;
 mod extent;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod index;
 #[cfg(feature = "lies")]
 pub mod lies;

@@ -17,6 +17,8 @@ mod cleaner;
 mod contents;
 mod directory;
 mod error;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod io;
 mod journal;
 mod options;

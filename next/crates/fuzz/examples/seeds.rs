@@ -1,0 +1,1 @@
+../../../../lab/fuzz/examples/seeds.rs

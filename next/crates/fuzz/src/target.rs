@@ -1,0 +1,1 @@
+../../../../lab/fuzz/src/target.rs
