@@ -500,3 +500,25 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1473](1473-a-run-that-does-not-settle.md) | N1473: a run at 8+2 does not settle |
 | [1480](1480-attempts-on-three-small-fixes.md) | N1480, and attempts to break the fixes of N1456, N1421 and N1460 |
 | [1481](1481-a-change-of-key-that-is-found-in-part.md) | N1480, in part: a change of key that is found in part is not confirmed |
+| [1490](1490-a-second-engine.md) | A second engine |
+| [1491](1491-async-tasks-without-io.md) | The second engine's logic is `async`, on a driver that does no I/O |
+| [1492](1492-a-log-names-its-members-runs.md) | A log names its members' runs |
+| [1500](1500-a-sharers-write-sent-again.md) | A sharer's write that is sent again |
+| [1505](1505-reads-wait-for-4f-plus-1.md) | Reads wait for 4f+1 reports |
+| [1506](1506-names-are-confirmed-by-id.md) | After a restore, names are confirmed by id |
+| [1507](1507-attempts-on-eight-fixes.md) | Attempts on eight fixes, and a second reading of their tests |
+| [1510](1510-the-seal-of-a-segment.md) | The seal of a segment |
+| [1511](1511-going-round-a-late-server.md) | Going round a late server |
+| [1515](1515-the-catalog-as-a-merkle-b-tree.md) | The catalog as a Merkle B-tree |
+| [1516](1516-one-catalog-decides-for-each-segment.md) | One catalog decides for each segment |
+| [1520](1520-an-index-with-a-delta-in-every-page.md) | An index with a delta in every page |
+| [1521](1521-the-cleaner-takes-a-census.md) | The cleaner takes a census |
+| [1525](1525-the-holders-buffer.md) | Each block has its highest-numbered change, in whatever order changes end |
+| [1526](1526-living-in-a-quota.md) | A holder keeps two reserves, and paces its guest by the cleaner |
+| [1530](1530-the-stores-journal.md) | The store's journal is the only home of its rows |
+| [1531](1531-a-store-takes-what-is-promised.md) | A store takes the space that has been promised |
+| [1535](1535-the-manager-makes-records.md) | How the manager makes a volume's records |
+| [1536](1536-how-quotas-are-shared.md) | How the manager shares out quotas |
+| [1540](1540-one-thread-owns-a-volume.md) | One thread owns a volume |
+| [1550](1550-a-second-opinion-on-the-seals.md) | A second opinion on the seals |
+| [1551](1551-the-lies-of-the-second-engine.md) | The lies of the second engine |
