@@ -17,9 +17,6 @@ use crate::planner::placement::placement_hash;
 use crate::quotas::{self, Quotas};
 use crate::registry::{Intent, Registry, log_members, members};
 
-/// The least quota with which a holder can work.
-pub(crate) const MIN_QUOTA_BYTES: u64 = 32 << 10;
-
 /// A log's quota is at most this fraction of its volume, but no volume is too small for a mebibyte.
 const VOLUME_FRACTION: u64 = 16;
 const SMALL_VOLUME_QUOTA_BYTES: u64 = 1 << 20;
@@ -47,14 +44,17 @@ impl LogPlacer<'_> {
     pub(crate) fn plan(&self, volume: &Volume) -> Option<LogPlan> {
         let servers = self.choose(volume, true);
         let quota_bytes = self.quota_on(volume, &servers);
-        (quota_bytes >= MIN_QUOTA_BYTES).then(|| self.plan_on(&servers, quota_bytes))
+        (quota_bytes >= min_quota_bytes(volume)).then(|| self.plan_on(&servers, quota_bytes))
     }
 
     /// The log that a commit leaves to its writer. No commit waits for room: the old log's is there.
     pub(crate) fn successor(&self, volume: &Volume) -> LogPlan {
         self.plan(volume).unwrap_or_else(|| {
             let servers = Vec::from_iter(log_members(volume));
-            self.plan_on(&servers, volume.log.quota_bytes.min(MIN_QUOTA_BYTES))
+            self.plan_on(
+                &servers,
+                volume.log.quota_bytes.min(min_quota_bytes(volume)),
+            )
         })
     }
 
@@ -104,7 +104,7 @@ impl LogPlacer<'_> {
                 .filter(|(_, it)| it.address.is_some()),
         );
         servers.sort_by_cached_key(|&(&server, entry)| {
-            let lacks_room = needs_room && self.room_on(volume, server) < MIN_QUOTA_BYTES;
+            let lacks_room = needs_room && self.room_on(volume, server) < min_quota_bytes(volume);
             (
                 (
                     entry.intent == Intent::Abandon,
@@ -144,7 +144,7 @@ impl LogPlacer<'_> {
             let room_bytes = self.room_on(volume, server);
             let modest_bytes =
                 (self.equal_share(server) / 3 * 2).min(room_bytes / 4 + volume.log.quota_bytes);
-            modest_bytes.max(MIN_QUOTA_BYTES).min(room_bytes)
+            modest_bytes.max(min_quota_bytes(volume)).min(room_bytes)
         };
         let wanted_bytes = (volume.size_bytes / VOLUME_FRACTION)
             .clamp(SMALL_VOLUME_QUOTA_BYTES, Log::MAX_QUOTA_BYTES);
@@ -164,7 +164,7 @@ impl LogPlacer<'_> {
     pub(crate) fn is_too_large(&self, volume: &Volume) -> bool {
         self.registered_members(volume).any(|server| {
             let usable_bytes = quotas::usable_log_bytes(self.registry, server);
-            volume.log.quota_bytes > self.equal_share(server).max(MIN_QUOTA_BYTES)
+            volume.log.quota_bytes > self.equal_share(server).max(min_quota_bytes(volume))
                 && self.registry.logs_on(server).quota_bytes > usable_bytes / 2
         })
     }
@@ -263,4 +263,10 @@ impl LogPlacer<'_> {
         let mut groups = volume.shares.iter().map(|it| self.registry.group(it.group));
         groups.all(|group| self.liveness.can_write(group))
     }
+}
+
+/// The least quota with which a holder can work. An entry takes about a third of its size at each member,
+/// so this holds one of a whole unit, and the notice of its pack.
+fn min_quota_bytes(volume: &Volume) -> u64 {
+    u64::from(volume.block_bytes).max(32 << 10)
 }

@@ -26,7 +26,8 @@ pub struct Volume {
     pub revision: u64,
     /// The size, which is a whole number of blocks, and only grows.
     pub size_bytes: u64,
-    /// The size of request that guests are told to prefer: a power of two, from 4 to 64 KiB.
+    /// The unit in which reads and writes are atomic, and which guests are told to prefer: a power of
+    /// two, from 4 to 64 KiB.
     pub block_bytes: u32,
     /// The code of all its groups, which also fixes that of its log.
     pub code: Code,
@@ -168,6 +169,11 @@ impl Volume {
     /// The number of blocks of [`BLOCK_BYTES`].
     pub fn blocks(&self) -> u64 {
         self.size_bytes / BLOCK_BYTES as u64
+    }
+
+    /// How many blocks make up one *unit*, which is what the guest knows as a block.
+    pub fn unit_blocks(&self) -> u64 {
+        u64::from(self.block_bytes) / BLOCK_BYTES as u64
     }
 
     /// Whether no writer has had the log, so that the last commit is the whole volume.

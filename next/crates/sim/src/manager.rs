@@ -91,7 +91,7 @@ impl Rows {
             id: VolumeId(1),
             revision: 1,
             size_bytes: setup.blocks * BLOCK_BYTES as u64,
-            block_bytes: BLOCK_BYTES as u32,
+            block_bytes: setup.unit_blocks * BLOCK_BYTES as u32,
             code: setup.code,
             limits: Limits::default(),
             generation: Generation(1),

@@ -280,6 +280,7 @@ fn world_of(seed: u64) -> World {
     let setup = Setup {
         code,
         blocks: pick(rng, [256, 256, 256, 256, 5000, 1 << 17, 1 << 27, 1 << 41]),
+        unit_blocks: 1,
         groups,
         spare_servers: pick(rng, [0, 1, 1, 6]),
         quota_parts: pick(rng, [0, 24, usual.quota_parts]).min(max_quota_parts),

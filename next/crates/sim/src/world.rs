@@ -31,6 +31,8 @@ pub struct Setup {
     pub code: Code,
     /// The volume's size in blocks.
     pub blocks: u64,
+    /// The blocks for which a request is atomic.
+    pub unit_blocks: u32,
     /// The number of groups that store it.
     pub groups: usize,
     /// The servers beyond those that one group or log needs.
@@ -57,6 +59,7 @@ impl Default for Setup {
         Self {
             code: Code::default(),
             blocks: 256,
+            unit_blocks: 1,
             groups: 1,
             spare_servers: 3,
             quota_parts: 256,

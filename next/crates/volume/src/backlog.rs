@@ -1,4 +1,8 @@
 //! The writes and trims that have no number yet.
+//!
+//! A request is atomic for each of the volume's *units*, which are one to sixteen blocks. Changes are
+//! acknowledged in any order, and a crash may keep any of those that are not. So every change covers
+//! whole units: a request is widened to them, and is cut only between them.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -6,7 +10,8 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use stonework_map::{BLOCK_BYTES, MAX_SEGMENT_BLOCKS};
+use stonework_map::{BLOCK_BYTES, MAX_SEGMENT_BLOCKS, Volume};
+use stonework_segment::part_blocks;
 
 use crate::edges::{Edge, Edges};
 use crate::extents::{Extent, Extents, Place};
@@ -15,10 +20,10 @@ use crate::ticket::Ticket;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 
-/// A write or a trim is cut into at most three pieces: its whole blocks, and a patch at each end.
+/// A write or a trim is cut into at most three pieces: its whole units, and a patch at each end.
 pub enum Piece {
     Whole(Extent),
-    /// Bytes for a part of one block.
+    /// Bytes for a part of one unit.
     Patch {
         edge: Rc<Edge>,
         offset: usize,
@@ -40,7 +45,7 @@ impl Piece {
     fn blocks(&self) -> Range<u64> {
         match self {
             Self::Whole(extent) => extent.blocks.clone(),
-            Self::Patch { edge, .. } => edge.block()..edge.block() + 1,
+            Self::Patch { edge, .. } => edge.blocks(),
         }
     }
 
@@ -49,7 +54,9 @@ impl Piece {
     fn data_blocks(&self) -> Option<u64> {
         match self {
             Self::Whole(extent) => (extent.place != Place::Zeros).then(|| extent.len()),
-            Self::Patch { edge, is_trim, .. } => (!(*is_trim && edge.is_hole())).then_some(1),
+            Self::Patch { edge, is_trim, .. } => {
+                (!(*is_trim && edge.is_hole())).then(|| edge.blocks().count() as u64)
+            }
         }
     }
 
@@ -105,26 +112,37 @@ pub struct Backlog {
     queue: VecDeque<Waiting>,
     edges: Edges,
     new_blocks: u64,
+    unit_blocks: u64,
     part_blocks: u64,
     /// The fewest blocks that are worth a part of their own, which takes a whole slot.
     direct_blocks: u64,
 }
 
 impl Backlog {
-    pub fn new(part_blocks: u64, direct_blocks: u64) -> Self {
+    pub fn new(volume: &Volume, direct_blocks: u64) -> Self {
+        let part_blocks = part_blocks(volume.code) as u64;
         Self {
             queue: VecDeque::new(),
             edges: Edges::default(),
             new_blocks: 0,
+            unit_blocks: volume.unit_blocks(),
             part_blocks,
             direct_blocks: direct_blocks.clamp(1, part_blocks - part_blocks / 16),
         }
     }
 
+    /// The blocks of the units that these bytes touch.
+    pub fn blocks_of(&self, bytes: &Range<u64>) -> Range<u64> {
+        let unit_bytes = self.unit_blocks * BLOCK;
+        let units = bytes.start / unit_bytes..bytes.end.div_ceil(unit_bytes);
+        units.start * self.unit_blocks..units.end * self.unit_blocks
+    }
+
     /// Cuts up a write of `data`, or else a trim. The patches' edges must then be filled.
     pub fn cut(&self, bytes: Range<u64>, data: Option<Bytes>) -> Pieces {
-        let head_end = bytes.start.next_multiple_of(BLOCK).min(bytes.end);
-        let tail_start = (bytes.end - bytes.end % BLOCK).max(head_end);
+        let unit_bytes = self.unit_blocks * BLOCK;
+        let head_end = bytes.start.next_multiple_of(unit_bytes).min(bytes.end);
+        let tail_start = (bytes.end - bytes.end % unit_bytes).max(head_end);
         let ranges = [
             bytes.start..head_end,
             head_end..tail_start,
@@ -136,16 +154,16 @@ impl Backlog {
             let (skipped, length) = (range.start - bytes.start, range.end - range.start);
             let own = skipped as usize..(skipped + length) as usize;
             let data = data.as_ref().map(|data| data.slice(own));
-            if length < BLOCK {
+            if length < unit_bytes {
                 return Piece::Patch {
-                    edge: self.edges.watch(range.start / BLOCK),
-                    offset: (range.start % BLOCK) as usize,
+                    edge: self.edges.watch(self.blocks_of(&range)),
+                    offset: (range.start % unit_bytes) as usize,
                     is_trim: data.is_none(),
                     bytes: data.unwrap_or_else(|| zeros(length as usize)),
                 };
             }
             Piece::Whole(Extent {
-                blocks: range.start / BLOCK..range.end / BLOCK,
+                blocks: self.blocks_of(&range),
                 number: 0,
                 place: data.map_or(Place::Zeros, Place::Memory),
             })
@@ -222,7 +240,7 @@ impl Backlog {
                     let taken = (own.end - own.start).min(known + room);
                     (blocks, runs, room) = (blocks + taken, runs + 1, room - (taken - known));
                 }
-                let blocks = blocks.min(max_blocks);
+                let blocks = blocks.min(max_blocks.next_multiple_of(self.unit_blocks));
                 Some(Next::Data { blocks, runs })
             }
         }
@@ -231,10 +249,13 @@ impl Backlog {
     /// About half as much, unless it is the least already.
     pub fn halve(&self, next: Next) -> Option<Next> {
         match next {
-            Next::Data { blocks, runs } => (blocks > 1).then_some(Next::Data {
-                blocks: blocks / 2,
-                runs: runs.min(blocks / 2),
-            }),
+            Next::Data { blocks, runs } => {
+                let units = blocks / self.unit_blocks / 2;
+                (units > 0).then_some(Next::Data {
+                    blocks: units * self.unit_blocks,
+                    runs: runs.min(units),
+                })
+            }
             Next::Trim { runs } => (runs > 1).then_some(Next::Trim { runs: runs / 2 }),
             Next::Write { blocks } => (blocks > self.part_blocks).then_some(Next::Write {
                 blocks: (blocks / 2).next_multiple_of(self.part_blocks),
@@ -291,6 +312,8 @@ impl Backlog {
             batch.tickets.push(front.ticket);
         }
 
+        assert!(extent.blocks.start.is_multiple_of(self.unit_blocks));
+        assert!(extent.blocks.end.is_multiple_of(self.unit_blocks));
         self.new_blocks -= new_blocks;
         batch.new_blocks += new_blocks;
         self.edges.overwrite(&extent);

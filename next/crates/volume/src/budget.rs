@@ -132,13 +132,14 @@ impl Account {
     }
 
     /// Whether the volume may hold so many more bytes. If not, it is woken when that may have changed.
-    pub fn may_take(&self, bytes: usize) -> bool {
+    /// It may always hold one unit, since it can write no less.
+    pub fn may_take(&self, bytes: usize, unit_bytes: usize) -> bool {
         let (budget, members) = (&self.budget, &mut *self.budget.members.borrow_mut());
         let equal_share = (budget.limit_bytes - budget.common_bytes()) / members.len();
         let member = &mut members[self.key];
 
         let may = budget.used_bytes() + bytes <= budget.common_bytes()
-            || member.holding.bytes + bytes <= equal_share.max(stonework_map::BLOCK_BYTES);
+            || member.holding.bytes + bytes <= equal_share.max(unit_bytes);
         if !may && !std::mem::replace(&mut member.is_waiting, true) {
             budget.waiting.borrow_mut().push(self.key);
         }
@@ -180,7 +181,7 @@ mod tests {
         for _ in 0..200_000 {
             let index = rng.random_range(0..volumes.len());
             let ((account, holding), is_stuck) = (&mut volumes[index], index % 2 == 0);
-            let may_take = account.may_take(BLOCK_BYTES);
+            let may_take = account.may_take(BLOCK_BYTES, BLOCK_BYTES);
             assert!(
                 may_take || holding.bytes > 0,
                 "a volume that holds nothing must wait"

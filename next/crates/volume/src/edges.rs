@@ -1,14 +1,15 @@
-//! The blocks of which a write covers only a part.
+//! The units of which a write covers only a part.
 //!
-//! The log and the segments hold whole blocks. So such a write is merged with the block's contents, at
-//! the moment when it takes its number. Those must be the contents after every change that has begun,
-//! acknowledged or not, or the merged block would undo a concurrent write to its other bytes.
+//! Every change covers whole units. So such a write is merged with the unit's contents, at the moment
+//! when it takes its number. Those must be the contents after every change that has begun,
+//! acknowledged or not, or the merged unit would undo a concurrent write to its other bytes.
 //!
 //! The contents are read once, while the write waits. Every change that begins from then on replaces
 //! them, so they are never out of date, and no write waits for another's acknowledgement.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::{Rc, Weak};
 
 use bytes::Bytes;
@@ -20,17 +21,18 @@ use crate::extents::{Extent, Place};
 
 type Watched = RefCell<BTreeMap<u64, Weak<Edge>>>;
 
-/// The blocks that waiting writes cover in part.
+/// The units that waiting writes cover in part.
 #[derive(Default)]
 pub struct Edges(Rc<Watched>);
 
 impl Edges {
-    /// Follows the changes to a block, for as long as the result is kept.
-    pub fn watch(&self, block: u64) -> Rc<Edge> {
+    /// Follows the changes to the unit that has these blocks, for as long as the result is kept.
+    pub fn watch(&self, blocks: Range<u64>) -> Rc<Edge> {
+        let block = blocks.start;
         let known = self.0.borrow().get(&block).and_then(Weak::upgrade);
         known.unwrap_or_else(|| {
             let edge = Rc::new(Edge {
-                block,
+                blocks,
                 contents: RefCell::new(None),
                 reading: Mutex::new(()),
                 watched: self.0.clone(),
@@ -42,16 +44,16 @@ impl Edges {
 
     /// A change begins.
     pub fn overwrite(&self, extent: &Extent) {
-        for (&block, edge) in self.0.borrow().range(extent.blocks.clone()) {
+        for (_, edge) in self.0.borrow().range(extent.blocks.clone()) {
             let edge = edge.upgrade().expect("an edge removes itself");
-            (edge.contents).replace(Some(extent.clip(&(block..block + 1)).place));
+            (edge.contents).replace(Some(extent.clip(&edge.blocks).place));
         }
     }
 }
 
-/// One block that waiting writes cover in part.
+/// One unit that waiting writes cover in part.
 pub struct Edge {
-    block: u64,
+    blocks: Range<u64>,
     /// In memory, or zeros.
     contents: RefCell<Option<Place>>,
     /// Lets one read serve all the writes.
@@ -60,11 +62,11 @@ pub struct Edge {
 }
 
 impl Edge {
-    pub fn block(&self) -> u64 {
-        self.block
+    pub fn blocks(&self) -> Range<u64> {
+        self.blocks.clone()
     }
 
-    /// Ends once the contents are known. `read` gives the block's newest contents.
+    /// Ends once the contents are known. `read` gives the unit's newest contents.
     pub async fn fill(
         &self,
         read: impl Future<Output = Result<Place, Error>>,
@@ -82,25 +84,25 @@ impl Edge {
         Ok(())
     }
 
-    /// Whether the block, which has been filled, is a hole.
+    /// Whether the unit, which has been filled, is a hole.
     pub fn is_hole(&self) -> bool {
         *self.contents.borrow() == Some(Place::Zeros)
     }
 
-    /// The whole block, which has been filled, with these bytes at this offset.
+    /// The whole unit, which has been filled, with these bytes at this offset.
     pub fn merge(&self, offset: usize, bytes: &[u8]) -> Bytes {
-        let mut block = match &*self.contents.borrow() {
+        let mut unit = match &*self.contents.borrow() {
             Some(Place::Memory(data)) => data.to_vec(),
-            Some(Place::Zeros) => vec![0; BLOCK_BYTES],
+            Some(Place::Zeros) => vec![0; self.blocks().count() * BLOCK_BYTES],
             _ => panic!("the edge has not been filled"),
         };
-        block[offset..][..bytes.len()].copy_from_slice(bytes);
-        block.into()
+        unit[offset..][..bytes.len()].copy_from_slice(bytes);
+        unit.into()
     }
 }
 
 impl Drop for Edge {
     fn drop(&mut self) {
-        self.watched.borrow_mut().remove(&self.block);
+        self.watched.borrow_mut().remove(&self.blocks.start);
     }
 }

@@ -15,7 +15,6 @@ use crate::backlog::{Piece, Pieces};
 use crate::close::close;
 use crate::commit::Committer;
 use crate::petitioner::Petitioner;
-use crate::request::blocks_of;
 use crate::shared::Shared;
 use crate::tenure::Tenure;
 use crate::ticket::Ticket;
@@ -341,7 +340,7 @@ impl State {
 
     /// Begins a write of `data`, or else a trim. Most need no task, since they can be queued at once.
     fn write(self: &Rc<Self>, bytes: Range<u64>, data: Option<Bytes>, responder: Responder) {
-        let written = data.is_some().then(|| blocks_of(&bytes));
+        let written = (data.is_some()).then(|| self.shared.backlog.borrow().blocks_of(&bytes));
         let blocks = written
             .as_ref()
             .map_or(0, |blocks| blocks.end - blocks.start);
@@ -360,7 +359,7 @@ impl State {
             let prepare = async |tenure: &Tenure| {
                 let reader = tenure.reader();
                 let edges = pieces.iter().filter_map(Piece::edge);
-                try_join_all(edges.map(|edge| edge.fill(reader.newest(edge.block())))).await?;
+                try_join_all(edges.map(|edge| edge.fill(reader.newest(edge.blocks())))).await?;
                 match written.clone() {
                     Some(blocks) => tenure.make_room(blocks).await,
                     None => Ok(0),

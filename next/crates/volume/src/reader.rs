@@ -55,9 +55,8 @@ impl Reader<'_> {
         spans_of(self.locate_settled(blocks_of(&bytes)).await, bytes)
     }
 
-    /// A block after every change that has begun, in memory or as zeros.
-    pub async fn newest(&self, block: u64) -> Result<Place, Error> {
-        let blocks = block..block + 1;
+    /// A unit after every change that has begun, in memory or as zeros.
+    pub async fn newest(&self, blocks: Range<u64>) -> Result<Place, Error> {
         let begun = {
             let writer = self.writer.borrow();
             let found = writer.buffer().unacknowledged().overlapping(&blocks).next();
@@ -66,11 +65,11 @@ impl Reader<'_> {
         if let Some(place) = begun.filter(|_| !stonework_mutant::mutant!(merges_acknowledged)) {
             return Ok(place);
         }
-        if self.count_holes(blocks.clone()).await == 1 {
+        if self.count_holes(blocks.clone()).await == blocks.end - blocks.start {
             return Ok(Place::Zeros);
         }
-        let (mut items, _) = self.load(blocks).await?;
-        Ok(Place::Memory(items.remove(0)))
+        let (items, _) = self.load(blocks).await?;
+        Ok(Place::Memory(Data(items.into()).into_bytes()))
     }
 
     /// How many of the blocks take no space, as far as is acknowledged.
@@ -162,7 +161,9 @@ async fn load(
         let (mut items, mut wanted) = (Vec::new(), Vec::new());
         let mut next = blocks.start;
         while next < blocks.end {
-            for extent in locate(next..blocks.end).await {
+            // A longer look may stop anywhere, and a unit must not be read in two.
+            let end = (next + 1).next_multiple_of(MAX_EXTENTS as u64);
+            for extent in locate(next..end.min(blocks.end)).await {
                 next = extent.blocks.end;
                 lay_out(extent, &mut items, &mut wanted)?;
             }

@@ -3,7 +3,6 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use stonework_segment::part_blocks;
 use stonework_task::{Context, Session, Signal, Time};
 
 use crate::backlog::Backlog;
@@ -28,10 +27,10 @@ pub struct Shared {
 
 impl Shared {
     pub fn new(resources: &Resources, manager: Petitioner, counters: Counters) -> Self {
-        let part_blocks = part_blocks(manager.session().volume().code) as u64;
+        let backlog = Backlog::new(&manager.session().volume(), manager.tuning().direct_blocks);
         Self {
             resources: resources.clone(),
-            backlog: Backlog::new(part_blocks, manager.tuning().direct_blocks).into(),
+            backlog: backlog.into(),
             manager,
             watchdog: Rc::default(),
             work: Rc::default(),

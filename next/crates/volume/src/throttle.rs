@@ -121,9 +121,10 @@ impl Throttle {
         }
 
         let more_bytes = (load.logged_blocks - present.logged_blocks) as usize * BLOCK_BYTES;
+        let unit_bytes = self.shared.session().volume().block_bytes as usize;
         let max_blocks = MAX_BUFFERS * self.shared.tuning().pack_blocks;
         if load.logged_blocks + load.packing_blocks > max_blocks
-            || !self.account.may_take(more_bytes)
+            || !self.account.may_take(more_bytes, unit_bytes)
         {
             return Some(Shortage::Memory);
         }

@@ -296,3 +296,53 @@ fn a_read_waits_for_a_write_that_a_commit_may_have_shown() {
     assert_eq!(data.into_bytes(), guest.read(0..BLOCK));
     guest.check_all();
 }
+
+/// The log and the memory hold little more than one unit, so requests are cut wherever they may be.
+#[test]
+fn no_read_and_no_crash_shows_a_part_of_a_request_within_a_large_block() {
+    const UNIT: u64 = 16 * BLOCK;
+    let mut guest = Guest::new(Setup {
+        unit_blocks: 16,
+        log_quota_bytes: UNIT,
+        memory_bytes: UNIT as usize,
+        ..Setup::default()
+    });
+    let mut old = guest.read(0..MIB).to_vec();
+
+    for _ in 0..300 {
+        let offset = guest.rng.random_range(0..MIB - 1);
+        let limit = [BLOCK, UNIT, 6 * UNIT][guest.rng.random_range(0..3)];
+        let length = guest.rng.random_range(1..=limit.min(MIB - offset));
+        let request = match guest.rng.random_ratio(1, 4) {
+            true => Request::Trim { offset, length },
+            false => guest.new_write(offset..offset + length),
+        };
+        let mut new = old.clone();
+        let changed = &mut new[offset as usize..][..length as usize];
+        match &request {
+            Request::Write { data, .. } => changed.copy_from_slice(data),
+            _ => changed.fill(0),
+        }
+
+        let pending = guest.begin(request);
+        let microseconds = guest.rng.random_range(0..6000);
+        guest.world.run_for(Duration::from_micros(microseconds));
+        let is_crash = guest.rng.random_ratio(1, 3);
+        if is_crash {
+            guest.crash();
+        }
+
+        let found = guest.read(0..MIB);
+        let [found_units, old_units, new_units] =
+            [&found[..], &old, &new].map(|bytes| bytes.chunks(UNIT as usize));
+        for (found, (old, new)) in found_units.zip(old_units.zip(new_units)) {
+            assert!(found == old || found == new, "{offset} + {length} is torn");
+        }
+
+        old = match is_crash {
+            true => found.to_vec(),
+            false => guest.finish(pending).map(|_| new).unwrap(),
+        };
+    }
+    assert!(guest.read(0..MIB) == old);
+}
