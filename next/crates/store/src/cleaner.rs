@@ -8,8 +8,10 @@
 //! but a start reads all of it.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::rc::Rc;
 
+use futures::future::join_all;
 use stonework_map::SegmentId;
 use stonework_storage::Key;
 use stonework_task::Signal;
@@ -30,6 +32,8 @@ const MIN_LAP_CHUNKS: u64 = 32;
 pub(crate) const RESERVE_CHUNKS: u64 = 6;
 /// The chunks at either end of the journal may hold next to nothing that cleaning could win.
 pub(crate) const END_CHUNKS: u64 = 3;
+/// Live records are read in one operation, unless more than this many pages of garbage lie between.
+const MAX_SKIPPED_PAGES: u64 = 4;
 
 pub(crate) struct Cleaner {
     journal: Rc<Journal>,
@@ -119,16 +123,34 @@ impl Cleaner {
         }
     }
 
-    async fn copy_live(&self, chunk: u64) {
+    /// The pages to read for the chunk's live records. Nearly every chunk has a few, among dead entries
+    /// of logs, so reading it whole would double the disk's work for those.
+    fn pages_to_read(&self, chunk: u64) -> Vec<Range<u64>> {
         // The head of the last record may reach into the next chunk's first page.
-        let pages = self.journal.chunk_pages;
+        let limit = (chunk + 1) * self.journal.chunk_pages + 1;
+        let limit = limit.min(self.journal.durable_pages());
+
+        let mut runs: Vec<Range<u64>> = Vec::new();
+        for pages in self.contents.borrow().live_pages(chunk) {
+            let end = pages.end.min(limit);
+            match runs.last_mut() {
+                Some(run) if pages.start <= run.end + MAX_SKIPPED_PAGES => {
+                    run.end = run.end.max(end)
+                }
+                _ => runs.push(pages.start..end),
+            }
+        }
+        runs
+    }
+
+    async fn copy_live(&self, chunk: u64) {
         let span = self.contents.borrow().span_of(chunk);
-        let end = self.journal.durable_pages().min((chunk + 1) * pages + 1);
-        let found = self.rows.read_pages(Lane::Prompt, chunk * pages..end).await;
+        let runs = self.pages_to_read(chunk).into_iter();
+        let found = join_all(runs.map(|pages| self.rows.read_pages(Lane::Prompt, pages))).await;
         let mut unread = Vec::new();
         for Parsed { at, record, value } in found
-            .records
             .into_iter()
+            .flat_map(|found| found.records)
             .filter(|found| span.contains(&found.at))
         {
             match record {

@@ -12,6 +12,9 @@ use stonework_storage::Key;
 use crate::journal::{PAYLOAD_BYTES, Parsed, PieceRecord, Position, Record, SlotList};
 use crate::slots::Slot;
 
+/// The positions in one page of the journal.
+const PAGE_SPAN: u64 = PAYLOAD_BYTES as u64;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Row {
     pub at: Position,
@@ -74,26 +77,36 @@ impl StoredPiece {
 }
 
 /// Counts the live records.
+#[derive(Default)]
 struct Tally {
-    chunk_span: u64,
-    /// The number that begin in each chunk that has any.
-    by_chunk: BTreeMap<u64, u32>,
+    /// The pages in which any begin.
+    by_page: BTreeMap<u64, PageTally>,
     bytes: u64,
+}
+
+#[derive(Default)]
+struct PageTally {
+    records: u32,
+    /// At least the pages that those take, from this one on.
+    reach_pages: u32,
 }
 
 impl Tally {
     fn add(&mut self, at: Position, bytes: u64) {
-        *self.by_chunk.entry(at / self.chunk_span).or_default() += 1;
+        let page = self.by_page.entry(at / PAGE_SPAN).or_default();
+        let reach_pages = (at % PAGE_SPAN + bytes).div_ceil(PAGE_SPAN);
+        page.records += 1;
+        page.reach_pages = page.reach_pages.max(reach_pages as u32);
         self.bytes += bytes;
     }
 
     fn remove(&mut self, at: Position, bytes: u64) {
-        let Entry::Occupied(mut count) = self.by_chunk.entry(at / self.chunk_span) else {
+        let Entry::Occupied(mut page) = self.by_page.entry(at / PAGE_SPAN) else {
             unreachable!("every live record is counted");
         };
-        *count.get_mut() -= 1;
-        if *count.get() == 0 {
-            count.remove();
+        page.get_mut().records -= 1;
+        if page.get().records == 0 {
+            page.remove();
         }
         self.bytes -= bytes;
     }
@@ -103,19 +116,16 @@ pub(crate) struct Contents {
     rows: BTreeMap<Key, Row>,
     pieces: BTreeMap<SegmentId, StoredPiece>,
     live: Tally,
+    chunk_pages: u64,
 }
 
 impl Contents {
     pub fn new(chunk_pages: u64) -> Self {
-        let chunk_span = chunk_pages * PAYLOAD_BYTES as u64;
         Self {
             rows: BTreeMap::new(),
             pieces: BTreeMap::new(),
-            live: Tally {
-                chunk_span,
-                by_chunk: BTreeMap::new(),
-                bytes: 0,
-            },
+            live: Tally::default(),
+            chunk_pages,
         }
     }
 
@@ -134,11 +144,23 @@ impl Contents {
 
     /// Whether a live record begins in this chunk.
     pub fn has_live(&self, chunk: u64) -> bool {
-        self.live.by_chunk.contains_key(&chunk)
+        self.live_pages(chunk).next().is_some()
+    }
+
+    /// Runs of pages that hold all the live records which begin in this chunk. They may overlap, and
+    /// their starts ascend.
+    pub fn live_pages(&self, chunk: u64) -> impl Iterator<Item = Range<u64>> {
+        let pages = self.live.by_page.range(self.pages_of(chunk));
+        pages.map(|(&page, tally)| page..page + u64::from(tally.reach_pages))
+    }
+
+    fn pages_of(&self, chunk: u64) -> Range<u64> {
+        chunk * self.chunk_pages..(chunk + 1) * self.chunk_pages
     }
 
     pub fn span_of(&self, chunk: u64) -> Range<Position> {
-        chunk * self.live.chunk_span..(chunk + 1) * self.live.chunk_span
+        let pages = self.pages_of(chunk);
+        pages.start * PAGE_SPAN..pages.end * PAGE_SPAN
     }
 
     /// Takes a record that a start has found.

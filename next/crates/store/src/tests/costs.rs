@@ -69,3 +69,24 @@ fn a_column_is_one_write_and_one_record_and_a_leaf_is_one_read() {
     assert_eq!(reads_of_a_leaf(&rig), (2, 8192));
     assert_eq!(reads_of_a_leaf(&rig), (1, 4096));
 }
+
+#[test]
+fn the_journals_cleaner_does_not_read_the_dead_entries_around_a_live_row() {
+    let rig = Rig::new();
+    rig.settle();
+    let before = rig.traffic();
+    for lasting in 1..=100 {
+        rig.commit(vec![put(lasting, noise(lasting, 100))]);
+        (0..4).for_each(|seed| rig.commit(vec![put(0, noise(seed, 15_000))]));
+    }
+    rig.settle();
+
+    let after = rig.traffic();
+    let read_bytes = after.read_bytes - before.read_bytes;
+    let written_bytes = after.written_bytes - before.written_bytes;
+    assert!(
+        (1..written_bytes / 8).contains(&read_bytes),
+        "{read_bytes} of {written_bytes}"
+    );
+    assert!((1..=100).all(|lasting| rig.row(lasting) == Ok(noise(lasting, 100))));
+}
