@@ -1,12 +1,14 @@
 //! The gateway: many volumes, and volumes that change hands.
 
+use std::io::{self, Write};
 use std::net::TcpStream;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Instant;
 use std::{fs, thread};
 
 use stonework_client::Access;
-use stonework_dev::{Signal, VOLUME};
+use stonework_dev::{Node, Signal, VOLUME};
 use stonework_nbd::Probe;
 
 use crate::fixture::Fixture;
@@ -28,6 +30,25 @@ fn peak_bytes(cluster: &Fixture) -> u64 {
     let line = status.lines().find_map(|it| it.strip_prefix("VmHWM:"));
     let kib = line.unwrap().trim().trim_end_matches(" kB");
     kib.parse::<u64>().unwrap() << 10
+}
+
+/// How many requests for stored data the servers have answered.
+fn reads_at_servers(cluster: &Fixture) -> u64 {
+    let reads_at = |server: &Node| {
+        let mut stream = TcpStream::connect(server.metrics).unwrap();
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+        let text = io::read_to_string(stream).unwrap();
+        let line = text
+            .lines()
+            .find(|it| it.contains("requests_total{op=\"read\"}"));
+        line.unwrap()
+            .rsplit(' ')
+            .next()
+            .unwrap()
+            .parse::<u64>()
+            .unwrap()
+    };
+    cluster.servers().iter().map(reads_at).sum()
 }
 
 #[test]
@@ -75,6 +96,52 @@ fn four_hundred_volumes_fit_the_memory_and_keep_their_writes_through_a_crash() {
         }
     });
     assert!(peak_bytes(&cluster) <= MEMORY_BYTES);
+}
+
+#[test]
+fn a_huge_volume_with_scattered_data_opens_without_reading_its_index() {
+    const GUESTS: u64 = 32;
+    const WRITES: u64 = 300;
+    let cluster = cluster(16 << 40);
+    // An odd factor gives each write a block of its own, anywhere among the 2^32.
+    let block_of = |write: u64| {
+        let offset = u64::from((write as u32).wrapping_mul(0x9e37_79b1)) * 4096;
+        (offset, (write + 1).to_le_bytes().repeat(512))
+    };
+    let for_each = |writes: Range<u64>, action: &(dyn Fn(&mut Probe<TcpStream>, u64) + Sync)| {
+        thread::scope(|scope| {
+            for guest in 0..GUESTS {
+                let writes = (writes.start + guest..writes.end).step_by(GUESTS as usize);
+                let mut disk = connect(&cluster, VOLUME);
+                scope.spawn(move || writes.for_each(|write| action(&mut disk, write)));
+            }
+        });
+    };
+
+    let mut written = 0;
+    for signal in [Signal::KILL, Signal::TERM, Signal::KILL] {
+        for_each(written..written + GUESTS * WRITES, &|disk, write| {
+            let (offset, data) = block_of(write);
+            disk.write(offset, &data).unwrap();
+        });
+        written += GUESTS * WRITES;
+
+        cluster.signal(GATEWAY, signal).unwrap();
+        eventually("the gateway ends", || cluster.process(GATEWAY).is_none());
+        let before = reads_at_servers(&cluster);
+        cluster.start(&[GATEWAY]).unwrap();
+        let (offset, data) = block_of(0);
+        assert!(connect(&cluster, VOLUME).read(offset, 4096).unwrap() == data);
+        // A lookup reads a few pages, of about a hundred. A close also reads those that it changes.
+        assert!(signal == Signal::KILL || reads_at_servers(&cluster) - before < 50);
+
+        for_each(0..written, &|disk, write| {
+            let (offset, data) = block_of(write);
+            assert!(disk.read(offset, 4096).unwrap() == data);
+        });
+        let (unwritten, _) = block_of(written);
+        assert!(connect(&cluster, VOLUME).read(unwritten, 4096).unwrap() == [0; 4096]);
+    }
 }
 
 #[test]

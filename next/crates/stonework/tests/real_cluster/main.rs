@@ -1,6 +1,7 @@
 //! The library and the gateway, against real processes. The first engine's black-box tests check the
 //! rest of the command.
 
+mod faults;
 #[allow(dead_code, reason = "the lab uses the rest")]
 mod fixture;
 mod gateway;
