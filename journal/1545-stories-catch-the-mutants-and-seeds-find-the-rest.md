@@ -8,7 +8,7 @@ A simulator that finds nothing proves little. The first 60,000 seeds of the seco
 
 | what must catch a mutant | verdict |
 |---|---|
-| Seeds, as in the model | A seed runs the real code and takes about 11 ms, so a mutant that one seed in 150,000 catches would cost half an hour of a core. Of the first 23 mutants, 16 were caught within 2,500 seeds. The other seven were `few_lists`, `few_verdicts`, `no_slack`, `few_confirmations`, `acks_unsynced`, `reads_behind_commit` and `reads_during_move`. |
+| Seeds, as in the model | A seed runs the real code and takes about 11 ms, so a mutant that one seed in 150,000 catches would cost half an hour of a core. Of the first 23 mutants, 16 were caught within 2,500 seeds. The other seven were `few_lists`, `few_verdicts`, `no_slack`, `few_confirmations`, `acks_unsynced`, `reads_behind_commit` and `reads_during_move`. Scripts that name the members which a round misses have since caught the first two within 600 seeds. |
 | A story that asserts what should happen at each step | Quick, but "the write is not acknowledged yet" fails with a smaller quorum whether or not the larger one is needed. Not built. |
 | A story that only sets the stage, and leaves the verdict to the judge | Chosen. A mutant counts as caught only if the judge objects. All but one have such a story, and the run takes about a minute with its build. |
 

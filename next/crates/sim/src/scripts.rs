@@ -13,6 +13,7 @@ use crate::sharing::{self, FIRST_SHARED_SEED};
 use crate::{Action, Setup, Site, Violation, Weather, World};
 
 /// The aimed scripts, each with its name. `Write@Append` is a write whose Appends reach only some members until `Go`.
+/// With `Write@Append/45` they miss just the last two sixths of the log, whose first sixth has the liars.
 pub const SCRIPTS: &[(&str, &str)] = &[
     (
         "takeover",
@@ -95,6 +96,26 @@ pub const SCRIPTS: &[(&str, &str)] = &[
         "Write Backup Restore@Promise Grow Restore Takeover Tidy Go Takeover Write Read",
     ),
     (
+        "bare-acks",
+        "Write@Append/15 Takeover@List/4 Wait Wait Read",
+    ),
+    (
+        "bare-lists",
+        "Write@Append/5 Takeover@List/34 Wait Wait Read",
+    ),
+    (
+        "bare-verdicts",
+        "Write@Append/5 Takeover@Fetch/34 Wait Wait Read",
+    ),
+    (
+        "bare-stores",
+        "Write Backup Grow@Propose/2345 Restore@Promise/1 Takeover Read",
+    ),
+    (
+        "bare-promises",
+        "Write Backup Grow@Propose/345 Restore@Promise/12 Takeover Read",
+    ),
+    (
         "power-cut",
         "Write Burst Restart Kill Outage Outage Admit Reopen Read",
     ),
@@ -156,15 +177,20 @@ pub const SCRIPTS: &[(&str, &str)] = &[
     ),
 ];
 
-type Step = (Action, Option<Site>);
+/// An action, the site at which it is held up, and the sixths of the log for which it is, unless that is random.
+type Step = (Action, Option<(Site, Option<&'static str>)>);
 
-fn parse(script: &str) -> Vec<Step> {
+fn parse(script: &'static str) -> Vec<Step> {
     fn named<T: Copy + std::fmt::Debug>(all: &[T], name: &str) -> T {
         let found = all.iter().find(|item| format!("{item:?}") == name);
         *found.unwrap_or_else(|| panic!("a script has the unknown word {name}"))
     }
-    let step = |word: &str| match word.split_once('@') {
-        Some((action, site)) => (named(Action::ALL, action), Some(named(&Site::ALL, site))),
+    let step = |word: &'static str| match word.split_once('@') {
+        Some((action, hold)) => {
+            let (site, sixths) = hold.split_once('/').unzip();
+            let site = named(&Site::ALL, site.unwrap_or(hold));
+            (named(Action::ALL, action), Some((site, sixths)))
+        }
         None => (named(Action::ALL, word), None),
     };
     script.split_whitespace().map(step).collect()
@@ -209,8 +235,8 @@ fn play_in(world: &mut World, seed: u64) -> Result<(), Violation> {
 
     let longest_pause_us = pick(rng, [1_000, 5_000, 50_000]);
     for (action, site) in script {
-        if let Some(site) = site {
-            let spared = spared(world, rng);
+        if let Some((site, sixths)) = site {
+            let spared = sixths.map_or_else(|| spared(world, rng), |sixths| outside(world, sixths));
             world.hold(site, spared);
         }
         let pause_us = if is_stormy {
@@ -236,6 +262,18 @@ pub(crate) fn weather(is_stormy: bool, rng: &mut ChaCha8Rng) -> Weather {
         hiccup: chance(),
         has_jitter: rng.random(),
     }
+}
+
+/// The servers that are not in these sixths of the log.
+fn outside(world: &World, sixths: &str) -> Vec<ServerId> {
+    let log = world.judge.borrow().latest_record().log.clone();
+    let is_inside = |&server: &ServerId| {
+        log.seat_of(server).is_some_and(|(position, _)| {
+            let sixth = position / world.setup.code.faults() as u8;
+            sixths.contains(char::from(b'0' + sixth))
+        })
+    };
+    world.server_ids().filter(|id| !is_inside(id)).collect()
 }
 
 /// The servers that a hold lets pass: any number, or all but a few of the log's, which leaves a round
@@ -329,7 +367,9 @@ fn embroider(mut script: Vec<Step>, setup: &Setup, rng: &mut ChaCha8Rng) -> Vec<
     for _ in 0..extra {
         let action = *kinds.choose(rng).expect("there are kinds");
         let site = action.sites().choose(rng).copied();
-        let site = site.filter(|_| rng.random_ratio(1, 4));
+        let site = site
+            .filter(|_| rng.random_ratio(1, 4))
+            .map(|site| (site, None));
         script.insert(rng.random_range(0..=script.len()), (action, site));
     }
     script
