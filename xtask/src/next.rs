@@ -10,7 +10,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::{cargo, mutants, output, packages, root, run};
+use crate::{cargo, mutants, output, packages, root, run, target};
 
 const PASSING_TESTS: &str = "next/passing-tests.txt";
 
@@ -24,7 +24,11 @@ pub fn check() -> Result<()> {
     ))?;
     run(cargo_in_next("doc --workspace --no-deps --lib").env("RUSTDOCFLAGS", "-D warnings"))?;
     run(&mut cargo_in_next("build --workspace --bins"))?;
-    run(&mut cargo_in_next("test --workspace --no-fail-fast"))?;
+
+    // The tests of `stonework upgrade` copy from a cluster of the first engine.
+    run(&mut cargo("build --workspace --bins --test end_to_end"))?;
+    run(cargo_in_next("test --workspace --no-fail-fast")
+        .env("STONEWORK_OLD_BINARY", target().join("debug/stonework")))?;
 
     mutants::run(&mutants::NEXT, &[], None)?;
 

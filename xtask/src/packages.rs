@@ -29,6 +29,7 @@ const FOR_TESTS: &[Program] = &[
     ("pkg-config", "pkg-config"),
     ("python3", "python3"),
     ("qemu-img", "qemu-utils"),
+    ("qemu-storage-daemon", "qemu-system-common"),
     ("qemu-system-x86_64", "qemu-system-x86"),
     ("sfdisk", "fdisk"),
     // It only puts the boot loader into an image that it is given.

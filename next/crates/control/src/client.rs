@@ -759,7 +759,8 @@ impl ManagerClient {
         self.admin(AdminRequest::ConfirmName { name, id }).map(drop)
     }
 
-    /// For admins: names a volume, a node or a server that a recovery found without a name.
+    /// For admins: names a volume, a node or a server that a recovery found without a name, or a
+    /// volume that an upgrade has finished.
     pub fn rename(&mut self, old: &str, new: &str, domain: Option<&str>) -> Result<(), Error> {
         self.give_name(AdminRequest::Rename {
             old: old.into(),

@@ -52,5 +52,6 @@ pub use stonework_map::AttachmentId;
 pub use token::{BadToken, Invitation, Joined, Kind, Purpose, Token, TokenSecret};
 pub use traffic::{RequestStats, Traffic};
 pub use view::{
-    AttachmentView, NodeView, Placement, Role, ServerState, ServerView, VolumeSpec, VolumeView,
+    AttachmentView, NodeView, Placement, Role, ServerState, ServerView, UNFINISHED_PREFIX,
+    VolumeSpec, VolumeView,
 };

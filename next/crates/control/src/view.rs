@@ -6,6 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use stonework_map::{Access, Code, GroupId, Limits, PublicKey, ServerId, VolumeId};
 
+/// Begins the name of a volume that `stonework upgrade` has yet to finish. Such a volume may be
+/// renamed.
+pub const UNFINISHED_PREFIX: &str = "unfinished-";
+
 /// What an admin chooses about a new volume.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct VolumeSpec {

@@ -351,14 +351,15 @@ pub(crate) fn rename(
     name: String,
     domain: Option<String>,
 ) -> Result<(), Refusal> {
-    if !old.starts_with(UNNAMED) || name.starts_with(UNNAMED) {
+    let volume = registry.volume_names().get(old).copied();
+    let is_upgraded = volume.is_some() && old.starts_with(stonework_control::UNFINISHED_PREFIX);
+    if !(old.starts_with(UNNAMED) || is_upgraded) || name.starts_with(UNNAMED) {
         let message =
             format!("only names that begin with {UNNAMED} can be changed, and only to others");
         return Err(Refusal::new(RefusalKind::Invalid, message));
     }
     names::check("node or volume", &name)?;
 
-    let volume = registry.volume_names().get(old).copied();
     let is_taken = if volume.is_some() {
         registry.volume_names().contains_key(&name)
     } else {

@@ -1,1 +1,132 @@
-../../../../crates/stonework/src/main.rs
+//! The `stonework` command, which runs every kind of node and has every admin's command.
+//!
+//! This crate parses arguments and prints results, and knows no rule of the protocol. Most modules
+//! are one subcommand each. `setup` writes a new node's files, and `image` copies disk images.
+//! `roles`, `logs` and `memory` make the choices that belong to a process and not to a library: its
+//! signals, its log and its allocator.
+
+#[cfg(mutants)]
+compile_error!(
+    "`--cfg mutants` builds in hooks that break the protocol, and is only for the simulator"
+);
+
+mod admin;
+mod dev;
+mod image;
+mod key;
+mod limits;
+mod login;
+mod logs;
+mod manager;
+mod manual;
+mod memory;
+mod node;
+mod output;
+mod progress;
+mod roles;
+mod scrub;
+mod server;
+mod setup;
+mod status;
+mod throttle;
+mod token;
+mod top;
+mod upgrade;
+mod volume;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand};
+
+/// Virtual disks that stay right when drives corrupt data and servers lie.
+///
+/// To try it on this machine: stonework dev up
+#[derive(Parser)]
+#[command(name = "stonework", version = format!("{}{}", env!("CARGO_PKG_VERSION"), stonework_map::VARIANT).leak() as &str)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a whole cluster on this machine
+    Dev(dev::Arguments),
+    /// Set up the manager of a new cluster on this machine, and its first admin
+    Init(setup::InitArguments),
+    /// Make a one-time token, with which a machine joins or a node changes its key
+    Token(token::Arguments),
+    /// Set up a node on this machine with a token
+    Join(setup::JoinArguments),
+    /// Revoke a node's key, at once and for good
+    Revoke(token::Revoke),
+    /// Create, attach and manage volumes
+    Volume(volume::Arguments),
+    /// Show the cluster's health
+    Status(status::Arguments),
+    /// Watch the cluster's health, request rate, latency, suspects and servers
+    Top(top::Arguments),
+    /// Have every server check all its data for corruption now
+    Scrub(scrub::Arguments),
+    /// Show or set the limit on how fast servers rebuild
+    Throttle(throttle::Arguments),
+    /// Add, list and remove the gateways and library clients that volumes are attached to
+    Node(node::Arguments),
+    /// Make a node's private key, or show its public key
+    #[command(subcommand)]
+    Key(key::Command),
+    /// Hash a password for the manager's web page
+    Login(login::Arguments),
+    /// Back up and restore the manager; or, with only --config, run a manager
+    Manager(manager::Arguments),
+    /// Add, list, drain and remove servers; or, with only --config, run a server
+    Server(server::Arguments),
+    /// Run a gateway, which serves volumes over NBD
+    Gateway(roles::GatewayArguments),
+    /// Copy the volumes of a cluster of the first engine into this one
+    Upgrade(upgrade::Arguments),
+    /// Print a script that completes this command in a shell
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
+    /// Write the man pages to a directory
+    #[command(hide = true)]
+    Manual { directory: PathBuf },
+}
+
+fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Dev(arguments) => dev::run(arguments),
+        Command::Init(arguments) => setup::init(arguments),
+        Command::Token(arguments) => token::run(arguments),
+        Command::Join(arguments) => setup::join(arguments),
+        Command::Revoke(arguments) => token::revoke(arguments),
+        Command::Volume(arguments) => volume::run(arguments),
+        Command::Status(arguments) => status::run(arguments),
+        Command::Top(arguments) => top::run(arguments),
+        Command::Scrub(arguments) => scrub::run(arguments),
+        Command::Throttle(arguments) => throttle::run(arguments),
+        Command::Node(arguments) => node::run(arguments),
+        Command::Key(command) => key::run(command),
+        Command::Login(arguments) => login::run(arguments),
+        Command::Manager(arguments) => manager::run(arguments),
+        Command::Server(arguments) => server::run(arguments),
+        Command::Gateway(arguments) => roles::run_gateway(&arguments.config),
+        Command::Upgrade(arguments) => upgrade::run(arguments),
+        Command::Completions { shell } => manual::completions(Arguments::command(), shell),
+        Command::Manual { directory } => manual::pages(Arguments::command(), &directory),
+    }
+}
+
+fn main() -> ExitCode {
+    memory::keep_freed_memory();
+    match run(Arguments::parse().command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            output::error(&error);
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -26,6 +26,9 @@ impl Embedded {
     }
 
     pub(crate) fn open(directory: &Path) -> Result<Self, DatabaseError> {
+        if fs::read(Self::file(directory)).is_ok_and(|bytes| is_of_first_engine(&bytes)) {
+            return Err(DatabaseError::Format);
+        }
         match Self::create(directory) {
             Ok(database) => Ok(Self {
                 directory: directory.into(),
@@ -83,6 +86,15 @@ impl Embedded {
         };
         attempt().map_err(|error| DatabaseError::Failed(self.directory.clone(), Box::new(error)))
     }
+}
+
+/// redb writes to a file that it opens, and cannot open read-only one whose manager was killed. The
+/// first engine's database must stay as it is, so it is recognised by its bytes: the key of one row
+/// names the format, and is `meta 7` there.
+fn is_of_first_engine(file: &[u8]) -> bool {
+    let formats = file.windows(6).filter_map(|it| it.strip_prefix(b"meta "));
+    let mut formats = formats.peekable();
+    formats.peek().is_some() && formats.all(|format| format == b"7")
 }
 
 impl Database for Embedded {

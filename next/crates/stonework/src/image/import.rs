@@ -143,8 +143,7 @@ impl OpenedImport {
         };
         // Other commands may fill the volume, or give its name to another, at any time. A writer
         // that has come and gone has raised the generation.
-        let is_unwritten =
-            |view: &VolumeView| Some(view.id) == created && view.generation == 1;
+        let is_unwritten = |view: &VolumeView| Some(view.id) == created && view.generation == 1;
 
         let name = &import.volume;
         let has_begun = Arc::<AtomicBool>::default();
