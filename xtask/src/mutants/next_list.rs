@@ -116,6 +116,7 @@ pub(super) const MUTANTS: &[(&str, CaughtBy)] = &[
     ("always_retries", Test("that_was_read_is_not_repeated")),
     ("never_retries", Test("that_the_close_has_missed_is_repeated")),
     ("stamps_by_one_sector", Test("that_the_close_has_missed_is_repeated")),
+    ("trusts_lost_stamps", Test("once_a_holder_has_discarded_its_stamp")),
     ("future_stamps", Test("a_liars_stamps_do_not_pass")),
     ("keeps_last_writer", Test("a_write_after_sharers")),
     ("detaches_without_close", Test("settled_when_it_is_detached")),

@@ -89,6 +89,11 @@ fn message(volume: VolumeId, name: EntryName) -> Vec<u8> {
         .expect("writing to memory cannot fail")
 }
 
+/// What new writes may take of a log's quota. The rest is for the write-backs of readers.
+pub fn writers_bytes(quota_bytes: u64) -> u64 {
+    quota_bytes / 4 * 3
+}
+
 /// What so many fragments of a shared entry take of the log's quota. A block counts in full however
 /// little of it changes, as it does in the close, so the quota also bounds what a close stores.
 pub fn shared_charge(code: LogCode, sectors: Sectors, fragments: usize) -> u64 {

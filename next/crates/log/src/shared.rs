@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use stonework_map::{Grant, LogCode, NodeKey, Position, Signed, Verified, Volume};
+use stonework_map::{Grant, LogCode, NodeKey, Position, SECTOR_BYTES, Signed, Verified, Volume};
 use stonework_mutant::mutant;
 use stonework_seal::EntrySeal;
 use stonework_task::{Round, Session, Signal};
@@ -19,7 +19,7 @@ use stonework_wire::{
 };
 
 use crate::decide::Counted;
-use crate::replica::{self, BLOCK_SECTORS, shared_charge};
+use crate::replica::{self, shared_charge};
 
 /// Tags wait this long for the acknowledgements beyond a quorum, and then as long again for the tags of
 /// other entries, with which they share a message.
@@ -62,20 +62,27 @@ impl SharedLog {
         &self.0.volume
     }
 
-    /// The most sectors that one entry should write, so that a writer's share holds several. They are
-    /// whole blocks, and none if the log has no room for writers.
+    /// The most sectors that one entry should write: so few that a writer's share holds several, but at
+    /// least a block of the size that the volume writes atomically. It is 0 if the log has no room for that.
     pub fn entry_sectors(&self) -> u64 {
-        let fits = |&end: &u64| {
+        let quota = self.volume().log.quota_bytes;
+        let charge = |end: u64| {
             let sectors = Sectors {
                 start: 0,
                 end,
                 is_trim: false,
             };
-            8 * shared_charge(self.code(), sectors, 1) <= self.volume().log.quota_bytes
+            shared_charge(self.code(), sectors, 1)
         };
-        let halves = std::iter::successors(Some(Sectors::MAX_WRITTEN), |sectors| Some(sectors / 2));
-        let mut whole_blocks = halves.take_while(|&sectors| sectors >= BLOCK_SECTORS);
-        whole_blocks.find(fits).unwrap_or(0)
+        let mut sectors = u64::from(self.volume().block_bytes) / SECTOR_BYTES as u64;
+        while sectors < Sectors::MAX_WRITTEN && 8 * charge(2 * sectors) <= quota {
+            sectors *= 2;
+        }
+        if charge(sectors) <= replica::writers_bytes(quota) {
+            sectors
+        } else {
+            0
+        }
     }
 
     /// Notes that a request cannot go on in this log.

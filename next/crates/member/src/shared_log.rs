@@ -213,10 +213,14 @@ impl SharedLog {
     }
 
     /// A client may take only as much as it leaves free. So a hoarder gets half of the room at most, and
-    /// nobody needs to know how many clients there are. New writes leave the last quarter to readers.
+    /// nobody needs to know how many clients there are.
     fn has_room(&self, record: &Volume, held: &Held, is_write_back: bool) -> bool {
         let quota = record.log.quota_bytes;
-        let limit = if is_write_back { quota } else { quota / 4 * 3 };
+        let limit = if is_write_back {
+            quota
+        } else {
+            replica::writers_bytes(quota)
+        };
         let share = self.registers.used_by(&held.sender) * u64::from(!mutant!(no_shares));
         self.registers.used_bytes() + share + held.charge <= limit
     }

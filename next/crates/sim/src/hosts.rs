@@ -333,7 +333,9 @@ impl World {
                 let has_only_shared = (handle.and_then(|handle| handle.upgrade()))
                     .is_some_and(|handle| handle.counters().openings == 0);
                 let is_excused = match outcome {
-                    Err(Error::Fenced) if has_only_shared => !facts.borrow().sharers.has(&key),
+                    Err(Error::Fenced) if has_only_shared => {
+                        !facts.borrow().sharers.serves(node, &key)
+                    }
                     Ok(_) | Err(Error::Fenced | Error::Closed) => true,
                     Err(Error::Full) => may_fill,
                     Err(Error::Invalid) => judge.history.era() > 0,

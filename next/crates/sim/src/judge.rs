@@ -110,6 +110,10 @@ impl Judge {
 
     /// The first violation so far.
     pub fn violation(&self) -> Option<Violation> {
+        if let Some(evidence) = crate::panics::first() {
+            let verdict = Verdict::Panic;
+            return Some(Violation { verdict, evidence });
+        }
         let wrong = |found: stonework_lab_history::Violation| Violation {
             verdict: Verdict::Wrong,
             evidence: found.to_string(),

@@ -22,6 +22,7 @@ mod liar;
 mod lying_host;
 mod manager;
 mod network;
+mod panics;
 mod scripts;
 mod search;
 mod servers;

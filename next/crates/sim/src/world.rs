@@ -125,6 +125,7 @@ impl World {
     /// With `TRACE` in the environment, every step and message is printed.
     pub fn new(setup: Setup, seed: u64) -> Self {
         stonework_base::remember_curve_operations();
+        crate::panics::watch();
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let count = setup.code.width().max(setup.code.log().width()) + setup.spare_servers;
         let facts = Facts::new(&setup, count);

@@ -55,6 +55,13 @@ impl Lie {
                     end: sectors.end.saturating_sub(salt % 5),
                     is_trim: salt.is_multiple_of(2),
                 };
+                let extremes =
+                    [(0, u64::MAX), (u64::MAX, 0)].get(salt.wrapping_sub(1) as usize % 11);
+                let sectors_of_it = extremes.map_or(sectors_of_it, |&(start, end)| Sectors {
+                    start,
+                    end,
+                    ..sectors_of_it
+                });
                 let named = Named {
                     name,
                     sectors: sectors_of_it,
@@ -114,6 +121,23 @@ impl FalseWrite {
 }
 
 impl World {
+    /// Has a lying sharer ask every member these things, and returns once it has sent them.
+    pub fn ask_falsely(&mut self, node: NodeId, asks: Vec<(Ask, Bytes)>) -> Option<()> {
+        let Sharer::Lying(session, _) = self.sharer(node)? else {
+            return None;
+        };
+        let session = session.clone();
+        self.turn(node, |_| {
+            let (mut round, log) = (session.round(Priority::Guest), &session.volume().log);
+            for ((ask, payload), seat) in asks
+                .iter()
+                .flat_map(|ask| log.members.iter().map(move |seat| (ask.clone(), seat)))
+            {
+                round.send(seat.server, Body::Shared { log: log.id, ask }, payload);
+            }
+        })
+    }
+
     /// Has a lying sharer send an entry to the newest log that it may know of. If it is a writer's and is
     /// signed, it may take effect at any time during the attachment, since it has no time of its own.
     pub fn write_falsely(&mut self, node: NodeId, write: FalseWrite) -> Option<()> {

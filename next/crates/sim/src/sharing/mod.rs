@@ -42,12 +42,19 @@ struct Attachment {
 pub(crate) struct Attachments {
     present: BTreeMap<PublicKey, Attachment>,
     ended: Vec<Attachment>,
+    /// The processes whose attachments have newer ones.
+    stale: Vec<NodeId>,
     last_id: u64,
 }
 
 impl Attachments {
     pub fn has(&self, key: &PublicKey) -> bool {
         self.present.contains_key(key)
+    }
+
+    /// Whether the process is the newest of an attachment that has not ended.
+    pub fn serves(&self, node: NodeId, key: &PublicKey) -> bool {
+        self.has(key) && !self.stale.contains(&node)
     }
 
     pub fn are_in_charge(&self) -> bool {
@@ -125,6 +132,13 @@ impl World {
         }))
     }
 
+    /// Starts another handle for a host's attachment. The first one goes on running, and is told nothing.
+    pub fn start_twin(&mut self, node: NodeId) -> Option<NodeId> {
+        let twin = self.start_handle(self.attachment_of(node)?)?;
+        self.facts.borrow_mut().sharers.stale.push(node);
+        Some(twin)
+    }
+
     /// Kills a host's handle, and starts another for its attachment.
     pub fn restart_handle(&mut self, node: NodeId) -> Option<NodeId> {
         let attachment = self.attachment_of(node)?;
@@ -146,6 +160,18 @@ impl World {
             Sharer::Correct(handle) => Some(handle.clone()),
             Sharer::Lying(..) => None,
         }
+    }
+
+    /// Gives the volume another size of block, as if it had been made with that.
+    pub fn set_block_bytes(&mut self, block_bytes: u32) {
+        let change = move |present: &Credentials| {
+            Some(Volume {
+                block_bytes,
+                ..next::copy(&present.volume)
+            })
+        };
+        self.with_manager(|manager| manager.change(change));
+        self.run_for(Duration::from_millis(5));
     }
 
     /// Puts a server's wall clock days ahead, until it restarts.
@@ -232,8 +258,14 @@ impl World {
 
     /// The correct hosts that run and are attached, from the oldest on.
     fn attached_handles(&self) -> Vec<NodeId> {
-        let is_wanted =
-            |node: &NodeId| self.handle_of(*node).is_some() && self.attachment_of(*node).is_some();
+        let is_wanted = |node: &NodeId| {
+            self.handle_of(*node).is_some()
+                && self
+                    .facts
+                    .borrow()
+                    .sharers
+                    .serves(*node, &self.nodes[node].key)
+        };
         self.nodes.keys().copied().filter(is_wanted).collect()
     }
 

@@ -359,6 +359,29 @@ fn an_interrupted_write_is_settled_before_its_writer_becomes_the_holder() {
 }
 
 #[test]
+fn an_interrupted_write_fails_once_a_holder_has_discarded_its_stamp() {
+    Story::tell(|story| {
+        let [stale, other] = story.writers();
+        story.delay(Site::Append, [4, 5], |story| _ = story.write(stale, 0));
+        let news = story.hold_for(stale, Site::Learn, 0..6);
+        story.hold_for(other, Site::Name, [5]);
+        story.read(other, 0);
+        story.write(other, 0);
+
+        let twin = story.world.start_twin(stale).expect("a manager is up");
+        story.detach(other);
+        assert!(story.read(twin, 0).is_done() && story.record().user.is_some());
+        let [reader] = story.writers();
+
+        // The answers that are held up tell of the stamp, and must have been given up.
+        story.wait(3);
+        story.go(news);
+        story.wait(3);
+        story.read(reader, 0);
+    });
+}
+
+#[test]
 fn a_deposed_holder_does_not_repeat_a_write_after_sharers() {
     Story::tell(|story| {
         let holder = story.takeover();

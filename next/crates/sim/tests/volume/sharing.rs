@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use stonework_lab_sim::{Action, Call, Lie, NodeId, Setup, Story, World};
-use stonework_map::ServerId;
+use stonework_lab_sim::{Action, Call, Lie, NodeId, Setup, Site, Story, World};
+use stonework_ledger::next;
+use stonework_map::{AttachmentId, Digest, Grants, ServerId};
+use stonework_seal::EntrySeal;
 use stonework_volume::{Error, Reply, Request, Role, Tuning, least_quota_parts};
+use stonework_wire::{Ask, Author, EntryHeader, EntryKind, EntryName, Named, Replica, Sectors};
 
 fn rounds(read: &Call) -> u32 {
     match read.outcome() {
@@ -224,13 +228,13 @@ fn stamps_outlast_many_closes_and_the_cleaner() {
     Story::tell_with(setup, |story| {
         let ([sleeper, writer], rng) = (story.writers(), &mut ChaCha8Rng::seed_from_u64(3));
         let mut writes = Vec::new();
-        story.delay(stonework_lab_sim::Site::Append, [4, 5], |story| {
+        story.delay(Site::Append, [4, 5], |story| {
             writes.push(story.write(sleeper, 0))
         });
-        story.delay(stonework_lab_sim::Site::Append, 0..6, |story| {
+        story.delay(Site::Append, 0..6, |story| {
             writes.push(story.write(sleeper, 1))
         });
-        let news = story.hold_for(sleeper, stonework_lab_sim::Site::Learn, 0..6);
+        let news = story.hold_for(sleeper, Site::Learn, 0..6);
         fill(story, writer, 0..1).expect("there is room");
 
         for _ in 0..100 {
@@ -247,5 +251,126 @@ fn stamps_outlast_many_closes_and_the_cleaner() {
         story.go(news);
         until_ended(story, &writes);
         assert!(writes.iter().all(Call::is_done));
+    });
+}
+
+#[test]
+fn a_large_block_is_one_entry_even_in_the_smallest_log() {
+    let setup = Setup {
+        log_quota_bytes: 32 << 10,
+        ..Story::setup()
+    };
+    Story::tell_with(setup, |story| {
+        story.world.set_block_bytes(64 << 10);
+        let [writer, _] = story.writers();
+        let member = story.record().log.members[0].server;
+        assert!(story.patch(writer, 128..256).is_done());
+
+        let sectors = Sectors {
+            start: 128,
+            end: 256,
+            is_trim: false,
+        };
+        let one = stonework_log::replica::shared_charge(story.record().code.log(), sectors, 1);
+        assert_eq!(story.world.log_bytes(member), one);
+    });
+}
+
+#[test]
+fn the_record_stays_small_however_many_attachments_end() {
+    Story::tell(|story| {
+        let [writer, _] = story.writers();
+        let mut volume = (*story.record()).clone();
+        let grant = story
+            .world
+            .handle_of(writer)
+            .and_then(|it| it.credentials().grant.clone());
+        let grant = grant.expect("a sharer has a grant");
+
+        for id in (100..).take(Grants::MAX_FENCED).map(AttachmentId) {
+            volume = next::revoke(&volume, id, false).expect("it is new");
+        }
+        assert!(volume.is_shared() && volume.honours(&grant));
+
+        let volume = next::revoke(&volume, AttachmentId(99), false).expect("it is new");
+        assert!(volume.log.is_fenced && !volume.honours(&grant));
+        assert_eq!(volume.grants.fenced, [AttachmentId(99)]);
+        assert!(volume.honours(&next::grant(&volume, grant.attachment, grant.key, true)));
+    });
+}
+
+#[test]
+fn absurd_questions_change_nothing_in_a_shared_log() {
+    Story::tell(|story| {
+        let ([writer, reader], rng) = (story.writers(), &mut ChaCha8Rng::seed_from_u64(4));
+        (0..4).for_each(|start| _ = story.patch(writer, start..12));
+        let liar = story.join_lying(Role::Writer);
+        let grant = story
+            .world
+            .handle_of(writer)
+            .and_then(|it| it.credentials().grant.clone());
+        let (grant, record) = (grant.expect("a sharer has a grant"), story.record());
+
+        let mut number =
+            || [0, 1, 3, 8, 129, 1 << 44, u64::MAX - 1, u64::MAX][rng.random_range(0..8)];
+        let mut asks = Vec::new();
+        for _ in 0..200 {
+            let sectors = Sectors {
+                start: number(),
+                end: number(),
+                is_trim: number() < 8,
+            };
+            let name = EntryName {
+                number: number(),
+                digest: Digest::HIGHEST,
+            };
+            let named = Named { name, sectors };
+            let data = vec![1; number().min(9) as usize * 512];
+            let (seal, fragments) = EntrySeal::new(record.code.log(), &[&data]);
+            let replica = Box::new(Replica {
+                header: EntryHeader {
+                    log: record.log.id,
+                    number: number(),
+                    kind: EntryKind::Shared(sectors),
+                },
+                seal,
+                author: Author {
+                    grant: grant.signed().clone(),
+                    signature: [0; 64],
+                },
+                positions: (0..number().min(4)).map(|_| number() as u8).collect(),
+            });
+            let (below, tags) = (
+                Some(named),
+                vec![(number() as u8, [0; 16]); number().min(7) as usize],
+            );
+            asks.push((
+                Ask::Store {
+                    replica,
+                    is_write_back: true,
+                },
+                fragments[0].clone(),
+            ));
+            let others = [
+                Ask::Highest {
+                    sectors: number()..number(),
+                    below,
+                    wants_data: true,
+                },
+                Ask::Highest {
+                    sectors: sectors.range(),
+                    below: None,
+                    wants_data: true,
+                },
+                Ask::Fetch(named),
+                Ask::Collect(vec![(name, tags)]),
+            ];
+            asks.extend(others.map(|ask| (ask, Bytes::new())));
+        }
+        story.world.ask_falsely(liar, asks);
+        story.wait(2);
+
+        let read = story.read(reader, 0);
+        story.must_succeed(read);
     });
 }

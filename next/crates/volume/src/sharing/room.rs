@@ -13,8 +13,8 @@ use stonework_segment::part_blocks;
 use crate::commit::Committer;
 use crate::space::{least_quota_parts, min_cleaning_parts, quota_parts};
 
-/// A log for fewer blocks would not take a writer's entries.
-const MIN_LOG_BLOCKS: u64 = 16;
+/// A log for fewer blocks would not take the largest entry.
+const MIN_LOG_BLOCKS: u64 = 32;
 
 /// Asks for the quota that the next shared log needs, for a close that stores so many blocks in so many
 /// parts, and says how that close should clean.

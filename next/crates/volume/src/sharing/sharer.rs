@@ -155,8 +155,11 @@ impl Sharer {
     /// Reads a range that is not empty.
     pub async fn read(&self, log: &SharedLog, bytes: Range<u64>) -> Result<Reply, Error> {
         let blocks = blocks_of(&bytes);
-        let starts = blocks.clone().step_by(READ_BLOCKS as usize);
-        let loads = starts.map(|start| self.load(log, start..blocks.end.min(start + READ_BLOCKS)));
+        // No cut falls within a block of the size that the volume reads atomically.
+        let lots = blocks.start / READ_BLOCKS..blocks.end.div_ceil(READ_BLOCKS);
+        let within =
+            |lot: u64| blocks.start.max(lot * READ_BLOCKS)..blocks.end.min((lot + 1) * READ_BLOCKS);
+        let loads = lots.map(|lot| self.load(log, within(lot)));
         let (items, rounds): (Vec<_>, Vec<_>) = try_join_all(loads).await?.into_iter().unzip();
         Ok(reply_of(
             bytes,
