@@ -191,6 +191,8 @@ impl Index {
 
         let taken_parts = index_parts + parts_of(&cleaned.segments);
         adds.extend(cleaned.segments);
+        let live_blocks =
+            (root.live_blocks).min((tree.parts() + parts_of(&adds)) * tree.part_blocks());
         let mut lines: Vec<_> = adds.iter().map(|added| added.line).collect();
         let drops = still_live(&tree, cleaned.drops, &mut lines).await;
         let has_more = cleaner.has_more(&drops, taken_parts, &census, &mut progress);
@@ -209,7 +211,7 @@ impl Index {
             root: root.encode(),
             catalogs: by_group(tree.view(), mark, adds, drops),
             has_more,
-            live_blocks: root.live_blocks,
+            live_blocks,
         }
     }
 

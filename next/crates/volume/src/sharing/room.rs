@@ -42,7 +42,8 @@ pub async fn prepare(committer: &Committer, blocks: u64, parts: u64) -> Cleaning
             plan.parts(blocks)
         },
         allowed_parts: if is_short { free.min(most) } else { 0 },
-        recount: is_short || quota < plan.quota_for(MIN_LOG_BLOCKS),
+        // The next log must not refuse new blocks on a count that is too high.
+        recount: is_short || quota < plan.quota_for(MIN_LOG_BLOCKS) + plan.least_free_parts(),
     }
 }
 
@@ -115,7 +116,8 @@ impl<'a> Plan<'a> {
         let freed: usize = freed.map(|(_, parts)| parts.len()).sum();
         let free = self.committer.segments.free_parts() + freed as u64;
 
-        let fewer = |&blocks: &u64| Some(blocks / 4 * 3).filter(|&next| next >= MIN_LOG_BLOCKS);
+        let fewer =
+            |&blocks: &u64| (blocks > MIN_LOG_BLOCKS).then(|| (blocks / 4 * 3).max(MIN_LOG_BLOCKS));
         let sizes = std::iter::successors(Some(self.wished_blocks()), fewer);
         let fitting =
             sizes.filter(|&blocks| self.close_parts(blocks) + self.reserved_parts() <= free);
