@@ -28,6 +28,10 @@ A stamp is the log and the timestamp, without the writer. Two entries with one t
 
 **A closer went on after it was deposed.** Its petition for room brought a later generation's record, and it then failed an assertion of the index. The executor swallowed the panic, and the simulator reported a stall. The judge now sees every panic.
 
+**An opening can land after its handle has given it up** and become a sharer, which left the log fenced in 2 of 40,000 seeds. The handle's next petition to share now tells the manager that the record's user is gone.
+
 ## Space
 
 No sharer knows what the others write, and nothing is read while a close waits for room. So the commit before a shared log limits that log to what its close can store, and says whether it takes new blocks. A reader of an idle volume gets a log with no room, for one record and no commit. At first the room was asked for by the live data alone. A liar's garbage then left every log without room, and closes followed each other for ever.
+
+A write fails as full only after a close that it has asked for itself. At first any log that was newer than the writer's record would do, and a writer with an old record was refused although a trim had made room.

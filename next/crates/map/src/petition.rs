@@ -32,7 +32,8 @@ pub enum Petition {
         wished_parts: u64,
     },
     /// The sender is in use, and needs a shared log. A standby sends this when it is first read. It
-    /// shares an idle volume at once, and otherwise the holder must.
+    /// shares an idle volume at once, and otherwise the holder must. A sender that the record names as its
+    /// user has given that opening up, so the steward should not wait for it.
     Share,
     /// Has the steward close this shared log, which lacks room, unless that has begun.
     Retire(LogId),

@@ -280,6 +280,10 @@ impl Manager {
         match *petition {
             Petition::Refresh => None,
             Petition::Share if present.demands.mode == Mode::Sole => None,
+            Petition::Share if volume.is_used_by(&key) => {
+                self.settle();
+                None
+            }
             Petition::Share => next::share(volume, || self.plan_log()),
             Petition::Retire(log) => {
                 if volume.log.id == log && volume.is_shared() {

@@ -338,7 +338,7 @@ impl State {
         self: &Rc<Self>,
         request: Request,
     ) -> impl Future<Output = Result<Reply, Error>> + use<> {
-        let (bytes, arrival) = (request.bytes(), self.session().newest().revision);
+        let bytes = request.bytes();
         self.spawn(async move |state| {
             if request.is_change() && state.role != Role::Writer {
                 return Err(Error::ReadOnly);
@@ -347,8 +347,8 @@ impl State {
                 return outcome;
             }
             match request {
-                Request::Write { data, .. } => state.change(bytes, Some(data), arrival).await,
-                Request::Trim { .. } => state.change(bytes, None, arrival).await,
+                Request::Write { data, .. } => state.change(bytes, Some(data)).await,
+                Request::Trim { .. } => state.change(bytes, None).await,
                 Request::Read { .. } | Request::Status { .. } => state.look(request).await,
             }
         })
@@ -377,13 +377,8 @@ impl State {
     }
 
     /// Writes `data`, or else trims.
-    async fn change(
-        &self,
-        bytes: Range<u64>,
-        data: Option<Bytes>,
-        arrival: u64,
-    ) -> Result<Reply, Error> {
-        let mut left = VecDeque::from([(bytes, data)]);
+    async fn change(&self, bytes: Range<u64>, data: Option<Bytes>) -> Result<Reply, Error> {
+        let (mut left, mut has_retired) = (VecDeque::from([(bytes, data)]), false);
         while let Some((Range { start, end }, data)) = left.pop_front() {
             match self.way().await {
                 Way::Sole(holder) => {
@@ -401,7 +396,7 @@ impl State {
                     let sectors = start / SECTOR..end / SECTOR;
                     let rest = self
                         .sharer
-                        .change(&log, Change { sectors, data }, arrival)
+                        .change(&log, Change { sectors, data }, &mut has_retired)
                         .await?;
                     let in_bytes =
                         |it: Change| (it.sectors.start * SECTOR..it.sectors.end * SECTOR, it.data);

@@ -162,18 +162,6 @@ impl World {
         }
     }
 
-    /// Gives the volume another size of block, as if it had been made with that.
-    pub fn set_block_bytes(&mut self, block_bytes: u32) {
-        let change = move |present: &Credentials| {
-            Some(Volume {
-                block_bytes,
-                ..next::copy(&present.volume)
-            })
-        };
-        self.with_manager(|manager| manager.change(change));
-        self.run_for(Duration::from_millis(5));
-    }
-
     /// Puts a server's wall clock days ahead, until it restarts.
     pub fn advance_clock(&mut self, server: ServerId) -> Option<()> {
         let clock = self.now + Duration::from_secs(1 << 20);

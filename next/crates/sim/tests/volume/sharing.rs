@@ -258,10 +258,10 @@ fn stamps_outlast_many_closes_and_the_cleaner() {
 fn a_large_block_is_one_entry_even_in_the_smallest_log() {
     let setup = Setup {
         log_quota_bytes: 32 << 10,
+        unit_blocks: 16,
         ..Story::setup()
     };
     Story::tell_with(setup, |story| {
-        story.world.set_block_bytes(64 << 10);
         let [writer, _] = story.writers();
         let member = story.record().log.members[0].server;
         assert!(story.patch(writer, 128..256).is_done());

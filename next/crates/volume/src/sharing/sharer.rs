@@ -173,19 +173,20 @@ impl Sharer {
         spans_of(self.locate(log, blocks_of(&bytes)).await, bytes)
     }
 
-    /// Does what it can of a change in this log, and returns what is left to do. `arrival` is the
-    /// revision of the newest record when the request arrived.
+    /// Does what it can of a change in this log, and returns what is left to do. `has_retired` says
+    /// whether the request has had a log closed for lack of room.
     pub async fn change(
         &self,
         log: &SharedLog,
         change: Change,
-        arrival: u64,
+        has_retired: &mut bool,
     ) -> Result<Vec<Change>, Error> {
-        let first_round = join(log.next_time(), self.finds_room(log, &change, arrival));
+        let first_round = join(log.next_time(), self.finds_room(log, &change, *has_retired));
         let Some((time, finds_room)) = self.while_open(log, first_round).await else {
             return Ok(vec![change]);
         };
         if !finds_room? {
+            *has_retired = true;
             self.retire(log).await;
             return Ok(vec![change]);
         }
@@ -238,13 +239,13 @@ impl Sharer {
         Ok((!is_done && !mutant!(never_retries)).then_some(piece))
     }
 
-    /// Whether the change may go into this log. It fails as full only if the steward has found no room
-    /// since it arrived.
+    /// Whether the change may go into this log. It fails as full only after a close that began
+    /// later than the request, since an earlier one may have missed a trim or new servers.
     async fn finds_room(
         &self,
         log: &SharedLog,
         change: &Change,
-        arrival: u64,
+        has_retired: bool,
     ) -> Result<bool, Error> {
         for block in edges(&change.sectors) {
             let found = locate_committed(&self.committer, block..block + 1).await;
@@ -264,7 +265,7 @@ impl Sharer {
         while !blocks.is_empty() {
             for extent in self.locate(log, blocks.clone()).await {
                 if extent.place == Place::Zeros {
-                    return if record.id.0 > arrival {
+                    return if has_retired {
                         Err(Error::Full)
                     } else {
                         Ok(false)
