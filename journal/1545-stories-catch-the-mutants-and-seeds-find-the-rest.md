@@ -39,6 +39,7 @@ One rule went. A closer refreshed its group record if a certificate was ahead of
 - **That `adds_ahead` is needless, as it is in the model.** Members look for a segment only in the oldest view at or above its mark. A pin that held a segment from above its mark would lose it.
 - **That a correct holder shows `no_predecessor`.** It repeats a commit and never replaces one, so only a liar's stale votes do.
 - **That six changed snapshots in 100,000 seeds were the engine's.** Two inspections that ran side by side had read different blocks.
+- **That a restored manager's stall in one seed of 200,000 was the engine's.** The members had got later records and refused its proposal. The real manager then takes their record, and the simulator's did not.
 - **That reordering the work within a node would find something.** Slow reads, syncs and jobs, and several inputs in one turn, found nothing in 60,000 seeds.
 
 ## What has no mutant

@@ -369,13 +369,14 @@ impl Manager {
             .await;
         if let Some(next) = change(&self.credentials()) {
             self.is_amending.set(true);
-            self.make(next).await;
+            self.make(&Session::new(&self.context, self.credentials()), next)
+                .await;
             self.is_amending.set(false);
             self.is_free.notify();
         }
     }
 
-    async fn make(&self, volume: Volume) {
+    async fn make(&self, session: &Session, volume: Volume) {
         let proposal = Signed::new(
             Proposal {
                 term: self.term,
@@ -383,7 +384,7 @@ impl Manager {
             },
             keys::manager(),
         );
-        propose(&Session::new(&self.context, self.credentials()), proposal).await;
+        propose(session, proposal).await;
         self.adopt(sign(volume));
     }
 
@@ -398,12 +399,21 @@ impl Manager {
 
     async fn relearn(self: Rc<Self>) {
         while !self.is_ready() {
-            match relearn(&Session::new(&self.context, self.credentials()), self.term).await {
+            let session = Session::new(&self.context, self.credentials());
+            match relearn(&session, self.term).await {
                 Relearned::Record(volume) => self.adopt(volume),
                 Relearned::Proposal(volume) if mutant!(trusts_proposal) => {
                     self.adopt(sign(*volume))
                 }
-                Relearned::Proposal(volume) => self.make(*volume).await,
+                // The members refuse the proposal if they have got later records since they answered.
+                Relearned::Proposal(volume) => {
+                    let is_outdated = || session.newest().revision > session.volume().revision;
+                    let outdated = async {
+                        session.changed().until(is_outdated).await;
+                        self.adopt(session.newest());
+                    };
+                    stonework_task::first(outdated, self.make(&session, *volume)).await;
+                }
                 Relearned::Nothing => self.rows.borrow_mut().must_relearn = false,
             }
         }
