@@ -28,7 +28,7 @@ A stamp is the log and the timestamp, without the writer. Two entries with one t
 
 **A closer went on after it was deposed.** Its petition for room brought a later generation's record, and it then failed an assertion of the index. The executor swallowed the panic, and the simulator reported a stall. The judge now sees every panic.
 
-**An opening can land after its handle has given it up** and become a sharer, which left the log fenced in 2 of 40,000 seeds. The handle's next petition to share now tells the manager that the record's user is gone.
+**An opening can land after its handle has given it up** and become a sharer, which left the log fenced in 2 of 40,000 seeds. A petition to share from the record's own user now tells the manager that this user is gone. A handle with no requests sent none, which 2 of the next 60,000 seeds showed, and now does.
 
 ## Space
 

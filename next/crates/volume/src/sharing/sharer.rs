@@ -94,7 +94,7 @@ impl Sharer {
     }
 
     /// Finds one open log after the other, until it is dropped. It asks the manager only while the
-    /// watchdog knows of requests that wait.
+    /// watchdog knows of requests that wait, or the manager waits for this node.
     pub async fn run<Never>(&self, watchdog: &Watchdog) -> Never {
         let manager = &self.committer.manager;
         let mut futile_closes = manager.backoff();
@@ -109,7 +109,7 @@ impl Sharer {
             let ask = async {
                 let mut backoff = manager.backoff();
                 loop {
-                    watchdog.busy().await;
+                    first(watchdog.busy(), self.changed().until(|| self.is_awaited())).await;
                     manager.ask(Petition::Share).await;
                     backoff.pause().await;
                 }
@@ -336,6 +336,12 @@ impl Sharer {
         }
         found.remove_through(&(end..u64::MAX), u64::MAX);
         found
+    }
+
+    /// Whether an opening has taken effect that this node has given up, so that nobody will share the volume.
+    fn is_awaited(&self) -> bool {
+        let credentials = self.session().credentials();
+        credentials.demands.mode != Mode::Sole && credentials.volume.is_used_by(&self.key.public())
     }
 
     fn is_open(&self, log: &SharedLog) -> bool {
