@@ -317,6 +317,12 @@ impl Cluster {
                     table.insert("manager".into(), Value::try_from(&manager)?)
                 }
             };
+            // A server that started before its neighbours had their directories would claim their
+            // share of the file system, and the first volume would be placed by those claims.
+            let is_new = |path: &&PathBuf| node.role == Role::Server && !path.exists();
+            if let Some(path) = node.data_dir.as_ref().filter(is_new) {
+                stonework_store::reserve_directory(path)?;
+            }
             write_toml(&node.config, &table)?;
         }
         Ok(())

@@ -111,6 +111,12 @@ impl Directory {
     }
 }
 
+/// Marks a new directory as a store's, so that the stores beside it leave it a share of the file system
+/// even before it is opened.
+pub fn reserve_directory(path: &Path) -> Result<(), OpenError> {
+    Directory::lock(path).map(drop)
+}
+
 /// Waits until no earlier store has the file open, and so until all of its transfers have ended.
 fn wait_for_transfers(path: &Path) -> io::Result<()> {
     let file = File::options().write(true).open(path)?;

@@ -31,6 +31,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 
+pub use directory::reserve_directory;
 pub use error::{Fault, OpenError};
 pub use options::{Options, ScrubProgress, Traffic, Usage};
 pub use store::Store;
