@@ -5,6 +5,8 @@
 //! have stored it as a proposal. A restored manager asks q members of that log, and one correct member is
 //! in both sets.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use stonework_map::{Proposal, Signed, Term, Verified, Volume};
 use stonework_mutant::mutant;
@@ -48,6 +50,16 @@ pub enum Relearned {
 
 /// Asks q members of the log of the session's record, who from then on refuse lower terms.
 pub async fn relearn(session: &Session, term: Term) -> Relearned {
+    inquire(session, term, None).await
+}
+
+/// The same for a manager that has no reason to doubt its record. It makes do with the 2f+1 members
+/// that a record needs, once no other has answered for this long.
+pub async fn check(session: &Session, term: Term, patience: Duration) -> Relearned {
+    inquire(session, term, Some(patience)).await
+}
+
+async fn inquire(session: &Session, term: Term, patience: Option<Duration>) -> Relearned {
     let (known, manager) = (session.volume(), session.context().manager_key());
     let mut round = ask_log(session, Body::Promise { term });
     mutant!(relearns_from_group => round = {
@@ -61,8 +73,19 @@ pub async fn relearn(session: &Session, term: Term) -> Relearned {
 
     let mut answers = 0;
     while answers < known.code.log().quorum() - usize::from(mutant!(few_relearned)) {
-        let Ok(Reply::Newest { volume, proposal }) = round.next().await.result else {
-            continue;
+        let reply = async {
+            loop {
+                if let Ok(Reply::Newest { volume, proposal }) = round.next().await.result {
+                    return (volume, proposal);
+                }
+            }
+        };
+        let reply = match patience.filter(|_| answers >= known.code.log().witnesses()) {
+            Some(patience) => session.context().timeout(patience, reply).await,
+            None => Some(reply.await),
+        };
+        let Some((volume, proposal)) = reply else {
+            break;
         };
         answers += 1;
 

@@ -9,7 +9,7 @@
 //! These are pure functions of the registry and of the servers' reports.
 
 use stonework_control::{Refusal, RefusalKind, Revocation};
-use stonework_map::{Code, PublicKey, ServerId, VolumeId};
+use stonework_map::{Code, PublicKey, ServerId, Volume, VolumeId};
 
 use crate::heartbeats::Heartbeats;
 use crate::liveness::{Liveness, ServerLiveness};
@@ -38,10 +38,22 @@ pub(crate) fn fence_holds(registry: &Registry, liveness: &Liveness, id: VolumeId
             .volume(id)
             .is_some_and(|it| it.revision >= entry.fenced_at)
     };
-    !entry.needs_fence
+    is_vouched_for(liveness, volume)
+        && !entry.needs_fence
         && !entry.needs_relearning
         && (volume.log.id.0 > entry.fenced_at
             || has_quorum(liveness, volume.code, log_members(volume), has_it))
+}
+
+/// Whether 2f+1 members of the log have reported, and have no later record. An old copy of the state
+/// may lack an attachment, and would find nothing to fence.
+fn is_vouched_for(liveness: &Liveness, volume: &Volume) -> bool {
+    let members = log_members(volume).filter_map(|it| liveness.get(it));
+    let agreeing = members.filter(|server| {
+        let revision = server.volume(volume.id).map_or(0, |it| it.revision);
+        server.is_up() && revision <= volume.revision
+    });
+    agreeing.count() >= volume.code.log().witnesses()
 }
 
 /// Refuses if the state is from before the change with this idempotency key. Such a state would
@@ -70,11 +82,10 @@ pub(crate) fn check_deletion(
         return Err(Refusal::new(RefusalKind::Overtaken, message).hint("run the command again"));
     }
 
-    // A server that has discarded a volume no longer reports it.
-    let has_it = |_, server: &ServerLiveness| {
-        server
-            .volume(id)
-            .is_none_or(|it| it.revision >= volume.revision)
+    // A server that has discarded a volume no longer reports it, but neither did it before it had one.
+    let has_it = |_, server: &ServerLiveness| match server.volume(id) {
+        Some(status) => status.revision >= volume.revision,
+        None => (liveness.deleted_at(id)).is_none_or(|at| server.has_spoken_since(at)),
     };
     if volume.is_deleted && has_quorum(liveness, volume.code, log_members(volume), has_it) {
         return Ok(());

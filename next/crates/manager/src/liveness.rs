@@ -164,6 +164,8 @@ pub(crate) struct Liveness {
     /// A member is *whole* in a volume if it lacks nothing of this revision or a later one. It cannot
     /// be the newest, which no member has caught up with while a holder commits.
     required_revisions: FxHashMap<VolumeId, u64>,
+    /// When this process signed each deletion.
+    deleted_at: FxHashMap<VolumeId, Instant>,
     now: Instant,
     grace_period_end: Instant,
     /// When an admin last began to wait for the servers to be in sync.
@@ -189,6 +191,7 @@ impl Liveness {
         let mut liveness = Self {
             servers: servers.collect(),
             required_revisions: FxHashMap::default(),
+            deleted_at: FxHashMap::default(),
             now,
             grace_period_end: now + MAX_SILENCE,
             checked_at: None,
@@ -272,6 +275,15 @@ impl Liveness {
     /// From now on, members count as whole in the volume only if they lack nothing of this record.
     pub(crate) fn require(&mut self, volume: &Volume) {
         self.required_revisions.insert(volume.id, volume.revision);
+    }
+
+    pub(crate) fn note_deletion(&mut self, volume: VolumeId) {
+        self.deleted_at.insert(volume, self.now);
+    }
+
+    /// A report from before this moment says nothing of the volume's deletion.
+    pub(crate) fn deleted_at(&self, volume: VolumeId) -> Option<Instant> {
+        self.deleted_at.get(&volume).copied()
     }
 
     /// A server may have died, or found damage, since its last report. Whoever waits for a check must

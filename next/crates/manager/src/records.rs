@@ -7,7 +7,7 @@
 //!
 //! A manager cannot tell its database from an old copy, and a record that the copy lacks may have reached
 //! no server yet. So before a term's first record of a volume it *checks* the log for a proposal, and signs
-//! that first. Only if fewer than q members answer does it trust its database alone.
+//! that first. If fewer than q members answer, it makes do with the 2f+1 that a record needs.
 //!
 //! **Invariant.** A term has one proposal for each revision, so a proposal is never given up while its
 //! term lasts.
@@ -274,6 +274,9 @@ impl Records {
             .handle_record(registry, &old, new, parts.liveness.now());
         if old.log.id != new.log.id {
             parts.liveness.require(new);
+        }
+        if new.is_deleted {
+            parts.liveness.note_deletion(id);
         }
         parts.upkeep.handle_record(&old, new);
     }

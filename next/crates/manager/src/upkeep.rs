@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use stonework_map::{Generation, Volume, VolumeId};
+use stonework_map::{Epoch, Generation, Volume, VolumeId};
 
 use crate::liveness::Liveness;
 use crate::logs::LogPlacer;
@@ -68,8 +68,8 @@ pub(crate) struct Upkeep {
     /// The volumes that should not wait for the next review of all.
     due: BTreeSet<VolumeId>,
     is_review_due: bool,
-    /// The revision of a record of each volume that names the epochs which its present one names.
-    answered_at: BTreeMap<VolumeId, u64>,
+    /// The epochs that each volume named when it was last looked at, and the first revision seen with them.
+    answered_at: BTreeMap<VolumeId, (Vec<Epoch>, u64)>,
 }
 
 impl Upkeep {
@@ -100,14 +100,6 @@ impl Upkeep {
     }
 
     pub(crate) fn handle_record(&mut self, old: &Volume, new: &Volume) {
-        if !old
-            .shares
-            .iter()
-            .map(|it| it.epoch)
-            .eq(new.shares.iter().map(|it| it.epoch))
-        {
-            self.answered_at.remove(&new.id);
-        }
         if new.is_deleted {
             self.answered_at.remove(&new.id);
             self.watches.remove(&new.id);
@@ -125,7 +117,12 @@ impl Upkeep {
 
     /// The revision of a record from which on the volume has named its groups' epochs as it does now.
     pub(crate) fn answered_at(&mut self, volume: &Volume) -> u64 {
-        *self.answered_at.entry(volume.id).or_insert(volume.revision)
+        let epochs = Vec::from_iter(volume.shares.iter().map(|it| it.epoch));
+        let seen = self.answered_at.entry(volume.id).or_default();
+        if seen.0 != epochs {
+            *seen = (epochs, volume.revision);
+        }
+        seen.1
     }
 
     /// The steward has ended the work that began after this generation.

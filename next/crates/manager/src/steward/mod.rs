@@ -168,13 +168,9 @@ async fn relearn(session: Session, term: Term) -> StewardReport {
 }
 
 async fn check(session: Session, term: Term) -> StewardReport {
-    match session
-        .context()
-        .timeout(CHECK_PATIENCE, ledger::relearn(&session, term))
-        .await
-    {
-        Some(Relearned::Record(newer)) => StewardReport::Outdated(newer),
-        found => relearned(&session, term, found.unwrap_or(Relearned::Nothing)),
+    match ledger::check(&session, term, CHECK_PATIENCE).await {
+        Relearned::Record(newer) => StewardReport::Outdated(newer),
+        found => relearned(&session, term, found),
     }
 }
 

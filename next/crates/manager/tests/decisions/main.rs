@@ -2,6 +2,8 @@
 
 mod admins;
 mod attachments;
+mod doubts;
+mod extremes;
 mod faults;
 mod membership;
 mod restores;

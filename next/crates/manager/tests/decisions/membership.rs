@@ -200,7 +200,7 @@ fn a_drain_ends_beside_a_member_or_a_joiner_that_is_never_whole() {
     for liar in [1, 6] {
         let mut world = with_data(6);
         world.add_server("rack-0");
-        world.servers[liar].is_never_whole = true;
+        world.servers[liar].whole_at_most = 0;
         world.admin(drain(0)).unwrap();
         world.run_until(|world| world.server_views()[0].state == ServerState::Drained);
         check_data(&mut world);

@@ -269,8 +269,14 @@ fn an_empty_database_never_resumes() {
     let mut world = World::with_volume(6);
     world.start_manager_on(Default::default(), false);
     world.run(10 * SECOND);
-    assert_eq!(resume(&mut world, true), Err(RefusalKind::Unavailable));
+    for force in [false, true] {
+        assert_eq!(resume(&mut world, force), Err(RefusalKind::Unavailable));
+    }
     assert_eq!(world.create("w", MIB), Err(RefusalKind::Unavailable));
+
+    world.restart_manager();
+    world.run(10 * SECOND);
+    assert_eq!(resume(&mut world, true), Err(RefusalKind::Unavailable));
 }
 
 #[test]

@@ -52,10 +52,9 @@ fn sixteen_volumes_of_half_the_raw_capacity_all_fill_and_get_equal_slack_whoever
             .iter()
             .map(|name| ask(&mut world, name, needed_parts, 2 * needed_parts)),
     );
+    let (least, most) = (*quotas.iter().min().unwrap(), *quotas.iter().max().unwrap());
     assert!(
-        quotas
-            .iter()
-            .all(|&it| it > quotas[0] * 95 / 100 && it > needed_parts),
+        least > most * 95 / 100 && least > needed_parts,
         "{quotas:?}"
     );
     assert!(quotas.iter().sum::<u64>() > world.servers[0].usage.slots * 95 / 100);
@@ -125,7 +124,7 @@ fn a_liar_gets_no_more_than_its_volume_could_use() {
     let mut world = World::new(6);
     world.create("v", 64 * MIB).unwrap();
     world.attach(A, "v", false).unwrap();
-    assert!(ask(&mut world, "v", u64::MAX, u64::MAX) < 4 * 256);
+    assert!(ask(&mut world, "v", u64::MAX, u64::MAX) < 3 * 256);
 }
 
 #[test]
@@ -145,12 +144,11 @@ fn a_volume_that_is_large_for_its_servers_is_spread_and_can_be_filled() {
     world.fill(A, "v", 56, 1).unwrap();
 }
 
-#[test]
-fn a_trim_gives_the_quota_back() {
+fn trim_and_get_the_quota_back(after_filling: fn(&mut World)) {
     let mut world = World::new(6);
     world.create_on(A, "v", 64 * MIB);
     world.fill(A, "v", 64, 1).unwrap();
-    world.run(2 * SECOND);
+    after_filling(&mut world);
     let full_parts = world.quota_parts("v");
 
     let trim = stonework_volume::Request::Trim {
@@ -160,6 +158,21 @@ fn a_trim_gives_the_quota_back() {
     let task = world.begin(A, "v", |holder| holder.call(trim));
     world.wait_for(task).unwrap();
     world.run_until(|world| world.quota_parts("v") < full_parts - 250);
+}
+
+#[test]
+fn a_trim_of_committed_data_gives_the_quota_back() {
+    trim_and_get_the_quota_back(|world| world.commit(A, "v"));
+}
+
+#[test]
+fn a_trim_of_data_that_only_the_members_have_reported_does() {
+    trim_and_get_the_quota_back(|world| world.run(2 * SECOND));
+}
+
+#[test]
+fn a_trim_right_after_the_writes_does() {
+    trim_and_get_the_quota_back(|_| {});
 }
 
 #[test]

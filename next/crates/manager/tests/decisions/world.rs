@@ -57,8 +57,8 @@ pub struct Server {
     pub address: String,
     /// It answers the manager's heartbeats, and nothing else.
     pub is_deaf: bool,
-    /// It never says that it has all its parts.
-    pub is_never_whole: bool,
+    /// It never says that it has all the parts of a later revision than this.
+    pub whole_at_most: u64,
     pub revocations: Revocations,
     id: ServerId,
     domain: String,
@@ -201,7 +201,7 @@ impl World {
             usage: self.usage,
             address: format!("{name}:1"),
             is_deaf: false,
-            is_never_whole: false,
+            whole_at_most: u64::MAX,
             revocations: Revocations::default(),
             id: view.id,
             domain: view.domain,
@@ -260,6 +260,15 @@ impl World {
                     .handle_link_down(link, server.key.public(), self.now);
             }
             server.report_at = Some(self.now + duration);
+        }
+    }
+
+    /// Loses the responses to all reports. The manager counts the servers as up, until they dial again.
+    pub fn delay_heartbeats(&mut self, duration: Duration) {
+        self.waiters
+            .retain(|_, it| !matches!(it, Waiter::Heartbeat(_)));
+        for server in &mut self.servers {
+            (server.link, server.report_at) = (None, Some(self.now + duration));
         }
     }
 
@@ -763,9 +772,7 @@ impl World {
             return;
         };
         let shares = own.volumes.iter_mut().flat_map(|it| &mut it.shares);
-        shares
-            .filter(|_| server.is_never_whole)
-            .for_each(|it| it.whole_at = 0);
+        shares.for_each(|it| it.whole_at = it.whole_at.min(server.whole_at_most));
         let mut report = HeartbeatReport {
             address: server.address.clone(),
             member: own,
