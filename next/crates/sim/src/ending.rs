@@ -63,7 +63,7 @@ impl World {
     }
 
     pub(crate) fn lift_the_quota(&mut self) {
-        self.facts.borrow_mut().max_quota_parts = Setup::default().max_quota_parts;
+        self.facts.borrow_mut().max_quota_parts = u32::MAX.into();
     }
 
     /// Runs, with heartbeats and the manager's own initiative, until the calls of all correct hosts have ended.
@@ -148,13 +148,15 @@ impl World {
         self.settle()
     }
 
-    /// The blocks that have been written and those around the landmarks, in runs of at most this length.
+    /// The first blocks, those that have been written and those around the landmarks, in runs of at most
+    /// this length.
     pub(crate) fn blocks_of_interest(&self, max_run_blocks: u64) -> Vec<Range<u64>> {
         let judge = self.judge.borrow();
         let (mut blocks, end) = (
             judge.history.written_blocks(),
             judge.latest_record().blocks(),
         );
+        blocks.extend(0..end.min(Setup::default().blocks));
         blocks.extend(landmarks(end).flat_map(|mark| mark.saturating_sub(2)..end.min(mark + 5)));
 
         let mut runs: Vec<Range<u64>> = Vec::new();

@@ -63,7 +63,7 @@ impl Default for Setup {
             groups: 1,
             spare_servers: 3,
             quota_parts: 256,
-            max_quota_parts: u32::MAX.into(),
+            max_quota_parts: 4096,
             log_quota_bytes: 1 << 20,
             memory_bytes: 16 << 20,
             tuning: Tuning::tiny(),
