@@ -6,12 +6,12 @@
 //!
 //! **Invariant.** An attachment that has ended stays ended, and keeps the first reason.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
 use stonework_control::{self as control, AttachmentId};
-use stonework_map::{Credentials, VolumeId};
+use stonework_map::{Access, Credentials, VolumeId};
 use stonework_volume::Error;
 
 use crate::mailbox::{Mailbox, Message};
@@ -40,6 +40,8 @@ struct Shared {
     id: AttachmentId,
     volume: VolumeId,
     name: String,
+    access: Access,
+    is_standby: AtomicBool,
     mailbox: Mailbox,
     credentials: Mutex<Credentials>,
     /// The last [`news`](control::Attachment::news) that has been acted on.
@@ -59,6 +61,12 @@ impl Attachment {
             id: listed.id,
             volume: credentials.volume.id,
             name: listed.name.clone(),
+            access: if listed.is_standby {
+                Access::Exclusive
+            } else {
+                listed.access
+            },
+            is_standby: AtomicBool::new(listed.is_standby),
             mailbox,
             credentials: Mutex::new(credentials),
             news: AtomicU64::new(listed.news),
@@ -83,6 +91,20 @@ impl Attachment {
         &self.0.name
     }
 
+    /// What may be done through it. A standby's is exclusive, since its first change takes the volume over.
+    pub fn access(&self) -> Access {
+        self.0.access
+    }
+
+    /// Whether it has yet to take the volume over.
+    pub(crate) fn is_standby(&self) -> bool {
+        self.0.is_standby.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn note_takeover(&self) {
+        self.0.is_standby.store(false, Ordering::Relaxed);
+    }
+
     /// The newest records that the manager has given.
     pub fn credentials(&self) -> Credentials {
         lock(&self.0.credentials).clone()
@@ -90,6 +112,9 @@ impl Attachment {
 
     /// Has the credentials refreshed if the manager's list shows that they have changed.
     pub fn follow(&self, listed: &control::Attachment) {
+        if self.is_standby() && !listed.is_standby {
+            self.post(Message::TakeOver);
+        }
         if self.0.news.swap(listed.news, Ordering::Relaxed) != listed.news {
             self.refresh();
         }

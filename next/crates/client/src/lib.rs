@@ -41,6 +41,7 @@ mod mutex;
 pub mod network;
 mod node;
 mod open_error;
+mod opening;
 mod poll;
 mod pool;
 mod rate_limit;

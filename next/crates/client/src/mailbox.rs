@@ -8,7 +8,6 @@ use stonework_map::{Credentials, Declined};
 use stonework_task::PetitionId;
 
 use crate::attachment::Attachment;
-use crate::open_error::OpenError;
 
 /// What has become of an attachment.
 pub(crate) enum Message {
@@ -17,6 +16,8 @@ pub(crate) enum Message {
     Changed,
     /// The manager has news of it.
     Stale,
+    /// A standby is to become the holder, or to hear that it has.
+    TakeOver,
     /// It is to be released.
     Close,
     /// The outcome of one of the holder's petitions, or else of the network's own refresh.
@@ -38,17 +39,10 @@ impl Mailbox {
 
     /// Has the network open a volume, in place of any earlier opening there. That deposes the
     /// volume's holder. Requests may be started at once, and wait until the volume is ready.
-    pub fn open(
-        &self,
-        listed: &control::Attachment,
-        credentials: Credentials,
-    ) -> Result<Attachment, OpenError> {
-        if !listed.is_sole() {
-            return Err(OpenError::NotExclusive(listed.name.clone()));
-        }
+    pub fn open(&self, listed: &control::Attachment, credentials: Credentials) -> Attachment {
         let attachment = Attachment::new(listed, credentials, self.clone());
         self.post(&attachment, Message::Open);
-        Ok(attachment)
+        attachment
     }
 
     /// A message for a network that is gone is dropped.

@@ -1,6 +1,6 @@
 //! One thread's volumes, inside the caller's event loop.
 //!
-//! A [`Holder`] does no I/O. This module gives it all that it needs: links to the servers, a way to
+//! A [`Handle`](stonework_volume::Handle) does no I/O. This module gives it all that it needs: links to the servers, a way to
 //! the manager for its petitions, and other threads for its sealing.
 //!
 //! **Invariant.** Every request ends exactly once, and every petition gets a verdict. The thread
@@ -18,11 +18,12 @@ use rustc_hash::FxHashMap;
 use stonework_links::ServerLinks;
 use stonework_map::{Credentials, Declined, Petition, ServerId, Suspect, VolumeId};
 use stonework_task::{Context, Driver, PetitionId, Task, Time};
-use stonework_volume::{Counters, Error, Holder, Reply, Request, Resources, Tuning};
+use stonework_volume::{Counters, Error, Reply, Request, Resources};
 
 use crate::attachment::{Attachment, RELEASE_TIMEOUT, Stage};
 use crate::counters::add_counters;
 use crate::mailbox::{Mailbox, Message};
+use crate::opening::Opening;
 use crate::rate_limit::RateLimiter;
 use crate::reporter::Reporter;
 use crate::uplink::Uplink;
@@ -136,17 +137,28 @@ struct Outbox {
 
 struct HeldVolume {
     attachment: Attachment,
-    holder: Holder,
+    opening: Rc<Opening>,
     limiter: RateLimiter,
     /// When to ask for the newest credentials, if the manager has news.
     refresh_at: Option<Time>,
     is_refreshing: bool,
+    /// Whether the next refresh of a standby is to be its takeover.
+    wants_takeover: bool,
     _observer: Task<()>,
     release: Option<Task<()>>,
 }
 
+impl HeldVolume {
+    fn want_takeover(&mut self, now: Time) {
+        if !std::mem::replace(&mut self.wants_takeover, true) {
+            self.refresh_at = Some(now);
+        }
+    }
+}
+
 impl Drop for HeldVolume {
     fn drop(&mut self) {
+        self.opening.handle.end(Error::Closed);
         self.attachment.note_end(Error::Closed);
         self.attachment.advance(Stage::Gone);
     }
@@ -235,7 +247,10 @@ impl Network {
 
     /// What has been done so far.
     pub fn counters(&self) -> Counters {
-        let present = self.volumes.values().map(|held| held.holder.counters());
+        let present = self
+            .volumes
+            .values()
+            .map(|held| held.opening.handle.counters());
         present.fold(self.past_counters, add_counters)
     }
 
@@ -259,10 +274,11 @@ impl Network {
                 None => {
                     let credentials = attachment.credentials();
                     held.limiter.set_limits(credentials.volume.limits);
-                    held.holder.update(credentials);
+                    held.opening.handle.update(credentials);
                 }
             },
             (Message::Stale, Some(held)) => held.refresh_at = Some(now),
+            (Message::TakeOver, Some(held)) => held.want_takeover(now),
             (Message::Close, Some(_)) => self.release(volume),
         }
         self.advance(volume);
@@ -273,24 +289,25 @@ impl Network {
         self.remove(volume, Error::Fenced);
 
         let limiter = RateLimiter::new(credentials.volume.limits);
-        let key = self.uplink.key().public();
-        let holder = Holder::start(&self.resources, Tuning::default(), key, credentials);
+        let key = self.uplink.key().clone().into();
+        let opening = Opening::start(&self.resources, key, &attachment);
 
-        let (ready, ended) = (holder.ready(), holder.ended());
+        let (observed, context) = (opening.clone(), self.context().clone());
         let (opened, outbox) = (attachment.clone(), self.outbox.clone());
         let observer = self.context().spawn(async move {
-            if ready.await.is_ok() {
+            if observed.prepare(&context).await.is_ok() {
                 opened.advance(Stage::Ready);
             }
-            let reason = ended.await;
+            let reason = observed.handle.ended().await;
             outbox.borrow_mut().ended.push((opened, reason));
         });
         let held = HeldVolume {
             attachment,
-            holder,
+            opening,
             limiter,
             refresh_at: None,
             is_refreshing: false,
+            wants_takeover: false,
             _observer: observer,
             release: None,
         };
@@ -306,7 +323,7 @@ impl Network {
         let abandoned = held.limiter.drain().map(|id| (id, Err(Error::Closed)));
         outbox.borrow_mut().results.extend(abandoned);
 
-        let (release, attachment) = (held.holder.release(), held.attachment.clone());
+        let (release, attachment) = (held.opening.handle.release(), held.attachment.clone());
         held.release = Some(self.driver.context().spawn(async move {
             context.timeout(RELEASE_TIMEOUT, release).await;
             outbox.borrow_mut().ended.push((attachment, Error::Closed));
@@ -321,9 +338,12 @@ impl Network {
         };
 
         while let Some((id, request)) = held.limiter.poll(context.now()) {
-            let (call, outbox) = (held.holder.call(request), self.outbox.clone());
+            if held.opening.needs_takeover(&request) {
+                held.want_takeover(context.now());
+            }
+            let (opening, outbox) = (held.opening.clone(), self.outbox.clone());
             let deliver = async move {
-                let result = call.await;
+                let result = opening.call(request).await;
                 outbox.borrow_mut().results.push_back((id, result));
             };
             context.spawn(deliver).detach();
@@ -334,7 +354,11 @@ impl Network {
         match held.refresh_at.filter(|_| !held.is_refreshing) {
             Some(due) if due <= context.now() => {
                 (held.refresh_at, held.is_refreshing) = (None, true);
-                send_petition(&self.uplink, &held.attachment, None, Petition::Refresh);
+                if held.wants_takeover && held.attachment.is_standby() {
+                    send_takeover(&self.uplink, &held.attachment);
+                } else {
+                    send_petition(&self.uplink, &held.attachment, None, Petition::Refresh);
+                }
             }
             due => self.timers.extend(due.map(|due| (due, volume))),
         }
@@ -372,7 +396,10 @@ impl Network {
             Ok(credentials) => {
                 (held.limiter).set_limits(attachment.credentials().volume.limits);
                 if id.is_none() {
-                    held.holder.update(credentials);
+                    held.opening.handle.update(credentials);
+                    if !held.attachment.is_standby() {
+                        held.opening.handle_takeover();
+                    }
                 }
             }
             Err(Declined::Detached) => self.remove(attachment.volume(), Error::Fenced),
@@ -404,11 +431,11 @@ impl Network {
         }
         let reason = held.attachment.ended().unwrap_or(reason);
 
-        held.holder.end(reason);
+        held.opening.handle.end(reason);
         self.driver.run();
         let abandoned = held.limiter.drain().map(|id| (id, Err(reason)));
         self.outbox.borrow_mut().results.extend(abandoned);
-        self.past_counters = add_counters(self.past_counters, held.holder.counters());
+        self.past_counters = add_counters(self.past_counters, held.opening.handle.counters());
 
         // The volume's next holder must not have this one's petitions sent in its name.
         drop(held);
@@ -430,5 +457,19 @@ fn send_petition(
             error.declined()
         });
         attachment.post(Message::Verdict(id, verdict));
+    });
+}
+
+fn send_takeover(uplink: &Uplink, attachment: &Attachment) {
+    let attachment = attachment.clone();
+    uplink.call_aside(move |manager| {
+        let verdict = manager.take_over(attachment.id(), attachment.volume());
+        match &verdict {
+            Ok(_) => attachment.note_takeover(),
+            Err(error) => {
+                tracing::debug!(volume = attachment.name(), %error, "a takeover has failed")
+            }
+        }
+        attachment.post(Message::Verdict(None, verdict.map_err(|it| it.declined())));
     });
 }

@@ -58,7 +58,7 @@ impl Node {
             uplink, mailbox, ..
         } = &*self.handle;
         let found = uplink.call(|manager| manager.find(volume))?;
-        let attachment = mailbox.open(&found.attachment, found.credentials)?;
+        let attachment = mailbox.open(&found.attachment, found.credentials);
         let volume = Volume::new(self.handle.clone(), attachment.clone());
         self.watch.add(uplink, &attachment)?;
 

@@ -16,12 +16,6 @@ pub enum OpenError {
     /// The manager is away, or the volume is not attached to this node.
     #[error(transparent)]
     Manager(#[from] control::Error),
-    /// The volume with this name is attached in a way that this release cannot open.
-    #[error(
-        "{0} is attached shared, read-only or as a standby, which this release cannot open\n\
-         hint: attach it exclusively"
-    )]
-    NotExclusive(String),
     /// The system has no thread or descriptor to spare.
     #[error("cannot start the client: {0}")]
     System(#[from] io::Error),

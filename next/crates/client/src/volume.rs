@@ -104,7 +104,7 @@ impl Volume {
 
     /// How the volume is attached.
     pub fn access(&self) -> Access {
-        Access::Exclusive
+        self.0.attachment.access()
     }
 
     /// The volume's signed records, as the manager last gave them.

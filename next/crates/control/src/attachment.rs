@@ -31,13 +31,6 @@ pub struct Attachment {
     pub is_unopened: bool,
 }
 
-impl Attachment {
-    /// Whether the node is to be the volume's one holder from the start.
-    pub fn is_sole(&self) -> bool {
-        self.access == Access::Exclusive && !self.is_standby
-    }
-}
-
 /// All of a node's attachments.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Attachments {

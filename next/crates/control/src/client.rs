@@ -391,6 +391,18 @@ impl ManagerClient {
         Ok(signed.verify(&self.manager.key)?)
     }
 
+    /// Makes a standby the volume's only writer. The credentials have the old one fenced. Repeating it
+    /// changes nothing.
+    pub fn take_over(
+        &mut self,
+        attachment: AttachmentId,
+        volume: VolumeId,
+    ) -> Result<Credentials, Error> {
+        let request = Request::Node(NodeRequest::TakeOver { attachment, volume });
+        let signed = reply!(self.call(&request, message::PETITION_WAIT), Credentials)?;
+        Ok(signed.verify(&self.manager.key)?)
+    }
+
     /// Tells the manager of this gateway's work. Returns how soon it would like to hear again.
     pub fn report_traffic(&mut self, traffic: Traffic) -> Result<Duration, Error> {
         reply!(self.node(NodeRequest::Traffic(Box::new(traffic))), Number)

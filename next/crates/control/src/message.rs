@@ -91,6 +91,11 @@ pub enum NodeRequest {
     },
     Accuse(Vec<Accusation>),
     Traffic(Box<Traffic>),
+    /// A standby is about to write.
+    TakeOver {
+        attachment: AttachmentId,
+        volume: VolumeId,
+    },
 }
 
 /// What an admin asks.

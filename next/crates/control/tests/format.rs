@@ -85,6 +85,10 @@ fn add_enums(fixture: &mut Fixture) {
         },
         NodeRequest::Accuse(vec![accusation()]),
         NodeRequest::Traffic(Box::new(traffic())),
+        NodeRequest::TakeOver {
+            attachment: AttachmentId(1),
+            volume: VolumeId(3),
+        },
     ]);
     fixture.add_variants([
         AdminRequest::CreateVolume(volume_spec()),

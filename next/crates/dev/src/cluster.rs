@@ -372,7 +372,10 @@ impl Cluster {
         };
         // An attachment that an admin has made or changed is left as it is.
         if volume.attachments.is_empty() {
-            admin.attach(VOLUME, &self.gateways()[0].name, Access::Exclusive, false)?;
+            let access = if self.settings.gateways > 1 { Access::Shared } else { Access::Exclusive };
+for gateway in self.gateways() {
+admin.attach(VOLUME, &gateway.name, access, false)?;
+}
         }
         for gateway in self.gateways_of_volume(&mut admin)? {
             wait_for(

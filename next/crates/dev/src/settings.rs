@@ -27,7 +27,7 @@ pub struct Shape {
     pub servers: Option<u16>,
     /// The number of racks. The default is one for each server.
     pub racks: Option<u16>,
-    /// The number of gateways. The default is 1. The first volume is attached to the first.
+    /// The number of gateways. The default is 1; with more, the first volume is shared.
     pub gateways: Option<u16>,
     /// The first volume's code. The default is 4+2.
     pub code: Option<Code>,

@@ -72,7 +72,8 @@ pub struct Config {
     /// attachment's newest connection may then write, and an older one that tries is hung up on.
     /// By default, that is assumed of TCP and not of Unix sockets.
     pub behind_proxy: Option<bool>,
-    /// Accepted for the sake of existing files. The gateway keeps nothing on its disk.
+    /// Where to note the writes to shared volumes that their clients may send again. By default, the
+    /// directory that systemd provides, and otherwise one beside `key_file`.
     pub state_dir: Option<PathBuf>,
     /// Where to serve Prometheus's metrics, to whoever asks. By default, nowhere.
     pub metrics: Option<SocketAddr>,
@@ -256,6 +257,12 @@ impl Config {
     /// The [shared budget](crate::budget) for requests and replies.
     pub(crate) fn request_bytes(&self) -> u64 {
         MIN_REQUEST_BYTES + self.rest_bytes() / 2 / REQUEST_OVERHEAD_FACTOR
+    }
+
+    pub(crate) fn state_dir(&self) -> PathBuf {
+        (self.state_dir.clone())
+            .or_else(|| std::env::var_os("STATE_DIRECTORY").map(PathBuf::from))
+            .unwrap_or_else(|| self.key_file.with_extension("state"))
     }
 
     /// What the volumes of one worker share, for their caches and their unpacked writes.

@@ -17,15 +17,14 @@ use std::time::Instant;
 
 use stonework_client::{Attachment, Error};
 use stonework_control::{self as control, AttachmentId};
+use stonework_map::Access;
 
 use crate::budget::{Account, Budget};
 use crate::disconnects::{Claims, Path};
+use crate::ledger::Ledger;
 
 pub(crate) const TOO_MANY_VOLUMES: &str =
     "the gateway has as many volumes as its `memory_bytes` allows; raise that, or detach one";
-
-pub(crate) const NOT_EXCLUSIVE: &str =
-    "this release serves no shared, read-only or standby attachment; attach the volume exclusively";
 
 /// An open volume.
 pub(crate) struct Export {
@@ -35,17 +34,25 @@ pub(crate) struct Export {
     pub worker: usize,
     pub account: Account,
     pub claims: Claims,
+    /// Only a shared attachment has one.
+    pub ledger: Option<Ledger>,
 }
 
 impl Export {
     /// The export as a client that connects now sees it. NBD has no way to tell a client that is
     /// already connected of a new size.
     pub fn describe(&self, path: Path) -> stonework_nbd::Export {
-        let volume = self.attachment.credentials().volume;
+        let (volume, access) = (
+            self.attachment.credentials().volume,
+            self.attachment.access(),
+        );
         stonework_nbd::Export {
             size_bytes: volume.size_bytes,
-            read_only: false,
-            multi_connection: path == Path::Direct,
+            read_only: access == Access::ReadOnly,
+            // A sharer's second copy may come on another connection before the first is seen to end.
+            multi_connection: path == Path::Direct && access != Access::Shared,
+            // A sharer can write only whole sectors. But a client that is told so may read, patch and
+            // rewrite a sector, and so silently undo another sharer's write. It must get an error.
             minimum_block_bytes: 1,
             preferred_block_bytes: volume.block_bytes,
         }
@@ -132,7 +139,7 @@ impl Exports {
                 id: listed.id,
                 name: listed.name.clone(),
                 export: export_of(listed.id),
-                refusal: refusal.or((!listed.is_sole()).then_some(NOT_EXCLUSIVE)),
+                refusal,
             };
             (key_of(&listed.capability.export_name()), entry)
         };
@@ -149,6 +156,7 @@ impl Exports {
         listed: &control::Attachment,
         attachment: Attachment,
         worker: usize,
+        ledger: Option<Ledger>,
     ) -> Arc<Export> {
         let export = Arc::new(Export {
             block_bytes: attachment.credentials().volume.block_bytes as usize,
@@ -156,6 +164,7 @@ impl Exports {
             worker,
             account: Account::new(self.budget.clone()),
             claims: Claims::new(*lock(&self.retired_at)),
+            ledger,
         });
         let entry = Entry {
             id: listed.id,

@@ -23,6 +23,7 @@ mod connections;
 mod disconnects;
 mod error;
 mod exports;
+mod ledger;
 mod listener;
 mod metrics;
 mod metrics_report;
@@ -48,6 +49,7 @@ use budget::Budget;
 pub use config::{Config, DEFAULT_SOCKET_DIR, TlsConfig};
 pub use error::Error;
 use exports::Exports;
+use ledger::Ledgers;
 use listener::Listener;
 use session::SessionContext;
 pub use sockets::MAX_SOCKET_DIR_BYTES;
@@ -88,10 +90,12 @@ pub fn run(config: Config, shutdown: Arc<AtomicBool>) -> Result<(), Error> {
         )
     };
     let _metrics = config.metrics.map(serve_metrics).transpose()?;
+    let ledgers = Arc::new(Ledgers::new(config.state_dir()));
     let watcher = Watcher::new(
         manager,
         key.public(),
         exports.clone(),
+        ledgers.clone(),
         pool.workers(),
         &listener,
         &config,
@@ -101,5 +105,7 @@ pub fn run(config: Config, shutdown: Arc<AtomicBool>) -> Result<(), Error> {
     let result = listener.run(&config, &pool, &shutdown, || watcher.is_finished());
     pool.wind_down();
     exports.close();
+    drop(pool);
+    ledgers.close();
     result
 }

@@ -35,6 +35,7 @@ pub(crate) enum Step {
 pub(crate) struct Parts {
     kind: Kind,
     block_bytes: u64,
+    cookie: u64,
     /// `None` once the reply has begun.
     ticket: Option<Ticket>,
     /// The bytes that no part has covered yet.
@@ -55,6 +56,7 @@ impl Parts {
         Self {
             kind,
             block_bytes,
+            cookie: ticket.cookie(),
             ticket: Some(ticket),
             rest: bytes,
             arriving_bytes: 0,
@@ -75,6 +77,10 @@ impl Parts {
             }
             None => least_bytes.max(Kind::Write.weight_of(self.arriving_bytes)),
         }
+    }
+
+    pub fn cookie(&self) -> u64 {
+        self.cookie
     }
 
     pub fn has_part_in_hand(&self) -> bool {

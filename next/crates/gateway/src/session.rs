@@ -21,12 +21,14 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use mio::Registry;
 use stonework_client::{Attachment, Error, Reply, Request};
+use stonework_map::SECTOR_BYTES;
 use stonework_nbd::{Command, Connection, Event, Extent, Failure, Ticket, TlsPolicy};
 
 use crate::budget::Kind;
 use crate::connections::ConnectionPermit;
 use crate::disconnects::{Admission, Candidate, DisconnectGuard, Path, WriteRecord};
 use crate::exports::{Export, Exports, Lookup};
+use crate::ledger::{Fingerprint, ResendGuard};
 use crate::parts::{Parts, Step};
 use crate::socket::{Delivery, Socket};
 
@@ -127,6 +129,8 @@ impl RequestTicket {
 struct WaitingRequest {
     ticket: Option<Ticket>,
     request: Request,
+    /// The bytes of the whole request, if this is its first part.
+    bytes: Range<u64>,
     candidate: Candidate,
 }
 
@@ -176,6 +180,8 @@ pub(crate) struct Session {
     export: Option<Arc<Export>>,
     /// Made together with `export`.
     guard: Option<DisconnectGuard>,
+    /// Only a sharer's connection has one.
+    resend_guard: Option<ResendGuard>,
     /// Later requests may overtake these.
     waiting: Vec<WaitingRequest>,
     parts: Option<Parts>,
@@ -220,6 +226,7 @@ impl Session {
             negotiate_by: now + NEGOTIATION_TIMEOUT,
             export: None,
             guard: None,
+            resend_guard: None,
             waiting: Vec::new(),
             parts: None,
             progressed_at: now,
@@ -472,6 +479,7 @@ impl Session {
         let (Some(parts), Some(export)) = (&mut self.parts, &self.export) else {
             return false;
         };
+        let cookie = parts.cookie();
         let step = parts.poll(&mut self.nbd, |bytes| {
             let taken_bytes = export.account.take_up_to(bytes);
             self.charged_bytes += taken_bytes;
@@ -486,12 +494,27 @@ impl Session {
                 self.count(&request);
                 start(RequestTicket::new(None, request, record));
             }
-            Step::End => self.parts = None,
+            Step::End => {
+                self.parts = None;
+                self.note_reply(cookie);
+            }
         }
         true
     }
 
-    fn handle_nbd_event(&mut self, event: Event, now: Instant) {
+    fn handle_nbd_event(&mut self, mut event: Event, now: Instant) {
+        if let (Some(resend_guard), Some(export)) = (&mut self.resend_guard, &self.export) {
+            match &mut event {
+                Event::Disconnect => resend_guard.handle_disconnect(),
+                Event::LongWrite { ticket, .. } => resend_guard.handle_request(ticket.cookie()),
+                Event::Request { ticket, command } => {
+                    resend_guard.handle_request(ticket.cookie());
+                    shrink_trim(command, export.block_bytes as u64);
+                }
+                _ => {}
+            }
+        }
+
         match event {
             Event::List => self.pending_option = Some(PendingOption::List),
             Event::Lookup { name, opening } => {
@@ -547,11 +570,12 @@ impl Session {
     /// Lets the request wait for the guard to admit these bytes.
     fn offer(&mut self, ticket: Option<Ticket>, request: Request, bytes: Range<u64>, now: Instant) {
         let Some(guard) = &mut self.guard else { return };
-        let candidate = guard.handle_request(bytes, is_write(&request), now);
+        let candidate = guard.handle_request(bytes.clone(), is_write(&request), now);
         self.count(&request);
         self.waiting.push(WaitingRequest {
             ticket,
             request,
+            bytes,
             candidate,
         });
     }
@@ -574,7 +598,9 @@ impl Session {
             return self.stop_serving();
         }
         let has_writes = self.has_writes();
-        let (Some(guard), Some(socket)) = (&mut self.guard, &self.socket) else {
+        let (Some(export), Some(guard), Some(socket)) =
+            (&self.export, &mut self.guard, &self.socket)
+        else {
             return;
         };
         if has_writes {
@@ -582,12 +608,22 @@ impl Session {
             guard.time_probe(socket, now);
         }
 
-        let mut is_gone = false;
+        let (mut is_gone, mut refused) = (false, Vec::new());
         for mut waiting in std::mem::take(&mut self.waiting) {
             match guard.admit(&mut waiting.candidate, now) {
                 Admission::Start(record) => {
+                    let checked = match &mut self.resend_guard {
+                        Some(resend_guard) if is_write(&waiting.request) => {
+                            check_shared_write(export, resend_guard, &waiting, self.parts.as_ref())
+                        }
+                        _ => Ok(()),
+                    };
+                    let ticket = RequestTicket::new(waiting.ticket, waiting.request, record);
                     self.progressed_at = now;
-                    start(RequestTicket::new(waiting.ticket, waiting.request, record));
+                    match checked {
+                        Ok(()) => start(ticket),
+                        Err(error) => refused.push((ticket, error)),
+                    }
                 }
                 admission => {
                     is_gone |= matches!(admission, Admission::Drop);
@@ -604,11 +640,18 @@ impl Session {
             }
             self.stop_serving();
         }
+        for (ticket, error) in refused {
+            self.finish(ticket, Err(error), now);
+            self.wake_by(now);
+        }
     }
 
     /// Starts no further request. The client sends those again, if it reconnects.
     fn stop_serving(&mut self) {
         self.stage = SessionStage::Closing;
+        if let Some(resend_guard) = &mut self.resend_guard {
+            resend_guard.handle_loss();
+        }
         self.guard = None;
         self.parts = None;
         for WaitingRequest { request, .. } in std::mem::take(&mut self.waiting) {
@@ -693,6 +736,9 @@ impl Session {
                             socket,
                             self.greeted_at,
                         ));
+                        let may_outlive_host = path == Path::Proxied || !socket.has_local_peer();
+                        self.resend_guard = (export.ledger.clone())
+                            .map(|ledger| ResendGuard::new(ledger, may_outlive_host));
                         self.export = Some(export);
                     }
                 }
@@ -748,7 +794,15 @@ impl Session {
         }
     }
 
+    fn note_reply(&mut self, cookie: u64) {
+        if let Some(resend_guard) = &mut self.resend_guard {
+            resend_guard.handle_reply(cookie);
+        }
+    }
+
     fn reply(&mut self, ticket: Ticket, result: Result<Reply, Failure>) {
+        self.note_reply(ticket.cookie());
+
         match result {
             Ok(Reply::Done) => self.nbd.reply_done(ticket),
             Ok(Reply::Read { mut data, .. }) => {
@@ -888,6 +942,49 @@ impl Session {
 
 fn is_write(request: &Request) -> bool {
     matches!(request, Request::Write { .. } | Request::Trim { .. })
+}
+
+/// Refuses a sharer's write or trim that could undo another sharer's, before any part of it starts.
+/// The client gets only an `errno`, so the reason goes to the log.
+fn check_shared_write(
+    export: &Export,
+    resend_guard: &mut ResendGuard,
+    write: &WaitingRequest,
+    parts: Option<&Parts>,
+) -> Result<(), Error> {
+    let name = export.attachment.name();
+    let refuse = |reason: &dyn std::fmt::Display, error| {
+        tracing::warn!(volume = name, "refused a write to {name}: {reason}");
+        Err(error)
+    };
+    let block_bytes = SECTOR_BYTES as u32;
+    if !(write.bytes.start | write.bytes.end).is_multiple_of(block_bytes.into()) {
+        let error = Error::PartialBlock { block_bytes };
+        return refuse(&error, error);
+    }
+    if write.bytes.is_empty() {
+        return Ok(());
+    }
+
+    let cookie = write.ticket.as_ref().map(Ticket::cookie);
+    let cookie = cookie.or(parts.map(Parts::cookie));
+    let cookie = cookie.expect("a request without a ticket is a part");
+    (resend_guard.admit(cookie, Fingerprint::of(&write.bytes, &write.request)))
+        .or_else(|doubt| refuse(&doubt, Error::Refused))
+}
+
+/// NBD lets a trim leave any of its bytes as they are. A sharer's covers only its whole blocks, which
+/// may be none.
+fn shrink_trim(command: &mut Command, block_bytes: u64) {
+    if let Command::Trim {
+        offset,
+        length_bytes,
+    } = command
+    {
+        let end = (*offset + u64::from(*length_bytes)) / block_bytes * block_bytes;
+        *offset = offset.next_multiple_of(block_bytes).min(end);
+        *length_bytes = (end - *offset) as u32;
+    }
 }
 
 /// What a request is charged.

@@ -89,7 +89,7 @@ fn attachment() -> stonework_client::Attachment {
     let manager = ManagerClient::new(key.clone(), address);
     let uplink = Uplink::new(&Helpers::start().unwrap(), key, manager);
     let (worker, _) = WorkerHandle::new(&uplink, 0).unwrap();
-    worker.mailbox.open(&listed(1), credentials).unwrap()
+    worker.mailbox.open(&listed(1), credentials)
 }
 
 struct Gateway {
@@ -109,7 +109,7 @@ impl Gateway {
 
     fn with_budget(path: Path, budget: Arc<Budget>) -> Self {
         let exports = Arc::new(Exports::new(budget.clone(), vec!["v".into()]));
-        let export = exports.insert(&listed(1), attachment(), 0);
+        let export = exports.insert(&listed(1), attachment(), 0, None);
         let context = Arc::new(SessionContext {
             exports,
             tls: None,
@@ -315,17 +315,6 @@ fn a_session_that_winds_down_answers_what_it_has_in_hand_and_takes_no_more() {
 
     assert!(guest.finish(write, Ok(Reply::Done)).is_empty() && guest.has_output());
     guest.assert_hung_up_on();
-}
-
-#[test]
-fn an_attachment_that_is_not_exclusive_is_refused_with_the_reason() {
-    let exports = &Gateway::new().context.exports;
-    let shared = Attachment {
-        access: Access::Shared,
-        ..listed(1)
-    };
-    exports.replace(&[shared], |_| None);
-    assert!(matches!(exports.find("v", None), Lookup::Missing(why) if why.contains("exclusively")));
 }
 
 #[test]

@@ -143,6 +143,16 @@ impl Socket {
         })
     }
 
+    /// Whether the socket's other end is on this host.
+    pub fn has_local_peer(&self) -> bool {
+        match &self.plain.stream {
+            Stream::Tcp(stream) => {
+                (stream.peer_addr()).is_ok_and(|it| it.ip().to_canonical().is_loopback())
+            }
+            Stream::Unix(_) => true,
+        }
+    }
+
     /// Takes the socket out of its worker's poll, for another worker to [rejoin](Self::rejoin).
     pub fn leave(&mut self, registry: &Registry) -> io::Result<()> {
         registry.deregister(self.plain.stream.source())

@@ -21,11 +21,12 @@ use stonework_client::Error;
 use stonework_control::{
     self as control, AttachmentId, Attachments, ManagerClient, RefusalKind, Serving,
 };
-use stonework_map::{Petition, PublicKey};
+use stonework_map::{Access, Petition, PublicKey};
 
 use crate::address::Address;
 use crate::config::Config;
-use crate::exports::{Export, Exports, NOT_EXCLUSIVE, TOO_MANY_VOLUMES};
+use crate::exports::{Export, Exports, TOO_MANY_VOLUMES};
+use crate::ledger::Ledgers;
 use crate::listener::Listener;
 use crate::metrics_report::TrafficReporter;
 use crate::readiness::Readiness;
@@ -39,6 +40,7 @@ pub(crate) struct Watcher {
     manager: ManagerClient,
     key: PublicKey,
     exports: Arc<Exports>,
+    ledgers: Arc<Ledgers>,
     workers: Arc<[WorkerHandle]>,
     address: Address,
     requires_tls: bool,
@@ -62,6 +64,7 @@ impl Watcher {
         manager: ManagerClient,
         key: PublicKey,
         exports: Arc<Exports>,
+        ledgers: Arc<Ledgers>,
         workers: Arc<[WorkerHandle]>,
         listener: &Listener,
         config: &Config,
@@ -70,6 +73,7 @@ impl Watcher {
             manager,
             key,
             exports,
+            ledgers,
             workers,
             address: listener.address(config),
             requires_tls: config.requires_tls(),
@@ -165,6 +169,11 @@ impl Watcher {
         let listed = response?;
         if listed.digest != self.listed.digest {
             self.changed_at = Instant::now();
+            // A gateway that is stopping must leave its ledgers as they are.
+            if self.exports.is_closed() {
+                return Ok(());
+            }
+            self.ledgers.retain(&listed.list);
             self.handle_list(listed);
         }
         self.bind_sockets();
@@ -209,16 +218,6 @@ impl Watcher {
             tracing::error!(volume = name, "cannot serve {name}: {TOO_MANY_VOLUMES}");
         }
 
-        let is_new = |id| self.listed.list.iter().all(|it| it.id != id);
-        for refused in listed
-            .list
-            .iter()
-            .filter(|it| !it.is_sole() && is_new(it.id))
-        {
-            let name = &refused.name;
-            tracing::error!(volume = name, "cannot serve {name}: {NOT_EXCLUSIVE}");
-        }
-
         (self.exports).replace(&listed.list, |id| self.served.get(&id).cloned());
         if let Some(sockets) = &self.sockets {
             sockets.retain(&listed.list);
@@ -257,8 +256,7 @@ impl Watcher {
         match self.served.get(&listed.id).map(|export| &export.attachment) {
             Some(attachment) if attachment.ended().is_none() => attachment.follow(listed),
             Some(_) if !listed.is_unopened => {}
-            _ if listed.is_sole() => self.open(listed)?,
-            _ => {}
+            _ => self.open(listed)?,
         }
         Ok(())
     }
@@ -277,13 +275,32 @@ impl Watcher {
             self.exports.retire(earlier, Error::Fenced);
         }
 
-        let worker = self.least_busy_worker();
-        let opened = self.workers[worker].mailbox.open(listed, credentials);
-        let attachment = opened.expect("only sole attachments are opened");
-        let name = &listed.name;
-        tracing::info!(volume = name, "serving {name}");
+        let (name, is_shared) = (&listed.name, listed.access == Access::Shared);
+        let ledger = is_shared.then(|| self.ledgers.open(&listed.capability));
+        let ledger = match ledger.transpose() {
+            Ok(ledger) => ledger,
+            // This is tried again after the next watch.
+            Err(error) => {
+                let directory = self.ledgers.directory().display();
+                tracing::error!(
+                    volume = name,
+                    %error,
+                    "cannot serve the shared volume {name}: `state_dir` is {directory}, and must be writable"
+                );
+                return Ok(());
+            }
+        };
 
-        let export = self.exports.insert(listed, attachment, worker);
+        let worker = self.least_busy_worker();
+        let attachment = self.workers[worker].mailbox.open(listed, credentials);
+        let mode = if listed.is_standby {
+            "standby".into()
+        } else {
+            format!("{:?}", listed.access)
+        };
+        tracing::info!(volume = name, "serving {name} ({mode})");
+
+        let export = self.exports.insert(listed, attachment, worker, ledger);
         self.served.insert(listed.id, export);
         self.notify_workers();
         Ok(())

@@ -40,6 +40,7 @@ pub(crate) fn fence_holds(registry: &Registry, liveness: &Liveness, id: VolumeId
     };
     is_vouched_for(liveness, volume)
         && !entry.needs_fence
+        && entry.ended_attachments.is_empty()
         && !entry.needs_relearning
         && (volume.log.id.0 > entry.fenced_at
             || has_quorum(liveness, volume.code, log_members(volume), has_it))

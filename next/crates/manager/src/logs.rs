@@ -82,7 +82,8 @@ impl LogPlacer<'_> {
         let mut nearness = BTreeMap::<ServerId, usize>::new();
         let host = registry
             .attached(volume.id)
-            .and_then(|(_, node)| registry.attachments_of(node).ok());
+            .next()
+            .and_then(|(_, it)| registry.attachments_of(&it.node).ok());
         let neighbours = host
             .into_iter()
             .flatten()
@@ -172,7 +173,7 @@ impl LogPlacer<'_> {
     /// Whether a new log on the same servers would be several times as large.
     pub(crate) fn is_too_small(&self, volume: &Volume) -> bool {
         let is_small = |server| volume.log.quota_bytes < self.equal_share(server) / 4;
-        !volume.is_idle()
+        volume.user.is_some()
             && volume.log.quota_bytes < volume.size_bytes / VOLUME_FRACTION / 4
             && self.registered_members(volume).all(is_small)
             && volume.log.quota_bytes

@@ -463,9 +463,8 @@ impl Manager {
                     registry.check_current()
                 }
             }
-            Request::Node(NodeRequest::Find { .. }) | Request::Join { .. } => {
-                registry.check_current()
-            }
+            Request::Node(NodeRequest::Find { .. } | NodeRequest::TakeOver { .. })
+            | Request::Join { .. } => registry.check_current(),
             _ => Ok(()),
         }
     }
@@ -531,14 +530,14 @@ impl Manager {
                         .hint("see `stonework status`"));
                 }
                 Ok(Reply::Credentials(
-                    self.registry.credentials(volume).signed().into(),
+                    self.registry.credentials_of(attachment).signed().into(),
                 ))
             }
             Awaited::Find { key, attachment } => {
                 self.check_attached(attachment, volume, &key)?;
                 Ok(Reply::Attachment(Box::new(SignedAttachment {
                     attachment: attachments::describe(&self.registry, attachment),
-                    credentials: self.registry.credentials(volume).signed(),
+                    credentials: self.registry.credentials_of(attachment).signed(),
                 })))
             }
         }
@@ -581,12 +580,32 @@ impl Manager {
                 petition,
             } => {
                 self.check_attached(attachment, volume, &key)?;
-                self.upkeep.note_word_from_holder(volume, now);
+                if self.registry.holder(volume) == Some(&node) {
+                    self.upkeep.note_word_from_holder(volume, now);
+                }
+                if let Petition::Share | Petition::Retire(_) = petition {
+                    attachments::note_petition(&mut self.registry, attachment, &petition);
+                    self.upkeep.review_now(volume);
+                }
                 let is_refresh = petition == Petition::Refresh;
                 let petition = (!is_refresh).then_some((attachment, petition));
                 (
                     volume,
                     petition,
+                    Awaited::Petition {
+                        key,
+                        attachment,
+                        is_refresh,
+                    },
+                )
+            }
+            NodeRequest::TakeOver { attachment, volume } => {
+                self.check_attached(attachment, volume, &key)?;
+                attachments::take_over(&mut self.registry, attachment)?;
+                let is_refresh = false;
+                (
+                    volume,
+                    None,
                     Awaited::Petition {
                         key,
                         attachment,
@@ -755,8 +774,18 @@ impl Manager {
                 node,
                 access,
                 force,
-            } => attachments::attach(registry, &self.watchers, &volume, node, access, force)?,
-            AttachStandby { .. } => return Err(attachments::unsupported("standbys")),
+            } => {
+                let kind = attachments::Kind::Plain(access);
+                attachments::attach(registry, &self.watchers, &volume, node, kind, force)?
+            }
+            AttachStandby {
+                volume,
+                node,
+                force,
+            } => {
+                let kind = attachments::Kind::Standby;
+                attachments::attach(registry, &self.watchers, &volume, node, kind, force)?
+            }
             Detach { volume, node } => attachments::detach(registry, &volume, node.as_deref())?,
             DeleteVolume { name, force } => {
                 return volumes::delete(registry, admin, &name, force)

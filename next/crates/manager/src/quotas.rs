@@ -270,7 +270,8 @@ impl Quotas {
             let volume = registry.volume(id);
             let least_parts = self.least_parts(volume);
             // A holder is not disturbed for a trifle.
-            if quota_parts(volume) > least_parts + least_parts / 32 {
+            if quota_parts(volume) > least_parts + least_parts / 32 && volume.log.sharing.is_none()
+            {
                 self.shrinking.insert(id);
                 is_coming = true;
             }
@@ -343,7 +344,9 @@ impl Quotas {
             "acknowledged writes may count on the quota"
         );
         let has_surplus = self.surplus_since.remove(&next.id).is_some();
-        if !self.shrinking.remove(&next.id) && !has_surplus && !next.is_idle() {
+        let is_wanted = self.shrinking.remove(&next.id) || has_surplus || next.is_idle();
+        // A shared log's room was measured against the quotas as they are.
+        if !is_wanted || next.is_shared() {
             return;
         }
 

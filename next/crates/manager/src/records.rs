@@ -16,7 +16,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use stonework_control::AttachmentId;
 use stonework_ledger::{Relearned, next};
-use stonework_map::{Afterwards, Commit, Generation, Petition, PublicKey, User, Volume, VolumeId};
+use stonework_map::{
+    Afterwards, Commit, Generation, Grants, Mode, Petition, PublicKey, User, Volume, VolumeId,
+};
 use stonework_task::PetitionId;
 
 use crate::liveness::Liveness;
@@ -369,14 +371,20 @@ impl Parts<'_> {
         let has_new_generation = next.generation != entry.record.generation;
         let is_fence = has_new_generation
             && next.user.is_none()
+            && !next.is_shared()
+            && next.grants.epoch == entry.record.grants.epoch
             && next.view.commit == entry.record.view.commit;
         let is_stranger = |user: User| {
-            let holder = registry
-                .attached(next.id)
-                .map(|(_, node)| registry.nodes[node].key);
-            has_new_generation && user.key != registry.meta.manager && Some(user.key) != holder
+            let mut writers = registry.writers(next.id);
+            has_new_generation
+                && user.key != registry.meta.manager
+                && writers.all(|node| registry.nodes[node].key != user.key)
         };
+        let has_ended = |id: &AttachmentId| !registry.attachments.contains_key(id);
+        let may_turn_epoch = entry.has_unknown_grants || !entry.ended_attachments.is_empty();
         next.size_bytes <= entry.size_bytes
+            && next.grants.fenced.iter().all(has_ended)
+            && (next.grants.epoch == entry.record.grants.epoch || may_turn_epoch)
             && (entry.is_deleted || !next.is_deleted)
             && (entry.is_deleted
                 || entry.needs_fence
@@ -391,8 +399,25 @@ impl Parts<'_> {
         let (mut next, cause) = match (entry.is_deleted, entry.needs_fence) {
             (true, _) => (next::delete(&entry.record), Cause::Fence),
             (false, true) => (next::fence(&entry.record), Cause::Fence),
+            (false, false) if entry.needs_new_epoch() => (next::fence(&entry.record), Cause::Fence),
             (false, false) => (next::copy(&entry.record), Cause::Other),
         };
+        if entry.needs_new_epoch() {
+            next.grants = Grants {
+                epoch: next.revision,
+                fenced: Vec::new(),
+            };
+        }
+
+        // One record voids them all. A writer's end has called for its fence already.
+        let revision = entry.record.revision;
+        for &ended in &entry.ended_attachments {
+            let before = Volume {
+                revision,
+                ..next.clone()
+            };
+            next = next::revoke(&before, ended, false).unwrap_or(next);
+        }
         (next.size_bytes, next.limits) = (entry.size_bytes, entry.limits);
         Some((next, cause))
     }
@@ -427,8 +452,16 @@ impl Parts<'_> {
         if !has_right || volume.is_deleted {
             return Outcome::Nothing;
         }
+        let is_sole = self.registry.mode(id) == Mode::Sole;
+        let may_open = ticket.attachment.is_none_or(|it| {
+            self.registry.attachments[&it].access.may_write() && (is_sole || !volume.is_shared())
+        });
         match ticket.petition {
+            Petition::Share if !is_sole => {
+                next::share(&volume, || self.placer().idle_plan(&volume)).into()
+            }
             Petition::Refresh | Petition::Share | Petition::Retire(_) => Outcome::Nothing,
+            Petition::Open { .. } if !may_open => Outcome::Nothing,
             Petition::Open { incarnation, after } => self.open(
                 &volume,
                 User {
@@ -437,12 +470,6 @@ impl Parts<'_> {
                 },
                 after,
             ),
-            // No attachment is shared, so no log may be.
-            Petition::Commit(ref commit)
-                if matches!(commit.afterwards, Afterwards::Share { .. }) =>
-            {
-                Outcome::Nothing
-            }
             Petition::Commit(ref commit) => self.commit(&volume, &ticket.key, commit).into(),
             Petition::Room { .. } if !volume.is_used_by(&ticket.key) => Outcome::Nothing,
             Petition::Room {
@@ -489,6 +516,9 @@ impl Parts<'_> {
     fn commit(&mut self, volume: &Volume, sender: &PublicKey, commit: &Commit) -> Option<Volume> {
         let plan = || match commit.afterwards {
             Afterwards::Release => self.placer().idle_plan(volume),
+            Afterwards::Share(_) if self.registry.mode(volume.id) != Mode::Shared => {
+                self.placer().idle_plan(volume)
+            }
             _ => self.placer().successor(volume),
         };
         let mut next = next::commit(&self.registry.credentials(volume.id), sender, commit, plan)?;

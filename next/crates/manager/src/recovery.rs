@@ -305,7 +305,7 @@ fn withdraw_rights(registry: &mut Registry) {
 
     let steward = registry.meta.manager;
     for id in registry.kept_volumes().clone() {
-        if registry.attached(id).is_none()
+        if registry.holder(id).is_none()
             && registry.volume(id).user.is_some_and(|it| it.key != steward)
         {
             registry.want_fence(id);
@@ -327,7 +327,7 @@ pub(crate) fn adopt_attachment(
     });
     // The id must not be one that the manager will give out.
     let is_free = !registry.attachments.contains_key(&id) && id.0 < registry.meta.first_number;
-    if registry.is_current() || !is_user || !is_free || registry.attached(volume).is_some() {
+    if registry.is_current() || !is_user || !is_free || registry.holder(volume).is_some() {
         return;
     }
 
@@ -340,6 +340,12 @@ pub(crate) fn adopt_attachment(
         }
         _ => return,
     };
+    // The user shows that every other writer has left, and that the node has no other attachment.
+    let rivals =
+        (registry.attached(volume)).filter(|(_, it)| it.access.may_write() || it.node == node);
+    for rival in Vec::from_iter(rivals.map(|(rival, _)| rival)) {
+        registry.detach(rival);
+    }
     registry.adopt_attachment(id, volume, node);
 }
 

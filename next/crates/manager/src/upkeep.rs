@@ -5,14 +5,15 @@
 //! commit and leave its log. A server that keeps restarting must not keep a guest pausing, so these
 //! demands come at doubling intervals.
 //!
-//! The steward closes the logs that no holder will: that of a detached volume, and that of a holder
+//! The steward closes the logs that no holder will: a shared one, that of a detached volume,
+//! and that of a holder
 //! which is silent, or deaf to a demand. Time counts against a holder only while a close could succeed.
 //! A correct holder loses only time by it, since it opens the volume again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use stonework_map::{Epoch, Generation, Volume, VolumeId};
+use stonework_map::{Epoch, Generation, Mode, Volume, VolumeId};
 
 use crate::liveness::Liveness;
 use crate::logs::LogPlacer;
@@ -87,6 +88,11 @@ impl Upkeep {
     /// Has every volume reviewed in this turn.
     pub(crate) fn review_soon(&mut self) {
         self.is_review_due = true;
+    }
+
+    /// Has this volume reviewed in this turn.
+    pub(crate) fn review_now(&mut self, volume: VolumeId) {
+        self.due.insert(volume);
     }
 
     pub(crate) fn note_word_from_holder(&mut self, volume: VolumeId, now: Instant) {
@@ -270,7 +276,16 @@ impl Upkeep {
             return;
         }
 
-        let is_abandoned = volume.is_used_by(&steward) || registry.attached(id).is_none();
+        let is_sole = registry.mode(id) == Mode::Sole;
+        let is_outdated = registry.volumes[&id].is_retiring() || registry.has_old_epoch(volume);
+        if volume.is_shared() && !is_sole && !is_outdated {
+            return;
+        }
+
+        // A sharer learns from the steward's close what has become of its writes.
+        let is_abandoned = volume.is_used_by(&steward)
+            || registry.holder(id).is_none()
+            || volume.user.is_none() && (volume.log.sharing.is_some() || !is_sole);
         let is_due = is_abandoned || self.has_holder_failed(placer, watchers, id);
         if !is_due || !placer.can_be_closed(volume) || self.settling.len() >= MAX_CLOSES {
             return;
@@ -298,12 +313,14 @@ impl Upkeep {
         let entry = &registry.volumes[&id];
         let volume: &Volume = &entry.record;
         let is_in_touch = registry
-            .attached(id)
-            .is_some_and(|(_, node)| watchers.is_up(node, now));
+            .holder(id)
+            .is_some_and(|node| watchers.is_up(node, now));
         // A manager that has just started or woken has not given the holder its chance.
         let is_excused = placer.liveness.is_in_grace_period() || !placer.can_be_closed(volume);
-        let is_owing =
-            entry.is_retiring() || volume.log.is_fenced || registry.has_old_epoch(volume);
+        let is_owing = entry.is_retiring()
+            || volume.log.is_fenced
+            || registry.has_old_epoch(volume)
+            || registry.mode(id) != Mode::Sole;
 
         let grace = self.holder_grace;
         let watch = self.watch(id, now);

@@ -59,7 +59,7 @@ struct Up {
     /// How many racks to spread the servers over [default: one for each server]
     #[arg(long, value_name = "N")]
     racks: Option<u16>,
-    /// How many gateways. They have consecutive ports, and vol0 is attached to the first [default: 1]
+    /// How many gateways. With several, vol0 is shared, on consecutive ports [default: 1]
     #[arg(long, value_name = "N")]
     gateways: Option<u16>,
     /// vol0's erasure code [default: 4+2]

@@ -60,7 +60,7 @@ impl Handle {
             resources: resources.clone(),
             manager,
             key,
-            role,
+            role: Cell::new(role),
             watchdog: Rc::default(),
             holder: RefCell::new(None),
             is_holding: Cell::new(false),
@@ -79,9 +79,9 @@ impl Handle {
     /// once.
     pub fn ready(&self) -> impl Future<Output = Result<(), Error>> + use<> {
         self.state.spawn(async |state| {
-            if state.role != Role::Standby
+            if state.role.get() != Role::Standby
                 && let Way::Shared(log) = state.way().await
-                && state.role == Role::Writer
+                && state.role.get() == Role::Writer
                 && log.entry_sectors() == 0
             {
                 state.sharer.retire(&log).await;
@@ -110,6 +110,12 @@ impl Handle {
     /// Takes credentials that have come without a petition.
     pub fn update(&self, credentials: Credentials) {
         self.state.session().update(credentials);
+    }
+
+    /// Makes a standby a writer. It must have the credentials in which the manager has done that.
+    pub fn take_over(&self) {
+        assert_eq!(self.state.role.replace(Role::Writer), Role::Standby);
+        self.state.changed().notify();
     }
 
     /// The newest credentials that the handle has.
@@ -175,7 +181,7 @@ struct State {
     resources: Resources,
     manager: Petitioner,
     key: Arc<NodeKey>,
-    role: Role,
+    role: Cell<Role>,
     sharer: Sharer,
     /// Knows the requests that have not gone straight to a holder.
     watchdog: Rc<Watchdog>,
@@ -200,7 +206,7 @@ impl State {
     }
 
     fn wants_sole(&self) -> bool {
-        self.role == Role::Writer && self.session().credentials().demands.mode == Mode::Sole
+        self.role.get() == Role::Writer && self.session().credentials().demands.mode == Mode::Sole
     }
 
     fn open_holder(&self) -> Option<Rc<Holder>> {
@@ -340,7 +346,7 @@ impl State {
     ) -> impl Future<Output = Result<Reply, Error>> + use<> {
         let bytes = request.bytes();
         self.spawn(async move |state| {
-            if request.is_change() && state.role != Role::Writer {
+            if request.is_change() && state.role.get() != Role::Writer {
                 return Err(Error::ReadOnly);
             }
             if let Some(outcome) = request.at_once(state.session().volume().size_bytes) {

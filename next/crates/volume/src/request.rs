@@ -49,7 +49,8 @@ impl Request {
     }
 
     /// Whether it is a write or a trim.
-    pub(crate) fn is_change(&self) -> bool {
+    /// Whether it is a write or a trim.
+    pub fn is_change(&self) -> bool {
         matches!(self, Self::Write { .. } | Self::Trim { .. })
     }
 
@@ -132,11 +133,11 @@ pub enum Error {
     },
     /// Nothing was done.
     #[error(
-        "a shared volume is written in whole blocks of {block_bytes} bytes; attach it exclusively \
+        "a shared volume is written in whole sectors of {block_bytes} bytes; attach it exclusively \
          to write less"
     )]
     PartialBlock {
-        /// The volume's block size.
+        /// The size of a sector.
         block_bytes: u32,
     },
     /// Nothing was done.

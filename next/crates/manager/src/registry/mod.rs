@@ -9,8 +9,8 @@
 //! **Invariants.**
 //! - The indexes agree with the tables. They are not stored, and each start rebuilds them.
 //! - No id is used twice, even after a restore from a back-up or a start on an old copy.
-//! - A volume has at most one attachment, and the end of one calls for a fence.
 
+mod attachments;
 mod checksum;
 mod events;
 mod group_volumes;
@@ -19,13 +19,15 @@ mod state;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::{Bound, Deref};
 
-use stonework_control::{AttachmentId, Capability, Kind, Refusal, RefusalKind, Revocation, Role};
+use stonework_control::{AttachmentId, Kind, Refusal, RefusalKind, Revocation, Role};
 use stonework_map::{
     Admission, Code, Credentials, Demands, Endpoint, Epoch, Group, GroupId, Limits, MemberReport,
     NodeKey, Position, Proposal, PublicKey, Record, Seat, ServerId, Signed, Term, Verified, Volume,
     VolumeId,
 };
 
+pub(crate) use self::attachments::MAX_ATTACHMENTS;
+use self::attachments::VolumeAttachments;
 pub(crate) use self::events::{Event, RecordRef};
 pub(crate) use self::group_volumes::{GroupVolumes, ServerLogs};
 pub(crate) use self::state::{
@@ -82,7 +84,7 @@ pub(crate) struct Registry {
     kept_volumes: BTreeSet<VolumeId>,
     group_volumes: BTreeMap<GroupId, GroupVolumes>,
     server_logs: BTreeMap<ServerId, ServerLogs>,
-    volume_attachments: BTreeMap<VolumeId, AttachmentId>,
+    volume_attachments: BTreeMap<VolumeId, VolumeAttachments>,
     /// It has an entry for every node.
     node_attachments: BTreeMap<String, BTreeSet<AttachmentId>>,
     applied_requests: HashSet<u128>,
@@ -515,7 +517,7 @@ impl Registry {
         self.state.servers.edit(&id).relocations += 1;
         self.events.push(Event::ServerRelocated);
         for volume in self.logs_on(id).volumes.clone() {
-            self.tell_holder(volume);
+            self.tell_attached(volume);
         }
     }
 
@@ -628,7 +630,7 @@ impl Registry {
     /// Ends the node's attachments too.
     pub(crate) fn remove_node(&mut self, name: &str) {
         for id in self.node_attachments[name].clone() {
-            self.detach(self.state.attachments[&id].volume);
+            self.detach(id);
         }
         self.node_attachments.remove(name);
         self.remove_token(name);
@@ -793,7 +795,7 @@ impl Registry {
 
         self.state.groups.insert(id, Stored(record));
         for volume in volumes {
-            self.tell_holder(volume);
+            self.tell_attached(volume);
             self.events.push(Event::RecordWanted(volume));
         }
     }
@@ -856,7 +858,7 @@ impl Registry {
             demands: Demands {
                 retire: entry.retiring_log.filter(|_| entry.is_retiring()),
                 pins: Vec::new(),
-                mode: Default::default(),
+                mode: self.mode(id),
             },
             grant: None,
         }
@@ -879,6 +881,8 @@ impl Registry {
             volume.size_bytes,
             volume.limits,
             entry.retiring_log,
+            self.mode(id),
+            volume.grants.epoch,
             groups,
             relocations,
         );
@@ -919,9 +923,11 @@ impl Registry {
         self.want(id).needs_fence = true;
     }
 
-    /// Takes away the volume's name and its attachment at once.
+    /// Takes away the volume's name and its attachments at once.
     pub(crate) fn want_deletion(&mut self, id: VolumeId) {
-        self.detach(id);
+        for attachment in Vec::from_iter(self.attached(id).map(|(it, _)| it)) {
+            self.detach(attachment);
+        }
         self.volume_names.remove(&self.state.volumes[&id].name);
         self.want(id).is_deleted = true;
     }
@@ -931,7 +937,7 @@ impl Registry {
         if !self.state.volumes[&id].is_retiring() {
             let entry = self.want(id);
             entry.retiring_log = Some(entry.record.log.id);
-            self.tell_holder(id);
+            self.tell_attached(id);
         }
     }
 
@@ -960,6 +966,11 @@ impl Registry {
                 0
             };
         }
+        let unvoided = entry.ended_attachments.len();
+        entry.note_grants(&volume);
+        if !is_fence && entry.ended_attachments.len() < unvoided {
+            entry.fenced_at = volume.revision;
+        }
         entry.record = Stored(self.sign(volume));
         self.put_volume(entry);
     }
@@ -967,7 +978,7 @@ impl Registry {
     pub(crate) fn rename_volume(&mut self, id: VolumeId, name: String) {
         let entry = self.state.volumes[&id].clone();
         self.put_volume(VolumeEntry { name, ..entry });
-        self.tell_holder(id);
+        self.tell_attached(id);
     }
 
     /// Stores a volume's entry in place of any that it has, and has its record sent to whoever this
@@ -996,7 +1007,7 @@ impl Registry {
                 .map(|&it| Event::RecordChanged(it, RecordRef::Volume(id))),
         );
         if old_news != Some(self.news(id)) {
-            self.tell_holder(id);
+            self.tell_attached(id);
         }
     }
 
@@ -1036,82 +1047,6 @@ impl Registry {
             for server in log_members(volume) {
                 self.server_logs.entry(server).or_default().remove(volume);
             }
-        }
-    }
-
-    // Attachments.
-
-    /// The volume's attachment and its node.
-    pub(crate) fn attached(&self, volume: VolumeId) -> Option<(AttachmentId, &str)> {
-        let &id = self.volume_attachments.get(&volume)?;
-        Some((id, &self.state.attachments[&id].node))
-    }
-
-    /// Whether the attachment is that of this volume, and of the node that has this key now.
-    pub(crate) fn is_attached(&self, id: AttachmentId, volume: VolumeId, key: &PublicKey) -> bool {
-        let attached = self.attached(volume).filter(|&(it, _)| it == id);
-        self.is_registered(key)
-            && attached.is_some_and(|(_, node)| self.state.nodes[node].key == *key)
-    }
-
-    pub(crate) fn capability(&self, id: AttachmentId) -> Capability {
-        Capability::derive(&self.key, self.state.attachments[&id].volume, id)
-    }
-
-    pub(crate) fn attach(&mut self, volume: VolumeId, node: String) {
-        let id = AttachmentId(next(&mut self.state.meta.last_number));
-        self.put_attachment(id, AttachmentEntry { volume, node });
-    }
-
-    /// Ends the volume's attachment, if it has one, and calls for a fence.
-    pub(crate) fn detach(&mut self, volume: VolumeId) {
-        if self.forget_attachment(volume) {
-            self.want_fence(volume);
-        }
-    }
-
-    fn put_attachment(&mut self, id: AttachmentId, entry: AttachmentEntry) {
-        let volume = entry.volume;
-        self.state.attachments.insert(id, entry);
-        self.index_attachment(id);
-        self.tell_holder(volume);
-    }
-
-    fn index_attachment(&mut self, id: AttachmentId) {
-        let AttachmentEntry { volume, node } = &self.state.attachments[&id];
-        let rival = self.volume_attachments.insert(*volume, id);
-        assert!(rival.is_none(), "a volume has one attachment");
-        self.node_attachments
-            .entry(node.clone())
-            .or_default()
-            .insert(id);
-    }
-
-    /// Returns whether the volume had an attachment.
-    fn forget_attachment(&mut self, volume: VolumeId) -> bool {
-        let Some(attachment) = self.volume_attachments.remove(&volume) else {
-            return false;
-        };
-        let AttachmentEntry { node, .. } = (self.state.attachments.remove(&attachment))
-            .expect("the index has only stored attachments");
-        audit!(
-            INFO,
-            volume = self.state.volumes[&volume].name,
-            node,
-            "detached a volume"
-        );
-        self.node_attachments
-            .entry(node.clone())
-            .or_default()
-            .remove(&attachment);
-        self.events.push(Event::Detached { node, attachment });
-        true
-    }
-
-    fn tell_holder(&mut self, volume: VolumeId) {
-        if let Some((_, node)) = self.attached(volume) {
-            let node = node.into();
-            self.events.push(Event::AttachmentsChanged { node });
         }
     }
 
@@ -1172,8 +1107,7 @@ impl Registry {
         self.events.push(Event::ServerRegistered(id));
     }
 
-    /// Takes a record whose groups are known, in place of the state's and of all that was wanted. An
-    /// attachment may have ended if the generation has moved, so its node must prove it.
+    /// Takes a record whose groups are known, in place of the state's and of all that was wanted.
     pub(crate) fn adopt_volume(&mut self, record: Verified<Volume>) {
         let id = record.id;
         let old = self.state.volumes.get(&id);
@@ -1182,12 +1116,11 @@ impl Registry {
             _ => format!("{UNNAMED_VOLUME}{id}"),
         };
         let is_same_generation = old.is_some_and(|old| old.record.generation == record.generation);
-        let mut entry = VolumeEntry::new(name, record);
+        let mut entry = VolumeEntry::new(name, record.clone());
         entry.needs_relearning = !entry.is_deleted;
         entry.needs_fence = is_same_generation && old.is_some_and(|old| old.needs_fence);
-        if !is_same_generation {
-            self.forget_attachment(id);
-        }
+
+        self.forget_doubtful_attachments(&record);
         self.put_volume(entry);
         self.events.push(Event::RecordWanted(id));
     }
@@ -1202,12 +1135,6 @@ impl Registry {
         self.want(id).needs_relearning = false;
     }
 
-    /// The volume's record names the node as its user, which shows that the node has an attachment.
-    pub(crate) fn adopt_attachment(&mut self, id: AttachmentId, volume: VolumeId, node: String) {
-        tracing::info!(%volume, node, "relearned an attachment");
-        self.put_attachment(id, AttachmentEntry { volume, node });
-    }
-
     pub(crate) fn end_recovery(&mut self) {
         assert!(self.state.meta.is_recovering);
         let meta = &mut self.state.meta;
@@ -1217,6 +1144,9 @@ impl Registry {
         meta.last_server += leap;
         meta.resumed_at = meta.first_number;
         meta.is_recovering = false;
+        for id in &self.kept_volumes {
+            self.state.volumes.edit(id).has_unknown_grants = true;
+        }
         self.events
             .extend(self.kept_volumes.iter().copied().map(Event::RecordWanted));
     }

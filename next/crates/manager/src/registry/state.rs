@@ -15,8 +15,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use stonework_control::{AttachmentId, Purpose, Revocation, Role};
 use stonework_ledger::Standing;
 use stonework_map::{
-    Group, GroupId, Limits, LogId, LogSeat, PublicKey, Record, ServerId, Signed, Term, Verified,
-    Volume, VolumeId,
+    Access, Group, GroupId, Limits, LogId, LogSeat, PublicKey, Record, ServerId, Signed, Term,
+    Verified, Volume, VolumeId,
 };
 
 use super::checksum::Checksum;
@@ -158,9 +158,13 @@ pub(crate) struct VolumeEntry {
     pub(crate) size_bytes: u64,
     pub(crate) limits: Limits,
     pub(crate) is_deleted: bool,
-    /// An attachment has ended, and no record has deposed its user yet.
+    /// The attachments that have ended, and whose grants the record does not void yet.
+    pub(crate) ended_attachments: Vec<AttachmentId>,
+    /// A lost manager may have given out grants of the record's epoch.
+    pub(crate) has_unknown_grants: bool,
+    /// A writer's attachment has ended, and no record has deposed it yet.
     pub(crate) needs_fence: bool,
-    /// The revision of the last such record that fenced a log, or 0.
+    /// The revision of the last such record that fenced a log, or of one that voided a grant, or 0.
     pub(crate) fenced_at: u64,
     /// A server has been away while the volume had this log, and may lack entries or segments that
     /// nothing rebuilds until they are committed.
@@ -179,6 +183,8 @@ impl VolumeEntry {
             size_bytes: record.size_bytes,
             limits: record.limits,
             is_deleted: record.is_deleted,
+            ended_attachments: Vec::new(),
+            has_unknown_grants: false,
             needs_fence: false,
             fenced_at: 0,
             exposed_log: None,
@@ -194,7 +200,21 @@ impl VolumeEntry {
         !record.is_deleted
             && (self.is_deleted
                 || self.needs_fence
+                || !self.ended_attachments.is_empty()
+                || self.needs_new_epoch()
                 || (self.size_bytes, self.limits) != (record.size_bytes, record.limits))
+    }
+
+    /// Whether a grant that nobody knows of could be used.
+    pub(crate) fn needs_new_epoch(&self) -> bool {
+        self.has_unknown_grants && self.record.log.sharing.is_some()
+    }
+
+    /// Forgets the grants that the next record voids.
+    pub(super) fn note_grants(&mut self, next: &Volume) {
+        let is_same_epoch = next.grants.epoch == self.record.grants.epoch && !next.is_deleted;
+        self.has_unknown_grants &= is_same_epoch;
+        (self.ended_attachments).retain(|id| is_same_epoch && !next.grants.fenced.contains(id));
     }
 
     /// Whether some of the volume's latest writes may have less than their full redundancy.
@@ -208,11 +228,36 @@ impl VolumeEntry {
     }
 }
 
-/// A node's right to hold a volume.
+/// A node's right to use a volume.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct AttachmentEntry {
     pub(crate) volume: VolumeId,
     pub(crate) node: String,
+    pub(crate) access: Access,
+    /// It only reads for now, and may take the volume over.
+    pub(crate) is_standby: bool,
+    /// False only for a standby that has not been read.
+    pub(crate) is_in_use: bool,
+}
+
+impl AttachmentEntry {
+    pub(crate) fn new(volume: VolumeId, node: String, access: Access) -> Self {
+        Self {
+            volume,
+            node,
+            access,
+            is_standby: false,
+            is_in_use: true,
+        }
+    }
+
+    pub(crate) fn standby(volume: VolumeId, node: String) -> Self {
+        Self {
+            is_standby: true,
+            is_in_use: false,
+            ..Self::new(volume, node, Access::ReadOnly)
+        }
+    }
 }
 
 /// Shows that an admin's request has been applied.

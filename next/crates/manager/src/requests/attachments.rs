@@ -1,25 +1,54 @@
 //! Attaching volumes to nodes.
 //!
 //! Servers never ask the manager who may use a volume: they believe its record. An admin attaches a
-//! volume to a node, which gives that node the right to petition for it. The end of an attachment has
-//! the record fenced before any other petition is heard.
+//! volume to a node, which gives that node the right to petition for it. The end of an attachment is
+//! recorded before any other petition is heard.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use stonework_control::{Attachment, AttachmentId, Attachments, Refusal, RefusalKind, Role};
-use stonework_map::{Access, VolumeId};
+use stonework_map::{Access, Mode, Petition, VolumeId};
 
 use crate::audit::audit;
 use crate::names;
-use crate::registry::{AttachmentEntry, Registry};
+use crate::registry::{AttachmentEntry, MAX_ATTACHMENTS, Registry};
 use crate::watchers::Watchers;
+
+/// What an admin may attach a volume as.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Plain(Access),
+    Standby,
+}
+
+impl Kind {
+    fn of(entry: &AttachmentEntry) -> Self {
+        if entry.is_standby {
+            Self::Standby
+        } else {
+            Self::Plain(entry.access)
+        }
+    }
+
+    /// Whether a new attachment may be made beside an existing one. A standby is allowed to take
+    /// over from one particular holder, so it conflicts with any writer that comes later.
+    fn may_join(self, existing: Self) -> bool {
+        matches!(
+            (self, existing),
+            (Self::Plain(Access::ReadOnly), _)
+                | (_, Self::Plain(Access::ReadOnly))
+                | (Self::Plain(Access::Shared), Self::Plain(Access::Shared))
+                | (Self::Standby, Self::Plain(Access::Exclusive))
+        )
+    }
+}
 
 pub(crate) fn attach(
     registry: &mut Registry,
     watchers: &Watchers,
     name: &str,
     node: String,
-    access: Access,
+    kind: Kind,
     force: bool,
 ) -> Result<VolumeId, Refusal> {
     let volume = registry.find_volume_to_change(name)?;
@@ -30,42 +59,123 @@ pub(crate) fn attach(
         return Err(Refusal::new(RefusalKind::Invalid, message)
             .hint("`stonework node list` shows their roles"));
     }
-    match access {
-        Access::Exclusive => {}
-        Access::Shared => return Err(unsupported("shared attachments")),
-        Access::ReadOnly => return Err(unsupported("read-only attachments")),
-    }
 
+    let own = registry.attached(volume).find(|(_, it)| it.node == node);
+    let own = own.map(|(id, entry)| (id, Kind::of(entry)));
     // With `force`, the writer that is to be fenced may be a guest on this very node. Only a new
     // attachment has an address that this guest does not know.
-    match registry.attached(volume) {
-        Some((_, holder)) if !force && holder == node => return Ok(volume),
-        Some((_, holder)) if !force => {
-            let message = format!("{name} is attached for writing to {holder}");
-            return Err(Refusal::new(RefusalKind::InUse, message).hint(format!(
-                "run `stonework volume detach {name} --node NODE` first, or take it over with --force"
-            )));
+    let ends_writers = force && kind != Kind::Plain(Access::ReadOnly);
+    match own {
+        Some((_, present)) if present == kind && !ends_writers => return Ok(volume),
+        Some((_, Kind::Plain(Access::Exclusive))) if kind == Kind::Standby => {
+            return Err(
+                Refusal::new(RefusalKind::InUse, format!("{node} already holds {name}"))
+                    .hint("name the node that the guest is to move to"),
+            );
         }
-        Some((ended, _)) => check_will_serve(registry, watchers, &node, ended)?,
-        None => {}
-    }
-    if attached_to_node >= Attachments::MAX {
-        let message = format!("a node takes {} volumes", Attachments::MAX);
-        return Err(Refusal::new(RefusalKind::InUse, message).hint("detach some first"));
+        _ => {}
     }
 
-    registry.detach(volume);
-    audit!(INFO, volume = name, node, ?access, "attached a volume");
-    registry.attach(volume, node);
+    let rivals = rivals(registry, volume, &node, kind);
+    if !force && !rivals.is_empty() {
+        let nodes = names::list(
+            rivals
+                .iter()
+                .map(|id| registry.attachments[id].node.as_str()),
+        );
+        let message = format!("{name} is attached for writing to {nodes}");
+        return Err(Refusal::new(RefusalKind::InUse, message).hint(format!(
+            "run `stonework volume detach {name} --node NODE` first, or take it over with --force"
+        )));
+    }
+    if let (Some((id, Kind::Standby)), Kind::Plain(Access::Exclusive)) = (own, kind) {
+        check_will_serve(registry, watchers, &node, |other| other < id)?;
+        registry.promote_standby(id);
+        return Ok(volume);
+    }
+    if own.is_some() && !force {
+        let message = format!(
+            "{name} is attached to {node} in another mode, and a change would cut off whoever uses \
+             it there"
+        );
+        return Err(Refusal::new(RefusalKind::InUse, message).hint(format!(
+            "name another node, run `stonework volume detach {name} --node {node}` first, or use \
+             --force"
+        )));
+    }
+
+    let ended = Vec::from_iter(rivals.into_iter().chain(own.map(|(id, _)| id)));
+    if attached_to_node >= Attachments::MAX
+        || registry.attached(volume).count() - ended.len() >= MAX_ATTACHMENTS
+    {
+        let message = format!(
+            "a node takes {} volumes, and a volume {MAX_ATTACHMENTS} nodes",
+            Attachments::MAX
+        );
+        return Err(Refusal::new(RefusalKind::InUse, message).hint("detach some first"));
+    }
+    if !ended.is_empty() {
+        check_will_serve(registry, watchers, &node, |other| !ended.contains(&other))?;
+    }
+
+    ended.into_iter().for_each(|id| registry.detach(id));
+    audit!(INFO, volume = name, node, mode = ?kind, "attached a volume");
+    registry.attach(match kind {
+        Kind::Plain(access) => AttachmentEntry::new(volume, node, access),
+        Kind::Standby => AttachmentEntry::standby(volume, node),
+    });
     Ok(volume)
 }
 
-pub(crate) fn unsupported(what: &str) -> Refusal {
-    Refusal::new(
-        RefusalKind::Invalid,
-        format!("this release does not support {what}"),
-    )
-    .hint("attach the volume to one node, in the default exclusive mode")
+/// The other nodes' attachments that cannot stay beside a new one of this kind.
+fn rivals(registry: &Registry, volume: VolumeId, node: &str, kind: Kind) -> Vec<AttachmentId> {
+    // An ephemeral holder is importing an image, so nobody may read beside it either.
+    let is_importing = |entry: &AttachmentEntry| {
+        entry.access == Access::Exclusive && registry.nodes[&entry.node].role == Role::Ephemeral
+    };
+    let rivals = registry
+        .attached(volume)
+        .filter(|(_, it)| it.node != node && (!kind.may_join(Kind::of(it)) || is_importing(it)));
+    rivals.map(|(id, _)| id).collect()
+}
+
+/// A standby is about to write. The response may be lost, so one that has taken over may ask again.
+pub(crate) fn take_over(registry: &mut Registry, id: AttachmentId) -> Result<(), Refusal> {
+    let entry = &registry.attachments[&id];
+    match Kind::of(entry) {
+        Kind::Plain(Access::Exclusive) => {}
+        Kind::Standby => {
+            registry.find_volume_to_change(&registry.volumes[&entry.volume].name)?;
+            registry.promote_standby(id);
+        }
+        Kind::Plain(_) => {
+            let message = format!("{} is not the volume's standby", entry.node);
+            return Err(Refusal::new(RefusalKind::NotAttached, message));
+        }
+    }
+    Ok(())
+}
+
+/// Notes what a sharer's petition wants of the others: of the holder, or of the steward.
+pub(crate) fn note_petition(registry: &mut Registry, id: AttachmentId, petition: &Petition) {
+    let AttachmentEntry {
+        volume, ref node, ..
+    } = registry.attachments[&id];
+    let record = registry.volume(volume);
+    match *petition {
+        // A holder never asks, so the user is an earlier process of this node, and will share nothing.
+        Petition::Share
+            if record.is_used_by(&registry.nodes[node].key)
+                && registry.mode(volume) != Mode::Sole =>
+        {
+            registry.want_fence(volume)
+        }
+        Petition::Share => registry.note_use(id),
+        Petition::Retire(log) if record.is_shared() && record.log.id == log => {
+            registry.want_new_log(volume)
+        }
+        _ => {}
+    }
 }
 
 /// A gateway at its limit leaves a further attachment waiting. That does no harm, unless the volume is
@@ -75,12 +185,12 @@ fn check_will_serve(
     registry: &Registry,
     watchers: &Watchers,
     node: &str,
-    ended: AttachmentId,
+    is_ahead: impl Fn(AttachmentId) -> bool,
 ) -> Result<(), Refusal> {
     let ahead = registry
         .attachments_of(node)?
         .iter()
-        .filter(|&&id| id != ended)
+        .filter(|&&id| is_ahead(id))
         .count();
     let may_have_limit = registry.nodes[node].role == Role::Gateway && !watchers.has_watched(node);
     match watchers.max_volumes(node) {
@@ -109,11 +219,10 @@ pub(crate) fn detach(
     if let Some(node) = node.filter(|&node| !registry.nodes.contains_key(node)) {
         return Err(names::not_found("node", node));
     }
-    if registry
-        .attached(volume)
-        .is_some_and(|(_, holder)| node.is_none_or(|node| node == holder))
-    {
-        registry.detach(volume);
+    let meant =
+        (registry.attached(volume)).filter(|(_, it)| node.is_none_or(|node| it.node == node));
+    for id in Vec::from_iter(meant.map(|(id, _)| id)) {
+        registry.detach(id);
     }
     Ok(volume)
 }
@@ -126,8 +235,11 @@ pub(crate) fn find(
 ) -> Result<(AttachmentId, VolumeId), Refusal> {
     // A node is not told whether a volume that is not its own exists.
     let own = registry.volume_names().get(name).and_then(|&volume| {
-        let (id, holder) = registry.attached(volume)?;
-        (holder == node).then_some((id, volume))
+        let mut own = registry.attachments_of(node).ok()?.iter();
+        Some((
+            *own.find(|id| registry.attachments[id].volume == volume)?,
+            volume,
+        ))
     });
     own.ok_or_else(|| {
         let message = format!(
@@ -150,7 +262,7 @@ pub(crate) fn list(registry: &Registry, node: &str) -> Result<Attachments, Refus
     );
     let mut hasher = DefaultHasher::new();
     for it in &list {
-        (it.id, &it.name, it.news, it.is_unopened).hash(&mut hasher);
+        (it.id, &it.name, it.news, it.is_standby, it.is_unopened).hash(&mut hasher);
     }
     Ok(Attachments {
         digest: hasher.finish() | 1,
@@ -159,15 +271,21 @@ pub(crate) fn list(registry: &Registry, node: &str) -> Result<Attachments, Refus
 }
 
 pub(crate) fn describe(registry: &Registry, id: AttachmentId) -> Attachment {
-    let AttachmentEntry { volume, ref node } = registry.attachments[&id];
+    let AttachmentEntry {
+        volume,
+        ref node,
+        access,
+        is_standby,
+        ..
+    } = registry.attachments[&id];
     let entry = &registry.volumes[&volume];
     Attachment {
         id,
         volume,
         name: entry.name.clone(),
         capability: registry.capability(id),
-        access: Access::Exclusive,
-        is_standby: false,
+        access,
+        is_standby,
         news: registry.news(volume),
         is_unopened: entry.needs_fence || !entry.record.is_used_by(&registry.nodes[node].key),
     }

@@ -237,9 +237,10 @@ pub(crate) fn delete(
     force: bool,
 ) -> Result<VolumeId, Refusal> {
     let id = registry.find_volume_to_change(name)?;
-    if let Some((_, node)) = registry.attached(id).filter(|_| !force) {
+    let nodes = names::list(registry.attached(id).map(|(_, it)| it.node.as_str()));
+    if !force && !nodes.is_empty() {
         return Err(
-            Refusal::new(RefusalKind::InUse, format!("{name} is attached to {node}")).hint(
+            Refusal::new(RefusalKind::InUse, format!("{name} is attached to {nodes}")).hint(
                 format!("run `stonework volume detach {name}` first, or use --force"),
             ),
         );

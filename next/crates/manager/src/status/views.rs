@@ -4,11 +4,11 @@
 use stonework_control::{
     AttachmentId, AttachmentView, NodeView, ServerState, ServerView, VolumeView,
 };
-use stonework_map::{Access, BLOCK_BYTES, ServerId, VolumeId};
+use stonework_map::{BLOCK_BYTES, ServerId, VolumeId};
 
 use crate::liveness::Liveness;
 use crate::planner::Planner;
-use crate::registry::{Intent, Registry};
+use crate::registry::{AttachmentEntry, Intent, Registry};
 use crate::watchers::Watchers;
 use crate::{confirmation, names, quotas};
 
@@ -54,16 +54,17 @@ impl Views<'_> {
             fence_holds: confirmation::fence_holds(self.registry, self.liveness, id),
             limits: entry.limits,
             groups: volume.shares.iter().map(|share| share.group).collect(),
-            attachments: Vec::from_iter(attached.map(|(id, node)| self.attachment(id, node))),
+            attachments: Vec::from_iter(attached.map(|(id, entry)| self.attachment(id, entry))),
         }
     }
 
-    fn attachment(&self, id: AttachmentId, node: &str) -> AttachmentView {
+    fn attachment(&self, id: AttachmentId, entry: &AttachmentEntry) -> AttachmentView {
+        let node = &entry.node;
         let serving = self.watchers.serving(node, id, self.liveness.now());
         AttachmentView {
             node: node.into(),
-            access: Access::Exclusive,
-            standby: false,
+            access: entry.access,
+            standby: entry.is_standby,
             serving: serving.is_some(),
             uri: serving.cloned().flatten(),
         }

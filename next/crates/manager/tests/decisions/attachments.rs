@@ -1,8 +1,8 @@
 //! Who may write, and who closes the log of a writer that has lost that right.
 
-use stonework_control::message::{AdminRequest, Reply};
+use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request};
 use stonework_control::{Health, RefusalKind};
-use stonework_map::{Access, Incarnation, Limits, Petition};
+use stonework_map::{Access, Grants, Incarnation, Limits, Mode, Petition};
 use stonework_volume::{Error, Holder};
 
 use crate::world::*;
@@ -47,29 +47,60 @@ fn attaching_again_changes_nothing_and_with_force_fences_the_same_host() {
 }
 
 #[test]
-fn other_modes_are_refused_and_end_nothing() {
+fn a_standby_gets_a_grant_only_by_reading_and_the_volume_only_by_taking_it_over() {
     let mut world = World::with_volume(6);
-    let (volume, node, force) = (String::from("v"), String::from("b"), true);
-    for access in [Access::Shared, Access::ReadOnly] {
-        let (volume, node) = (volume.clone(), node.clone());
-        assert_eq!(
-            world.admin(AdminRequest::Attach {
-                volume,
-                node,
-                access,
-                force
-            }),
-            Err(RefusalKind::Invalid)
-        );
+    let (volume, node, force) = ("v".into(), "b".into(), false);
+    let before = world.record("v");
+    (world.admin(AdminRequest::AttachStandby {
+        volume,
+        node,
+        force,
+    }))
+    .unwrap();
+    let standby = world.find(B, "v").unwrap().attachment;
+    let (incarnation, after) = (Incarnation(7), before.generation);
+    world
+        .petition(B, &standby, Petition::Open { incarnation, after })
+        .unwrap();
+    assert_eq!(world.record("v").generation, before.generation);
+    assert_eq!(world.credentials("v").demands.mode, Mode::Sole);
+
+    // This holder does not comply, so the steward shares the volume.
+    world.petition(B, &standby, Petition::Share).unwrap();
+    assert_eq!(world.credentials("v").demands.mode, Mode::Shared);
+    world.kill_host(A);
+    world.run_until(|world| world.record("v").is_shared());
+
+    let holder = world.find(A, "v").unwrap().attachment;
+    let (attachment, volume) = (standby.id, standby.volume);
+    for _ in 0..2 {
+        let request = NodeRequest::TakeOver { attachment, volume };
+        world.call("b", Request::Node(request)).unwrap();
     }
-    assert_eq!(
-        world.admin(AdminRequest::AttachStandby {
+    assert!(world.record("v").grants.fenced == [holder.id]);
+    world.open(B, "v");
+    assert_eq!(world.read(B, "v", 0), Ok(1));
+}
+
+#[test]
+fn more_readers_can_leave_than_a_record_can_name() {
+    let mut world = World::with_volume(6);
+    let epoch = world.record("v").grants.epoch;
+    for _ in 0..=Grants::MAX_FENCED {
+        let (volume, node, access) = ("v".into(), "b".into(), Access::ReadOnly);
+        let force = false;
+        (world.admin(AdminRequest::Attach {
             volume,
             node,
-            force
-        }),
-        Err(RefusalKind::Invalid)
-    );
+            access,
+            force,
+        }))
+        .unwrap();
+        let (volume, node) = ("v".into(), Some("b".into()));
+        world.admin(AdminRequest::Detach { volume, node }).unwrap();
+        world.run_until(|world| world.view("v").fence_holds);
+    }
+    assert!(world.record("v").grants.epoch > epoch);
     world.write(A, "v", 0, 4096, 2).unwrap();
 }
 

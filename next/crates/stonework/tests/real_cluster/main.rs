@@ -6,6 +6,7 @@ mod faults;
 mod fixture;
 mod gateway;
 mod library;
+mod sharing;
 
 use std::time::Duration;
 

@@ -1,0 +1,197 @@
+//! The registry's attachments, and the mode and the grants that follow from them.
+//!
+//! **Invariants.**
+//! - A volume's writers are one exclusive holder or any number of sharers, and never both.
+//! - The end of an attachment calls for a record that voids its grant. That of a writer calls for a
+//!   fence too.
+
+use std::collections::BTreeSet;
+
+use stonework_control::{AttachmentId, Capability};
+use stonework_ledger::next::grant;
+use stonework_map::{Access, Credentials, Mode, PublicKey, Volume, VolumeId};
+
+use super::{AttachmentEntry, Event, Registry, next};
+use crate::audit::audit;
+
+/// The most nodes that one volume may be attached to.
+pub(crate) const MAX_ATTACHMENTS: usize = 8192;
+
+/// The index of one volume's attachments.
+#[derive(Default)]
+pub(super) struct VolumeAttachments {
+    all: BTreeSet<AttachmentId>,
+    in_use: BTreeSet<AttachmentId>,
+    writers: BTreeSet<AttachmentId>,
+}
+
+impl Registry {
+    /// The volume's attachments, from the oldest on.
+    pub(crate) fn attached(
+        &self,
+        volume: VolumeId,
+    ) -> impl Iterator<Item = (AttachmentId, &AttachmentEntry)> {
+        let index = self.volume_attachments.get(&volume);
+        let ids = index.into_iter().flat_map(|it| &it.all);
+        ids.map(|&id| (id, &self.state.attachments[&id]))
+    }
+
+    /// The nodes that may write the volume.
+    pub(crate) fn writers(&self, volume: VolumeId) -> impl Iterator<Item = &str> {
+        let index = self.volume_attachments.get(&volume);
+        let ids = index.into_iter().flat_map(|it| &it.writers);
+        ids.map(|id| self.state.attachments[id].node.as_str())
+    }
+
+    /// The writer that the record names as its user, or else the one that is expected to open it.
+    pub(crate) fn holder(&self, volume: VolumeId) -> Option<&str> {
+        let user = self.state.volume(volume).user;
+        (self.writers(volume)).find(|&node| user.is_none_or(|it| it.key == self.nodes[node].key))
+    }
+
+    pub(crate) fn mode(&self, volume: VolumeId) -> Mode {
+        let index = self.volume_attachments.get(&volume);
+        match index.map_or((0, 0), |it| (it.in_use.len(), it.writers.len())) {
+            (0, _) | (1, 1) => Mode::Sole,
+            (_, 0) => Mode::SharedReads,
+            _ => Mode::Shared,
+        }
+    }
+
+    /// Whether the attachment is one of this volume, and of the node that has this key now.
+    pub(crate) fn is_attached(&self, id: AttachmentId, volume: VolumeId, key: &PublicKey) -> bool {
+        let entry = self.state.attachments.get(&id);
+        self.is_registered(key)
+            && entry.is_some_and(|it| it.volume == volume && self.nodes[&it.node].key == *key)
+    }
+
+    pub(crate) fn capability(&self, id: AttachmentId) -> Capability {
+        Capability::derive(&self.key, self.state.attachments[&id].volume, id)
+    }
+
+    /// The credentials of the attachment's volume, with its grant if it may need one.
+    pub(crate) fn credentials_of(&self, id: AttachmentId) -> Credentials {
+        let entry = &self.state.attachments[&id];
+        let (key, may_write) = (self.nodes[&entry.node].key, entry.access.may_write());
+        let mut credentials = self.credentials(entry.volume);
+        if credentials.demands.mode != Mode::Sole || credentials.volume.log.sharing.is_some() {
+            credentials.grant = Some(self.sign(grant(&credentials.volume, id, key, may_write)));
+        }
+        credentials
+    }
+
+    pub(crate) fn attach(&mut self, entry: AttachmentEntry) {
+        let id = AttachmentId(next(&mut self.state.meta.last_number));
+        self.set_attachment(id, Some(entry));
+    }
+
+    pub(crate) fn detach(&mut self, id: AttachmentId) {
+        let AttachmentEntry { volume, access, .. } = self.forget_attachment(id);
+        let entry = self.want(volume);
+        entry.ended_attachments.push(id);
+        entry.needs_fence |= access.may_write();
+    }
+
+    /// A standby has been read, so its holder must share the volume.
+    pub(crate) fn note_use(&mut self, id: AttachmentId) {
+        let mut entry = self.state.attachments[&id].clone();
+        if !std::mem::replace(&mut entry.is_in_use, true) {
+            self.set_attachment(id, Some(entry));
+        }
+    }
+
+    /// Makes a standby the volume's only writer. It keeps its address.
+    pub(crate) fn promote_standby(&mut self, id: AttachmentId) {
+        let AttachmentEntry { volume, node, .. } = self.state.attachments[&id].clone();
+        for writer in self.volume_attachments[&volume].writers.clone() {
+            self.detach(writer);
+        }
+        let name = &self.state.volumes[&volume].name;
+        audit!(INFO, volume = name, node, "a standby has taken over");
+        let entry = AttachmentEntry::new(volume, node, Access::Exclusive);
+        self.set_attachment(id, Some(entry));
+
+        // Clients tell the new grant from the old by the revision that comes with it.
+        self.want_fence(volume);
+    }
+
+    /// The volume's record names the node as its user, which shows that the node has an attachment.
+    pub(crate) fn adopt_attachment(&mut self, id: AttachmentId, volume: VolumeId, node: String) {
+        tracing::info!(%volume, node, "relearned an attachment");
+        let entry = AttachmentEntry::new(volume, node, Access::Exclusive);
+        self.set_attachment(id, Some(entry));
+    }
+
+    /// Forgets the attachments that may have ended between the state's record and this later one. Within
+    /// an epoch the record lists those. A holder or a standby must also prove that it is still the user,
+    /// if the volume has one.
+    pub(super) fn forget_doubtful_attachments(&mut self, later: &Volume) {
+        let is_doubtful = |&(id, entry): &(AttachmentId, &AttachmentEntry)| {
+            let known = self.state.volume(later.id);
+            let may_hold = entry.access == Access::Exclusive || entry.is_standby;
+            later.grants.epoch != known.grants.epoch
+                || later.grants.fenced.contains(&id)
+                || later.is_deleted
+                || may_hold && later.generation != known.generation && later.log.sharing.is_none()
+        };
+        let doubtful = self.attached(later.id).filter(is_doubtful);
+        for id in Vec::from_iter(doubtful.map(|(id, _)| id)) {
+            self.forget_attachment(id);
+        }
+    }
+
+    pub(super) fn index_attachment(&mut self, id: AttachmentId) {
+        let entry = &self.state.attachments[&id];
+        let index = self.volume_attachments.entry(entry.volume).or_default();
+        index.all.insert(id);
+        index.in_use.extend(entry.is_in_use.then_some(id));
+        index.writers.extend(entry.access.may_write().then_some(id));
+        let own = self.node_attachments.entry(entry.node.clone());
+        own.or_default().insert(id);
+    }
+
+    /// Has every node that the volume is attached to look at its list again.
+    pub(super) fn tell_attached(&mut self, volume: VolumeId) {
+        let nodes = Vec::from_iter(self.attached(volume).map(|(_, it)| it.node.clone()));
+        (self.events).extend(
+            nodes
+                .into_iter()
+                .map(|node| Event::AttachmentsChanged { node }),
+        );
+    }
+
+    fn forget_attachment(&mut self, attachment: AttachmentId) -> AttachmentEntry {
+        let entry = self.state.attachments[&attachment].clone();
+        let (name, node) = (&self.state.volumes[&entry.volume].name, entry.node.clone());
+        audit!(INFO, volume = name, node, "detached a volume");
+        self.set_attachment(attachment, None);
+        self.events.push(Event::Detached { node, attachment });
+        entry
+    }
+
+    fn set_attachment(&mut self, id: AttachmentId, entry: Option<AttachmentEntry>) {
+        let either = entry.as_ref().or(self.state.attachments.get(&id));
+        let AttachmentEntry { volume, node, .. } = either.expect("it is old or new").clone();
+        let mode = self.mode(volume);
+
+        let index = self.volume_attachments.entry(volume).or_default();
+        for set in [&mut index.all, &mut index.in_use, &mut index.writers] {
+            set.remove(&id);
+        }
+        if index.all.is_empty() {
+            self.volume_attachments.remove(&volume);
+        }
+        (self.node_attachments.entry(node.clone()).or_default()).remove(&id);
+
+        if let Some(entry) = entry {
+            self.state.attachments.insert(id, entry);
+            self.index_attachment(id);
+            self.events.push(Event::AttachmentsChanged { node });
+        } else {
+            self.state.attachments.remove(&id);
+        }
+        if self.mode(volume) != mode {
+            self.tell_attached(volume);
+        }
+    }
+}
