@@ -14,6 +14,9 @@ use crate::reporter::{AccusationSender, Reporter};
 /// Each call takes a link while it lasts, and the manager allows a key 64 links.
 const MAX_CALLS: usize = 32;
 
+/// Each thread has a heap of its own, which takes 2 to 4 MiB of huge pages.
+const MAX_FRUGAL_CALLS: usize = 8;
+
 /// Of the links that a burst of calls has made, so many are kept.
 const MAX_IDLE_LINKS: usize = 8;
 
@@ -32,9 +35,18 @@ pub struct Helpers {
 impl Helpers {
     /// Starts one thread of each kind. More are added under load.
     pub fn start() -> io::Result<Self> {
+        Self::with_max_calls(MAX_CALLS)
+    }
+
+    /// Like [`Self::start`], with fewer calls to the manager at once, which saves memory.
+    pub fn start_frugal() -> io::Result<Self> {
+        Self::with_max_calls(MAX_FRUGAL_CALLS)
+    }
+
+    fn with_max_calls(max_calls: usize) -> io::Result<Self> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Ok(Self {
-            calls: Pool::new("manager-calls", MAX_CALLS)?.into(),
+            calls: Pool::new("manager-calls", max_calls)?.into(),
             sealers: Pool::new("sealer", cores.min(MAX_SEALERS))?.into(),
             accusations: AccusationSender::start()?,
         })

@@ -227,6 +227,12 @@ impl Config {
             .unwrap_or_else(|| cores().min(affordable as usize))
     }
 
+    /// Whether `memory_bytes` leaves about 250 MiB for what only saves time: memory that is touched
+    /// ahead of its use, and many threads that call the manager.
+    pub fn has_ample_memory(&self) -> bool {
+        self.memory_bytes >= 1 << 30
+    }
+
     fn min_memory_bytes(&self) -> u64 {
         PROCESS_BYTES
             + self.worker_count() as u64 * WORKER_BYTES

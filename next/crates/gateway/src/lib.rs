@@ -78,7 +78,10 @@ pub fn run(config: Config, shutdown: Arc<AtomicBool>) -> Result<(), Error> {
         wait_for_room: std::time::Duration::from_secs(config.wait_for_room_seconds),
     });
 
-    let helpers = Helpers::start()?;
+    let helpers = match config.has_ample_memory() {
+        true => Helpers::start()?,
+        false => Helpers::start_frugal()?,
+    };
     let uplink = Uplink::new(&helpers, key.clone(), manager.clone());
     let pool = WorkerPool::start(&config, &uplink, &context)?;
     let serve_metrics = |address| {

@@ -40,12 +40,12 @@ pub fn run_server(config: &Path) -> Result<()> {
 }
 
 pub fn run_gateway(config: &Path) -> Result<()> {
-    memory::keep_warm();
     let shutdown = prepare()?;
-    Ok(stonework_gateway::run(
-        stonework_gateway::Config::load(config)?,
-        shutdown,
-    )?)
+    let config = stonework_gateway::Config::load(config)?;
+    if config.has_ample_memory() {
+        memory::keep_warm();
+    }
+    Ok(stonework_gateway::run(config, shutdown)?)
 }
 
 /// Sets up the process's log, limits and signals for a node. Returns the flag that tells the node
