@@ -13,6 +13,8 @@
 mod attachments;
 mod checksum;
 mod events;
+#[cfg(test)]
+mod format_tests;
 mod group_volumes;
 mod state;
 

@@ -1,0 +1,244 @@
+//! Pins the bytes of the database's rows. If the hash has to change, so has the version in `META_KEY`.
+
+use stonework_control::{AttachmentId, Purpose, Revocation, Role};
+use stonework_map::*;
+
+use super::state::*;
+
+fn key(byte: u8) -> PublicKey {
+    PublicKey([byte; 32])
+}
+
+fn signed<T: Record>(record: T) -> Signed<T> {
+    Signed::new(record, &NodeKey::from_seed([1; 32]))
+}
+
+fn stored<T: Record>(record: T) -> Stored<T> {
+    Stored(signed(record).verified_before().unwrap())
+}
+
+#[test]
+fn the_bytes_of_the_rows_are_pinned() {
+    let rows = state().take_changes();
+    let variants = (
+        [Intent::Keep, Intent::Drain, Intent::Abandon],
+        [Access::Exclusive, Access::Shared, Access::ReadOnly],
+        [Role::Gateway, Role::Client, Role::Ephemeral, Role::Admin],
+    );
+    let hash = blake3::hash(&borsh::to_vec(&(&rows, variants)).unwrap());
+
+    let rows = Vec::from_iter(rows.into_iter().map(|(key, value)| (key, value.unwrap())));
+    assert_eq!(State::load(&rows, key(1)).unwrap().meta, meta());
+    assert_eq!(&hash.to_hex()[..16], "ffa514ceee973620");
+}
+
+/// A row in each table.
+fn state() -> State {
+    let mut state = State::of_new_cluster(key(1));
+    state.meta = meta();
+    state.servers.insert(ServerId(1), server_entry());
+    let node = NodeEntry {
+        key: key(2),
+        role: Role::Admin,
+    };
+    state.nodes.insert("a".into(), node);
+    state.groups.insert(GroupId(1), stored(group()));
+    state.volumes.insert(VolumeId(1), volume_entry());
+
+    let attachment = AttachmentEntry {
+        volume: VolumeId(1),
+        node: "b".into(),
+        access: Access::Shared,
+        is_standby: false,
+        is_in_use: true,
+    };
+    state.attachments.insert(AttachmentId(2), attachment);
+    state.idempotency_keys.insert(3, idempotency_key());
+    let token = TokenEntry {
+        hash: [1; 32],
+        purpose: Purpose::NewKey,
+        issuer: key(3),
+        expires_at_seconds: 4,
+        used_by: Some(key(5)),
+    };
+    state.tokens.insert("c".into(), token);
+
+    let (name, server) = (String::from("d"), Some(ServerId(2)));
+    let revocation = signed(Revocation {
+        revision: 4,
+        key: key(6),
+        name: name.clone(),
+        server,
+    });
+    state.revocations.insert(4, revocation);
+    state
+        .retired_keys
+        .insert(key(6), RetiredKey { name, server });
+    state
+}
+
+fn meta() -> Meta {
+    Meta {
+        manager: key(1),
+        last_server: 2,
+        last_group: 3,
+        last_number: 4,
+        scrub: 5,
+        rebuild_bytes_per_second: Some(6),
+        term: Term(7),
+        first_number: 8,
+        is_recovering: true,
+        is_blank: false,
+        resumed_at: 9,
+    }
+}
+
+fn server_entry() -> ServerEntry {
+    let mut standing = stonework_ledger::Standing::default();
+    for (run, position) in [(1, 0), (2, u64::MAX)] {
+        let report = MemberReport {
+            incarnation: Incarnation(run),
+            position,
+            ..MemberReport::default()
+        };
+        standing.handle_report(ServerId(1), &report, Term(0));
+    }
+    ServerEntry {
+        name: "a".into(),
+        key: key(2),
+        domain: "b".into(),
+        intent: Intent::Abandon,
+        address: Some("c".into()),
+        relocations: 3,
+        capacity: Capacity {
+            slots: 4,
+            row_bytes: 5,
+        },
+        standing,
+        groups_ever: [GroupId(6)].into(),
+        scrubbed: (7, 8),
+    }
+}
+
+fn group() -> Group {
+    let seat = |index: u8| Seat {
+        endpoint: Endpoint {
+            server: ServerId(index.into()),
+            key: key(index),
+            address: format!("s{index}:1"),
+        },
+        since: Epoch(1),
+    };
+    Group {
+        id: GroupId(1),
+        revision: 2,
+        epoch: Epoch(3),
+        code: "4+2".parse().unwrap(),
+        members: (1..=6).map(seat).collect(),
+        former: Some(Former {
+            position: 4,
+            seat: seat(7),
+        }),
+    }
+}
+
+fn volume_entry() -> VolumeEntry {
+    VolumeEntry {
+        name: "a".into(),
+        record: stored(volume()),
+        size_bytes: 1,
+        limits: Limits::default(),
+        is_deleted: false,
+        ended_attachments: vec![AttachmentId(2)],
+        has_unknown_grants: true,
+        needs_fence: false,
+        fenced_at: 3,
+        exposed_log: Some(LogId(4)),
+        retiring_log: Some(LogId(5)),
+        needs_relearning: true,
+    }
+}
+
+fn volume() -> Volume {
+    let mark = |number| Mark {
+        generation: Generation(3),
+        number,
+    };
+    let view = View {
+        commit: 4,
+        mark: mark(5),
+        root: vec![6],
+        catalogs: vec![(
+            GroupId(1),
+            CatalogRoot {
+                parts: 7,
+                ..CatalogRoot::default()
+            },
+        )],
+        size_bytes: 8,
+        stamped_since: LogId(9),
+    };
+    let seat = |index| LogSeat {
+        server: ServerId(index),
+        start: Start(10),
+    };
+    Volume {
+        id: VolumeId(1),
+        revision: 2,
+        size_bytes: 1 << 20,
+        block_bytes: 4096,
+        code: "4+2".parse().unwrap(),
+        limits: Limits {
+            iops: 11.try_into().ok(),
+            bytes_per_second: None,
+        },
+        generation: Generation(12),
+        user: Some(User {
+            key: key(13),
+            incarnation: Incarnation(14),
+        }),
+        last_writer: Incarnation(15),
+        log: Log {
+            id: LogId(16),
+            members: (1..=6).map(seat).collect(),
+            quota_bytes: 17,
+            is_fenced: true,
+            sharing: Some(Sharing {
+                keys: (1..=6).map(key).collect(),
+                takes_new_blocks: false,
+            }),
+        },
+        mark: mark(18),
+        pins: vec![Pin {
+            id: PinId(19),
+            view: view.clone(),
+        }],
+        view,
+        shares: vec![Share {
+            group: GroupId(1),
+            epoch: Epoch(20),
+            quota_parts: 21,
+        }],
+        is_deleted: false,
+        grants: Grants {
+            epoch: 22,
+            fenced: vec![AttachmentId(23)],
+        },
+    }
+}
+
+fn idempotency_key() -> IdempotencyKey {
+    IdempotencyKey {
+        request: 1,
+        targets: vec![
+            Target::Volume("a".into()),
+            Target::Attachment {
+                volume: "b".into(),
+                node: "c".into(),
+            },
+            Target::Node("d".into()),
+            Target::RebuildRate,
+            Target::Everything,
+        ],
+    }
+}
