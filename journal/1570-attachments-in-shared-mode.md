@@ -31,6 +31,7 @@ A petition for a shared log is answered at once, and not held until there is one
 ## What it costs
 
 - A standby's first read needs the manager. Counting a standby as in use from its client's connection would avoid that, and would slow the guest for the whole migration.
+- In practice a QEMU that waits for a migration with a virtio disk reads as soon as it starts. So the volume is shared for the whole migration after all. A standby's use should lapse when it has not read for a few seconds.
 - Two live processes with one key do not fence each other while the volume is shared, since they have one grant.
 - A shared volume's spare quota is not reclaimed for others, since its log's room was measured against it.
 - A restored manager relearns only the attachment of a volume's holder. One that was made after the back-up, to a volume that is now shared, must be made again.
