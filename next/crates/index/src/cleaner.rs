@@ -252,7 +252,7 @@ impl Cleaner<'_> {
     /// The parts that copies may take, so that the allowance also covers their extents.
     fn copy_parts(&self) -> u64 {
         let (part_blocks, runs) = (self.tree.part_blocks(), self.changes.len() as u64);
-        let index_parts = |runs| writer::max_parts(self.tree, self.volume, runs);
+        let index_parts = |runs| writer::max_parts(&self.tree.root, self.volume, runs);
         let (allowed, base) = (self.cleaning.allowed_parts, index_parts(runs));
         let fits = |parts: &u64| parts + index_parts(runs + parts * part_blocks) - base <= allowed;
         let most = allowed.min(MAX_COPIED_BLOCKS / part_blocks);

@@ -125,16 +125,22 @@ impl Index {
     pub async fn usage(&self) -> Usage {
         let tree = self.tree();
         let bytes = tree.bytes().saturating_mul(2);
-        let by_size = writer::max_parts(&tree, &self.0.session.volume(), u64::MAX);
+        let by_size = writer::max_parts(&tree.root, &self.0.session.volume(), u64::MAX);
         Usage {
             live_blocks: tree.root.live_blocks.min(tree.parts() * tree.part_blocks()),
             index_parts: bytes.div_ceil(tree.part_bytes()).min(2 * by_size),
         }
     }
 
+    /// Whether the last commit has no pages. A commit of nothing but holes then stores none either.
+    pub fn is_empty(&self) -> bool {
+        let root = self.tree().root;
+        root.top.is_none() && root.stamps.is_none()
+    }
+
     /// The most parts that [`Index::prepare`] takes for the index, given so many runs and no cleaning.
     pub fn commit_parts(&self, runs: usize) -> u64 {
-        writer::max_parts(&self.tree(), &self.0.session.volume(), runs as u64)
+        writer::max_parts(&self.tree().root, &self.0.session.volume(), runs as u64)
     }
 
     /// What so many runs of stamps add to [`Index::commit_parts`].
@@ -236,6 +242,11 @@ impl Index {
         }
         tree.clone()
     }
+}
+
+/// What [`Index::commit_parts`] gives for no runs, from the record alone.
+pub fn rewrite_parts(volume: &Volume) -> u64 {
+    writer::max_parts(&Root::of(volume.id, &volume.view), volume, 0)
 }
 
 async fn find(tree: &Rc<Tree>, blocks: &Range<u64>) -> Vec<(u64, Found)> {

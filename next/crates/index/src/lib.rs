@@ -40,7 +40,7 @@ use std::ops::Range;
 use stonework_map::{CatalogChange, Certificate, Certified, Line, SegmentId};
 
 pub use cache::PageCache;
-pub use index::Index;
+pub use index::{Index, rewrite_parts};
 pub use stamps::Stamp;
 
 /// The most segments in one commit's [`Changes`]. The rest of a catalog's additions are the index's.

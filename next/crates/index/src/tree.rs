@@ -97,31 +97,18 @@ impl Tree {
     }
 
     pub fn part_bytes(&self) -> u64 {
-        self.part_blocks() * BLOCK_BYTES as u64
+        part_bytes(&self.record)
     }
 
     /// The live parts of all the catalogs. Unlike the hints, this is vouched for by the members.
     pub fn parts(&self) -> u64 {
-        self.view()
-            .catalogs
-            .iter()
-            .map(|(_, root)| root.parts)
-            .sum()
+        live_parts(self.view())
     }
 
     /// A hint: the bytes of all pages.
     pub fn bytes(&self) -> u64 {
-        self.plausible(self.root.site().map_or(0, |site| site.tree_bytes))
-    }
-
-    /// A hint: what those bytes can grow by.
-    pub fn growth_bytes(&self) -> u64 {
-        self.plausible(self.root.site().map_or(0, |site| site.growth_bytes))
-    }
-
-    /// Later holders ask for room by the hints, which a liar must not raise beyond what it has stored.
-    fn plausible(&self, bytes: u64) -> u64 {
-        bytes.min(self.parts() * self.part_bytes())
+        let hint = self.root.site().map_or(0, |site| site.tree_bytes);
+        plausible(&self.record, hint)
     }
 
     /// The blocks that a new segment may have now. It must fit one group, and the group with the most
@@ -233,6 +220,20 @@ impl Tree {
             delay = (delay * 2).min(LAST_RETRY);
         }
     }
+}
+
+fn live_parts(view: &View) -> u64 {
+    let parts = view.catalogs.iter().map(|(_, root)| root.parts);
+    parts.fold(0, u64::saturating_add)
+}
+
+pub(crate) fn part_bytes(volume: &Volume) -> u64 {
+    (stonework_segment::part_blocks(volume.code) * BLOCK_BYTES) as u64
+}
+
+/// Later holders ask for room by the hints, which a liar must not raise beyond what it has stored.
+pub(crate) fn plausible(volume: &Volume, bytes: u64) -> u64 {
+    bytes.min(live_parts(&volume.view).saturating_mul(part_bytes(volume)))
 }
 
 /// A dead part may still be on the servers, for a snapshot or because they are late. Were it read, a

@@ -13,8 +13,9 @@ use crate::page::{
     Child, Link, MAX_CHILD_BYTES, MAX_CHILDREN, MAX_EXTENT_BYTES, MAX_EXTENTS, MAX_HEADER_BYTES,
     MAX_LEVEL, Page, Pointer, Site, span,
 };
+use crate::root::Root;
 use crate::stamps;
-use crate::tree::{MAX_FETCHES, Tree};
+use crate::tree::{MAX_FETCHES, Tree, part_bytes, plausible};
 use crate::walk::Place;
 
 /// The deltas of one level hold about this many extents in all, so that even a huge volume's inner
@@ -25,10 +26,12 @@ const EXTENTS_PER_LEVEL: u64 = 1 << 18;
 const PAGE_OVERHEAD_BYTES: u64 = (MAX_HEADER_BYTES + MAX_CHILD_BYTES) as u64;
 
 /// The most parts that the pages of a commit with so many runs take. The commit may rewrite them all.
-pub(crate) fn max_parts(tree: &Tree, volume: &Volume, runs: u64) -> u64 {
-    let old_bytes = tree.bytes() + tree.growth_bytes();
-    let top = top_level(tree.root.top, volume.blocks());
-    parts_of_tree(tree, volume, (volume.blocks(), top), old_bytes, runs)
+pub(crate) fn max_parts(root: &Root, volume: &Volume, runs: u64) -> u64 {
+    let old_bytes = root.site().map_or(0, |site| {
+        plausible(volume, site.tree_bytes).saturating_add(plausible(volume, site.growth_bytes))
+    });
+    let top = top_level(root.top, volume.blocks());
+    parts_of_tree(volume, (volume.blocks(), top), old_bytes, runs)
 }
 
 /// Like [`max_parts`], for the stamps.
@@ -37,17 +40,11 @@ pub(crate) fn max_stamp_parts(tree: &Tree, volume: &Volume, runs: u64) -> u64 {
     let old_bytes = old.map_or(0, |site| site.tree_bytes + site.growth_bytes);
     let sectors = stamps::addresses(volume.blocks()).end - stamps::BASE;
     let top = top_level(tree.root.stamps, sectors);
-    parts_of_tree(tree, volume, (sectors, top), old_bytes, runs)
+    parts_of_tree(volume, (sectors, top), old_bytes, runs)
 }
 
 /// For a tree of so many addresses, whose top page has this level.
-fn parts_of_tree(
-    tree: &Tree,
-    volume: &Volume,
-    (blocks, top): (u64, u8),
-    old_bytes: u64,
-    runs: u64,
-) -> u64 {
+fn parts_of_tree(volume: &Volume, (blocks, top): (u64, u8), old_bytes: u64, runs: u64) -> u64 {
     // A run may cut an older extent in two. One more run clears what the volume has grown by.
     let run_bytes = 2 * MAX_EXTENT_BYTES as u64 + growth_bytes(top);
     let by_contents = old_bytes.saturating_add(runs.saturating_add(1).saturating_mul(run_bytes));
@@ -62,8 +59,8 @@ fn parts_of_tree(
 
     // No page crosses the end of a segment, and each group may take a short segment.
     let bytes = by_contents.min(by_size);
-    let parts = (bytes + bytes / 30).div_ceil(tree.part_bytes()).max(1);
-    parts + (parts - 1).min(volume.shares.len() as u64 - 1)
+    let parts = (bytes + bytes / 30).div_ceil(part_bytes(volume)).max(1);
+    parts + (parts - 1).min(volume.shares.len().saturating_sub(1) as u64)
 }
 
 /// On its way down from this level, an extent may cut another at each level, and need a new page.

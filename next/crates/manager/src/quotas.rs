@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use stonework_map::{BLOCK_BYTES, MAX_PART_ROWS, ServerId, Share, Volume, VolumeId};
-use stonework_volume::least_quota_parts;
+use stonework_volume::working_quota_parts;
 
 use crate::liveness::{Liveness, MAX_SILENCE};
 use crate::registry::{Intent, Registry, log_members, members, sources};
@@ -56,7 +56,7 @@ impl Needs {
 
 /// The quota at which a holder with so many parts of live data can overwrite for ever.
 fn need(volume: &Volume, live_parts: u64) -> u64 {
-    least_quota_parts(volume.code, live_parts * part_blocks(volume))
+    working_quota_parts(volume, live_parts * part_blocks(volume))
 }
 
 fn part_blocks(volume: &Volume) -> u64 {
@@ -518,6 +518,15 @@ pub(crate) fn is_full(registry: &Registry, server: ServerId) -> bool {
         usable_parts(registry, server),
     );
     needed_parts > 0 && needed_parts + (usable_parts / 100).max(FULL_MARGIN_PARTS) >= usable_parts
+}
+
+/// Whether the volume needs more room to be written in full, and each of its groups has a full member.
+pub(crate) fn is_out_of_room(registry: &Registry, volume: &Volume) -> bool {
+    let is_closed = |share: &Share| {
+        members(registry.group(share.group))
+            .any(|it| registry.servers[&it].intent != Intent::Abandon && is_full(registry, it))
+    };
+    quota_parts(volume) < need(volume, size_parts(volume)) && volume.shares.iter().all(is_closed)
 }
 
 /// The sum of quotas up to which a volume's wishes are granted: its need, and its share of the spare

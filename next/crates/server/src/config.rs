@@ -11,7 +11,7 @@ use stonework_store::Options;
 use crate::error::Error;
 
 /// The smallest journal, and room for a hundred parts.
-const MIN_CAPACITY_BYTES: u64 = 32 << 20;
+const MIN_CAPACITY_BYTES: u64 = 16 << 20;
 
 /// A server's configuration. Its name and its failure domain are given to the manager, when it is
 /// added.
@@ -140,7 +140,9 @@ impl Config {
             .filter(|&bytes| bytes < MIN_CAPACITY_BYTES)
         {
             return refuse(
-                format!("`store.capacity_bytes` is {bytes}, which the journal alone would fill"),
+                format!(
+                    "`store.capacity_bytes` is {bytes}, which leaves too little beside the journal"
+                ),
                 "raise it to 134217728 (128 MiB) or more, or leave it out to use the whole disk",
             );
         }

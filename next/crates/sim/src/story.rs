@@ -48,6 +48,7 @@ impl Story {
             tuning: Tuning {
                 pack_when_idle: never,
                 commit_after: never,
+                commit_when_idle: never,
                 ..Tuning::tiny()
             },
             ..Setup::default()

@@ -92,7 +92,7 @@ impl Directory {
 
         // Only these files are written through io_uring.
         for name in &names {
-            if name == journal::FILE_NAME || name.starts_with(slots::FILE_PREFIX) {
+            if name.starts_with(journal::FILE_NAME) || name.starts_with(slots::FILE_PREFIX) {
                 wait_for_transfers(&path.join(name)).map_err(failed)?;
             }
         }

@@ -1,6 +1,13 @@
 //! A store's settings, and the statistics that it reports.
 
+use std::io;
+use std::path::Path;
 use std::time::Duration;
+
+use crate::journal;
+
+/// Below this, the shortest journal of the usual chunks takes more than a sixteenth of the disk.
+const MIN_USUAL_CAPACITY_BYTES: u64 = 384 << 20;
 
 /// A store's limits and intervals.
 #[derive(Clone, Debug)]
@@ -68,9 +75,11 @@ pub struct ScrubProgress {
     pub damaged: u64,
 }
 
-/// Sizes that tests shrink, so that a few changes meet every boundary.
+/// Sizes that small disks shrink. So do tests, so that a few changes meet every boundary.
 #[derive(Clone, Copy)]
 pub(crate) struct Tuning {
+    /// The journal's file, whose name tells the size of its chunks.
+    pub journal_name: &'static str,
     /// The pages in a chunk of the journal. It is part of the format.
     pub chunk_pages: u64,
     /// The slots in one file. It is part of the format, and a multiple of 64.
@@ -81,9 +90,30 @@ pub(crate) struct Tuning {
 
 impl Tuning {
     pub const USUAL: Self = Self {
+        journal_name: journal::FILE_NAME,
         chunk_pages: 256,
         // ext4 has no file above 16 TiB.
         file_slots: 1 << 27,
         spare_slots: 256,
     };
+
+    /// The shortest journal of the usual chunks would take too much of a small disk.
+    pub const SMALL: Self = Self {
+        journal_name: "journal-small",
+        chunk_pages: 32,
+        ..Self::USUAL
+    };
+
+    /// A store keeps the chunks with which it was made, whatever its capacity becomes.
+    pub fn of_store(path: &Path, options: &Options) -> io::Result<Self> {
+        for tuning in [Self::USUAL, Self::SMALL] {
+            if path.join(tuning.journal_name).try_exists()? {
+                return Ok(tuning);
+            }
+        }
+        Ok(match options.capacity_bytes {
+            Some(..MIN_USUAL_CAPACITY_BYTES) => Self::SMALL,
+            _ => Self::USUAL,
+        })
+    }
 }

@@ -49,7 +49,7 @@ impl Layout {
     pub fn new(capacity_bytes: u64, chunk_bytes: u64) -> Self {
         let table_bytes = capacity_bytes / SLOT_BYTES * TABLE_BYTES_PER_SLOT;
         let journal_bytes =
-            (capacity_bytes / 16).min(MAX_JOURNAL_BYTES) + with_garbage(table_bytes);
+            (capacity_bytes / 24).min(MAX_JOURNAL_BYTES) + with_garbage(table_bytes);
         let journal_chunks = (journal_bytes / chunk_bytes).max(MIN_JOURNAL_CHUNKS);
         let lap_bytes = (journal_chunks - RESERVE_CHUNKS - END_CHUNKS) * chunk_bytes;
         Self {

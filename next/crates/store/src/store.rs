@@ -62,12 +62,8 @@ impl Store {
         let directory = Directory::lock(path)?;
         let open = || {
             let queue = Box::new(SystemQueue::new(options.io_uring)?);
-            Self::on(
-                Arc::new(LocalFiles(path.into())),
-                queue,
-                options,
-                Tuning::USUAL,
-            )
+            let tuning = Tuning::of_store(path, options)?;
+            Self::on(Arc::new(LocalFiles(path.into())), queue, options, tuning)
         };
         let mut store = open().map_err(|cause| OpenError::Io {
             path: path.into(),
@@ -83,7 +79,7 @@ impl Store {
         options: &Options,
         tuning: Tuning,
     ) -> io::Result<Self> {
-        let file = files.open(journal::FILE_NAME, Durability::OnWrite)?;
+        let file = files.open(tuning.journal_name, Durability::OnWrite)?;
         let slot_files =
             SlotFiles::open(&*files, files.total_bytes() / SLOT_BYTES, tuning.file_slots)?;
         files.sync()?;

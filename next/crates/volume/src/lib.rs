@@ -50,5 +50,5 @@ pub use handle::{Handle, Role};
 pub use holder::Holder;
 pub use request::{Data, Error, Reply, Request, Span};
 pub use resources::Resources;
-pub use space::least_quota_parts;
+pub use space::{least_quota_parts, working_quota_parts};
 pub use tuning::Tuning;

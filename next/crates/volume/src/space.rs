@@ -34,6 +34,12 @@ pub fn least_quota_parts(code: Code, live_blocks: u64) -> u64 {
     quota_with_index(part_blocks(code) as u64, live_blocks, 0)
 }
 
+/// The same for one volume, whose index may be larger than that.
+pub fn working_quota_parts(volume: &Volume, live_blocks: u64) -> u64 {
+    let index_parts = stonework_index::rewrite_parts(volume);
+    quota_with_index(part_blocks(volume.code) as u64, live_blocks, index_parts)
+}
+
 fn quota_with_index(part_blocks: u64, live_blocks: u64, index_parts: u64) -> u64 {
     let data = live_blocks.div_ceil(part_blocks);
     let aged = (data * INDEX_BYTES_PER_BLOCK).div_ceil(BLOCK_BYTES as u64);
@@ -322,6 +328,10 @@ impl Space {
     /// A closer cannot use a pack whose notice is missing, so it needs room for those blocks again. It
     /// needs none if the log is empty, so a volume that a close has left short can still be cleaned.
     fn reserved_parts(&self, load: &Load) -> u64 {
+        // In a full cluster a new volume has no quota at all, and must still take trims.
+        if self.index.is_empty() && load.frozen.written_blocks + load.active.written_blocks == 0 {
+            return 0;
+        }
         let unpacked = self.parts(load.unpacked_blocks);
         let runs = load.frozen.runs + load.active_runs(self.part_blocks);
         let holders = unpacked + self.index.commit_parts(runs as usize);
@@ -368,6 +378,14 @@ impl Space {
         target
             .min(self.parts(self.tuning.cleaning_blocks))
             .max(least)
+    }
+
+    /// Whether a commit could much change the volume's size on disk. Only a commit gives trimmed space
+    /// back, and tells the manager how full the servers are.
+    pub fn is_much_changed(&self, load: &Load) -> bool {
+        let trimmed = load.active.trimmed_blocks.min(self.usage.live_blocks);
+        let changed = load.active.written_blocks + trimmed;
+        changed >= (self.usage.live_blocks / 64).max(self.tuning.pack_blocks / 4)
     }
 
     /// When a commit should begin for the sake of space, and what it should do. `is_starved` says that

@@ -228,14 +228,15 @@ impl Throttle {
             || writer.book().notice_bytes() > writer.log().quota_bytes / 4;
         let ordinary = load.active.since.map(|since| {
             let is_due = is_large || self.needs_commit || self.shortage == Some(Shortage::Commit);
-            (
-                if is_due {
-                    since
-                } else {
-                    since + tuning.commit_after
-                },
-                Effort::Drop,
-            )
+            let latest = since + tuning.commit_after;
+            let due = if is_due {
+                since
+            } else if space.is_much_changed(&load) {
+                latest.min(self.last_write + tuning.commit_when_idle)
+            } else {
+                latest
+            };
+            (due, Effort::Drop)
         });
 
         let is_starved = self.shortage == Some(Shortage::Space);

@@ -24,6 +24,8 @@ pub struct Tuning {
     pub commit_blocks: u64,
     /// A commit begins at the latest this long after a change.
     pub commit_after: Duration,
+    /// Once much has changed, a commit begins when nothing has been written for this long.
+    pub commit_when_idle: Duration,
     /// The most blocks that one commit's cleaner copies.
     pub cleaning_blocks: u64,
     /// The holder asks for room for at least this many more blocks than it has.
@@ -45,6 +47,7 @@ impl Tuning {
             pack_when_idle: Duration::from_secs(1),
             commit_blocks: 128,
             commit_after: Duration::from_secs(3),
+            commit_when_idle: Duration::from_secs(3),
             cleaning_blocks: 1024,
             growth_blocks: 16,
             retry: Duration::from_millis(20),
@@ -63,6 +66,7 @@ impl Default for Tuning {
             pack_when_idle: Duration::from_secs(20),
             commit_blocks: 1 << 18,
             commit_after: Duration::from_secs(60),
+            commit_when_idle: Duration::from_secs(1),
             cleaning_blocks: 1 << 18,
             growth_blocks: 4096,
             retry: Duration::from_millis(10),

@@ -2,7 +2,8 @@
 //!
 //! A group or a log is *unavailable* if too few members can take a write, and *degraded* if it has less
 //! than its full redundancy or is being changed. So `ok` means that the next fault can be survived. A
-//! volume is as healthy as the worst of its groups and its log.
+//! volume is as healthy as the worst of its groups and its log, and unavailable if no group takes its new
+//! blocks.
 //!
 //! The servers' reports cannot show every reason for which a guest waits. So a volume is also
 //! unavailable, whatever its groups say, while its users are seen to be stuck.
@@ -95,6 +96,11 @@ impl<'a> HealthReport<'a> {
             }
         }
         affected.retain(|&volume, _| !self.registry.is_deleted(volume));
+        for (&volume, health) in &mut affected {
+            if quotas::is_out_of_room(self.registry, self.registry.volume(volume)) {
+                *health = Health::Unavailable;
+            }
+        }
 
         // Whoever waits for a check asks about the servers, and must not wait for a host that may
         // be switched off.

@@ -1,8 +1,10 @@
 //! Quotas. The world checks of every record that no server is promised more than it has.
 
+use futures::future::try_join_all;
+use stonework_control::Health;
 use stonework_control::message::AdminRequest;
 use stonework_map::{Petition, SLOT_BYTES};
-use stonework_volume::Error;
+use stonework_volume::{Error, Request};
 
 use crate::world::*;
 
@@ -99,6 +101,12 @@ fn a_full_cluster_refuses_only_new_blocks_and_takes_them_again_after_a_deletion(
             .any(|it| it.contains("has a full disk"))
     );
 
+    let status = world.status();
+    assert_eq!(
+        (status.health, status.volumes_unavailable_count),
+        (Health::Unavailable, 1)
+    );
+
     let written = (0..)
         .find(|index| world.read(B, "thin", index * MIB) != Ok(2))
         .unwrap();
@@ -151,7 +159,7 @@ fn trim_and_get_the_quota_back(after_filling: fn(&mut World)) {
     after_filling(&mut world);
     let full_parts = world.quota_parts("v");
 
-    let trim = stonework_volume::Request::Trim {
+    let trim = Request::Trim {
         offset: 0,
         length: 63 * MIB,
     };
@@ -221,4 +229,39 @@ fn a_volume_that_a_liar_has_filled_with_litter_is_closed_and_written_again() {
     assert_eq!(world.read(B, "v", 0), Ok(1));
     world.fill(B, "v", 4, 2).unwrap();
     assert!(world.now < started + HOLDER_GRACE / 4);
+}
+
+/// Scattered blocks make the index, and so the holder's reserves, as large as they can be.
+#[test]
+fn a_sparse_volume_is_overwritten_and_trimmed_after_a_neighbour_has_taken_all_it_can() {
+    for (blocks, stride) in [
+        (1, 1),
+        (300, 1 << 32),
+        (3000, 1 << 32),
+        (8000, 1 << 22),
+        (16_000, 1 << 30),
+    ] {
+        let mut world = World::with_disks(6, 400, 8 * MIB);
+        world.create_on(A, "sparse", 16 << 40);
+        let write_all = |world: &mut World, byte| {
+            let writes = (0..blocks).map(|index| Request::Write {
+                offset: index * stride,
+                data: vec![byte; 4096].into(),
+            });
+            let task = world.begin(A, "sparse", |holder| {
+                try_join_all(Vec::from_iter(writes.map(|write| holder.call(write))))
+            });
+            world.wait_for(task).unwrap();
+        };
+        write_all(&mut world, 1);
+        world.commit(A, "sparse");
+        world.run(5 * SECOND);
+
+        world.create_on(B, "hog", 1024 * MIB);
+        assert_eq!(world.fill(B, "hog", 1024, 2), Err(Error::Full));
+        write_all(&mut world, 3);
+        let (offset, length) = (0, 4096);
+        let task = world.begin(A, "sparse", |it| it.call(Request::Trim { offset, length }));
+        world.wait_for(task).unwrap();
+    }
 }

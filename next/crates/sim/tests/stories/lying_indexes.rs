@@ -193,3 +193,44 @@ fn a_liars_stamps_do_not_pass_for_a_sharers_interrupted_write() {
         story.read(reader, 0);
     });
 }
+
+/// A liar leaves twelve parts of data and this hint, in a quota that is enough for them and cannot rise.
+fn a_thin_volume_is_trimmed_after(hint: u64) {
+    const BLOCKS: u64 = 12 * 64;
+    let setup = Setup {
+        blocks: 1 << 27,
+        quota_parts: 40,
+        max_quota_parts: 40,
+        ..Story::setup()
+    };
+    Story::tell_with(setup, |story| {
+        let liar = story.lying_holder();
+        story.lie(liar, async move |liar| {
+            let segment = liar.segment(liar.mark(NUMBER));
+            let mut page = lies::page(1, &[(0..BLOCKS, Target::Data { segment, first: 0 })], &[]);
+            let top = Claim {
+                hint,
+                ..claim(&liar, 1, &page)
+            };
+            page.resize(BLOCKS as usize * BLOCK_BYTES, 0);
+            leave(&liar, &page, lies::root(liar.volume().blocks(), &top)).await;
+        });
+
+        let holder = story.takeover();
+        let trim = story.trim(holder, 1);
+        story.wait(10);
+        assert!(trim.is_done(), "the trim waits");
+    });
+}
+
+#[test]
+fn a_size_of_the_index_that_is_too_low_stops_no_trim() {
+    a_thin_volume_is_trimmed_after(0);
+}
+
+/// An open bug: the reserves follow the hint, up to four times what the volume stores.
+#[test]
+#[should_panic(expected = "the trim waits")]
+fn a_size_of_the_index_that_is_too_high_stops_no_trim() {
+    a_thin_volume_is_trimmed_after(u64::MAX);
+}

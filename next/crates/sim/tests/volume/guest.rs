@@ -226,6 +226,20 @@ impl Guest {
         }
     }
 
+    /// Reads the whole blocks of a write that has not ended. Each must be as it was, or as that has it.
+    pub fn check_beside(&mut self, write: &Pending) {
+        let Request::Write { offset, data } = &write.request else {
+            panic!("it is no write");
+        };
+        let read = self.read(write.request.bytes());
+        assert_eq!(read.len(), data.len());
+        let pairs = read.chunks(BLOCK as usize).zip(data.chunks(BLOCK as usize));
+        for (block, (found, new)) in (offset / BLOCK..).zip(pairs) {
+            let old = (self.blocks.get(&block)).map_or(&[0; BLOCK as usize][..], |b| b);
+            assert!(found == old || found == new, "block {block} is wrong");
+        }
+    }
+
     /// Reads every MiB that has been written to.
     pub fn check_all(&mut self) {
         let size_bytes = self.world.setup.blocks * BLOCK;

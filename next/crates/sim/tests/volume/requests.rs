@@ -107,6 +107,28 @@ fn concurrent_writes_to_parts_of_one_block_all_take_effect() {
 }
 
 #[test]
+fn a_write_is_logged_while_one_that_shares_its_edge_is_not_acknowledged() {
+    let mut guest = Guest::new(full_size(MIB));
+    guest.fill(0..MIB);
+    guest.crash();
+
+    let writes = [0, 1, 2].map(|n| {
+        guest.world.hold(Site::Append, Vec::new());
+        let write = guest.begin_write(512 + n * BLOCK..512 + (n + 1) * BLOCK);
+        guest.step(Action::Mend);
+        assert_eq!(guest.counters().logged_blocks, 2 * (n + 1));
+        write
+    });
+    assert!(writes.iter().all(|write| write.outcome().is_none()));
+
+    for write in writes {
+        guest.step(Action::Go);
+        guest.finish(write).unwrap();
+    }
+    guest.check_all();
+}
+
+#[test]
 fn unaligned_sequential_writes_do_not_wait_for_each_other() {
     let mut guest = Guest::new(full_size(MIB));
     guest.fill(0..MIB);

@@ -110,6 +110,18 @@ fn only_new_blocks_fail_in_a_full_volume_until_a_trim() {
 }
 
 #[test]
+fn a_new_volume_that_can_get_no_room_is_trimmed_and_closed() {
+    let mut guest = Guest::new(limited(64 * MIB, 0));
+    for _ in 0..2 {
+        guest.trim(0..64 * MIB);
+        guest.trim(1..MIB + 1);
+        assert_eq!(guest.write(0..BLOCK), Err(Error::Full));
+        guest.crash();
+    }
+    guest.check(0..MIB);
+}
+
+#[test]
 fn writes_wait_and_never_fail_while_no_manager_runs() {
     let mut guest = Guest::new(limited(64 * MIB, 400));
     guest.fill(0..4 * MIB);
@@ -128,8 +140,8 @@ fn writes_wait_and_never_fail_while_no_manager_runs() {
             guest.finish(write).unwrap();
         }
     }
-    // The overwrite that waits may have taken effect for some of its blocks.
     guest.check(MIB..4 * MIB);
+    waiting.iter().for_each(|write| guest.check_beside(write));
 
     guest.step(Action::Outage);
     for write in waiting {
@@ -160,6 +172,19 @@ fn a_trim_gives_its_space_back_within_about_a_minute() {
 
     guest.trim(MIB..16 * MIB);
     guest.world.run_for(Duration::from_secs(65));
+    assert!(guest.stored_parts() <= 4 + 2);
+    guest.check_all();
+}
+
+#[test]
+fn much_new_data_and_a_large_trim_are_committed_once_the_guest_pauses() {
+    let mut guest = Guest::new(limited(16 * MIB, 4000));
+    guest.fill(0..16 * MIB);
+    guest.world.run_for(Duration::from_secs(2));
+    assert!(guest.stored_parts() >= 64);
+
+    guest.trim(MIB..16 * MIB);
+    guest.world.run_for(Duration::from_secs(2));
     assert!(guest.stored_parts() <= 4 + 2);
     guest.check_all();
 }

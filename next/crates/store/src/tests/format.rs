@@ -27,6 +27,8 @@ fn the_format_is_pinned() {
         let bytes: Vec<_> = pages.values().flat_map(|page| **page).collect();
         crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &bytes)
     };
+    let small = (Tuning::SMALL.journal_name, Tuning::SMALL.chunk_pages);
+    assert_eq!(small, ("journal-small", 32), "new bytes need a new format");
     let usual = (Tuning::USUAL.chunk_pages, Tuning::USUAL.file_slots);
     assert_eq!(
         (FORMAT, usual, sum_of(JOURNAL), sum_of(SLOTS)),

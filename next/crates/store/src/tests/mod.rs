@@ -26,6 +26,7 @@ use crate::options::Tuning;
 use crate::{Options, Store};
 
 const TINY: Tuning = Tuning {
+    journal_name: JOURNAL,
     chunk_pages: 16,
     file_slots: 128,
     spare_slots: 16,

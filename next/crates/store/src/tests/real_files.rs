@@ -59,6 +59,33 @@ fn rows_and_parts_outlive_the_process() {
 }
 
 #[test]
+fn a_small_disk_goes_mostly_to_parts_and_keeps_its_rows_when_it_grows_or_shrinks() {
+    for capacities in [[32 << 20, 1 << 30], [1 << 30, 32 << 20]] {
+        let directory = tempfile::tempdir().unwrap();
+        let open = |capacity_bytes| {
+            let options = Options {
+                capacity_bytes: Some(capacity_bytes),
+                ..Options::default()
+            };
+            Store::open(directory.path(), &options).unwrap()
+        };
+
+        let (store, value) = (open(capacities[0]), noise(0, 300_000));
+        let usage = store.usage();
+        assert!(usage.slots * stonework_map::SLOT_BYTES > usage.capacity_bytes / 8 * 7);
+        for round in 0..40 {
+            store.apply(vec![put(round.min(1), value.clone())]);
+            store.block_on(store.sync()).unwrap();
+        }
+        drop(store);
+
+        let store = open(capacities[1]);
+        assert_eq!((store.position(), store.has_lost_rows()), (40, false));
+        assert!(store.block_on(store.read_row(key(0))).unwrap() == Ok(value));
+    }
+}
+
+#[test]
 fn a_directory_of_another_format_or_with_foreign_files_is_refused_untouched() {
     for (name, message) in [
         ("format-slots-8", "has the format \"slots-8\""),
