@@ -520,5 +520,13 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1535](1535-the-manager-makes-records.md) | How the manager makes a volume's records |
 | [1536](1536-how-quotas-are-shared.md) | How the manager shares out quotas |
 | [1540](1540-one-thread-owns-a-volume.md) | One thread owns a volume |
+| [1545](1545-stories-catch-the-mutants-and-seeds-find-the-rest.md) | Stories catch the second engine's mutants, and seeds look for what nobody thought of |
+| [1546](1546-a-later-term-and-a-later-disk-leave-a-mark.md) | A log refuses the terms before its own, and a new disk leaps past the lost one |
 | [1550](1550-a-second-opinion-on-the-seals.md) | A second opinion on the seals |
 | [1551](1551-the-lies-of-the-second-engine.md) | The lies of the second engine |
+| [1555](1555-registers-by-sector.md) | A shared log keeps a register for each sector |
+| [1556](1556-stamps-only-from-the-steward.md) | Stamps have a tree of their own, and only the steward's count |
+| [1570](1570-attachments-in-shared-mode.md) | Readers, standbys and sharers in the manager and the gateway |
+| [1575](1575-a-review-of-full-disks.md) | A review of full disks |
+| [1580](1580-upgrading-stored-data.md) | Upgrading stored data |
+| [1581](1581-a-review-of-the-second-manager.md) | A review of the second manager |
