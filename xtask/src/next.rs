@@ -14,6 +14,9 @@ use crate::{cargo, mutants, output, packages, root, run, target};
 
 const PASSING_TESTS: &str = "next/passing-tests.txt";
 
+/// Most black-box tests have a guest that writes as fast as it can, and all share one disk.
+const MAX_CLUSTERS: usize = 12;
+
 pub fn check() -> Result<()> {
     packages::install_for_tests()?;
     packages::install_linters()?;
@@ -73,8 +76,10 @@ fn run_black_box_tests(target: &str, names: &[&str]) -> Result<()> {
         );
     }
 
+    let cores = std::thread::available_parallelism()?.get();
     run(test()
         .args(["--exact", "--include-ignored"])
+        .arg(format!("--test-threads={}", cores.min(MAX_CLUSTERS)))
         .args(names)
         .env(
             "STONEWORK_BINARY",
