@@ -56,7 +56,7 @@ const PLANS: [Plan; 3] = [
 ];
 
 /// What each server takes for its smallest journal, and for the volumes' reserves.
-const FIXED_DISK_BYTES: u64 = 31 * MIB;
+const FIXED_DISK_BYTES: u64 = 10 * MIB;
 
 #[derive(PartialEq)]
 enum Disks {
