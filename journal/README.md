@@ -526,6 +526,8 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1551](1551-the-lies-of-the-second-engine.md) | The lies of the second engine |
 | [1555](1555-registers-by-sector.md) | A shared log keeps a register for each sector |
 | [1556](1556-stamps-only-from-the-steward.md) | Stamps have a tree of their own, and only the steward's count |
+| [1560](1560-the-second-engines-baseline.md) | The second engine's baseline |
+| [1565](1565-the-first-check-of-the-second-engine.md) | The first check of the second engine |
 | [1570](1570-attachments-in-shared-mode.md) | Readers, standbys and sharers in the manager and the gateway |
 | [1575](1575-a-review-of-full-disks.md) | A review of full disks |
 | [1580](1580-upgrading-stored-data.md) | Upgrading stored data |
