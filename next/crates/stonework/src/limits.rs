@@ -1,1 +1,74 @@
-../../../../crates/stonework/src/limits.rs
+//! A volume's rate limits, as the options `--iops` and `--bandwidth` of `volume create` and `volume
+//! limit`.
+
+use std::num::NonZeroU64;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use stonework_control::{ManagerClient, Size, VolumeView};
+use stonework_map::Limits;
+
+/// A limit that is not given stays as it is.
+#[derive(Args)]
+#[group(id = "limits")]
+pub struct Arguments {
+    /// The limit on requests a second, or `off`
+    #[arg(long, value_name = "N", value_parser = |text: &str| parse_limit(text, requests))]
+    iops: Option<Limit>,
+    /// The limit on bytes a second, read and written together, such as 200M; or `off`
+    #[arg(long, value_name = "SIZE", value_parser = |text: &str| parse_limit(text, bytes))]
+    bandwidth: Option<Limit>,
+}
+
+/// `None` is `off`.
+#[derive(Clone, Copy)]
+struct Limit(Option<NonZeroU64>);
+
+fn requests(text: &str) -> Result<u64> {
+    text.parse()
+        .context("give a whole number, such as 5000, or `off`")
+}
+
+fn bytes(text: &str) -> Result<u64> {
+    Ok(text.parse::<Size>()?.0)
+}
+
+fn parse_limit(text: &str, parse: fn(&str) -> Result<u64>) -> Result<Limit> {
+    if text == "off" {
+        return Ok(Limit(None));
+    }
+    Ok(Limit(Some(NonZeroU64::new(parse(text)?).context(
+        "0 would stop the volume; use `off` for no limit",
+    )?)))
+}
+
+impl Arguments {
+    pub fn apply(&self, manager: &mut ManagerClient, volume: VolumeView) -> Result<VolumeView> {
+        let limits = Limits {
+            iops: self.iops.map_or(volume.limits.iops, |limit| limit.0),
+            bytes_per_second: self
+                .bandwidth
+                .map_or(volume.limits.bytes_per_second, |limit| limit.0),
+        };
+        Ok(if limits == volume.limits {
+            volume
+        } else {
+            manager.limit_volume(&volume.name, limits)?
+        })
+    }
+}
+
+pub fn describe(volume: &VolumeView) -> String {
+    match (
+        volume.limits.iops,
+        volume
+            .limits
+            .bytes_per_second
+            .map(|bytes| Size(bytes.get())),
+    ) {
+        (None, None) => "no limits".into(),
+        (Some(iops), None) => format!("at most {iops} requests a second"),
+        (None, Some(bytes)) => format!("at most {bytes} a second"),
+        (Some(iops), Some(bytes)) => format!("at most {iops} requests and {bytes} a second"),
+    }
+}

@@ -1,1 +1,460 @@
-../../../../crates/stonework/src/volume.rs
+//! `stonework volume`: creates, changes, attaches and deletes volumes. `import` and `export` are in
+//! [`crate::image`].
+
+use std::io::Write;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, Subcommand, ValueEnum};
+use serde_json::json;
+use stonework_control::{
+    AttachmentView, Error, ManagerClient, NodeView, Placement, RefusalKind, Role, Size, VolumeSpec,
+    VolumeView,
+};
+use stonework_map::{Access, Code};
+
+use crate::admin::Admin;
+use crate::image;
+use crate::limits;
+use crate::output::{say, table};
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    admin: Admin,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Create a volume, which takes no space until it is written
+    Create {
+        /// The volume's name, made of letters, digits, '-', '_' and '.'
+        name: String,
+        /// Its size, such as 20G or 16T
+        #[arg(long)]
+        size: Size,
+        /// The erasure code, m+2f: each block is stored on m+2f servers, of which any m can recover
+        /// it and up to f may lie
+        #[arg(long, default_value = "4+2")]
+        code: Code,
+        /// From 4K to 64K. Larger blocks take less space, but make small writes slower
+        #[arg(long, value_name = "SIZE", default_value = "4K")]
+        block_size: Size,
+        /// The gateway or library client that will use the volume. In a large cluster, the volume
+        /// then shares the servers of that node's other volumes
+        #[arg(long, value_name = "NODE")]
+        near: Option<String>,
+        /// The size that the volume may reach. Growing does not spread a volume over more servers,
+        /// so in a large cluster this gives it enough from the start
+        #[arg(long, value_name = "SIZE")]
+        grow_to: Option<Size>,
+        #[command(flatten)]
+        limits: limits::Arguments,
+    },
+    /// List the volumes
+    List,
+    /// Show one volume and its attachments
+    Show {
+        /// The volume
+        name: String,
+    },
+    /// Grow a volume. A guest sees the new size when it next connects
+    Resize {
+        /// The volume
+        name: String,
+        /// Its new size
+        #[arg(long)]
+        size: Size,
+        /// Grow it even if its servers could not hold it when full
+        #[arg(long)]
+        force: bool,
+    },
+    /// Change a volume's rate limits, even while it is in use. They apply separately to each node
+    /// that it is attached to
+    #[command(arg_required_else_help = true)]
+    Limit {
+        /// The volume
+        name: String,
+        #[command(flatten)]
+        limits: limits::Arguments,
+    },
+    /// Destroy a volume and all its data. Once this has succeeded, no host can use it, and it
+    /// cannot come back
+    Delete {
+        /// The volume
+        name: String,
+        /// Delete it even if it is attached
+        #[arg(long)]
+        force: bool,
+        /// How long to wait for the servers to confirm that; 0 does not wait
+        #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+        wait: u64,
+    },
+    /// Let a gateway serve a volume, and print its secret URI; or let a library client open it
+    Attach(Attach),
+    /// Copy a raw image into a volume, skipping blocks of zeros
+    Import(image::ImportArguments),
+    /// Copy a volume into a raw image, keeping its holes
+    Export(image::ExportArguments),
+    /// Detach a volume from one node, or from all. Once this has succeeded, no write that they send
+    /// is acknowledged
+    Detach {
+        /// The volume
+        name: String,
+        /// The gateway or library client [default: all of them]
+        #[arg(long, visible_alias = "gateway")]
+        node: Option<String>,
+        /// How long to wait for the servers to confirm that; 0 does not wait
+        #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+        wait: u64,
+    },
+}
+
+#[derive(Args)]
+struct Attach {
+    /// The volume
+    name: String,
+    /// The gateway or library client [default: the only gateway]
+    #[arg(long, visible_alias = "gateway")]
+    node: Option<String>,
+    /// What the node may do with the volume
+    #[arg(long, value_enum, default_value_t = Mode::Exclusive)]
+    mode: Mode,
+    /// For a live migration: read while the present writer carries on, and take the volume over at
+    /// the first write
+    #[arg(long, conflicts_with = "mode")]
+    standby: bool,
+    /// Take the volume over from conflicting writers, also on this node, or change the mode. They
+    /// are fenced, so no further write of theirs is acknowledged
+    #[arg(long)]
+    force: bool,
+    /// How long to wait for the gateway to serve the volume, or for a takeover to hold; 0 does not wait
+    #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+    wait: u64,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Mode {
+    /// Be the only writer
+    Exclusive,
+    /// Be one of several writers, of whole blocks
+    Shared,
+    /// Only read
+    ReadOnly,
+}
+
+pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
+    let mut manager = admin.connect()?;
+    match command {
+        Command::Create {
+            name,
+            size,
+            code,
+            block_size,
+            near,
+            grow_to,
+            limits,
+        } => {
+            let block_bytes = block_size
+                .0
+                .try_into()
+                .ok()
+                .context("a block size is 4K, 8K, 16K, 32K or 64K")?;
+            let spec = VolumeSpec {
+                name,
+                size_bytes: size.0,
+                block_bytes,
+                code,
+            };
+            let volume = manager.place_volume(
+                spec,
+                Placement {
+                    near,
+                    grow_to_bytes: grow_to.map_or(0, |size| size.0),
+                },
+            )?;
+            let volume = limits.apply(&mut manager, volume)?;
+            admin.print(&volume, |volume| {
+                say!("created {}: {}", volume.name, describe(volume))
+            })
+        }
+        Command::List => admin.print(&manager.list_volumes()?, |volumes| {
+            table(
+                ["NAME", "SIZE", "CODE", "BLOCK", "ATTACHED TO"],
+                volumes.iter().map(row),
+            );
+        }),
+        Command::Show { name } => admin.print(&manager.show_volume(&name)?, show),
+        Command::Resize { name, size, force } => admin
+            .print(&manager.resize_volume(&name, size.0, force)?, |_| {
+                say!("{name} is now {size}")
+            }),
+        Command::Limit { name, limits } => {
+            let volume = manager.show_volume(&name)?;
+            admin.print(&limits.apply(&mut manager, volume)?, |volume| {
+                say!("{name}: {}", limits::describe(volume))
+            })
+        }
+        Command::Delete { name, force, wait } => {
+            let id = manager.delete_volume(&name, force)?;
+            await_confirmation(wait, || manager.check_deletion(id))?;
+            admin.print(&json!({ "name": name, "deleted": true }), |_| {
+                say!("deleted {name}")
+            })
+        }
+        Command::Attach(arguments) => attach(&admin, &mut manager, arguments),
+        Command::Import(arguments) => image::import(&admin, arguments),
+        Command::Export(arguments) => image::export(&admin, arguments),
+        Command::Detach { name, node, wait } => {
+            let volume = manager.detach(&name, node.as_deref())?;
+            let is_detached = |it: &str| node.as_deref().is_none_or(|node| node == it);
+            let volume = await_fence(&mut manager, volume, is_detached, wait)?;
+            admin.print(&volume, |_| say!("detached {name}"))
+        }
+    }
+}
+
+/// The manager has only signed the new fence, and the servers go on serving the old writers until
+/// they hear of it. Until then a manager on an old copy can undo the change, and would say that the
+/// fence before it holds.
+fn await_fence(
+    manager: &mut ManagerClient,
+    mut volume: VolumeView,
+    is_detached: impl Fn(&str) -> bool,
+    wait_seconds: u64,
+) -> Result<VolumeView> {
+    let started = Instant::now();
+    loop {
+        if wait_seconds > 0 {
+            ask_patiently(started, wait_seconds, || manager.check_last_change())?;
+        }
+        ensure!(
+            !volume.attachments.iter().any(|it| is_detached(&it.node)),
+            "the outcome of the change to {0} is unknown: the manager has put it off or lost it, or another command has undone it\n\
+             hint: see `stonework volume show {0}`, and run the command again",
+            volume.name
+        );
+        if volume.fence_holds || wait_seconds == 0 {
+            return Ok(volume);
+        }
+        ensure!(
+            started.elapsed().as_secs() < wait_seconds,
+            "the change to {} is made, but too few servers have confirmed it in {wait_seconds} s, so an earlier writer may still write\n\
+             hint: see `stonework status`; each server confirms it as soon as it is back",
+            volume.name
+        );
+        pause_before_asking_again(started);
+        volume = ask_patiently(started, wait_seconds, || manager.show_volume(&volume.name))?;
+    }
+}
+
+/// Has `end` do away with the node that has this name or key, and waits for the fences of the
+/// volumes that were attached to it.
+pub fn fence_node(
+    manager: &mut ManagerClient,
+    who: &str,
+    wait_seconds: u64,
+    end: impl FnOnce(&mut ManagerClient) -> Result<(), Error>,
+) -> Result<()> {
+    let is_meant = |node: &NodeView| node.name == who || who.parse().ok() == Some(node.key);
+    let node = manager.list_nodes()?.into_iter().find(is_meant);
+    let mut volumes = Vec::new();
+    if let Some(node) = (node.as_ref()).filter(|node| node.volumes > 0 && wait_seconds > 0) {
+        volumes = manager.list_volumes()?;
+        volumes.retain(|volume| volume.attachments.iter().any(|it| it.node == node.name));
+    }
+
+    end(manager)?;
+    for volume in volumes {
+        let volume = manager.show_volume(&volume.name)?;
+        let is_detached = |it: &str| node.as_ref().is_some_and(|node| node.name == it);
+        await_fence(manager, volume, is_detached, wait_seconds)?;
+    }
+    Ok(())
+}
+
+/// Repeats `check` for as long as it says that too few servers have confirmed a change.
+pub fn await_confirmation(
+    wait_seconds: u64,
+    check: impl FnMut() -> Result<(), Error>,
+) -> Result<()> {
+    if wait_seconds > 0 {
+        ask_patiently(Instant::now(), wait_seconds, check)?;
+    }
+    Ok(())
+}
+
+/// Repeats a question, while there is time, for as long as the manager is away or cannot yet say yes.
+fn ask_patiently<T>(
+    started: Instant,
+    wait_seconds: u64,
+    mut ask: impl FnMut() -> Result<T, Error>,
+) -> Result<T, Error> {
+    use RefusalKind::{NotLeader, Unavailable, Unconfirmed};
+
+    let may_pass = |error: &Error| {
+        matches!(error, Error::Unreachable { .. })
+            || matches!(error.refusal(), Some(NotLeader | Unavailable | Unconfirmed))
+    };
+    loop {
+        match ask() {
+            Err(error) if may_pass(&error) && started.elapsed().as_secs() < wait_seconds => {
+                pause_before_asking_again(started)
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+fn pause_before_asking_again(started: Instant) {
+    let pause = started.elapsed() / 4;
+    std::thread::sleep(pause.clamp(Duration::from_millis(2), Duration::from_millis(200)));
+}
+
+fn attach(
+    admin: &Admin,
+    manager: &mut ManagerClient,
+    Attach {
+        name,
+        node,
+        mode,
+        standby,
+        force,
+        wait,
+    }: Attach,
+) -> Result<()> {
+    let gateways: Vec<_> = manager
+        .list_nodes()?
+        .into_iter()
+        .filter(|node| node.role == Role::Gateway)
+        .collect();
+    let node = node.map_or_else(|| only_gateway(&gateways), Ok)?;
+    let access = match mode {
+        Mode::Exclusive => Access::Exclusive,
+        Mode::Shared => Access::Shared,
+        Mode::ReadOnly => Access::ReadOnly,
+    };
+    let mut volume = if standby {
+        manager.attach_standby(&name, &node, force)?
+    } else {
+        manager.attach(&name, &node, access, force)?
+    };
+    // That the node serves the volume shows no fence, since it may have done so as a standby.
+    if force {
+        volume = await_fence(manager, volume, |_| false, wait)?;
+    }
+    // A library client opens the volume when it likes.
+    let waits = wait > 0 && gateways.iter().any(|gateway| gateway.name == node);
+    let started = Instant::now();
+    loop {
+        let attachment = volume
+            .attachments
+            .iter()
+            .find(|attachment| attachment.node == node);
+        let attachment = attachment
+            .with_context(|| format!("{name} was detached from {node} by someone else"))?;
+        // A standby may take over between two questions. A manager that has lost the change may show the same.
+        let has_taken_over =
+            standby && !attachment.standby && attachment.access == Access::Exclusive;
+        if has_taken_over {
+            ask_patiently(started, wait, || manager.check_last_change())?;
+        }
+        ensure!(
+            has_taken_over
+                || attachment.standby == standby && (standby || attachment.access == access),
+            "{name} is attached to {node} in another mode: the manager has lost the change, or another command has undone it\n\
+             hint: see `stonework volume show {name}`, and run the command again"
+        );
+        if attachment.serving || !waits {
+            return admin.print(&volume, |_| match &attachment.uri {
+                Some(uri) => say!("{uri}"),
+                // A script takes whatever is on standard output for the URI.
+                None => drop(writeln!(std::io::stderr(), "attached {name} to {node}")),
+            });
+        }
+        ensure!(
+            started.elapsed().as_secs() < wait,
+            "{name} is attached to {node}, which has not begun to serve it in {wait} s\n\
+             hint: it will as soon as it can; check that it runs (`stonework node list`), its log, and `stonework status`"
+        );
+        pause_before_asking_again(started);
+        volume = ask_patiently(started, wait, || manager.show_volume(&name))?;
+    }
+}
+
+fn only_gateway(gateways: &[NodeView]) -> Result<String> {
+    match gateways {
+        [only] => Ok(only.name.clone()),
+        [] => bail!(
+            "this cluster has no gateway\nhint: let one join with `stonework token gateway NAME`"
+        ),
+        [first, ..] => bail!(
+            "this cluster has {} gateways\nhint: choose one, as in --node {}; `stonework node list` shows them",
+            gateways.len(),
+            first.name
+        ),
+    }
+}
+
+pub fn describe(volume: &VolumeView) -> String {
+    format!(
+        "{}, code {}, blocks of {}",
+        Size(volume.size_bytes),
+        volume.code,
+        Size(volume.block_bytes.into())
+    )
+}
+
+fn mode(attachment: &AttachmentView) -> &'static str {
+    match attachment.access {
+        _ if attachment.standby => "standby",
+        Access::Exclusive => "exclusive",
+        Access::Shared => "shared",
+        Access::ReadOnly => "read-only",
+    }
+}
+
+fn row(volume: &VolumeView) -> [String; 5] {
+    let nodes: Vec<_> = volume
+        .attachments
+        .iter()
+        .map(|attachment| format!("{} ({})", attachment.node, mode(attachment)))
+        .collect();
+    [
+        volume.name.clone(),
+        Size(volume.size_bytes).to_string(),
+        volume.code.to_string(),
+        Size(volume.block_bytes.into()).to_string(),
+        if nodes.is_empty() {
+            "-".into()
+        } else {
+            nodes.join(", ")
+        },
+    ]
+}
+
+fn show(volume: &VolumeView) {
+    say!("{}: {}", volume.name, describe(volume));
+    say!("{}", limits::describe(volume));
+    say!(
+        "id {}, generation {}, in {} groups\n",
+        volume.id,
+        volume.generation,
+        volume.groups.len()
+    );
+    if volume.attachments.is_empty() {
+        return say!("not attached");
+    }
+    let rows = volume.attachments.iter().map(|attachment| {
+        let serving = if attachment.serving { "yes" } else { "no" };
+        [
+            attachment.node.clone(),
+            mode(attachment).into(),
+            serving.into(),
+            attachment.uri.clone().unwrap_or_else(|| "-".into()),
+        ]
+    });
+    table(["ATTACHED TO", "MODE", "SERVING", "URI"], rows);
+}

@@ -1,1 +1,184 @@
-../../../../../crates/stonework/src/image/attachment.rs
+//! Attaches a volume to this process for the length of one copy, and runs the copy so that a signal
+//! can interrupt it.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use serde::Serialize;
+use stonework_client::{Node, Runtime, Volume};
+use stonework_control::{
+    AttachmentView, ManagerAddress, ManagerClient, NodeConfig, Role, VolumeView,
+};
+use stonework_map::{Access, NodeKey};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How far a copy has come.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct CopyProgress {
+    /// The image's size, unless it comes through a pipe that has yet to end.
+    pub size_bytes: Option<u64>,
+    /// The bytes of the image that have been copied or skipped.
+    pub done_bytes: u64,
+    /// The part of `done_bytes` that was not zeros.
+    pub data_bytes: u64,
+}
+
+/// How the command follows a copy and interrupts it.
+pub struct CopyMonitor<'a> {
+    /// Called several times a second.
+    pub progress: &'a mut dyn FnMut(CopyProgress),
+    /// Setting this flag ends the copy with an error.
+    pub interrupted: &'a AtomicBool,
+}
+
+/// A [`CopyProgress`], as the copying thread keeps it.
+#[derive(Default)]
+pub(crate) struct ProgressCounters {
+    pub done_bytes: AtomicU64,
+    pub data_bytes: AtomicU64,
+}
+
+/// An ephemeral client, and the volume that is attached to it. Dropping this detaches the volume.
+/// If the process dies first, the manager detaches it once the client has stopped calling.
+pub(crate) struct EphemeralAttachment {
+    admin: ManagerClient,
+    manager: ManagerAddress,
+    name: String,
+    key: NodeKey,
+    _alive: Arc<()>,
+}
+
+impl EphemeralAttachment {
+    /// `purpose` begins the ephemeral client's name, which admins see among a volume's attachments.
+    pub fn begin(config: &NodeConfig, purpose: &str) -> Result<Self> {
+        let mut admin = config.client()?;
+        let key = NodeKey::from_seed(rand::random());
+        let alive = Arc::new(());
+        let name = format!("{purpose}-{:08x}", rand::random::<u32>());
+        admin.add_node(&name, key.public(), Role::Ephemeral)?;
+        let watcher = ManagerClient::new(key.clone(), config.manager.clone());
+        let is_alive = Arc::downgrade(&alive);
+        let attachment = Self {
+            admin,
+            manager: config.manager.clone(),
+            name,
+            key,
+            _alive: alive,
+        };
+        thread::Builder::new()
+            .name("watcher".into())
+            .spawn(move || stay_in_touch(watcher, &is_alive))?;
+        Ok(attachment)
+    }
+
+    /// The ephemeral client's name.
+    pub fn node(&self) -> &str {
+        &self.name
+    }
+
+    pub fn attach(&mut self, volume: &str, access: Access, force: bool) -> Result<VolumeView> {
+        Ok(self.admin.attach(volume, &self.name, access, force)?)
+    }
+
+    pub fn open(&self, volume: &str, monitor: &CopyMonitor) -> Result<Volume> {
+        let node = Node::new(&Runtime::new()?, self.key.clone(), self.manager.clone())?;
+        let name = volume.to_owned();
+
+        // A reader waits for the volume's generation to be closed, and nothing can interrupt the
+        // thread that does.
+        let (sender, opened) = mpsc::channel();
+        thread::Builder::new()
+            .name("opener".into())
+            .spawn(move || sender.send(node.open(&name)).is_ok())?;
+        loop {
+            match opened.recv_timeout(POLL_INTERVAL) {
+                Ok(result) => return Ok(result?),
+                Err(RecvTimeoutError::Timeout) => {
+                    ensure!(!monitor.interrupted.load(Relaxed), "interrupted")
+                }
+                Err(RecvTimeoutError::Disconnected) => bail!("the opening thread has failed"),
+            }
+        }
+    }
+}
+
+impl Drop for EphemeralAttachment {
+    fn drop(&mut self) {
+        let _ = self.admin.remove_node(&self.name, true);
+    }
+}
+
+fn stay_in_touch(mut manager: ManagerClient, is_alive: &Weak<()>) {
+    let mut seen = 0;
+    while is_alive.strong_count() > 0 {
+        match manager.watch(seen, &[], WATCH_TIMEOUT) {
+            Ok(attachments) => seen = attachments.digest,
+            Err(_) => thread::sleep(POLL_INTERVAL),
+        }
+    }
+}
+
+/// Lists the nodes of these attachments for a message, or returns `None` if there are none.
+pub(crate) fn node_names<'a>(
+    attachments: impl Iterator<Item = &'a AttachmentView>,
+) -> Option<String> {
+    let names: Vec<_> = attachments
+        .map(|attachment| attachment.node.as_str())
+        .take(8)
+        .collect();
+    (!names.is_empty()).then(|| names.join(", "))
+}
+
+impl CopyMonitor<'_> {
+    /// Runs `copy` on a thread of its own, since nothing can interrupt a wait for a pipe or for
+    /// servers that are away.
+    pub(crate) fn watch(
+        &mut self,
+        volume: Volume,
+        size_bytes: Option<u64>,
+        copy: impl FnOnce(&Volume, &ProgressCounters) -> Result<()> + Send + 'static,
+    ) -> Result<CopyProgress> {
+        let counters = Arc::<ProgressCounters>::default();
+        let (sender, outcome) = mpsc::channel();
+        let shared = counters.clone();
+        let source = volume.clone();
+        thread::Builder::new()
+            .name("copier".into())
+            .spawn(move || sender.send(copy(&source, &shared)))?;
+        loop {
+            let outcome = outcome.recv_timeout(POLL_INTERVAL);
+            let done_bytes = counters.done_bytes.load(Relaxed);
+            let data_bytes = counters.data_bytes.load(Relaxed);
+            // An image's last block is written whole.
+            let data_bytes = data_bytes.min(done_bytes);
+            // A signal also ends the program that feeds a pipe, and that must not pass for the end
+            // of the image.
+            let is_interrupted = self.interrupted.load(Relaxed);
+            if is_interrupted {
+                volume.close();
+            }
+            ensure!(!is_interrupted, "interrupted");
+            match outcome {
+                Ok(result) => {
+                    return result.map(|()| CopyProgress {
+                        size_bytes: Some(done_bytes),
+                        done_bytes,
+                        data_bytes,
+                    });
+                }
+                Err(RecvTimeoutError::Timeout) => (self.progress)(CopyProgress {
+                    size_bytes,
+                    done_bytes,
+                    data_bytes,
+                }),
+                Err(RecvTimeoutError::Disconnected) => bail!("the copying thread has failed"),
+            }
+        }
+    }
+}

@@ -1,1 +1,174 @@
-../../../../../crates/stonework/src/image/command.rs
+//! The arguments and the output of `stonework volume import` and `export`.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use rustix::fs::Stat;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use stonework_control::Size;
+use stonework_map::Code;
+
+use super::attachment::{CopyMonitor, CopyProgress};
+use super::export::Export;
+use super::import::{Import, NewVolume};
+use crate::admin::Admin;
+use crate::output::say;
+use crate::progress::Progress;
+
+#[derive(Args)]
+pub struct ImportArguments {
+    /// The volume
+    name: String,
+    /// A raw image: a file, a block device, or - for the standard input
+    image: PathBuf,
+    /// Create the volume
+    #[arg(long, conflicts_with = "overwrite")]
+    create: bool,
+    /// The new volume's size [default: the image's]
+    #[arg(long, requires = "create")]
+    size: Option<Size>,
+    /// The new volume's erasure code
+    #[arg(long, default_value = "4+2", requires = "create")]
+    code: Code,
+    /// The new volume's block size
+    #[arg(long, value_name = "SIZE", default_value = "4K", requires = "create")]
+    block_size: Size,
+    /// Destroy all that the volume holds
+    #[arg(long)]
+    overwrite: bool,
+    /// Import even if the volume is attached; its writers lose it
+    #[arg(long, requires = "overwrite")]
+    force: bool,
+    /// Copy the bytes as they are, even if they look like qcow2 or another format
+    #[arg(long)]
+    raw: bool,
+}
+
+#[derive(Args)]
+pub struct ExportArguments {
+    /// The volume
+    name: String,
+    /// A file, a block device, or - for the standard output
+    image: PathBuf,
+    /// Replace the file, or write over the device
+    #[arg(long)]
+    overwrite: bool,
+    /// Read the volume even while it is attached for writing. This is no snapshot: pause the guest
+    /// first
+    #[arg(long)]
+    live: bool,
+}
+
+pub fn import(admin: &Admin, arguments: ImportArguments) -> Result<()> {
+    let ImportArguments {
+        name,
+        image,
+        create,
+        size,
+        code,
+        block_size,
+        overwrite,
+        force,
+        raw,
+    } = arguments;
+    let block_bytes = block_size
+        .0
+        .try_into()
+        .ok()
+        .context("a block size is 4K, 8K, 16K, 32K or 64K")?;
+    let create = create.then(|| NewVolume {
+        size_bytes: size.map(|size| size.0),
+        block_bytes,
+        code,
+    });
+    let config = admin.load()?;
+    let import = Import {
+        volume: name.clone(),
+        image,
+        create,
+        overwrite,
+        force,
+        raw,
+    }
+    .open()?;
+    let copied = with_monitor(|monitor| import.run(&config, monitor))?;
+    admin.print(&copied, |copied| {
+        say!("imported {name}: {}", amounts(copied))
+    })
+}
+
+pub fn export(
+    admin: &Admin,
+    ExportArguments {
+        name,
+        image,
+        overwrite,
+        live,
+    }: ExportArguments,
+) -> Result<()> {
+    let is_stdout = is_stdout(&image);
+    let config = admin.load()?;
+    let copied = with_monitor(|monitor| {
+        Export {
+            volume: name.clone(),
+            image,
+            overwrite,
+            live,
+        }
+        .run(&config, monitor)
+    })?;
+    if is_stdout {
+        Ok(())
+    } else {
+        admin.print(&copied, |copied| {
+            say!("exported {name}: {}", amounts(copied))
+        })
+    }
+}
+
+/// Whether anything that is printed would become a part of the image. The standard output has many
+/// names.
+fn is_stdout(image: &Path) -> bool {
+    let identity = |stat: Stat| (stat.st_dev, stat.st_ino);
+    let stdout = rustix::fs::fstat(std::io::stdout()).map(identity);
+    image == Path::new("-") || rustix::fs::stat(image).is_ok_and(|it| Ok(identity(it)) == stdout)
+}
+
+/// Runs a copy with a progress bar. The first signal interrupts the copy and lets it clean up, and
+/// a second ends the process at once.
+fn with_monitor(copy: impl FnOnce(CopyMonitor) -> Result<CopyProgress>) -> Result<CopyProgress> {
+    let interrupted = Arc::<AtomicBool>::default();
+    for signal in [SIGINT, SIGTERM, SIGHUP] {
+        signal_hook::flag::register_conditional_shutdown(signal, 1, interrupted.clone())?;
+        signal_hook::flag::register(signal, interrupted.clone())?;
+    }
+    let mut bar = Progress::new();
+    let started = Instant::now();
+    let progress = &mut |copied: CopyProgress| {
+        let rate =
+            Size((copied.data_bytes as f64 / started.elapsed().as_secs_f64()) as u64).rounded();
+        let permille = copied
+            .size_bytes
+            .map_or(0.0, |size| 1000.0 * copied.done_bytes as f64 / size as f64);
+        bar.show(
+            permille as u16,
+            &format!("{}, at {rate}/s", amounts(&copied)),
+        );
+    };
+    copy(CopyMonitor {
+        progress,
+        interrupted: &interrupted,
+    })
+}
+
+fn amounts(copied: &CopyProgress) -> String {
+    format!(
+        "{}, of which {} is data",
+        Size(copied.done_bytes).rounded(),
+        Size(copied.data_bytes).rounded()
+    )
+}

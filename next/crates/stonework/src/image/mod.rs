@@ -1,1 +1,36 @@
-../../../../../crates/stonework/src/image/mod.rs
+//! Copies raw disk images into volumes and out of them, with an admin's key and no gateway.
+//!
+//! An admin's key is never given a grant. So a copy makes a key of its own, registers it as an
+//! ephemeral client, attaches the volume to that, and talks to the servers through the client
+//! library.
+
+mod attachment;
+mod command;
+mod export;
+mod format;
+mod import;
+mod sink;
+mod source;
+
+use std::ops::Range;
+
+pub use command::{ExportArguments, ImportArguments, export, import};
+
+/// The size of one request, which is a whole number of blocks at every block size.
+const CHUNK_BYTES: u64 = 1 << 20;
+
+/// Returns the ranges of `data` that are not all zeros. Each range consists of whole units, except
+/// at the end of `data`.
+fn stretches_with_data(data: &[u8], unit_len: usize) -> Vec<Range<usize>> {
+    let mut stretches: Vec<Range<usize>> = Vec::new();
+    for (start, unit) in (0..).step_by(unit_len).zip(data.chunks(unit_len)) {
+        let end = start + unit.len();
+        match stretches.last_mut() {
+            // Without an early exit, this compiles to vector code.
+            _ if unit.iter().fold(0, |any, byte| any | byte) == 0 => {}
+            Some(last) if last.end == start => last.end = end,
+            _ => stretches.push(start..end),
+        }
+    }
+    stretches
+}

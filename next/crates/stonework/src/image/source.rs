@@ -1,1 +1,145 @@
-../../../../../crates/stonework/src/image/source.rs
+//! An image to read: a file, a block device or a pipe.
+
+use std::fs::File;
+use std::io::{self, IsTerminal, Read, Seek, SeekFrom};
+use std::os::fd::AsFd;
+use std::os::unix::fs::{FileExt, FileTypeExt};
+use std::path::Path;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, ensure};
+use rustix::io::Errno;
+
+use super::CHUNK_BYTES;
+use super::format::{SECTOR_BYTES, Start};
+
+pub(crate) struct Source {
+    file: File,
+    /// The image's size, which is unknown for a pipe.
+    pub size_bytes: Option<u64>,
+    /// When the image was last changed before it was opened, if it is a file.
+    modified_at: Option<SystemTime>,
+    /// The first chunk, until it is taken.
+    head: Option<Vec<u8>>,
+    /// Everything before this offset has been read, or is a hole.
+    pub position: u64,
+    /// The last sector's worth of what has been read.
+    tail: Vec<u8>,
+    /// How a pipe began, if its end has yet to show that it is raw.
+    unchecked: Option<Start>,
+}
+
+impl Source {
+    /// `-` is the standard input.
+    pub fn open(path: &Path) -> Result<Self> {
+        let is_stdin = path == Path::new("-");
+        let file = if is_stdin {
+            io::stdin().as_fd().try_clone_to_owned().map(File::from)
+        } else {
+            File::open(path)
+        };
+        let mut file = file.with_context(|| format!("cannot open {}", path.display()))?;
+        ensure!(
+            !file.is_terminal(),
+            "an image cannot come from a terminal\nhint: name a file, or pipe one in"
+        );
+        let metadata = file.metadata()?;
+        let kind = metadata.file_type();
+        let mut size_bytes = None;
+        // An input whose offset is not at its start is read from that offset, like a pipe.
+        if (kind.is_file() || kind.is_block_device()) && file.stream_position()? == 0 {
+            size_bytes = Some(file.seek(SeekFrom::End(0))?);
+            file.rewind()?;
+        }
+        let mut source = Self {
+            file,
+            size_bytes,
+            modified_at: metadata.modified().ok().filter(|_| kind.is_file()),
+            head: None,
+            position: 0,
+            tail: Vec::new(),
+            unchecked: None,
+        };
+        let head = source
+            .read()
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        ensure!(
+            !head.is_empty(),
+            "the image is empty\nhint: check the file, or the command that feeds the pipe"
+        );
+        source.head = Some(head);
+        Ok(source)
+    }
+
+    /// Refuses an image in another format. The end of a pipe is left to [`Self::finish`].
+    pub fn check_is_raw(&mut self) -> Result<()> {
+        let start = Start::check(self.head.as_deref().unwrap_or_default())?;
+        match self.size_bytes {
+            _ if self.position < CHUNK_BYTES => start.check_end(self.position, &self.tail),
+            Some(size_bytes) => {
+                let mut last_sector = [0; SECTOR_BYTES];
+                let offset = size_bytes.saturating_sub(SECTOR_BYTES as u64);
+                (self.file.read_exact_at(&mut last_sector, offset))
+                    .context("cannot read the image")?;
+                start.check_end(size_bytes, &last_sector)
+            }
+            None => {
+                self.unchecked = Some(start);
+                Ok(())
+            }
+        }
+    }
+
+    /// The next chunk that may hold data, and its offset, which is a multiple of [`CHUNK_BYTES`].
+    pub fn next_chunk(&mut self) -> io::Result<Option<(u64, Vec<u8>)>> {
+        if let Some(head) = self.head.take() {
+            return Ok(Some((0, head)));
+        }
+        if !self.position.is_multiple_of(CHUNK_BYTES) {
+            return Ok(None);
+        }
+        if let Some(size_bytes) = self.size_bytes {
+            self.position =
+                match rustix::fs::seek(&self.file, rustix::fs::SeekFrom::Data(self.position)) {
+                    Ok(data) => data - data % CHUNK_BYTES,
+                    Err(Errno::NXIO) => size_bytes,
+                    // The file system cannot report holes.
+                    Err(_) => self.position,
+                };
+            self.file.seek(SeekFrom::Start(self.position))?;
+        }
+        let offset = self.position;
+        let chunk = self.read()?;
+        Ok((!chunk.is_empty()).then_some((offset, chunk)))
+    }
+
+    /// Call it after the last chunk. The end of a file that has been cut short looks like a hole,
+    /// and one that is being replaced may have its old size again by now.
+    pub fn finish(&mut self) -> Result<()> {
+        if let Some(start) = self.unchecked {
+            start.check_end(self.position, &self.tail)?;
+        }
+
+        let mut is_unchanged = true;
+        if let Some(size_bytes) = self.size_bytes {
+            is_unchanged &=
+                self.position == size_bytes && self.file.seek(SeekFrom::End(0))? == size_bytes;
+        }
+        if let Some(modified_at) = self.modified_at {
+            is_unchanged &= self.file.metadata()?.modified()? == modified_at;
+        }
+        ensure!(
+            is_unchanged,
+            "the image has changed meanwhile\nhint: stop whatever writes to it"
+        );
+        Ok(())
+    }
+
+    fn read(&mut self) -> io::Result<Vec<u8>> {
+        let mut chunk = Vec::with_capacity(CHUNK_BYTES as usize);
+        self.position += (&self.file).take(CHUNK_BYTES).read_to_end(&mut chunk)? as u64;
+        (self.tail).extend(&chunk[chunk.len().saturating_sub(SECTOR_BYTES)..]);
+        (self.tail).drain(..self.tail.len().saturating_sub(SECTOR_BYTES));
+        Ok(chunk)
+    }
+}

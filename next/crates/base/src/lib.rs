@@ -1,0 +1,42 @@
+//! What every node has, whatever it stores: a key, signatures on records, the names of servers,
+//! accusations and histograms.
+
+mod evidence;
+mod histogram;
+mod keys;
+mod memo;
+mod server;
+mod signed;
+
+pub use evidence::{Accusation, Misbehaviour, Suspect};
+pub use histogram::Histogram;
+pub use keys::{BadKey, NodeKey, PublicKey};
+pub use memo::remember_curve_operations;
+pub use server::{Endpoint, ServerId};
+pub use signed::{BadRecord, Record, Signed, Verified};
+
+/// The suffix of this build's protocol and disk format names, which keeps a crash-only build from
+/// mixing with a real one.
+pub const VARIANT: &str = if cfg!(feature = "crash-only") {
+    "+crash-only"
+} else {
+    ""
+};
+
+/// Declares an id or a counter with a type of its own, so that one cannot be passed for another.
+#[macro_export]
+macro_rules! number {
+    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+        #[derive(serde::Serialize, serde::Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}

@@ -1,1 +1,0 @@
-../../../../lab/fuzz/examples/seeds.rs

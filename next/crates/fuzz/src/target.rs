@@ -1,1 +1,0 @@
-../../../../lab/fuzz/src/target.rs

@@ -1,1 +1,0 @@
-../../../../../lab/lies/src/server/interpose.rs

@@ -1,1 +1,0 @@
-../../../../../../lab/lies/src/server/lies/stutter.rs

@@ -1,0 +1,368 @@
+//! The transmission phase: requests on an open export, and their replies.
+//!
+//! Every request is checked here against the export and the negotiated options. So the driver sees
+//! only requests that it can carry out, and the client gets the error that the specification
+//! prescribes for the others.
+
+use bytes::{Buf, BufMut, Bytes};
+
+use crate::buffers::{Input, Output};
+use crate::event::Step;
+use crate::wire::*;
+use crate::{Command, Event, Export, Extent, Failure, MAX_PAYLOAD_BYTES, Ticket, Violation};
+
+pub(crate) const ALLOCATION_CONTEXT_ID: u32 = 1;
+const REQUEST_BYTES: usize = 28;
+/// A client that wants more asks again from where the reply ends.
+const MAX_EXTENTS: usize = 1 << 16;
+
+/// How every simple reply begins: its magic, and the high bytes of its error, which are zero.
+const SIMPLE_START: [u8; 7] = {
+    let [a, b, c, d] = SIMPLE_REPLY_MAGIC.to_be_bytes();
+    [a, b, c, d, 0, 0, 0]
+};
+
+/// How every chunk begins: its magic, and its flags, since no reply has a second chunk.
+const CHUNK_START: [u8; 6] = {
+    let [a, b, c, d] = STRUCTURED_REPLY_MAGIC.to_be_bytes();
+    let [e, f] = REPLY_FLAG_DONE.to_be_bytes();
+    [a, b, c, d, e, f]
+};
+
+pub(crate) struct Transmission {
+    export: Export,
+    structured: bool,
+    reports_status: bool,
+    /// A write whose payload is still arriving. A refused one is answered only after its payload
+    /// has gone by, since clients do not expect a reply to what they are still sending.
+    arriving: Option<(Ticket, Validity)>,
+    /// How much of the payload of an [`Event::LongWrite`] the driver has yet to take.
+    untaken_bytes: usize,
+}
+
+/// Whether a request is valid; if not, the error and the message to reply with.
+type Validity = Result<(), (Failure, &'static str)>;
+
+impl Transmission {
+    pub fn new(export: Export, structured: bool, reports_status: bool) -> Self {
+        Self {
+            export,
+            structured,
+            reports_status,
+            arriving: None,
+            untaken_bytes: 0,
+        }
+    }
+
+    pub fn arriving_bytes(&self) -> u32 {
+        if let Some((ticket, Ok(()))) = &self.arriving {
+            ticket.length_bytes
+        } else {
+            0
+        }
+    }
+
+    /// Parses the next request, if all of it has arrived.
+    pub fn step(
+        &mut self,
+        input: &mut Input,
+        output: &mut Output,
+        has_room: &mut impl FnMut(u32) -> bool,
+    ) -> Result<Step, Violation> {
+        if self.untaken_bytes > 0 {
+            return Ok(Step::Wait);
+        }
+        let (ticket, validity) = match self.arriving.take() {
+            Some(write) => write,
+            None => {
+                let Some(ticket) = input.peek(REQUEST_BYTES).map(parse).transpose()? else {
+                    return Ok(Step::Wait);
+                };
+                input.advance(REQUEST_BYTES);
+                let validity = self.check(&ticket);
+                if ticket.kind == CMD_WRITE && validity.is_err() {
+                    input.skip(ticket.length_bytes);
+                } else if ticket.kind == CMD_WRITE && !has_room(ticket.length_bytes) {
+                    self.untaken_bytes = ticket.length_bytes as usize;
+                    let bytes = ticket.offset..ticket.offset + u64::from(ticket.length_bytes);
+                    return Ok(Step::Emit(Event::LongWrite { ticket, bytes }));
+                }
+                (ticket, validity)
+            }
+        };
+
+        let Ticket {
+            offset,
+            length_bytes,
+            ..
+        } = ticket;
+        let command = match (ticket.kind, validity) {
+            (CMD_DISC, _) => return Ok(Step::Emit(Event::Disconnect)),
+            // An empty peek succeeds once the payload of a refused write has been skipped.
+            (_, Err((failure, reason))) if input.peek(0).is_some() => {
+                self.reply_failure(ticket, failure, reason, output);
+                return Ok(Step::Again);
+            }
+            (CMD_WRITE, Ok(())) if let Some(data) = input.take(length_bytes as usize) => {
+                Command::Write { offset, data }
+            }
+            (CMD_WRITE, _) | (_, Err(_)) => {
+                self.arriving = Some((ticket, validity));
+                return Ok(Step::Wait);
+            }
+            (CMD_READ, _) => Command::Read {
+                offset,
+                length_bytes,
+            },
+            (CMD_FLUSH, _) => Command::Flush,
+            (CMD_TRIM, _) => Command::Trim {
+                offset,
+                length_bytes,
+            },
+            (CMD_WRITE_ZEROES, _) => Command::WriteZeroes {
+                offset,
+                length_bytes,
+                no_hole: ticket.flags & CMD_FLAG_NO_HOLE != 0,
+            },
+            (CMD_BLOCK_STATUS, _) => Command::BlockStatus {
+                offset,
+                length_bytes,
+            },
+            // All that is left is a request to cache, which is only a hint.
+            _ => {
+                self.reply_done(ticket, output);
+                return Ok(Step::Again);
+            }
+        };
+        Ok(Step::Emit(Event::Request { ticket, command }))
+    }
+
+    pub fn take_payload(&mut self, length: usize, input: &mut Input) -> Option<Bytes> {
+        let part = input.take(length.min(self.untaken_bytes))?;
+        self.untaken_bytes -= part.len();
+        Some(part)
+    }
+
+    fn check(
+        &self,
+        &Ticket {
+            flags,
+            kind,
+            offset,
+            length_bytes,
+            ..
+        }: &Ticket,
+    ) -> Validity {
+        let own_flags = match kind {
+            CMD_READ if self.structured => CMD_FLAG_DF,
+            CMD_READ | CMD_WRITE | CMD_FLUSH | CMD_TRIM | CMD_CACHE => 0,
+            CMD_WRITE_ZEROES => CMD_FLAG_NO_HOLE | CMD_FLAG_FAST_ZERO,
+            CMD_BLOCK_STATUS if self.reports_status => CMD_FLAG_REQ_ONE,
+            CMD_BLOCK_STATUS => return Err((Failure::Invalid, "no metadata context was selected")),
+            _ => return Err((Failure::Invalid, "this server does not know the command")),
+        };
+
+        let writes = matches!(kind, CMD_WRITE | CMD_WRITE_ZEROES);
+        let length = u64::from(length_bytes);
+        if flags & !(own_flags | CMD_FLAG_FUA) != 0 {
+            Err((Failure::Invalid, "the command does not take these flags"))
+        } else if kind == CMD_FLUSH {
+            Ok(())
+        } else if self.export.read_only && (writes || kind == CMD_TRIM) {
+            Err((Failure::NotPermitted, "the export is read-only"))
+        } else if matches!(kind, CMD_READ | CMD_WRITE) && length_bytes > MAX_PAYLOAD_BYTES {
+            let failure = if flags & CMD_FLAG_DF != 0 {
+                Failure::Overflow
+            } else {
+                Failure::Invalid
+            };
+            Err((failure, "a request carries at most 32 MiB"))
+        } else if offset
+            .checked_add(length)
+            .is_none_or(|end| end > self.export.size_bytes)
+        {
+            let failure = if writes {
+                Failure::NoSpace
+            } else {
+                Failure::Invalid
+            };
+            Err((failure, "the request passes the end of the export"))
+        } else if length == 0
+            || !(offset | length).is_multiple_of(self.export.minimum_block_bytes.into())
+        {
+            Err((
+                Failure::Invalid,
+                "the request is empty, or not aligned to the minimum block size",
+            ))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn reply_done(&self, ticket: Ticket, output: &mut Output) {
+        if returns_data(&ticket) {
+            return self.reply_failure(ticket, Failure::Io, "the device returned no data", output);
+        }
+        if self.structured && output.ahead_bytes > 0 {
+            return chunk_header(output, &ticket, REPLY_TYPE_NONE, 0);
+        }
+        simple_header(output, &ticket, 0);
+    }
+
+    pub fn send_byte_ahead(&self, output: &mut Output) -> bool {
+        let start: &[u8] = if self.structured {
+            &CHUNK_START
+        } else {
+            &SIMPLE_START
+        };
+        let Some(&byte) = start.get(output.ahead_bytes) else {
+            return false;
+        };
+        output.tail.put_u8(byte);
+        output.ahead_bytes += 1;
+        true
+    }
+
+    pub fn reply_read(
+        &self,
+        ticket: Ticket,
+        pieces: impl AsRef<[Bytes]> + IntoIterator<Item = Bytes>,
+        output: &mut Output,
+    ) {
+        let length = pieces.as_ref().iter().map(Bytes::len).sum::<usize>();
+        if ticket.kind != CMD_READ || length != ticket.length_bytes as usize {
+            return self.reply_failure(
+                ticket,
+                Failure::Io,
+                "the device returned the wrong length",
+                output,
+            );
+        }
+        self.read_header(ticket, output);
+        pieces.into_iter().for_each(|piece| output.push(piece));
+    }
+
+    pub fn read_header(&self, ticket: Ticket, output: &mut Output) {
+        if self.structured {
+            // One chunk for the whole read also satisfies a client that forbids fragments.
+            let length = 8 + ticket.length_bytes as usize;
+            chunk_header(output, &ticket, REPLY_TYPE_OFFSET_DATA, length);
+            output.tail.put_u64(ticket.offset);
+        } else {
+            simple_header(output, &ticket, 0);
+        }
+    }
+
+    pub fn reply_status(
+        &self,
+        ticket: Ticket,
+        extents: impl IntoIterator<Item = Extent>,
+        output: &mut Output,
+    ) {
+        let max_extents = if ticket.flags & CMD_FLAG_REQ_ONE != 0 {
+            1
+        } else {
+            MAX_EXTENTS
+        };
+        let mut merged: Vec<Extent> = Vec::new();
+        let mut left_bytes = u64::from(ticket.length_bytes);
+        for Extent {
+            length_bytes,
+            allocated,
+        } in extents
+        {
+            let length_bytes = length_bytes.min(left_bytes);
+            left_bytes -= length_bytes;
+            if let Some(last) = merged.last_mut().filter(|last| last.allocated == allocated) {
+                last.length_bytes += length_bytes;
+            } else if length_bytes > 0 && merged.len() == max_extents {
+                break;
+            } else if length_bytes > 0 {
+                merged.push(Extent {
+                    length_bytes,
+                    allocated,
+                });
+            }
+        }
+
+        if ticket.kind != CMD_BLOCK_STATUS || merged.is_empty() {
+            return self.reply_failure(
+                ticket,
+                Failure::Io,
+                "the device returned no status",
+                output,
+            );
+        }
+        chunk_header(
+            output,
+            &ticket,
+            REPLY_TYPE_BLOCK_STATUS,
+            4 + 8 * merged.len(),
+        );
+        output.tail.put_u32(ALLOCATION_CONTEXT_ID);
+        for extent in merged {
+            output.tail.put_u32(extent.length_bytes as u32);
+            output.tail.put_u32(if extent.allocated {
+                0
+            } else {
+                STATE_HOLE | STATE_ZERO
+            });
+        }
+    }
+
+    pub fn reply_failure(
+        &self,
+        ticket: Ticket,
+        failure: Failure,
+        reason: &str,
+        output: &mut Output,
+    ) {
+        if !self.structured {
+            return simple_header(output, &ticket, failure as u8);
+        }
+        chunk_header(output, &ticket, REPLY_TYPE_ERROR, 6 + reason.len());
+        output.tail.put_u32(failure as u32);
+        output.tail.put_u16(reason.len() as u16);
+        output.tail.put_slice(reason.as_bytes());
+    }
+}
+
+fn parse(mut header: &[u8]) -> Result<Ticket, Violation> {
+    if header.get_u32() != REQUEST_MAGIC {
+        return Err(Violation::Magic);
+    }
+    Ok(Ticket {
+        flags: header.get_u16(),
+        kind: header.get_u16(),
+        cookie: header.get_u64(),
+        offset: header.get_u64(),
+        length_bytes: header.get_u32(),
+    })
+}
+
+fn returns_data(ticket: &Ticket) -> bool {
+    matches!(ticket.kind, CMD_READ | CMD_BLOCK_STATUS)
+}
+
+/// Queues what has not been sent ahead of a header's `start`.
+fn begin_header(output: &mut Output, start: &[u8]) {
+    // Room is made for many headers at once, since each large payload splits the tail off.
+    if output.tail.capacity() - output.tail.len() < 32 {
+        output.tail.reserve(4096);
+    }
+    let ahead_bytes = std::mem::take(&mut output.ahead_bytes);
+    output.tail.put_slice(&start[ahead_bytes..]);
+}
+
+fn simple_header(output: &mut Output, ticket: &Ticket, error: u8) {
+    begin_header(output, &SIMPLE_START);
+    output.tail.put_u8(error);
+    output.tail.put_u64(ticket.cookie);
+}
+
+fn chunk_header(output: &mut Output, ticket: &Ticket, kind: u16, length: usize) {
+    begin_header(output, &CHUNK_START);
+    output.tail.put_u16(kind);
+    output.tail.put_u64(ticket.cookie);
+    output.tail.put_u32(length as u32);
+}

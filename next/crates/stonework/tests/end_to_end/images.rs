@@ -1,0 +1,347 @@
+//! `stonework volume import` and `export`.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::process::{Child, Command, Stdio};
+
+use rand::Rng;
+use stonework_control::Role;
+use stonework_dev::Signal;
+
+use crate::harness::{MIB, Region, Run, TestCluster, binary, eventually, tool};
+
+fn random(len: u64) -> Vec<u8> {
+    let mut data = vec![0; len as usize];
+    rand::rng().fill(&mut data[..]);
+    data
+}
+
+/// Runs a line of shell in the test's directory, in which `volume` is `stonework volume`.
+fn shell(cluster: &TestCluster, line: &str) -> Command {
+    let mut command = tool("bash");
+    command.args([
+        "-o",
+        "pipefail",
+        "-ec",
+        &format!(r#"volume() {{ "$0" volume "$@"; }}; {line}"#),
+        binary(),
+    ]);
+    command
+        .current_dir(cluster.path(""))
+        .env("STONEWORK_CONFIG", cluster.admin_config());
+    command
+}
+
+/// The command itself, with nothing around it to catch a signal.
+fn start(cluster: &TestCluster, words: &str) -> Child {
+    let mut command = Command::new(binary());
+    command
+        .args(words.split(' '))
+        .current_dir(cluster.path(""))
+        .env("STONEWORK_CONFIG", cluster.admin_config());
+    command
+        .stdin(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap()
+}
+
+fn interrupt(mut child: Child) -> String {
+    let _input = child.stdin.take();
+    tool("sh")
+        .args(["-c", &format!("kill -INT {}", child.id())])
+        .succeeds();
+    let output = child.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    String::from_utf8(output.stderr).unwrap()
+}
+
+fn ephemeral_clients(cluster: &TestCluster) -> usize {
+    cluster
+        .admin()
+        .unwrap()
+        .list_nodes()
+        .unwrap()
+        .iter()
+        .filter(|node| node.role == Role::Ephemeral)
+        .count()
+}
+
+fn is_attached(cluster: &TestCluster, volume: &str) -> bool {
+    cluster
+        .admin()
+        .unwrap()
+        .show_volume(volume)
+        .is_ok_and(|view| !view.attachments.is_empty())
+}
+
+#[test]
+fn images_come_back_as_they_went_in_and_stay_thin_with_no_gateway() {
+    let cluster = TestCluster::up("--servers 6");
+    cluster.kill("gateway-0").unwrap();
+    let image = File::create(cluster.path("in")).unwrap();
+    for (offset, data) in [
+        (MIB - 100, random(3 * MIB)),
+        (8 * MIB, vec![0; 8 << 20]),
+        (40 * MIB + 4096, random(700)),
+    ] {
+        image.write_all_at(&data, offset).unwrap();
+    }
+    let data_bytes = 3 * MIB + 2 * 4096;
+    assert_eq!(
+        shell(&cluster, "volume import a in --create --json").json()["data_bytes"],
+        data_bytes
+    );
+    assert_eq!(
+        shell(&cluster, "volume export a out --json").json()["data_bytes"],
+        data_bytes
+    );
+    assert!(fs::metadata(cluster.path("out")).unwrap().blocks() * 512 < 8 * MIB);
+    shell(
+        &cluster,
+        "truncate -s %4096 in; cmp in out; volume export a - | cmp - in",
+    )
+    .succeeds();
+    let piped = "volume export a - | volume import b - --create --size 41M --block-size 64K; volume export b out --overwrite";
+    shell(
+        &cluster,
+        &format!("{piped}; truncate -s 41M in; cmp in out"),
+    )
+    .succeeds();
+
+    // Nothing of the old contents is left, in the image's holes or past its end.
+    let small = "truncate -s 2M small; echo hello >>small; volume import b small --overwrite";
+    shell(
+        &cluster,
+        &format!("{small}; truncate -s 41M small; volume export b - | cmp - small"),
+    )
+    .succeeds();
+    shell(
+        &cluster,
+        "truncate -s 1T in; volume import c in --create; volume export c huge; cmp -n 41M in huge",
+    )
+    .succeeds();
+    assert_eq!(fs::metadata(cluster.path("huge")).unwrap().len(), 1 << 40);
+    assert_eq!(ephemeral_clients(&cluster), 0);
+}
+
+#[test]
+fn a_mistake_is_refused_before_anything_is_lost() {
+    let cluster = TestCluster::up("--servers 6 --size 8M");
+    let mut disk = cluster.disk();
+    let mut region = Region::filled(&mut disk, 0..MIB);
+    fs::write(cluster.path("in"), random(MIB)).unwrap();
+    shell(
+        &cluster,
+        "qemu-img convert -f raw -O qcow2 in in.qcow2; gzip -k in; truncate -s 9M large",
+    )
+    .succeeds();
+    for (line, words) in [
+        ("volume import vol0 in", "attached to gateway-0"),
+        ("volume import vol0 in --overwrite", "attached to gateway-0"),
+        ("volume import vol0 in --force", "--overwrite"),
+        ("volume import vol0 in --create", "already exists"),
+        (
+            "volume import vol0 in.qcow2 --overwrite --force",
+            "qemu-img convert -f qcow2",
+        ),
+        ("volume import vol0 - --overwrite --force <in.gz", "zcat"),
+        (
+            "volume import vol0 large --overwrite --force",
+            "resize vol0 --size 9",
+        ),
+        (
+            "volume import vol0 missing --overwrite --force",
+            "cannot open",
+        ),
+        (
+            "true | volume import vol0 - --overwrite --force",
+            "is empty",
+        ),
+        ("volume import new in", "--create"),
+        ("cat in | volume import new - --create", "--size"),
+        (
+            "cat in in | volume import new - --create --size 1M",
+            "deleted again",
+        ),
+        ("volume export vol0 out", "--live"),
+        ("volume export vol0 in --live", "--overwrite"),
+        ("volume export vol0 /dev/full --live", "No space left"),
+    ] {
+        shell(&cluster, line).fails_with(words);
+    }
+    shell(
+        &cluster,
+        &format!(
+            "volume export vol0 out --live; nbdcopy {} - | cmp - out",
+            cluster.uri()
+        ),
+    )
+    .succeeds();
+    region.check(&mut disk);
+    region.fill(&mut disk);
+
+    shell(&cluster, "volume detach vol0; volume import vol0 in").fails_with("holds data");
+    cluster.command("volume attach vol0").succeeds();
+    let mut disk = cluster.disk();
+    region.check(&mut disk);
+    shell(
+        &cluster,
+        "volume import vol0 in.qcow2 --raw --overwrite --force",
+    )
+    .succeeds();
+    assert!(disk.write(0, &[1]).is_err());
+    shell(
+        &cluster,
+        "truncate -s 8M in.qcow2; volume export vol0 - | cmp - in.qcow2",
+    )
+    .succeeds();
+    assert_eq!(
+        (
+            cluster.admin().unwrap().list_volumes().unwrap().len(),
+            ephemeral_clients(&cluster)
+        ),
+        (1, 0)
+    );
+}
+
+#[test]
+fn only_a_raw_disk_is_imported_from_a_file_or_a_pipe() {
+    let cluster = TestCluster::up("--servers 6");
+    let import_both_ways = |name: &str| {
+        [
+            format!("volume import {name} image --create"),
+            format!("cat image | volume import {name}-piped - --create --size 16M"),
+        ]
+    };
+    let disk = [&[0; 512][..], &random(2 * MIB - 512)].concat();
+    fs::write(cluster.path("disk"), &disk).unwrap();
+
+    for (make, format) in [
+        ("gzip <disk >image", "gzip"),
+        ("bzip2 <disk >image", "BZ2"),
+        ("xz <disk >image", "XZ"),
+        ("xz --format=lzma -1 <disk >image", "LZMA"),
+        ("tar -cf image disk", "TAR"),
+        ("tar --format=v7 -cf image disk", "TAR"),
+        ("(printf Salted__; cat disk) >image", "OpenSSL"),
+        ("python3 -m zipfile -c image disk", "ZIP"),
+        ("qemu-img convert -O qcow disk image", "qcow,"),
+        ("qemu-img convert -O qcow2 disk image", "qcow2"),
+        ("qemu-img convert -O qed disk image", "QED"),
+        ("qemu-img convert -O vdi disk image", "VDI"),
+        ("qemu-img convert -O vhdx disk image", "VHDX"),
+        ("qemu-img convert -O parallels disk image", "Parallels"),
+        ("qemu-img convert -O vpc disk image", "VHD,"),
+        (
+            "qemu-img convert -O vpc -o subformat=fixed disk image",
+            "VHD,",
+        ),
+        (
+            "qemu-img convert -O vpc -o subformat=fixed disk image; truncate -s -1 image",
+            "VHD,",
+        ),
+        ("qemu-img convert -O vmdk disk image", "VMDK"),
+        (
+            "qemu-img convert -O vmdk -o subformat=monolithicFlat disk image",
+            "VMDK descriptor",
+        ),
+        (
+            "echo '<!DOCTYPE html><title>Not Found</title>' >image",
+            "HTML",
+        ),
+        ("echo '404: Not Found' >image", "plain text"),
+    ] {
+        shell(&cluster, &format!("rm -f image; {make}")).succeeds();
+        for line in import_both_ways("refused") {
+            shell(&cluster, &line).fails_with(&format!("in the format {format}"));
+        }
+    }
+    assert_eq!(cluster.admin().unwrap().list_volumes().unwrap().len(), 1);
+
+    for (name, offset, magic) in [
+        ("mbr", 510, &b"\x55\xaa"[..]),
+        ("iso", 32768, b"\x01CD001\x01"),
+        ("luks", 0, b"LUKS\xba\xbe"),
+        ("squashfs", 0, b"hsqs"),
+        ("by-chance", 0, b"\xff\xfb"),
+    ] {
+        let mut image = disk.clone();
+        image[offset..][..magic.len()].copy_from_slice(magic);
+        fs::write(cluster.path("image"), image).unwrap();
+        for line in import_both_ways(name) {
+            shell(&cluster, &line).succeeds();
+        }
+    }
+    let as_it_is = "qemu-img convert -O vpc -o subformat=fixed disk image; cat image | volume import vhd - --create --size 4M --raw";
+    shell(&cluster, as_it_is).succeeds();
+}
+
+#[test]
+fn a_copy_that_is_interrupted_or_killed_leaves_no_attachment_and_a_slow_one_keeps_its_own() {
+    let cluster = TestCluster::up("--servers 6");
+    let data = random(2 * MIB);
+    let begin = |volume: &str| {
+        let mut import = start(
+            &cluster,
+            &format!("volume import {volume} - --create --size 4M"),
+        );
+        import.stdin.as_mut().unwrap().write_all(&data).unwrap();
+        eventually("the import has begun", || is_attached(&cluster, volume));
+        import
+    };
+    assert!(interrupt(begin("interrupted")).contains("deleted again"));
+    assert_eq!(
+        (
+            cluster.admin().unwrap().list_volumes().unwrap().len(),
+            ephemeral_clients(&cluster)
+        ),
+        (1, 0)
+    );
+
+    let (mut slow, mut killed) = (begin("slow"), begin("killed"));
+    killed.kill().and_then(|()| killed.wait()).unwrap();
+    cluster.kill("manager").unwrap();
+    cluster.start(&["manager"]).unwrap();
+    eventually("the manager forgets the dead import", || {
+        !is_attached(&cluster, "killed")
+    });
+    assert_eq!(ephemeral_clients(&cluster), 1);
+    slow.stdin.take().unwrap().write_all(&data).unwrap();
+    assert!(slow.wait().unwrap().success());
+    shell(&cluster, "volume export slow out").succeeds();
+
+    cluster.servers()[..3]
+        .iter()
+        .for_each(|server| cluster.signal(&server.name, Signal::STOP).unwrap());
+    let export = start(&cluster, "volume export slow out --overwrite");
+    eventually("the export has begun", || is_attached(&cluster, "slow"));
+    assert!(interrupt(export).contains("interrupted"));
+    assert!(
+        fs::read(cluster.path("out")).unwrap() == data.repeat(2)
+            && ephemeral_clients(&cluster) == 0
+    );
+    assert_eq!(shell(&cluster, "ls").succeeds(), "cluster\nout\n");
+}
+
+#[test]
+fn a_failed_import_deletes_no_volume_that_another_command_has_filled() {
+    let cluster = TestCluster::up("--servers 6");
+    fs::write(cluster.path("in"), random(4 * MIB)).unwrap();
+    for (volume, line) in [
+        ("a", "volume delete a --force; volume import a in --create"),
+        ("b", "volume import b in --overwrite --force"),
+    ] {
+        let words = format!("volume import {volume} - --create --size 4M");
+        let mut stuck = start(&cluster, &words);
+        // More than a pipe holds, so the import is copying when this returns.
+        let input = stuck.stdin.as_mut().unwrap();
+        input.write_all(&random(3 * MIB)).unwrap();
+        eventually("the import has begun", || is_attached(&cluster, volume));
+
+        shell(&cluster, line).succeeds();
+        interrupt(stuck);
+        shell(&cluster, &format!("volume export {volume} - | cmp - in")).succeeds();
+    }
+}

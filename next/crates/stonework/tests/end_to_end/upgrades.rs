@@ -1,0 +1,158 @@
+//! Stopping and starting nodes on purpose, and meeting the formats of another release.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use stonework_control::message::{self, Response};
+use stonework_net::Connection;
+use stonework_wire::PROTOCOL_NAME;
+
+use stonework_dev::Signal;
+
+use crate::harness::{Load, MIB, Run, Site, TIMEOUT, TestCluster, eventually};
+
+#[test]
+fn every_node_stops_cleanly_on_sigterm_and_a_rolling_restart_costs_the_guest_no_error() {
+    let mut site = Site::with_volume(7);
+    let load = Load::at(site.nbd(), &site.export, 0..32 * MIB);
+    site.stop("manager");
+    load.await_progress();
+    site.start("manager");
+    eventually("the manager is back", || site.admin().status().is_ok());
+    site.command("server can-stop s0 s1 s2 s3")
+        .fails_with("code 4+2 can spare 1");
+    for index in 0..7 {
+        let name = format!("s{index}");
+        site.command(&format!(
+            "server can-stop {name} --wait {}",
+            TIMEOUT.as_secs()
+        ))
+        .succeeds();
+        site.stop(&name);
+        load.await_progress();
+        let next = format!("s{}", (index + 1) % 7);
+        eventually("it is seen to be down", || {
+            site.admin().status().unwrap().servers.up == 6
+        });
+        site.command(&format!("server can-stop {next}"))
+            .fails_with(&format!("{name} is down"));
+        site.start(&name);
+    }
+    // QEMU too connects again, and sends again what had no answer.
+    load.allow_reconnecting();
+    site.stop("g");
+    site.start("g");
+    load.finish();
+    site.wait_ok();
+}
+
+#[test]
+fn no_server_can_be_stopped_while_a_peer_has_only_just_begun_to_hang() {
+    let cluster = TestCluster::up("--servers 6 --size 64M");
+    cluster.wait_ok();
+    cluster.signal("server-0", Signal::STOP).unwrap();
+    cluster
+        .command("server can-stop server-1")
+        .fails_with("server-0");
+    cluster.signal("server-0", Signal::CONT).unwrap();
+    cluster
+        .command(&format!(
+            "server can-stop server-1 --wait {}",
+            TIMEOUT.as_secs()
+        ))
+        .succeeds();
+}
+
+#[test]
+fn a_format_from_another_release_is_refused_by_name_and_left_as_it_is() {
+    let mut site = Site::with_volume(6);
+    let (manager, key) = (site.manager(), site.key("host/gateway"));
+    let mut link = Connection::connect(
+        &manager.addresses[0],
+        &key,
+        &manager.key,
+        message::PROTOCOL,
+        TIMEOUT,
+    )
+    .unwrap();
+    link.send(&[message::VERSION + 1, 0]).unwrap();
+    let refusal = message::decode::<Response>(&link.receive(1 << 20).unwrap())
+        .unwrap()
+        .unwrap_err()
+        .to_string();
+    assert!(
+        refusal.contains(&format!("in format {}", message::VERSION + 1))
+            && refusal.contains("hint: "),
+        "{refusal}"
+    );
+
+    let server = site.admin().list_servers().unwrap().remove(0);
+    let dial = |protocol: &str| {
+        Connection::connect(
+            server.address.as_ref().unwrap(),
+            &key,
+            &server.key,
+            protocol,
+            TIMEOUT,
+        )
+    };
+    let next = format!("{}/99", PROTOCOL_NAME.split_once('/').unwrap().0);
+    assert!(
+        dial(PROTOCOL_NAME).is_ok()
+            && dial(&next).is_err_and(|error| error.to_string().contains("or version"))
+    );
+
+    site.stop("s0");
+    let key_file = site.path("store/servers/s0.key");
+    let text = fs::read_to_string(&key_file).unwrap();
+    fs::write(&key_file, text.replace("key 1", "key 99")).unwrap();
+    site.node("s0")
+        .fails_with("is in format \"99\", and this program knows only format 1\nhint: ");
+    fs::write(&key_file, text).unwrap();
+
+    let mut paths = fs::read_dir(site.path("disks/s0"))
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    let marker = paths
+        .find(|path| {
+            path.file_name()
+                .unwrap()
+                .to_string_lossy()
+                .starts_with("format-")
+        })
+        .unwrap();
+    fs::rename(&marker, marker.with_file_name("format-log-99")).unwrap();
+    site.node("s0").fails_with("has the format \"log-99\"");
+    fs::rename(marker.with_file_name("format-log-99"), &marker).unwrap();
+    site.start("s0");
+    site.wait_ok();
+}
+
+/// A disk of the format `slots-4` may hold writes that were acknowledged after one round and never
+/// committed. This release would take those for a dead host's leftovers, and destroy them.
+#[test]
+fn a_disk_that_may_hold_quick_writes_is_refused_untouched() {
+    let mut site = Site::with_volume(6);
+    Load::at(site.nbd(), &site.export, 0..MIB).finish();
+    site.stop("s0");
+
+    let disk = site.path("disks/s0");
+    let files = || -> BTreeMap<_, _> {
+        let paths = fs::read_dir(&disk).unwrap().map(|it| it.unwrap().path());
+        let state = |status: fs::Metadata| (status.len(), status.modified().unwrap());
+        paths
+            .map(|path| (path.clone(), state(path.metadata().unwrap())))
+            .collect()
+    };
+    let marker = files()
+        .into_keys()
+        .find(|path| path.to_string_lossy().contains("/format-"))
+        .unwrap();
+    fs::rename(marker, disk.join("format-slots-4")).unwrap();
+
+    let before = files();
+    site.node("s0").fails_with("has the format \"slots-4\"");
+    site.node("s0")
+        .fails_with("export its volumes with that release");
+    assert_eq!(files(), before);
+}

@@ -1,0 +1,108 @@
+//! One host of the fleet.
+//!
+//! Thousands of gateways would not fit on the load machines, so each host is a client of the
+//! library. It also watches the manager as a gateway does, so that the manager bears the same load.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use stonework_client::{Node, Request, Runtime, Volume};
+use stonework_control::ManagerClient;
+
+use crate::fleet::plan::{BLOCK_BYTES, Plan, client_name, volume_name};
+
+const OPEN_TIMEOUT: Duration = Duration::from_secs(300);
+/// A watch lasts as long as a gateway's does.
+const WATCH: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+#[derive(Clone)]
+pub(crate) struct Disk {
+    pub volume: Volume,
+    /// The number that stands for the volume in written data and in histories.
+    pub number: u32,
+}
+
+pub(crate) struct Client {
+    pub index: usize,
+    /// The client's own volumes, and last the shared one.
+    pub disks: Vec<Disk>,
+}
+
+impl Client {
+    /// Opens a client's volumes, and returns once each has answered a read.
+    pub fn open(plan: &Plan, runtime: &Runtime, index: usize) -> Result<Self> {
+        let key = plan.key(&client_name(index));
+        let deadline = Instant::now() + OPEN_TIMEOUT;
+        let node = Node::new(runtime, key.clone(), plan.manager()?)?;
+        let open = |name: String| loop {
+            match node.open(&name) {
+                Ok(volume) => {
+                    return Ok(Disk {
+                        number: volume.credentials().volume.id.0 as u32,
+                        volume,
+                    });
+                }
+                Err(error) if Instant::now() > deadline => return Err(error),
+                Err(_) => std::thread::sleep(RETRY_PAUSE),
+            }
+        };
+        let names = plan
+            .own_volumes(index)
+            .map(volume_name)
+            .chain([plan.shared_volume(index)]);
+        let disks = names.map(open).collect::<Result<Vec<_>, _>>()?;
+        for disk in &disks {
+            let read = disk.volume.start(Request::Read {
+                offset: 0,
+                length: BLOCK_BYTES,
+            });
+            let answer = read
+                .wait_for(deadline.saturating_duration_since(Instant::now()))
+                .ok();
+            answer
+                .context("a volume does not answer\nhint: if a worker is out of descriptors, plan more --workers")??;
+        }
+        let manager = ManagerClient::new(key, plan.manager()?);
+        let volumes = disks.clone();
+        std::thread::Builder::new()
+            .stack_size(256 << 10)
+            .spawn(move || watch(manager, &volumes))?;
+        Ok(Self { index, disks })
+    }
+
+    /// Writes the start of each of its own volumes, with bytes that no read is meant to find.
+    pub fn fill(&self, bytes: u64) -> Result<()> {
+        const WRITE_BYTES: usize = 256 << 10;
+        for disk in &self.disks[..self.disks.len() - 1] {
+            (0..bytes)
+                .step_by(WRITE_BYTES)
+                .try_for_each(|offset| disk.volume.write(offset, vec![1; WRITE_BYTES]))?;
+        }
+        Ok(())
+    }
+}
+
+fn watch(mut manager: ManagerClient, disks: &[Disk]) {
+    let (mut seen, mut revisions) = (0, BTreeMap::new());
+    loop {
+        let Ok(attachments) = manager.watch(seen, &[], WATCH) else {
+            std::thread::sleep(RETRY_PAUSE);
+            continue;
+        };
+        seen = attachments.digest;
+        for attachment in attachments.list {
+            if revisions
+                .insert(attachment.volume, attachment.revision)
+                .is_some_and(|old| old < attachment.revision)
+                && let Some(disk) = disks
+                    .iter()
+                    .find(|disk| disk.volume.credentials().volume.id == attachment.volume)
+            {
+                // If this fails, the library renews the pass when it needs to.
+                let _ = disk.volume.refresh();
+            }
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! A recorded client that calls through NBD.
+//!
+//! When a connection breaks, the writes in flight on it may or may not have taken effect. They are
+//! recorded as attempts, and the client connects again.
+
+use std::collections::{BTreeSet, HashMap};
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::sync::Mutex;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use stonework_lab_harness::nbd::{Client, Command, Request, Uri};
+
+use super::recorder::Call;
+use super::schedule::Schedule;
+use super::{Caller, IncidentKind, Plan, SessionState};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
+const MAX_WAIT: Duration = Duration::from_millis(50);
+const EIO: u32 = 5;
+const ESHUTDOWN: u32 = 108;
+
+/// Which connections to one gateway have trimmed or zeroed each range of a shared volume. The gateway
+/// may take a repeat on another connection for a second copy, and refuse it. No two writes of data
+/// are alike.
+#[derive(Default)]
+pub(crate) struct Zeroings(Mutex<HashMap<(u64, u32), BTreeSet<u64>>>);
+
+impl Zeroings {
+    fn range_of(request: Request) -> Option<(u64, u32)> {
+        matches!(request.command, Command::Trim | Command::WriteZeroes)
+            .then_some((request.offset, request.length))
+    }
+
+    fn note(&self, request: Request, connection: u64) {
+        if let Some(range) = Self::range_of(request) {
+            let mut ranges = self.0.lock().unwrap();
+            ranges.entry(range).or_default().insert(connection);
+        }
+    }
+
+    fn is_repeat(&self, request: Request) -> bool {
+        Self::range_of(request).is_some_and(|range| self.0.lock().unwrap()[&range].len() > 1)
+    }
+}
+
+pub(super) fn run(
+    mut caller: Caller,
+    state: &SessionState,
+    uri: &Uri,
+    plan: Plan,
+    zeroings: Option<&Zeroings>,
+) -> Result<()> {
+    let mut schedule = Schedule::new(plan);
+    while !state.stop.load(Relaxed) && !state.abandon.load(Relaxed) {
+        let Ok(mut client) = Client::connect(uri, CONNECT_TIMEOUT) else {
+            std::thread::sleep(RECONNECT_PAUSE);
+            continue;
+        };
+        let ending = run_connection(&mut client, &mut caller, &mut schedule, state, zeroings);
+        for (request, call) in client.abandon() {
+            caller.gave_up(call);
+            schedule.lost(request);
+        }
+        match ending? {
+            None => break,
+            Some(incident) => caller.note(incident),
+        }
+        std::thread::sleep(RECONNECT_PAUSE);
+    }
+    Ok(())
+}
+
+/// Runs one connection until there is nothing more to do, or something goes wrong with it.
+fn run_connection(
+    client: &mut Client<Call>,
+    caller: &mut Caller,
+    schedule: &mut Schedule,
+    state: &SessionState,
+    zeroings: Option<&Zeroings>,
+) -> Result<Option<IncidentKind>> {
+    static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
+    let connection = CONNECTIONS.fetch_add(1, Relaxed);
+    let mut export = client.export();
+    // A shared volume takes only whole blocks, and does not tell its clients.
+    if zeroings.is_some() {
+        export.minimum_bytes = export.preferred_bytes;
+    }
+    let (size_bytes, block_bytes) = (export.size_bytes, export.preferred_bytes);
+    ensure!(
+        block_bytes <= 64 << 10 && size_bytes >= block_bytes.into(),
+        "cannot record calls on {export:?}"
+    );
+    caller.connected(block_bytes);
+    let mut open = BTreeSet::new();
+    let mut latest_success_ns = 0;
+    while !state.abandon.load(Relaxed) {
+        let mut exhausted = state.stop.load(Relaxed);
+        while !exhausted && client.in_flight() < schedule.depth() && schedule.pause().is_zero() {
+            let Some(request) = schedule.next(export) else {
+                exhausted = true;
+                break;
+            };
+            zeroings.inspect(|it| it.note(request, connection));
+            let call = caller.begin(request);
+            open.insert(call.order());
+            caller.fill(call, client.queue(request, call));
+        }
+        if exhausted && client.in_flight() == 0 {
+            break;
+        }
+        let pause = if exhausted || client.in_flight() == schedule.depth() {
+            MAX_WAIT
+        } else {
+            schedule.pause()
+        };
+        let mut recorded = Ok(());
+        let mut incident_kind = None;
+        let exchanged = exchange(client, pause.min(MAX_WAIT), |call, reply| {
+            open.remove(&call.order());
+            match reply {
+                // A flush needs no server, so it shows no progress.
+                Ok(_) if call.request.command == Command::Flush => {}
+                Ok(data) if recorded.is_ok() => {
+                    latest_success_ns = call.invoked_ns.max(latest_success_ns);
+                    if call.request.command == Command::Trim {
+                        state.trimmed_ns.fetch_max(call.invoked_ns, Relaxed);
+                    }
+                    recorded = caller.succeeded(call, data);
+                }
+                Ok(_) => {}
+                Err(EIO) if zeroings.is_some_and(|it| it.is_repeat(call.request)) => {
+                    caller.gave_up(call);
+                    schedule.lost(call.request);
+                }
+                Err(error) => {
+                    caller.gave_up(call);
+                    schedule.lost(call.request);
+                    let kind = if error == ESHUTDOWN {
+                        IncidentKind::Dropped
+                    } else {
+                        IncidentKind::Failed
+                    };
+                    incident_kind.get_or_insert(kind(format!(
+                        "{:?} failed with error {error}",
+                        call.request
+                    )));
+                }
+            }
+        });
+        recorded?;
+        let oldest_ns = open.first().map_or(u64::MAX, |&(invoked_ns, _)| invoked_ns);
+        state
+            .served_through_ns
+            .store(latest_success_ns.min(oldest_ns), Relaxed);
+        let broken = exchanged.err().map(|error| match error.kind() {
+            ErrorKind::InvalidData => IncidentKind::Failed(error.to_string()),
+            _ => IncidentKind::Dropped(error.to_string()),
+        });
+        if let Some(incident) = incident_kind.or(broken) {
+            return Ok(Some(incident));
+        }
+    }
+    Ok(None)
+}
+
+fn exchange(
+    client: &mut Client<Call>,
+    timeout: Duration,
+    mut handle: impl FnMut(Call, stonework_lab_harness::nbd::Reply),
+) -> io::Result<()> {
+    client.send()?;
+    let events = libc::POLLIN
+        | if client.has_unsent() {
+            libc::POLLOUT
+        } else {
+            0
+        };
+    let mut socket = libc::pollfd {
+        fd: client.as_raw_fd(),
+        events,
+        revents: 0,
+    };
+    // SAFETY: the pointer is to one live descriptor.
+    unsafe { libc::poll(&mut socket, 1, timeout.as_micros().div_ceil(1000) as _) };
+    client.receive(|_, call, reply| handle(call, reply))
+}

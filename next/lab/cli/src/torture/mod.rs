@@ -1,0 +1,200 @@
+//! `stonework-lab torture`: checked load on real processes while they crash, rot and lie.
+//!
+//! The simulator tests the protocol, but not the threads, sockets and files around it. So this
+//! starts a real cluster, records every call of its clients, injects rounds of faults, and then
+//! checks the record. The product is judged only by what its clients and its admin see.
+//!
+//! | module | its part |
+//! |---|---|
+//! | `clients`, `load` | the volumes, and the correct clients that record their calls |
+//! | `faults` | the nemesis, which injects and heals faults |
+//! | `nodes`, `relay`, `testbed` | the processes, the links between them, and their files |
+//! | `outages` | which errors a client may see |
+//! | `hot`, `migrate`, `manual` | other commands that are built from the same parts |
+
+mod clients;
+mod faults;
+pub mod hot;
+mod load;
+pub mod manual;
+pub mod migrate;
+mod nodes;
+mod outages;
+mod relay;
+mod testbed;
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use stonework_control::Size;
+use stonework_dev::Shape;
+
+use crate::torture::clients::{Clients, GATEWAYS, VOLUME_BYTES};
+use crate::torture::faults::{FaultPools, Nemesis, exceed_the_bound};
+use crate::torture::manual::check_files;
+use crate::torture::nodes::Nodes;
+use crate::torture::outages::OutageChecker;
+use crate::torture::testbed::{Testbed, TestbedArguments};
+
+/// Start a cluster, break it in every way under checked load, and fail if any promise is broken
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Seconds after which no further round of faults begins
+    #[arg(long)]
+    duration: u64,
+    /// Chooses the faults and the calls, though not how they interleave; random by default
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Use only the faults whose names start with one of these
+    #[arg(long, value_delimiter = ',')]
+    only: Vec<String>,
+    /// Leave out the faults whose names start with one of these
+    #[arg(long, value_delimiter = ',')]
+    skip: Vec<String>,
+    /// The most calls a second on each connection
+    #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: u32,
+    /// Also have Porcupine judge the start of the busiest blocks. This needs Go and the source tree
+    #[arg(long)]
+    porcupine: bool,
+    /// Kill 2f servers before the last reads, also at the codes whose reads can spare one fewer
+    #[arg(long)]
+    read_beside_2f_dead: bool,
+    #[command(flatten)]
+    testbed: TestbedArguments,
+}
+
+/// Runs torture. It fails on any violation, and then keeps the history, the logs and the disks.
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let seed = arguments
+        .seed
+        .unwrap_or_else(|| rand::random::<u32>().into());
+    let code = arguments.testbed.code;
+    let mut pools = FaultPools::new(seed, &arguments.only, &arguments.skip)?;
+    let shape = Shape {
+        servers: Some(code.width() as u16 + 2),
+        gateways: Some(GATEWAYS.len() as u16),
+        size: Some(Size(VOLUME_BYTES)),
+        ..Shape::default()
+    };
+    let testbed = Testbed::create(&arguments.testbed, shape)?;
+    Clients::name_volumes(&testbed.cluster)?;
+    println!(
+        "torture at {code} with seed {seed}, in {}",
+        testbed.directory().display()
+    );
+    let nodes = Nodes::up(testbed)?;
+    let mut clients = Clients::set_up(&nodes)?;
+    clients.start_load(&nodes, seed, arguments.rate)?;
+
+    let mut nemesis = Nemesis::new(nodes, clients, &pools, seed);
+    let deadline = Instant::now() + Duration::from_secs(arguments.duration);
+    let mut rounds = (1..).take_while(|_| Instant::now() < deadline);
+    let played = rounds.try_for_each(|number| nemesis.play_round(&mut pools, number));
+    let played = nemesis.clients.stop_load(played.is_err()).and(played);
+    let needed = match arguments.read_beside_2f_dead {
+        true => code.decision_quorum(),
+        false => code.decision_quorum().max(code.lasting_quorum()),
+    };
+    let played = played.and_then(|()| final_reads(&mut nemesis, seed, code.width() - needed));
+    let played = played.and_then(|()| {
+        nemesis
+            .clients
+            .start_load(&nemesis.nodes, !seed, arguments.rate)?;
+        let exceeded = exceed_the_bound(&mut nemesis);
+        nemesis.clients.stop_load(true).and(exceeded)
+    });
+    if played.is_err() {
+        save_status(&nemesis.nodes);
+    }
+    let judged = check_run(&nemesis, arguments.porcupine);
+    let testbed = &mut nemesis.nodes.testbed;
+    testbed.conclude([played].into_iter().chain(judged))?;
+    println!("every promise held");
+    Ok(())
+}
+
+/// Reads everything, and then again without that many servers. A health of `ok` claims that every member
+/// holds all its fragments, so any quorum must be enough.
+fn final_reads(nemesis: &mut Nemesis, seed: u64, victims: usize) -> Result<()> {
+    let Nemesis { nodes, clients, .. } = nemesis;
+    clients
+        .read_everything(nodes)
+        .and_then(|()| clients.attach_readers(nodes))
+        .context("at the end")?;
+    nodes.wait_ok().context("at the end")?;
+    let victims: Vec<_> = nodes
+        .servers()
+        .choose_multiple(&mut SmallRng::seed_from_u64(seed), victims)
+        .cloned()
+        .collect();
+    nodes.kill(&victims)?;
+    clients
+        .read_everything_without_writing(nodes)
+        .with_context(|| format!("at the end, with {} of the servers killed", victims.len()))?;
+    victims.iter().try_for_each(|server| nodes.start(server))?;
+    nodes.wait_ok().context("at the end")
+}
+
+/// Saves what the manager says of the cluster. It ignores errors, since the manager may be what has
+/// failed.
+fn save_status(nodes: &Nodes) {
+    if let Ok(mut admin) = nodes
+        .admin()
+        .map(|admin| admin.with_timeout(Duration::from_secs(2)))
+    {
+        let status = format!(
+            "{:#?}\n{:#?}\n{:#?}\n",
+            admin.status(),
+            admin.list_servers(),
+            admin.list_volumes()
+        );
+        let _ = std::fs::write(nodes.testbed.directory().join("status.txt"), status);
+    }
+}
+
+fn check_run(nemesis: &Nemesis, porcupine: bool) -> Vec<Result<()>> {
+    let Nemesis {
+        nodes,
+        clients,
+        outages,
+        counts,
+        ..
+    } = nemesis;
+    let counts: Vec<_> = counts
+        .iter()
+        .map(|(name, count)| format!("{name} {count}"))
+        .collect();
+    println!("faults: {}", counts.join(", "));
+    println!("partitions held up {} links", nodes.network.held());
+    println!("{}", clients.recorder.summary());
+    let checker = OutageChecker::new(outages, &clients.locations, clients.recorder.incidents());
+    let mut takeovers = checker.takeover_seconds();
+    takeovers.sort_by(f64::total_cmp);
+    if let Some(slowest) = takeovers.last() {
+        println!(
+            "takeovers, amid the other faults: median {:.2} s, slowest {slowest:.2} s",
+            takeovers[takeovers.len() / 2]
+        );
+    }
+    let mut unfenced = None;
+    let checked = clients
+        .recorder
+        .finish(|attempt| checker.cut_off(attempt))
+        .and_then(|()| {
+            let inspect =
+                |record: &_| unfenced = unfenced.or(checker.is_unfenced(record).then_some(*record));
+            check_files(
+                &[nodes.testbed.directory().join("history")],
+                porcupine,
+                inspect,
+            )
+        });
+    let fenced = unfenced.map_or(Ok(()), |write| {
+        Err(anyhow!("a fenced gateway acknowledged a write: {write}"))
+    });
+    vec![checked, fenced, checker.check_incidents()]
+}

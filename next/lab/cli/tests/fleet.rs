@@ -1,0 +1,105 @@
+//! A small fleet on one machine, where each loopback address stands for a host.
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+
+use serde_json::Value;
+
+/// Dropping it stops the nodes.
+struct Fleet(tempfile::TempDir);
+
+fn lab(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_stonework-lab"));
+    command
+        .arg("fleet")
+        .args(arguments.split(' '))
+        .current_dir(directory);
+    command
+}
+
+fn printed(output: &Output) -> String {
+    [&output.stdout, &output.stderr]
+        .map(|text| String::from_utf8_lossy(text))
+        .concat()
+}
+
+impl Fleet {
+    fn up(shape: &str) -> Self {
+        let (fleet, network) = (
+            Self(tempfile::tempdir().unwrap()),
+            rand::random::<[u8; 2]>(),
+        );
+        let hosts: Vec<_> = (1..=9)
+            .map(|host| format!("127.{}.{}.{host}", network[0] | 1, network[1]))
+            .collect();
+        let plan = fleet.passes(&format!(
+            "plan {} --domains 6 --load-hosts 2 --workers 2 {shape}",
+            hosts.join(" ")
+        ));
+        std::fs::write(fleet.file("plan.toml"), plan).unwrap();
+        fleet.passes("up --plan plan.toml --dir nodes");
+        fleet
+    }
+
+    fn file(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn passes(&self, arguments: &str) -> String {
+        let output = lab(self.0.path(), arguments).output().unwrap();
+        assert!(
+            output.status.success(),
+            "stonework-lab fleet {arguments}\n{}",
+            printed(&output)
+        );
+        String::from_utf8(output.stdout).unwrap()
+    }
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        let _ = lab(self.0.path(), "down --plan plan.toml --dir nodes").status();
+    }
+}
+
+#[test]
+fn a_fleet_answers_rightly_through_a_stall_an_outage_and_a_lost_machine() {
+    let fleet = Fleet::up("--servers 36 --clients 60 --volumes-each 2");
+    let steps = "before=2@200,stall=2@200+stall,outage=1@200+outage,back=5@200,kill=2@200+kill";
+    let run = |machine| {
+        let arguments = format!(
+            "run --plan plan.toml --dir nodes --machine {machine} --out run.json --sample 2"
+        );
+        fleet.passes(&format!("{arguments} --steps {steps}"))
+    };
+    std::thread::scope(|scope| (0..9).for_each(|machine| drop(scope.spawn(move || run(machine)))));
+
+    let report: Value =
+        serde_json::from_slice(&std::fs::read(fleet.file("run.json")).unwrap()).unwrap();
+    let descriptors = |step: usize| {
+        report["steps"][step]["servers"]["descriptors"]
+            .as_u64()
+            .unwrap()
+    };
+    assert!(
+        descriptors(0) > 0 && descriptors(2) == 0,
+        "the outage must have stopped every server"
+    );
+    assert_eq!(report["steps"][0]["servers"]["machines"], 6);
+}
+
+#[test]
+fn attaches_and_placement_are_measured() {
+    let fleet = Fleet::up("--servers 12 --clients 4 --near 50");
+    assert!(
+        fleet
+            .passes("attach --plan plan.toml --count 8")
+            .contains(r#""attaches":8"#)
+    );
+    let pools: Value =
+        serde_json::from_str(&fleet.passes("placement --plan plan.toml --codes 4+2")).unwrap();
+    assert_eq!(pools[0]["groups"], 24);
+    // Two servers of one domain share no group, and any ten hold four shards of each.
+    let chance = |row: usize| pools[0]["risks"][row]["chance"].as_f64().unwrap();
+    assert!(chance(0) < 0.92 && chance(5) == 1.0, "{pools}");
+}

@@ -1,0 +1,67 @@
+//! The lived-in benchmark, at a size at which its figures mean nothing.
+
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::harness::LAB;
+
+/// Runs the benchmark, and returns its table and the results of its first column.
+fn bench(options: &str) -> (String, Value) {
+    let scratch = tempfile::TempDir::with_prefix("stonework-bench-").unwrap();
+    let json = scratch.path().join("report.json");
+    let mut command = Command::new(LAB);
+    command
+        .arg("bench")
+        .args(options.split(' '))
+        .arg("--scratch")
+        .arg(scratch.path())
+        .arg("--json")
+        .arg(&json);
+
+    let output = command.output().unwrap();
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    assert!(!scratch.path().join("stonework-bench").exists());
+
+    let report: Value = serde_json::from_slice(&std::fs::read(json).unwrap()).unwrap();
+    (
+        String::from_utf8(output.stdout).unwrap(),
+        report["columns"][0]["results"].clone(),
+    )
+}
+
+#[test]
+fn the_benchmark_measures_its_rows_on_an_aged_cluster_and_leaves_nothing_behind() {
+    let (table, results) = bench("--data 64M --fill 30 --duration 0.5 --rate 200");
+
+    assert!(
+        table.starts_with("REDUCED, not lived-in") && table.contains("| write errors | 0 |"),
+        "{table}"
+    );
+    for line in [
+        "4K writes/s",
+        "aged/fresh",
+        "read p99.9 ms",
+        "peak files/data",
+        "start s",
+    ] {
+        assert!(table.contains(line), "{table}");
+    }
+    assert!(
+        results["age_passes"].as_f64().unwrap() > 0.99
+            && results["peak_space"].as_f64().unwrap() > 1.5
+    );
+}
+
+#[test]
+fn overwriting_a_nearly_full_cluster_flat_out_never_fails_and_keeps_within_its_capacity() {
+    let (table, results) = bench("--data 256M --fill 85 --age 0 --rows overwrite --duration 5");
+
+    assert_eq!(results["write_errors"], 0, "{table}");
+    // The capacity is just under twice the data.
+    assert!(results["peak_space"].as_f64().unwrap() < 2.0, "{table}");
+}

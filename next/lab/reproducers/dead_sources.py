@@ -1,0 +1,49 @@
+"""Dead former members must not keep a volume from being opened (H12).
+
+1. Server s0 dies, and stays a member.
+2. Two other servers die in turn. Each is given up, and replaced by a new one that then gets in sync. No move can end
+   while s0 is down, so both stay in the groups' records as sources.
+3. The gateway restarts. Five members are up and in sync, and the guest's block must be read.
+"""
+
+import urllib.request
+
+from rig import *
+
+PATIENCE_SECONDS = 120
+BLOCK = b"x" * 4096
+
+
+def has_joined(c, index):
+    """Whether the server has shards in all groups, and lacks nothing in any. Beside s0 it stays unconfirmed."""
+    groups = {it["name"]: it["groups"] for it in json.loads(c.sh("server", "list", "--json"))}["s0"]
+    try:
+        page = urllib.request.urlopen(f"http://127.0.0.1:{c.port + 30 + index}/metrics").read().decode()
+    except OSError:
+        return False
+    return re.search(rf'server_groups{{sync_state="unconfirmed"}} {groups}\b', page)
+
+
+with Cluster() as c:
+    uri = c.volume("v", "16M")
+    assert not Nbd(uri).write(0, BLOCK)
+    c.sh("status", "--wait-ok", PATIENCE_SECONDS)
+
+    c.kill("s0")
+    for lost, new in ("s1", 6), ("s2", 7):
+        c.kill(lost)
+        c.wait(lambda: not any(it["up"] for it in json.loads(c.sh("server", "list", "--json")) if it["name"] == lost))
+        c._add_server(new, None)
+        c.sh("server", "remove", lost, "--force")
+        c.wait(lambda: has_joined(c, new), PATIENCE_SECONDS)
+
+    c.kill("g0")
+    c.start("g0")
+    end, data = time.time() + PATIENCE_SECONDS, None
+    while data is None and time.time() < end:
+        try:
+            data = Nbd(uri, timeout=10).read(0, len(BLOCK))
+        except (OSError, EOFError):
+            time.sleep(0.2)
+    assert data in (None, BLOCK)
+    verdict(data is None, "a read hangs beside a dead member and two dead sources")

@@ -1,0 +1,25 @@
+#!/usr/bin/env python3
+"""N361: a TCP client sends a write and NBD_CMD_DISC, shuts down its sending side, and waits for the reply.
+
+NBD allows that. No connection has come since its own, so it has no successor, and the write must be made. The gateway is
+paused meanwhile, so that it finds the hang-up together with the write.
+"""
+
+from rig import *
+
+DISCONNECT = 2
+
+with Cluster(tcp=True, direct=True) as c:
+    uri = c.volume("guest", "16M")
+    assert Nbd(uri).write(0, b"A" * 4096) == 0
+
+    guest = Nbd(uri)
+    c.pause("g0")
+    guest.s.sendall(Nbd.head(WRITE, 0, 4096) + b"B" * 4096 + Nbd.head(DISCONNECT, 0, 0))
+    guest.s.shutdown(socket.SHUT_WR)
+    c.resume("g0")
+    try:
+        is_made = guest.reply()[0] == 0 and Nbd(uri).read(0, 4) == b"BBBB"
+    except (EOFError, ConnectionError):
+        is_made = False
+    verdict(not is_made, "the write of a client that is still listening was dropped")

@@ -1,0 +1,33 @@
+//! Builds what `stonework-lab performance` measures, and runs it.
+
+use std::process::Command;
+
+use anyhow::Result;
+
+use crate::{cargo, packages};
+
+const BUILD: &str = "build --profile dist --package stonework --package stonework-lab --package stonework-lab-harness";
+const BUILD_CRASH_ONLY: &str = "build --profile dist --package stonework --package stonework-lab-harness \
+    --features stonework/crash-only --target-dir";
+
+pub fn run(arguments: &[String]) -> Result<()> {
+    let target = crate::target();
+    let has = |flags: &[&str]| {
+        arguments
+            .iter()
+            .any(|word| flags.iter().any(|flag| word.starts_with(flag)))
+    };
+    crate::run(&mut cargo(BUILD))?;
+    let mut lab = Command::new(target.join("dist/stonework-lab"));
+    lab.arg("performance").args(arguments);
+    if !has(&["--render", "--help", "-h"]) {
+        packages::install_for_benchmarks()?;
+    }
+    if has(&["--cached", "--only"]) && !has(&["--crash-only"]) {
+        // Apart from the rest, so that nobody takes it for the product.
+        let apart = target.join("crash-only");
+        crate::run(cargo(BUILD_CRASH_ONLY).arg(&apart))?;
+        lab.arg("--crash-only").arg(apart.join("dist"));
+    }
+    crate::run(&mut lab)
+}

@@ -1,0 +1,215 @@
+//! `cargo xtask`: every development task.
+
+mod bench;
+mod deb;
+mod docs;
+mod mutants;
+mod next;
+mod packages;
+mod python;
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitCode};
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+
+/// The project's development tasks.
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask")]
+enum Task {
+    /// Install the Debian packages that are missing, which starts no service; then lint, build and
+    /// run every test
+    Test {
+        /// Run only the tests whose names contain this
+        filter: Option<String>,
+    },
+    /// Lint and test the second engine, and run the black-box tests that it passes; `test` does too
+    Next,
+    /// Check formatting, the lints of clippy, ruff and mypy, and the documentation's links
+    Lint,
+    /// Check that the files, tests and mutants which the design documents name exist; `lint` does too
+    Docs,
+    /// Check the dependencies with cargo-deny, which is installed first if need be
+    Deny {
+        /// Only these checks. `advisories` fetches the RustSec database
+        #[arg(value_parser = ["advisories", "bans", "licenses", "sources"])]
+        checks: Vec<String>,
+    },
+    /// Build the Debian package in dist/, and check it and its systemd units
+    Deb,
+    /// Measure a lived-in cluster beside Ceph, which it installs, and make the tables and plots of
+    /// results/PERFORMANCE.md
+    #[command(disable_help_flag = true)]
+    Bench {
+        /// For `stonework-lab performance`; see --help
+        #[arg(allow_hyphen_values = true)]
+        arguments: Vec<String>,
+    },
+    /// Break each rule of the protocol in turn, and see that the simulator notices
+    Mutants {
+        /// Only these mutants
+        names: Vec<String>,
+        /// Those of the second engine, in next/
+        #[arg(long)]
+        next: bool,
+        /// Count how many of this many seeds catch each
+        #[arg(long, value_name = "SEEDS")]
+        sample: Option<u64>,
+    },
+}
+
+/// The root of the repository.
+fn root() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .parent()
+        .expect("xtask lies in the repository")
+}
+
+/// Where cargo builds.
+fn target() -> PathBuf {
+    root().join(std::env::var_os("CARGO_TARGET_DIR").unwrap_or("target".into()))
+}
+
+/// Runs a command in silence.
+fn succeeds(command: &mut Command) -> bool {
+    command.output().is_ok_and(|output| output.status.success())
+}
+
+/// Shows a command, and runs it: at the root of the repository, unless it has a directory.
+fn run(command: &mut Command) -> Result<()> {
+    let words: Vec<_> = [command.get_program()]
+        .into_iter()
+        .chain(command.get_args())
+        .map(|w| w.to_string_lossy())
+        .collect();
+    let line = words.join(" ");
+    eprintln!("$ {line}");
+    if command.get_current_dir().is_none() {
+        command.current_dir(root());
+    }
+    let status = command
+        .status()
+        .with_context(|| format!("cannot run `{line}`"))?;
+    ensure!(status.success(), "`{line}` failed");
+    Ok(())
+}
+
+/// Runs a command, and returns what it prints.
+fn output(command: &mut Command) -> Result<String> {
+    let output = command
+        .current_dir(root())
+        .output()
+        .with_context(|| format!("cannot run {command:?}"))?;
+    ensure!(
+        output.status.success(),
+        "{command:?} failed: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    Ok(String::from_utf8(output.stdout)?)
+}
+
+fn cargo(arguments: &str) -> Command {
+    let mut command = Command::new("cargo");
+    command.args(arguments.split(' '));
+    // What `cargo run` says of this package would look to build scripts like a change, and rebuild
+    // their crates.
+    for (name, _) in std::env::vars_os() {
+        if ["CARGO_PKG_", "CARGO_MANIFEST_"]
+            .iter()
+            .any(|prefix| name.to_string_lossy().starts_with(prefix))
+        {
+            command.env_remove(name);
+        }
+    }
+    command
+}
+
+fn lint() -> Result<()> {
+    docs::check()?;
+    python::lint()?;
+    packages::install_linters()?;
+    run(&mut cargo("fmt --all --check"))?;
+    run(&mut cargo(
+        "clippy --workspace --all-targets -- -D warnings",
+    ))?;
+    run(&mut cargo(
+        "clippy --package stonework --features crash-only -- -D warnings",
+    ))?;
+    run(cargo("doc --workspace --no-deps --lib").env("RUSTDOCFLAGS", "-D warnings"))
+}
+
+fn deny(checks: &[String]) -> Result<()> {
+    if !succeeds(&mut cargo("deny --version")) {
+        run(&mut cargo("install --locked cargo-deny"))?;
+    }
+    run(cargo("deny --workspace check").args(checks))
+}
+
+fn test(filter: Option<String>) -> Result<()> {
+    packages::install_for_tests()?;
+    lint()?;
+    // The lab's tests start the product's binary. Building the tests with it lets both share one
+    // set of features. Cargo skips a test whose features are off unless the test is named, so
+    // naming these proves that they are on.
+    run(&mut cargo(
+        "build --workspace --bins --tests --test end_to_end --test cross_check --test seeds",
+    ))?;
+    run(cargo("test --workspace --no-fail-fast")
+        .args(&filter)
+        .env("PATH", packages::path()))?;
+    if filter.is_some() {
+        return Ok(());
+    }
+    test_python()?;
+    mutants::run(&mutants::FIRST, &[], None)?;
+    next::check()
+}
+
+/// Short runs of the model and of the audit, which no compiler keeps from decaying.
+fn test_python() -> Result<()> {
+    let mut path = target().join("debug").into_os_string();
+    path.push(":");
+    path.push(packages::path());
+
+    for arguments in [
+        "model/run.py stories",
+        "model/run.py search --seeds 200",
+        "model/run.py search --seeds 200 --attack",
+        "lab/audit/smoke.py",
+        "lab/promises/strict.py --short",
+        "lab/reproducers/run.py",
+    ] {
+        run(Command::new("python3")
+            .arg("-B")
+            .args(arguments.split(' '))
+            .env("PATH", &path))?;
+    }
+    Ok(())
+}
+
+fn main() -> ExitCode {
+    let done = match Task::parse() {
+        Task::Test { filter } => test(filter),
+        Task::Next => next::check(),
+        Task::Lint => lint(),
+        Task::Docs => docs::check(),
+        Task::Deny { checks } => deny(&checks),
+        Task::Deb => deb::run(),
+        Task::Bench { arguments } => bench::run(&arguments),
+        Task::Mutants {
+            names,
+            next,
+            sample,
+        } => {
+            let engine = if next {
+                &mutants::NEXT
+            } else {
+                &mutants::FIRST
+            };
+            mutants::run(engine, &names, sample)
+        }
+    };
+    done.inspect_err(|error| eprintln!("error: {error:#}"))
+        .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
+}

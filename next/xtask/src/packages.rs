@@ -1,0 +1,188 @@
+//! The programs that the development tasks run, and the Debian packages that hold them.
+
+use std::ffi::OsString;
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::{Context, Result};
+
+/// A program or the whole path of another file, and its package.
+type Program = (&'static str, &'static str);
+
+/// None of these packages starts a service. The tests' guest fetches its own kernel and BusyBox.
+const FOR_TESTS: &[Program] = &[
+    ("/usr/include/fuse3/fuse_lowlevel.h", "libfuse3-dev"),
+    ("bzip2", "bzip2"),
+    ("c++", "g++"),
+    ("chromedriver", "chromium-driver"),
+    ("chromium", "chromium"),
+    ("curl", "curl"),
+    ("debugfs", "e2fsprogs"),
+    ("etcdctl", "etcd-client"),
+    ("fio", "fio"),
+    ("go", "golang-go"),
+    ("mformat", "mtools"),
+    ("nbdcopy", "libnbd-bin"),
+    ("nbdkit", "nbdkit"),
+    ("openssl", "openssl"),
+    ("pkg-config", "pkg-config"),
+    ("python3", "python3"),
+    ("qemu-img", "qemu-utils"),
+    ("qemu-storage-daemon", "qemu-system-common"),
+    ("qemu-system-x86_64", "qemu-system-x86"),
+    ("sfdisk", "fdisk"),
+    // It only puts the boot loader into an image that it is given.
+    ("syslinux", "syslinux"),
+    ("tmux", "tmux"),
+    ("xz", "xz-utils"),
+];
+
+/// Installing these would start etcd and Prometheus, now and at every boot. So the one program is
+/// taken out of the first of its packages that this release has.
+const UNPACKED_FOR_TESTS: [(&str, &[&str]); 2] = [
+    ("etcd", &["etcd-server"]),
+    ("promtool", &["promtool", "prometheus"]),
+];
+
+/// Ceph's packages enable its units, of which only the crash reporter runs without a cluster.
+/// QEMU's driver for RBD is no program, and goes by Ceph's.
+const FOR_BENCHMARKS: &[Program] = &[
+    ("ceph-mgr", "ceph-mgr"),
+    ("ceph-mon", "ceph-mon"),
+    ("ceph-osd", "ceph-osd"),
+    ("fio", "fio"),
+    ("jq", "jq"),
+    ("nbdkit", "nbdkit"),
+    ("qemu-nbd", "qemu-utils"),
+    ("rbd", "ceph-common"),
+    ("rbd", "qemu-block-extra"),
+];
+
+const FOR_PACKAGING: &[Program] = &[
+    ("dh", "debhelper"),
+    ("g++", "build-essential"),
+    ("lintian", "lintian"),
+    ("systemd-analyze", "systemd"),
+];
+
+pub fn install_for_tests() -> Result<()> {
+    let missing: Vec<_> = UNPACKED_FOR_TESTS
+        .into_iter()
+        .filter(|(program, _)| is_missing(program))
+        .collect();
+    if !install(FOR_TESTS)? && !missing.is_empty() {
+        crate::run(apt_get_as_root().arg("update"))?;
+    }
+    missing.into_iter().try_for_each(|(program, packages)| {
+        unpack(program, packages)
+            .with_context(|| format!("{program} is needed, and could not be fetched"))
+    })
+}
+
+pub fn install_for_benchmarks() -> Result<()> {
+    install(FOR_BENCHMARKS).map(drop)
+}
+
+pub fn install_for_packaging() -> Result<()> {
+    install(FOR_PACKAGING).map(drop)
+}
+
+pub fn install_pip() -> Result<()> {
+    install(&[("pip3", "python3-pip")]).map(drop)
+}
+
+/// A minimal Rust toolchain has neither rustfmt nor clippy.
+pub fn install_linters() -> Result<()> {
+    for (command, component) in [("fmt --version", "rustfmt"), ("clippy --version", "clippy")] {
+        if !crate::succeeds(&mut crate::cargo(command)) {
+            crate::run(Command::new("rustup").args(["component", "add", component]))
+                .with_context(|| format!("{component} is needed, and could not be installed"))?;
+        }
+    }
+    Ok(())
+}
+
+/// The `PATH` on which all these programs are found.
+pub fn path() -> OsString {
+    let mut path = std::env::var_os("PATH").unwrap_or_default();
+    path.push(":/usr/sbin:");
+    path.push(unpacked());
+    path
+}
+
+fn unpacked() -> PathBuf {
+    crate::target().join("programs")
+}
+
+fn is_missing(program: &str) -> bool {
+    !std::env::split_paths(&path()).any(|folder| folder.join(program).is_file())
+}
+
+/// Returns whether any was missing.
+fn install(programs: &[Program]) -> Result<bool> {
+    let packages: Vec<_> = programs
+        .iter()
+        .filter(|(program, _)| is_missing(program))
+        .map(|pair| pair.1)
+        .collect();
+    if packages.is_empty() {
+        return Ok(false);
+    }
+    let mut install = apt_get_as_root();
+    install
+        .args(["install", "--yes", "--no-install-recommends", "--no-remove"])
+        .args(&packages);
+    crate::run(apt_get_as_root().arg("update"))
+        .and_then(|()| crate::run(&mut install))
+        .with_context(|| {
+            format!(
+                "these packages are needed, and could not be installed: {}",
+                packages.join(" ")
+            )
+        })?;
+    Ok(true)
+}
+
+fn unpack(program: &str, packages: &[&str]) -> Result<()> {
+    let is_offered = |package: &&&str| {
+        crate::succeeds(Command::new("apt-get").args(["download", "--print-uris", package]))
+    };
+    let package = packages
+        .iter()
+        .find(is_offered)
+        .with_context(|| format!("apt has no {}", packages.join(" or ")))?;
+    fs::create_dir_all(unpacked())?;
+    let scratch = tempfile::tempdir_in(unpacked())?;
+    crate::run(
+        Command::new("apt-get")
+            .args(["download", package])
+            .current_dir(&scratch),
+    )?;
+    let archive = scratch
+        .path()
+        .read_dir()?
+        .next()
+        .context("apt downloaded nothing")??
+        .path();
+    crate::run(
+        Command::new("dpkg-deb")
+            .arg("--extract")
+            .arg(archive)
+            .arg(scratch.path().join("files")),
+    )?;
+    Ok(fs::rename(
+        scratch.path().join("files/usr/bin").join(program),
+        unpacked().join(program),
+    )?)
+}
+
+fn apt_get_as_root() -> Command {
+    let mut command = Command::new(if rustix::process::geteuid().is_root() {
+        "env"
+    } else {
+        "sudo"
+    });
+    command.args(["DEBIAN_FRONTEND=noninteractive", "apt-get"]);
+    command
+}

@@ -1,0 +1,38 @@
+//! Lints the Python files, except the older ones that `unlinted-python.txt` lists.
+
+use std::process::Command;
+
+use anyhow::Result;
+
+use crate::{output, packages, run, target};
+
+const UNLINTED: &str = include_str!("../unlinted-python.txt");
+
+/// The versions are exact, because a newer linter could fail a commit that has not changed.
+const LINTERS: [&str; 2] = ["ruff==0.17.9", "mypy==2.5.0"];
+
+pub fn lint() -> Result<()> {
+    packages::install_pip()?;
+    let linters = target().join(LINTERS.join("+").replace("==", "-"));
+    if !linters.exists() {
+        let install = ["-m", "pip", "install", "--quiet", "--target"];
+        run(Command::new("python3")
+            .args(install)
+            .arg(&linters)
+            .args(LINTERS))?;
+    }
+
+    let files = output(Command::new("git").args(["ls-files", "*.py"]))?;
+    let is_linted = |file: &&str| !UNLINTED.lines().any(|unlinted| unlinted == *file);
+    for linter in [
+        "ruff check --no-cache",
+        "mypy --cache-dir=/dev/null --follow-imports=silent --disallow-untyped-defs",
+    ] {
+        run(Command::new("python3")
+            .arg("-m")
+            .args(linter.split(' '))
+            .args(files.lines().filter(is_linted))
+            .env("PYTHONPATH", &linters))?;
+    }
+    Ok(())
+}
