@@ -4,9 +4,9 @@ mod bench;
 mod deb;
 mod docs;
 mod mutants;
-mod next;
 mod packages;
 mod python;
+mod release_0_1;
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
@@ -24,8 +24,6 @@ enum Task {
         /// Run only the tests whose names contain this
         filter: Option<String>,
     },
-    /// Lint and test the second engine, and run the black-box tests that it passes; `test` does too
-    Next,
     /// Check formatting, the lints of clippy, ruff and mypy, and the documentation's links
     Lint,
     /// Check that the files, tests and mutants which the design documents name exist; `lint` does too
@@ -50,9 +48,6 @@ enum Task {
     Mutants {
         /// Only these mutants
         names: Vec<String>,
-        /// Those of the second engine, in next/
-        #[arg(long)]
-        next: bool,
         /// Count how many of this many seeds catch each
         #[arg(long, value_name = "SEEDS")]
         sample: Option<u64>,
@@ -133,9 +128,6 @@ fn lint() -> Result<()> {
     run(&mut cargo(
         "clippy --workspace --all-targets -- -D warnings",
     ))?;
-    run(&mut cargo(
-        "clippy --package stonework --features crash-only -- -D warnings",
-    ))?;
     run(cargo("doc --workspace --no-deps --lib").env("RUSTDOCFLAGS", "-D warnings"))
 }
 
@@ -153,29 +145,26 @@ fn test(filter: Option<String>) -> Result<()> {
     // set of features. Cargo skips a test whose features are off unless the test is named, so
     // naming these proves that they are on.
     run(&mut cargo(
-        "build --workspace --bins --tests --test end_to_end --test cross_check --test seeds",
+        "build --workspace --bins --tests --test end_to_end --test cross_check",
     ))?;
     run(cargo("test --workspace --no-fail-fast")
         .args(&filter)
+        .env("STONEWORK_OLD_BINARY", release_0_1::build()?)
         .env("PATH", packages::path()))?;
     if filter.is_some() {
         return Ok(());
     }
     test_python()?;
-    mutants::run(&mutants::FIRST, &[], None)?;
-    next::check()
+    mutants::run(&[], None)
 }
 
-/// Short runs of the model and of the audit, which no compiler keeps from decaying.
+/// Short runs of the audit and of the check of the promises, which no compiler keeps from decaying.
 fn test_python() -> Result<()> {
     let mut path = target().join("debug").into_os_string();
     path.push(":");
     path.push(packages::path());
 
     for arguments in [
-        "model/run.py stories",
-        "model/run.py search --seeds 200",
-        "model/run.py search --seeds 200 --attack",
         "lab/audit/smoke.py",
         "lab/promises/strict.py --short",
         "lab/reproducers/run.py",
@@ -191,24 +180,12 @@ fn test_python() -> Result<()> {
 fn main() -> ExitCode {
     let done = match Task::parse() {
         Task::Test { filter } => test(filter),
-        Task::Next => next::check(),
         Task::Lint => lint(),
         Task::Docs => docs::check(),
         Task::Deny { checks } => deny(&checks),
         Task::Deb => deb::run(),
         Task::Bench { arguments } => bench::run(&arguments),
-        Task::Mutants {
-            names,
-            next,
-            sample,
-        } => {
-            let engine = if next {
-                &mutants::NEXT
-            } else {
-                &mutants::FIRST
-            };
-            mutants::run(engine, &names, sample)
-        }
+        Task::Mutants { names, sample } => mutants::run(&names, sample),
     };
     done.inspect_err(|error| eprintln!("error: {error:#}"))
         .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)

@@ -5,44 +5,20 @@
 //! build with `--cfg mutants` has them all, and the environment variable `MUTANT` switches one on.
 
 mod list;
-mod next_list;
 
 use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
 
+use self::list::MUTANTS;
 use crate::{root, target};
 
-/// One engine's simulator, and the rules that it must notice.
-pub struct Engine {
-    /// Its workspace, within the repository.
-    workspace: &'static str,
-    mutants: &'static [(&'static str, CaughtBy)],
-    /// The file that lists them.
-    list: &'static str,
-    /// Builds the simulator's stories.
-    build_tests: &'static str,
-    /// What a story must print for its failure to count. A failed assertion about the story's own course
-    /// would not show that the rule is needed.
-    objection: Option<&'static str>,
-}
+const LIST: &str = "xtask/src/mutants/list.rs";
 
-pub const FIRST: Engine = Engine {
-    workspace: "",
-    mutants: list::MUTANTS,
-    list: "xtask/src/mutants/list.rs",
-    build_tests: "test --no-run --test stories --test attacks",
-    objection: None,
-};
-
-pub const NEXT: Engine = Engine {
-    workspace: "next",
-    mutants: next_list::MUTANTS,
-    list: "xtask/src/mutants/next_list.rs",
-    build_tests: "test --no-run --test stories",
-    objection: Some("a promise is broken: "),
-};
+/// What a story must print for its failure to count. A failed assertion about the story's own course
+/// would not show that the rule is needed.
+const OBJECTION: &str = "a promise is broken: ";
 
 enum CaughtBy {
     /// One of the first [`MAX_SEEDS`] random seeds. Which one changes with every change to the
@@ -61,7 +37,6 @@ const NO_MUTANT: &str = "";
 
 /// The simulator's programs, built with the hooks.
 struct Simulator {
-    engine: &'static Engine,
     /// Runs seeds: its `examples/hunt.rs`.
     hunt: PathBuf,
     /// The stories and the attacks.
@@ -69,13 +44,12 @@ struct Simulator {
 }
 
 impl Simulator {
-    fn build(engine: &'static Engine) -> Result<Self> {
+    fn build() -> Result<Self> {
         Ok(Self {
-            engine,
-            hunt: build_programs(engine, "build --example hunt")?
+            hunt: build_programs("build --example hunt")?
                 .pop()
                 .context("cargo built no program")?,
-            tests: build_programs(engine, engine.build_tests)?,
+            tests: build_programs("test --no-run --test stories")?,
         })
     }
 
@@ -132,12 +106,9 @@ impl Simulator {
                 "{test} fails with no mutant, too"
             );
             let failure = self.failure(mutant, test)?;
-            return Ok(failure.and_then(|failure| match self.engine.objection {
-                None => Some(test.to_string()),
-                Some(objection) => {
-                    let verdict = failure.split_once(objection)?.1.split(':').next()?;
-                    Some(format!("{verdict:<8} {test}"))
-                }
+            return Ok(failure.and_then(|failure| {
+                let verdict = failure.split_once(OBJECTION)?.1.split(':').next()?;
+                Some(format!("{verdict:<8} {test}"))
             }));
         }
 
@@ -166,15 +137,13 @@ fn seed_of(failure: &str) -> Option<u64> {
 
 /// Runs a cargo command on the simulator with the hooks built in, and returns the programs that it
 /// made.
-fn build_programs(engine: &Engine, command: &str) -> Result<Vec<PathBuf>> {
+fn build_programs(command: &str) -> Result<Vec<PathBuf>> {
     let mut cargo = crate::cargo(&format!(
         "{command} --quiet --release --package stonework-lab-sim"
     ));
     // A directory of its own, so that nobody takes what is in it for the product.
-    let directory = target().join("mutants").join(engine.workspace);
+    let directory = target().join("mutants");
     cargo.arg("--target-dir").arg(directory);
-    let manifest = root().join(engine.workspace).join("Cargo.toml");
-    cargo.arg("--manifest-path").arg(manifest);
     cargo
         .env("RUSTFLAGS", "--cfg mutants")
         .env_remove("CARGO_ENCODED_RUSTFLAGS");
@@ -193,20 +162,20 @@ fn build_programs(engine: &Engine, command: &str) -> Result<Vec<PathBuf>> {
 
 /// Hunts the mutants with these names, or all. With `sample`, counts how many of that many seeds
 /// catch each.
-pub fn run(engine: &'static Engine, names: &[String], sample: Option<u64>) -> Result<()> {
+pub fn run(names: &[String], sample: Option<u64>) -> Result<()> {
     if let Some(unknown) = names
         .iter()
-        .find(|name| engine.mutants.iter().all(|(known, _)| known != name))
+        .find(|name| MUTANTS.iter().all(|(known, _)| known != name))
     {
         bail!(
             "there is no mutant {unknown}\nhint: they are listed in {}",
-            engine.list
+            LIST
         );
     }
-    let simulator = Simulator::build(engine)?;
+    let simulator = Simulator::build()?;
 
     let mut survivors = Vec::new();
-    for (name, caught_by) in engine.mutants {
+    for (name, caught_by) in MUTANTS {
         if !names.is_empty() && !names.iter().any(|wanted| wanted == name) {
             continue;
         }
@@ -251,18 +220,16 @@ mod tests {
 
     #[test]
     fn every_hook_is_listed_and_every_listed_mutant_has_a_hook() {
-        for engine in [&FIRST, &NEXT] {
-            let mut hooks = BTreeSet::new();
-            gather_hooks(&root().join(engine.workspace).join("crates"), &mut hooks);
-            let listed = engine.mutants.iter().map(|(name, _)| name.to_string());
-            let listed: BTreeSet<String> = listed.collect();
+        let mut hooks = BTreeSet::new();
+        gather_hooks(&root().join("crates"), &mut hooks);
+        let listed = MUTANTS.iter().map(|(name, _)| name.to_string());
+        let listed: BTreeSet<String> = listed.collect();
 
-            let unmatched: Vec<_> = hooks.symmetric_difference(&listed).collect();
-            assert!(
-                unmatched.is_empty(),
-                "either in the source or in {}, but not in both: {unmatched:?}",
-                engine.list
-            );
-        }
+        let unmatched: Vec<_> = hooks.symmetric_difference(&listed).collect();
+        assert!(
+            unmatched.is_empty(),
+            "either in the source or in {}, but not in both: {unmatched:?}",
+            LIST
+        );
     }
 }
