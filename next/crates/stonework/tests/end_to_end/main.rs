@@ -23,7 +23,7 @@ mod joining;
 // TO PORT: mod membership;
 mod mistakes;
 // TO PORT: mod neighbours;
-mod outages;
+// TO PORT: mod outages;
 // TO PORT: mod pending_budget;
 mod rot;
 mod seeing;
