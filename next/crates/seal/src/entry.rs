@@ -15,7 +15,7 @@ use crate::{Digest, Inconsistent, LogCode, MAX_WIDTH, Position};
 pub struct EntrySeal {
     payload_bytes: u32,
     hashes: Vec<Hash>,
-    fingerprints: Vec<Symbol>,
+    pub(crate) fingerprints: Vec<Symbol>,
 }
 
 /// A fragment whose hash and fingerprint both match a seal. Only [`EntrySeal::check`] makes one.

@@ -34,6 +34,29 @@ pub fn entry_with_junk(
     (seal, fragments.collect())
 }
 
+/// Like [`EntrySeal::new`], but these positions have the fragments of `other`, and their true hashes.
+/// Only the fingerprints keep different sets of k members from decoding different payloads.
+pub fn entry_with_strays(
+    code: LogCode,
+    [payload, other]: [&[u8]; 2],
+    strays: &[Position],
+) -> (EntrySeal, Vec<Bytes>) {
+    let (mut mixed, others) = (
+        EntrySeal::new(code, &[payload]).1,
+        EntrySeal::new(code, &[other]).1,
+    );
+    for at in strays.iter().copied().map(usize::from) {
+        mixed[at] = others[at].clone();
+    }
+    let hash = |at, _: &[u8]| hash::hash_fragment(&mixed[usize::from(at)]);
+    (EntrySeal::with_hashes(code, &[payload], hash).0, mixed)
+}
+
+/// Changes one of the k fingerprints of a seal.
+pub fn spoil_fingerprint(seal: &mut EntrySeal, position: Position) {
+    seal.fingerprints[usize::from(position)] ^= 1;
+}
+
 /// Like [`SealedSegment::new`], with junk in these columns.
 pub fn segment_with_junk(name: &[u8], shape: Shape, data: &[Bytes], junk: &[u8]) -> SealedSegment {
     draft_with_junk(name, shape, data, junk).finish()

@@ -1,15 +1,17 @@
-//! The command's arguments, and what it prints.
+//! The two commands' arguments, and what they print.
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
-use anyhow::{Result, bail};
-use stonework_control::load_key;
+use anyhow::{Context, Result, bail};
+use stonework_control::{NodeConfig, Size, load_key};
 use stonework_dev::{Cluster, Signal, flag_on};
+use stonework_map::Code;
 
-use crate::server;
+use crate::{client, server};
 
 /// Make a server lie, until MODE is `honest`
 #[derive(clap::Args, Debug)]
@@ -49,6 +51,38 @@ const BY_HAND: &str =
   stonework-lab lie --key server.key --listen 10.0.0.7:7500 --upstream 127.0.0.1:7501 stutter
   stonework-lab lie --key server.key --listen 10.0.0.7:7500 honest";
 
+/// Play a lying client, and check that it does no harm
+#[derive(clap::Args, Debug)]
+pub struct LieClientArguments {
+    /// The dev cluster's directory. The attack is on a volume of its own, which is deleted
+    /// afterwards
+    #[arg(long, required_unless_present = "admin", conflicts_with_all = ["admin", "code", "block_size"])]
+    dir: Option<PathBuf>,
+    /// By hand: an admin's file, for a cluster on any machines. Their memory is not watched
+    #[arg(long, requires = "keys", value_name = "FILE")]
+    admin: Option<PathBuf>,
+    /// By hand: a directory for the clients' keys. For --league it holds the servers', as NAME.key
+    #[arg(long, requires = "admin", value_name = "DIR")]
+    keys: Option<PathBuf>,
+    /// By hand: the volume's code
+    #[arg(long, default_value = "4+2")]
+    code: Code,
+    /// By hand: the volume's block size
+    #[arg(long, default_value = "4K")]
+    block_size: Size,
+    /// How it lies
+    mode: client::Mode,
+    /// Hold the keys of f of the block's servers, too
+    #[arg(long)]
+    league: bool,
+    /// How long floods, loops and misdeeds go on
+    #[arg(long, default_value_t = 5)]
+    seconds: u64,
+    /// Decides the data, the forgeries and the league; random by default
+    #[arg(long)]
+    seed: Option<u64>,
+}
+
 /// Runs `stonework-lab lie`.
 pub fn run_lie(arguments: LieArguments) -> Result<()> {
     let LieArguments {
@@ -75,6 +109,45 @@ pub fn run_lie(arguments: LieArguments) -> Result<()> {
         (_, Some((key, listen)), None) => server::tell(&load_key(&key)?, listen, mode),
         _ => bail!("name a server\nhint: give --dir and its name, or --key and --listen"),
     }
+}
+
+/// Runs `stonework-lab lie-client`. It fails if the liar did any harm.
+pub fn run_lie_client(arguments: LieClientArguments) -> Result<()> {
+    let LieClientArguments {
+        dir,
+        admin,
+        keys,
+        code,
+        block_size,
+        mode,
+        league,
+        seconds,
+        seed,
+    } = arguments;
+    let target = match (dir, admin.zip(keys)) {
+        (Some(directory), _) => client::Target::of(&open(&directory)?)?,
+        (_, Some((admin, keys))) => {
+            let block_bytes = block_size
+                .0
+                .try_into()
+                .context("--block-size is too large")?;
+            client::Target {
+                admin: NodeConfig::load(&admin)?,
+                keys,
+                code,
+                block_bytes,
+                server_pids: Vec::new(),
+            }
+        }
+        _ => bail!("name a cluster\nhint: give --dir, or --admin and --keys"),
+    };
+    let seed = seed.unwrap_or_else(rand::random);
+    let proof = client::prove(&target, mode, league, Duration::from_secs(seconds), seed);
+    print!(
+        "{}",
+        proof.with_context(|| format!("lie-client {mode}, with --seed {seed}"))?
+    );
+    Ok(())
 }
 
 /// Servers are restarted with the program that the manager is running, or else the one beside this.

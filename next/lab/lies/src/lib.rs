@@ -2,11 +2,13 @@
 //!
 //! [`server`] is a proxy that holds one server's key, stands in front of that server, and
 //! falsifies the messages that pass.
+//! [`client`] is a client that breaks the rules, alone or with the keys of f servers, its *league*.
 
+pub mod client;
 mod command;
 pub mod server;
 
-pub use command::{LieArguments, run_lie};
+pub use command::{LieArguments, LieClientArguments, run_lie, run_lie_client};
 use stonework_wire::{MAX_MESSAGE_BYTES, PROTOCOL_NAME};
 
 fn link_options() -> stonework_net::Options {

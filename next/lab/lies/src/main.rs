@@ -5,18 +5,22 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use stonework_lab_lies::{LieArguments, run_lie};
+use stonework_lab_lies::{LieArguments, LieClientArguments, run_lie, run_lie_client};
 
 /// Attacks Stonework. Never run it against a cluster that holds data you need.
 #[derive(Parser)]
 #[command(name = "stonework-lie", version)]
 enum Command {
     Lie(LieArguments),
+    LieClient(LieClientArguments),
 }
 
 fn main() -> ExitCode {
-    let Command::Lie(arguments) = Command::parse();
-    match run_lie(arguments) {
+    let outcome = match Command::parse() {
+        Command::Lie(arguments) => run_lie(arguments),
+        Command::LieClient(arguments) => run_lie_client(arguments),
+    };
+    match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

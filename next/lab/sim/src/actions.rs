@@ -7,6 +7,7 @@ use futures::FutureExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use stonework_lab_lying_host::Misdeed;
 use stonework_ledger::next;
 use stonework_map::{PinId, ServerId, Volume};
 use stonework_storage::Storage;
@@ -14,7 +15,6 @@ use stonework_volume::Holder;
 
 use crate::history::SECTORS_IN_BLOCK;
 use crate::judge::Snapshot;
-use crate::lying_host::Misdeed;
 use crate::{Lie, LyingHost, NodeId, Site, World};
 
 /// A write of this many blocks goes straight into a segment.

@@ -10,6 +10,7 @@ use futures::future::join_all;
 use stonework_catalog::{Catalogs, NodeCache};
 use stonework_index::{Found, Index, PageCache};
 use stonework_lab_history::{SECTOR_BYTES, Value};
+use stonework_lab_lying_host::Patience;
 use stonework_map::{BLOCK_BYTES, Credentials, PinId, PublicKey, Volume};
 use stonework_segment::{Peers, Segments};
 use stonework_task::{Context, Session, Task};
@@ -109,9 +110,14 @@ impl World {
         let key = self.attach();
         self.judge.borrow_mut().lying_hosts.insert(key);
         let facts = self.facts.clone();
+        let accomplices = move || {
+            let with_key = |&liar| (liar, keys::server(liar).clone());
+            facts.borrow().liars.iter().map(with_key).collect()
+        };
+        let patience = Patience::Fixed(std::time::Duration::from_millis(3));
         Some(self.start_node(key, |driver| {
             let session = Session::new(driver.context(), credentials);
-            let liar = Some(LyingHost::new(session.clone(), facts));
+            let liar = Some(LyingHost::new(session.clone(), patience, accomplices));
             driver.context().spawn(misdeeds(key, session)).detach();
             Role::Host(Host {
                 holder: None,

@@ -7,6 +7,7 @@
 //! The proxy logs the first lie that each mode tells about each kind of request, as in
 //! `corrupt: lied about get`.
 
+mod false_reports;
 mod interpose;
 mod liar;
 mod lies;
@@ -14,6 +15,7 @@ mod proxy;
 #[cfg(test)]
 mod tests;
 
+pub use false_reports::falsify_reports;
 pub(crate) use interpose::serve_node;
 pub use interpose::set_mode;
 pub use proxy::{Proxy, tell};

@@ -5,24 +5,36 @@
 mod misdeeds;
 mod pages;
 
-use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use stonework_map::*;
 use stonework_seal::{Column, lies};
-use stonework_task::{Round, Session};
+use stonework_task::{Answer, Session};
 use stonework_volume::{History, Payload, Placed};
 use stonework_wire::{Body, EntryHeader, EntryKind, Priority, Reply};
 
-pub(crate) use misdeeds::Misdeed;
+pub use misdeeds::Misdeed;
+pub use pages::hostile_index;
 
-use crate::keys;
-use crate::manager::Facts;
+/// How long a liar waits for the answers of a round, before it makes do with what it has.
+#[derive(Clone, Copy)]
+pub enum Patience {
+    /// This long, whoever answers.
+    Fixed(Duration),
+    /// Until all have answered.
+    Quorum {
+        /// The limit for all but f of the answers.
+        longest: Duration,
+        /// The further limit for the rest, which may never come.
+        grace: Duration,
+    },
+}
 
-/// A liar waits this long for the answers of a round, and then makes do with what it has.
-const PATIENCE: Duration = Duration::from_millis(3);
+/// The keys of the servers that are in league with a liar.
+pub type Accomplices = BTreeMap<ServerId, NodeKey>;
 
 /// What a liar does to each server in one round.
 #[derive(Clone, Debug, Default)]
@@ -86,12 +98,27 @@ impl FalseEntry {
 #[derive(Clone)]
 pub struct LyingHost {
     session: Session,
-    facts: Rc<RefCell<Facts>>,
+    patience: Patience,
+    accomplices: Rc<dyn Fn() -> Accomplices>,
 }
 
 impl LyingHost {
-    pub(crate) fn new(session: Session, facts: Rc<RefCell<Facts>>) -> Self {
-        Self { session, facts }
+    /// `accomplices` is asked anew for each step, since servers may begin to lie at any time.
+    pub fn new(
+        session: Session,
+        patience: Patience,
+        accomplices: impl Fn() -> Accomplices + 'static,
+    ) -> Self {
+        Self {
+            session,
+            patience,
+            accomplices: Rc::new(accomplices),
+        }
+    }
+
+    /// The newest credentials that the liar has been given.
+    pub fn credentials(&self) -> Rc<Credentials> {
+        self.session.credentials()
     }
 
     /// The newest record that the liar has been given.
@@ -336,7 +363,7 @@ impl LyingHost {
             term,
             volume: stonework_ledger::next::delete(&volume),
         };
-        let proposal = Box::new(Signed::new(proposal, keys::host(0)));
+        let proposal = Box::new(Signed::new(proposal, &NodeKey::from_seed([0xff; 32])));
         for body in [Body::Promise { term }, Body::Propose(proposal)] {
             let members = volume.log.members.iter();
             let requests = members.map(|seat| (seat.server, body.clone(), Bytes::new()));
@@ -344,40 +371,51 @@ impl LyingHost {
         }
     }
 
-    fn group(&self, id: GroupId) -> Verified<Group> {
+    /// The record of one of the volume's groups.
+    pub fn group(&self, id: GroupId) -> Verified<Group> {
         let credentials = self.session.credentials();
         credentials.group(id).expect("it is a share's").clone()
     }
 
-    /// The replies that come in time.
+    /// Sends the requests, and returns the answers that come in time from all but its accomplices.
+    pub async fn exchange(
+        &self,
+        requests: impl IntoIterator<Item = (ServerId, Body, Bytes)>,
+    ) -> Vec<Answer> {
+        let (context, mut round) = (self.session.context(), self.session.round(Priority::Guest));
+        let send = |(server, body, payload)| round.send(server, body, payload);
+        let mut unanswered: BTreeSet<_> = requests.into_iter().map(send).collect();
+
+        // Each stage ends with its time, or when fewer requests than this are unanswered.
+        let stages = match self.patience {
+            Patience::Fixed(time) => vec![(time, 0)],
+            Patience::Quorum { longest, grace } => {
+                vec![(longest, self.volume().code.faults() + 1), (grace, 1)]
+            }
+        };
+        let (accomplices, mut answers) = ((self.accomplices)(), Vec::new());
+        for (time, enough) in stages {
+            let gather = async {
+                while unanswered.len() >= enough {
+                    let answer = round.next().await;
+                    unanswered.remove(&answer.index);
+                    answers.push(answer);
+                }
+            };
+            context.timeout(time, gather).await;
+        }
+        answers.retain(|answer| !accomplices.contains_key(&answer.server));
+        answers
+    }
+
     async fn ask(
         &self,
         requests: impl Iterator<Item = (ServerId, Body, Bytes)>,
         spread: &Spread,
     ) -> Vec<Reply> {
-        let (mut round, liars) = (self.round(), self.facts.borrow().liars.clone());
-        for (server, body, payload) in requests.filter(|to| !spread.omitted.contains(&to.0)) {
-            round.send(server, body, payload);
-        }
-
-        let mut replies = Vec::new();
-        let gather = async {
-            loop {
-                let answer = round.next().await;
-                replies.extend(
-                    answer
-                        .result
-                        .ok()
-                        .filter(|_| !liars.contains(&answer.server)),
-                );
-            }
-        };
-        let _: Option<()> = self.session.context().timeout(PATIENCE, gather).await;
-        replies
-    }
-
-    fn round(&self) -> Round {
-        self.session.round(Priority::Guest)
+        let requests = requests.filter(|to| !spread.omitted.contains(&to.0));
+        let answers = self.exchange(requests).await.into_iter();
+        answers.filter_map(|answer| answer.result.ok()).collect()
     }
 
     /// The correct members' signatures, and those of all the lying ones.
@@ -387,10 +425,10 @@ impl LyingHost {
         group: &Group,
         correct: impl IntoIterator<Item = SeatSignature>,
     ) -> Certificate {
-        let liars = &self.facts.borrow().liars;
-        let lying = (group.sources()).filter(|(_, seat)| liars.contains(&seat.endpoint.server));
-        let false_ones = lying.map(|(position, seat)| {
-            statement.sign(keys::server(seat.endpoint.server), position, seat.since)
+        let accomplices = (self.accomplices)();
+        let false_ones = group.sources().filter_map(|(position, seat)| {
+            let key = accomplices.get(&seat.endpoint.server)?;
+            Some(statement.sign(key, position, seat.since))
         });
         Certificate(correct.into_iter().chain(false_ones).collect())
     }

@@ -1,4 +1,4 @@
-//! What a lying host does when a script says `Lie`, whether it is a holder, a closer or deposed.
+//! What a lying host does at random, whether it is a holder, a closer or deposed.
 //!
 //! Most of each misdeed is right, since the members would otherwise refuse it at once.
 
@@ -21,14 +21,17 @@ use super::{FalseEntry, LyingHost, Spread};
 const MAX_HOARD_PARTS: u64 = 48;
 
 /// One misdeed.
-pub(crate) struct Misdeed {
+pub struct Misdeed {
+    /// Who commits it.
     pub host: LyingHost,
+    /// Decides what it is.
     pub rng: ChaCha8Rng,
     /// Every segment that anybody has stored, the newest last.
     pub known: Vec<Certified>,
 }
 
 impl Misdeed {
+    /// Does it.
     pub async fn commit(mut self) {
         if self.rng.random_ratio(3, 4) {
             self.host.petition(Petition::Refresh).await;

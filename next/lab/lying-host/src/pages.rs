@@ -14,7 +14,7 @@ const DATA_BLOCKS: usize = 2;
 
 /// The bytes of the segment `own`, and the root of an index whose pages it has. The pointers lead into
 /// `own` and into `others`. Every slot of a page has the same child, which is mostly the page before it.
-pub(super) fn hostile_index(
+pub fn hostile_index(
     rng: &mut ChaCha8Rng,
     own: SegmentId,
     others: &[SegmentId],

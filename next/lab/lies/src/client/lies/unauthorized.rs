@@ -1,0 +1,143 @@
+//! Sends well-formed requests under a grant that does not allow them, or under none.
+
+use anyhow::Result;
+use bytes::Bytes;
+use stonework_control::{RefusalKind, VolumeSpec};
+use stonework_lab_lying_host::Spread;
+use stonework_map::{Access, Credentials, NodeKey, SECTOR_BYTES, ServerId};
+use stonework_wire::{Ask, Body, EntryHeader, EntryKind};
+
+use super::Sharer;
+use crate::client::{BYSTANDER, HonestClient};
+
+pub(super) fn read_only(sharer: &mut Sharer) -> Result<()> {
+    write_unauthorized(sharer, "a grant to read")
+}
+
+pub(super) fn deposed(sharer: &mut Sharer) -> Result<()> {
+    let (plan, old) = (sharer.plan, sharer.host.credentials());
+    let late = sharer.sound_draft(&plan.values[1])?;
+    let successor = HonestClient::join(sharer.target, "liar-successor", &plan.volume)?;
+    (sharer.target.admin()?).detach(&plan.volume, Some(&sharer.name))?;
+    successor.await_record(|record| record.log.id != old.volume.log.id)?;
+
+    // Only a quorum is sure to have seen the fence. What the other f take can never count.
+    let takers = sharer.write(&late)?;
+    if takers.len() > sharer.code().faults() {
+        sharer.breach("an entry of a fenced log", takers);
+    }
+
+    let grant = old.grant.clone();
+    sharer.show(Credentials {
+        grant,
+        ..successor.credentials()
+    });
+    read_unauthorized(sharer, "a revoked grant")?;
+    write_unauthorized(sharer, "a revoked grant")
+}
+
+pub(super) fn other_volume(sharer: &mut Sharer) -> Result<()> {
+    let (mut admin, name) = (sharer.target.admin()?, format!("{}-own", sharer.name));
+    let victims = Credentials::clone(&sharer.host.credentials());
+    match admin.show_volume(&name) {
+        Err(error) if error.refusal() == Some(RefusalKind::NotFound) => {
+            admin.create_volume(VolumeSpec {
+                name: name.clone(),
+                size_bytes: victims.volume.block_bytes.into(),
+                block_bytes: victims.volume.block_bytes,
+                code: victims.volume.code,
+            })?
+        }
+        found => found?,
+    };
+
+    // Only a volume with a second attachment has grants.
+    let (target, mut grant) = (sharer.target, None);
+    for node in [BYSTANDER, &sharer.name] {
+        let mut manager = target.add_client(node)?.client()?;
+        admin.attach(&name, node, Access::Shared, false)?;
+        grant = manager.find(&name)?.credentials.grant;
+    }
+    sharer.show(Credentials { grant, ..victims });
+    write_unauthorized(sharer, "a grant for another volume")?;
+    admin.delete_volume(&name, true)?;
+    Ok(())
+}
+
+pub(super) fn no_grant(sharer: &mut Sharer) -> Result<()> {
+    // Every member of the log has seen the owner's grant.
+    let mut owner = HonestClient::join(sharer.target, "liar-victim", &sharer.plan.volume)?;
+    owner.read(sharer.plan.block, &[])?;
+    sharer.next_time()?;
+    sharer.show(owner.credentials());
+    write_unauthorized(sharer, "another's grant")?;
+
+    let stranger = NodeKey::from_seed(rand::random());
+    for key in [stranger]
+        .into_iter()
+        .chain(sharer.league.clone().into_values())
+    {
+        sharer.network.pose_as(&key)?;
+        sharer.key = key;
+        sharer.show(owner.credentials());
+        read_unauthorized(sharer, "no grant")?;
+        write_unauthorized(sharer, "no grant")?;
+    }
+    Ok(())
+}
+
+/// A sharer's write and trim, and a holder's entry and segment.
+fn write_unauthorized(sharer: &mut Sharer, under: &str) -> Result<()> {
+    for data in [&sharer.plan.values[1][..], &[]] {
+        let draft = sharer.sound_draft(data)?;
+        let takers = sharer.write(&draft)?;
+        sharer.breach(&format!("an entry under {under}"), takers);
+
+        let header = EntryHeader {
+            log: sharer.host.volume().log.id,
+            number: 1,
+            kind: EntryKind::Data,
+        };
+        let append = Body::Append {
+            header,
+            seal: draft.seal,
+            drop_through: 0,
+        };
+        let takers = repliers(sharer, &append, draft.fragments)?;
+        sharer.breach(&format!("a holder's entry under {under}"), takers);
+    }
+
+    let host = sharer.host.clone();
+    let stored = sharer.network.run(host.store(1, 1, &Spread::all()))?;
+    let group = host.group(stored.line.segment.group);
+    let seats = (stored.certificate.0.iter())
+        .filter_map(|receipt| group.members.get(usize::from(receipt.position)));
+    let signers = seats.map(|seat| seat.endpoint.server);
+    let signers = signers.filter(|server| !sharer.league.contains_key(server));
+    sharer.breach(&format!("a segment under {under}"), signers);
+    Ok(())
+}
+
+fn read_unauthorized(sharer: &mut Sharer, under: &str) -> Result<()> {
+    let read = sharer.body(Ask::Highest {
+        sectors: sharer.block_in(SECTOR_BYTES),
+        below: None,
+        wants_data: true,
+    });
+    let tellers = repliers(sharer, &read, std::iter::repeat(Bytes::new()))?;
+    sharer.breach(&format!("a read under {under}"), tellers);
+    Ok(())
+}
+
+/// The members of the log, outside the league, that do not refuse.
+fn repliers(
+    sharer: &mut Sharer,
+    body: &Body,
+    payloads: impl IntoIterator<Item = Bytes>,
+) -> Result<Vec<ServerId>> {
+    let members = sharer.log_members().into_iter().zip(payloads);
+    let requests = members.map(|(server, payload)| (server, body.clone(), payload));
+    let answers = sharer.ask(requests.collect())?.into_iter();
+    let replies = answers.filter(|answer| answer.result.is_ok());
+    Ok(replies.map(|answer| answer.server).collect())
+}
