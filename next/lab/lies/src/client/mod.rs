@@ -18,9 +18,6 @@ pub use honest_client::HonestClient;
 pub use proof::{Proof, prove};
 pub use target::Target;
 
-/// A node that is attached only to keep a volume shared.
-const BYSTANDER: &str = "liar-bystander";
-
 /// How a client lies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Mode {
@@ -110,6 +107,11 @@ impl Mode {
     /// Every mode.
     pub fn all() -> impl Iterator<Item = Self> {
         Self::SHARERS.into_iter().chain(Self::HOLDERS)
+    }
+
+    /// The name of a node that is attached only to keep a volume shared.
+    fn bystander(self) -> String {
+        format!("bystander-{self}")
     }
 
     /// Whether it is one of [`Self::HOLDERS`].

@@ -17,7 +17,7 @@ use stonework_client::Error;
 use stonework_control::VolumeSpec;
 use stonework_map::{Access, Credentials, SECTOR_BYTES, ServerId};
 
-use super::{BYSTANDER, HonestClient, Mode, Plan, Report, Target, attack};
+use super::{HonestClient, Mode, Plan, Report, Target, attack};
 
 /// At 4+2 these are all the sets of m servers.
 const READERS: usize = 15;
@@ -146,10 +146,10 @@ fn prove_on(
 
     // A second sharer makes the old value an entry of the shared log, which false tags could drop.
     if !mode.is_holder() {
-        target.add_client(BYSTANDER)?;
+        target.add_client(&mode.bystander())?;
         target
             .admin()?
-            .attach(volume, BYSTANDER, Access::Shared, false)?;
+            .attach(volume, &mode.bystander(), Access::Shared, false)?;
         honest.await_record(|record| record.is_shared())?;
     }
     honest.write(0, &before.repeat(WRITTEN_BYTES / block_len))?;

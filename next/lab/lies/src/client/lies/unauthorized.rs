@@ -8,7 +8,7 @@ use stonework_map::{Access, Credentials, NodeKey, SECTOR_BYTES, ServerId};
 use stonework_wire::{Ask, Body, EntryHeader, EntryKind};
 
 use super::Sharer;
-use crate::client::{BYSTANDER, HonestClient};
+use crate::client::HonestClient;
 
 pub(super) fn read_only(sharer: &mut Sharer) -> Result<()> {
     write_unauthorized(sharer, "a grant to read")
@@ -53,7 +53,7 @@ pub(super) fn other_volume(sharer: &mut Sharer) -> Result<()> {
 
     // Only a volume with a second attachment has grants.
     let (target, mut grant) = (sharer.target, None);
-    for node in [BYSTANDER, &sharer.name] {
+    for node in [&sharer.plan.mode.bystander(), &sharer.name] {
         let mut manager = target.add_client(node)?.client()?;
         admin.attach(&name, node, Access::Shared, false)?;
         grant = manager.find(&name)?.credentials.grant;
