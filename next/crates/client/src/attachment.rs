@@ -24,7 +24,7 @@ pub(crate) const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Stage {
     New,
-    /// The holder's first petition has its verdict.
+    /// The first petition after the claim has its verdict.
     Petitioned,
     /// The volume is open.
     Ready,

@@ -144,6 +144,8 @@ struct HeldVolume {
     is_refreshing: bool,
     /// Whether the next refresh of a standby is to be its takeover.
     wants_takeover: bool,
+    /// The handle's last claim, whose verdict does not yet fence an earlier opening.
+    claim: Option<PetitionId>,
     _observer: Task<()>,
     release: Option<Task<()>>,
 }
@@ -292,10 +294,10 @@ impl Network {
         let key = self.uplink.key().clone().into();
         let opening = Opening::start(&self.resources, key, &attachment);
 
-        let (observed, context) = (opening.clone(), self.context().clone());
+        let observed = opening.clone();
         let (opened, outbox) = (attachment.clone(), self.outbox.clone());
         let observer = self.context().spawn(async move {
-            if observed.prepare(&context).await.is_ok() {
+            if observed.handle.ready().await.is_ok() {
                 opened.advance(Stage::Ready);
             }
             let reason = observed.handle.ended().await;
@@ -308,6 +310,7 @@ impl Network {
             refresh_at: None,
             is_refreshing: false,
             wants_takeover: false,
+            claim: None,
             _observer: observer,
             release: None,
         };
@@ -366,8 +369,13 @@ impl Network {
 
     fn send_petitions(&mut self) {
         while let Some((id, volume, petition)) = self.driver.poll_petition() {
-            match self.volumes.get(&volume) {
-                Some(held) => send_petition(&self.uplink, &held.attachment, Some(id), petition),
+            match self.volumes.get_mut(&volume) {
+                Some(held) => {
+                    if let Petition::Claim { .. } = petition {
+                        held.claim = Some(id);
+                    }
+                    send_petition(&self.uplink, &held.attachment, Some(id), petition)
+                }
                 None => self.driver.handle_verdict(id, Err(Declined::Detached)),
             }
         }
@@ -384,7 +392,10 @@ impl Network {
         }
         if let Some(id) = id {
             self.driver.handle_verdict(id, verdict.clone());
-            attachment.advance(Stage::Petitioned);
+            let claim = self.held(attachment).and_then(|held| held.claim);
+            if claim != Some(id) || verdict.is_err() {
+                attachment.advance(Stage::Petitioned);
+            }
         }
 
         let now = self.context().now();

@@ -1,8 +1,7 @@
 //! What an attachment's kind adds to its [`Handle`], which treats all writers alike.
 //!
 //! - A standby's changes wait until it has taken the volume over.
-//! - An exclusive writer behaves as if it were alone, even while readers keep the volume shared. It takes
-//!   any bytes, and no write of an earlier process surfaces after it has begun.
+//! - An exclusive writer takes any bytes, even while readers keep the volume shared.
 //! - A sharer writes whole sectors, even while it is alone.
 
 use std::cell::Cell;
@@ -11,8 +10,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stonework_map::{Access, NodeKey, Petition, SECTOR_BYTES};
-use stonework_task::{Context, Session, Signal, first};
+use stonework_map::{Access, NodeKey, SECTOR_BYTES};
+use stonework_task::{Signal, first};
 use stonework_volume::{Error, Handle, Reply, Request, Resources, Role, Tuning};
 
 use crate::attachment::Attachment;
@@ -24,8 +23,6 @@ pub(crate) struct Opening {
     pub handle: Handle,
     access: Access,
     is_standby: Cell<bool>,
-    /// Whether the shared log may have entries of an earlier process.
-    has_old_log: Cell<bool>,
     /// The changes that the handle has, apart from those of a patch.
     changes: Cell<usize>,
     /// Whether a part of a sector is being rewritten, which no other change may overlap.
@@ -42,9 +39,7 @@ impl Opening {
             Access::Exclusive | Access::Shared => Role::Writer,
         };
         let credentials = attachment.credentials();
-        let is_holder = access == Access::Exclusive && !is_standby;
         Rc::new(Self {
-            has_old_log: Cell::new(is_holder && credentials.volume.is_shared()),
             handle: Handle::start(resources, Tuning::default(), key, role, credentials),
             access,
             is_standby: Cell::new(is_standby),
@@ -52,29 +47,6 @@ impl Opening {
             is_patching: Cell::new(false),
             changed: Signal::default(),
         })
-    }
-
-    /// Ends once requests need no manager, or with the reason why they never will. No request begins
-    /// unless this is run.
-    pub async fn prepare(&self, context: &Context) -> Result<(), Error> {
-        if self.has_old_log.get() {
-            let session = Session::new(context, (*self.handle.credentials()).clone());
-            let retire = async {
-                let log = session.volume().log.id;
-                while session.volume().is_shared() && session.volume().log.id == log {
-                    if session.petition(Petition::Retire(log)).await.is_err() {
-                        context.sleep(Tuning::default().patience).await;
-                    }
-                    context.sleep(Tuning::default().retry).await;
-                }
-                Ok(())
-            };
-            first(retire, async { Err(self.handle.ended().await) }).await?;
-            self.handle.update((*session.credentials()).clone());
-            self.has_old_log.set(false);
-            self.changed.notify();
-        }
-        self.handle.ready().await
     }
 
     /// Whether this request cannot begin before a takeover.
@@ -92,7 +64,6 @@ impl Opening {
 
     pub async fn call(&self, request: Request) -> Result<Reply, Error> {
         if !request.is_change() {
-            self.until(|| !self.has_old_log.get()).await?;
             return self.handle.call(request).await;
         }
 
@@ -126,7 +97,7 @@ impl Opening {
     }
 
     fn may_change(&self) -> bool {
-        !(self.is_standby.get() || self.has_old_log.get() || self.is_patching.get())
+        !(self.is_standby.get() || self.is_patching.get())
     }
 
     /// Makes a change with whole sectors, by reading those at its edges.

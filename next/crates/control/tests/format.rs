@@ -416,6 +416,7 @@ fn credentials() -> SignedCredentials {
         groups: vec![signed(group())],
         log_endpoints: vec![endpoint()],
         demands: Demands {
+            claim: Default::default(),
             retire: Some(LogId(1)),
             pins: vec![PinId(2)],
             mode: Default::default(),

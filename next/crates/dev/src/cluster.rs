@@ -372,10 +372,14 @@ impl Cluster {
         };
         // An attachment that an admin has made or changed is left as it is.
         if volume.attachments.is_empty() {
-            let access = if self.settings.gateways > 1 { Access::Shared } else { Access::Exclusive };
-for gateway in self.gateways() {
-admin.attach(VOLUME, &gateway.name, access, false)?;
-}
+            let access = if self.settings.gateways > 1 {
+                Access::Shared
+            } else {
+                Access::Exclusive
+            };
+            for gateway in self.gateways() {
+                admin.attach(VOLUME, &gateway.name, access, false)?;
+            }
         }
         for gateway in self.gateways_of_volume(&mut admin)? {
             wait_for(

@@ -268,8 +268,9 @@ impl Watcher {
             return Ok(());
         }
         if let Some(earlier) = self.served.get(&listed.id) {
-            // The list may be older than another process's opening.
-            if credentials.volume.is_used_by(&self.key) {
+            // The list may be older than another process's opening, and cannot show one that shares.
+            let volume = &credentials.volume;
+            if volume.is_used_by(&self.key) || volume.log.sharing.is_some() {
                 return Ok(());
             }
             self.exports.retire(earlier, Error::Fenced);

@@ -7,7 +7,7 @@ use stonework_map::{
 use stonework_mutant::mutant;
 
 use crate::sharing::begin_shared_log;
-pub use crate::sharing::{grant, revoke, share};
+pub use crate::sharing::{claim, grant, may_open, revoke, share};
 
 /// Where a new log would go.
 pub struct LogPlan {
@@ -43,7 +43,7 @@ pub fn copy(volume: &Volume) -> Volume {
 }
 
 /// Gives the next generation to `user`, if the present one is `after`. The caller has checked that the
-/// user may write, and that sole mode is wanted if the log is shared and the user is not the steward.
+/// user is the steward, or a writer that [may open](may_open) the volume.
 /// `steward` is the manager's key.
 pub fn open(
     volume: &Volume,
@@ -165,7 +165,7 @@ pub fn commit(
         afterwards => afterwards,
     };
     if let Afterwards::Share(room) = afterwards {
-        begin_shared_log(&mut next, plan(), room);
+        begin_shared_log(&mut next, present.demands.mode, plan(), room);
     } else if volume.log.is_fenced || afterwards != Afterwards::Continue {
         next.log = plan().into_log(next.revision);
     }

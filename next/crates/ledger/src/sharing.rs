@@ -5,7 +5,7 @@
 //! It leaves shared mode only by a close.
 
 use stonework_map::{
-    AttachmentId, Grant, Grants, Incarnation, PublicKey, SharedRoom, Sharing, Volume,
+    AttachmentId, Claim, Grant, Grants, Incarnation, Mode, PublicKey, SharedRoom, Sharing, Volume,
 };
 use stonework_mutant::mutant;
 
@@ -13,12 +13,18 @@ use crate::next::{LogPlan, begin_generation_afresh, copy, fence};
 
 /// Gives an idle volume a shared log, which needs no commit. The log has no room, which suits readers.
 /// The first writer has it closed, and the steward finds room for the next.
-pub fn share(volume: &Volume, plan: impl FnOnce() -> LogPlan) -> Option<Volume> {
+pub fn share(volume: &Volume, mode: Mode, plan: impl FnOnce() -> LogPlan) -> Option<Volume> {
     (volume.is_idle() && !volume.is_deleted).then(|| {
         let mut next = copy(volume);
-        begin_shared_log(&mut next, plan(), SharedRoom::default());
+        begin_shared_log(&mut next, mode, plan(), SharedRoom::default());
         next
     })
+}
+
+/// Whether a writer may open the volume. Its close of a shared log would discard the stamps, from which the
+/// other writers learn what has become of their entries.
+pub fn may_open(volume: &Volume, mode: Mode) -> bool {
+    mode != Mode::Shared || volume.log.sharing.is_none()
 }
 
 /// The grant of an attachment that has not ended. It stays the same for a whole epoch, so the manager
@@ -31,6 +37,17 @@ pub fn grant(volume: &Volume, attachment: AttachmentId, key: PublicKey, may_writ
         key,
         may_write,
     }
+}
+
+/// An attachment's next claim. Its number is at least the revision, which a restored manager relearns, so
+/// that it is also above the claims that a back-up lacks.
+pub fn claim(volume: &Volume, last: Claim, incarnation: Incarnation, after: u64) -> Option<Claim> {
+    (last.number == after || mutant!(late_claim) && last.incarnation != incarnation).then(|| {
+        Claim {
+            number: volume.revision.max(last.number + 1),
+            incarnation,
+        }
+    })
 }
 
 /// Voids the grant of an attachment that ends. It is needed whenever one may have been given out.
@@ -58,7 +75,7 @@ pub fn revoke(volume: &Volume, attachment: AttachmentId, may_write: bool) -> Opt
     Some(next)
 }
 
-pub(crate) fn begin_shared_log(next: &mut Volume, plan: LogPlan, room: SharedRoom) {
+pub(crate) fn begin_shared_log(next: &mut Volume, mode: Mode, plan: LogPlan, room: SharedRoom) {
     let sharing = Sharing {
         keys: plan.keys.clone(),
         takes_new_blocks: room.takes_new_blocks,
@@ -70,7 +87,7 @@ pub(crate) fn begin_shared_log(next: &mut Volume, plan: LogPlan, room: SharedRoo
     begin_generation_afresh(next);
 
     // Others may write from now on, so a deposed holder must not repeat its writes.
-    if !mutant!(keeps_last_writer) {
+    if mode != Mode::Watched && !mutant!(keeps_last_writer) {
         next.last_writer = Incarnation(0);
     }
 }

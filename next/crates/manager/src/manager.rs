@@ -583,7 +583,11 @@ impl Manager {
                 if self.registry.holder(volume) == Some(&node) {
                     self.upkeep.note_word_from_holder(volume, now);
                 }
-                if let Petition::Share | Petition::Retire(_) = petition {
+                if let Petition::Share
+                | Petition::Retire(_)
+                | Petition::Claim { .. }
+                | Petition::Rest = petition
+                {
                     attachments::note_petition(&mut self.registry, attachment, &petition);
                     self.upkeep.review_now(volume);
                 }

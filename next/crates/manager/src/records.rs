@@ -452,15 +452,19 @@ impl Parts<'_> {
         if !has_right || volume.is_deleted {
             return Outcome::Nothing;
         }
-        let is_sole = self.registry.mode(id) == Mode::Sole;
+        let mode = self.registry.mode(id);
         let may_open = ticket.attachment.is_none_or(|it| {
-            self.registry.attachments[&it].access.may_write() && (is_sole || !volume.is_shared())
+            self.registry.attachments[&it].access.may_write() && next::may_open(&volume, mode)
         });
         match ticket.petition {
-            Petition::Share if !is_sole => {
-                next::share(&volume, || self.placer().idle_plan(&volume)).into()
+            Petition::Share if mode != Mode::Sole => {
+                next::share(&volume, mode, || self.placer().idle_plan(&volume)).into()
             }
-            Petition::Refresh | Petition::Share | Petition::Retire(_) => Outcome::Nothing,
+            Petition::Refresh
+            | Petition::Share
+            | Petition::Retire(_)
+            | Petition::Claim { .. }
+            | Petition::Rest => Outcome::Nothing,
             Petition::Open { .. } if !may_open => Outcome::Nothing,
             Petition::Open { incarnation, after } => self.open(
                 &volume,
@@ -516,7 +520,7 @@ impl Parts<'_> {
     fn commit(&mut self, volume: &Volume, sender: &PublicKey, commit: &Commit) -> Option<Volume> {
         let plan = || match commit.afterwards {
             Afterwards::Release => self.placer().idle_plan(volume),
-            Afterwards::Share(_) if self.registry.mode(volume.id) != Mode::Shared => {
+            Afterwards::Share(_) if !self.registry.mode(volume.id).has_shared_writes() => {
                 self.placer().idle_plan(volume)
             }
             _ => self.placer().successor(volume),

@@ -39,6 +39,9 @@ const STEWARDS_TURN: Duration = Duration::from_secs(30);
 /// A close that takes longer begins again, with the newest records.
 const LONGEST_CLOSE: Duration = Duration::from_secs(120);
 
+/// A shared log is closed once it has had entries for this long, since no holder commits them.
+const MAX_SHARED_LOG_AGE: Duration = Duration::from_secs(120);
+
 /// The steward closes so many logs at once, which bounds its memory.
 const MAX_CLOSES: usize = 32;
 
@@ -53,6 +56,8 @@ struct Watch {
     retired_at: Option<Instant>,
     /// How many of its logs in a row have soon had a mute member.
     mute_logs: u32,
+    /// When its shared log was first seen to have entries.
+    written_at: Option<Instant>,
 }
 
 struct Settling {
@@ -114,6 +119,7 @@ impl Upkeep {
             && let Some(watch) = self.watches.get_mut(&new.id)
         {
             watch.owing_since = None;
+            watch.written_at = None;
             watch.needs_steward = false;
         }
         if new.user.is_none() {
@@ -202,6 +208,7 @@ impl Upkeep {
             needs_steward: false,
             retired_at: None,
             mute_logs: 0,
+            written_at: None,
         })
     }
 
@@ -218,6 +225,7 @@ impl Upkeep {
             .quotas
             .is_shrinking(placer.registry, placer.liveness, volume)
             || placer.is_too_large(volume)
+            || self.is_old_shared_log(placer, volume)
         {
             return placer.can_be_replaced(volume);
         }
@@ -252,6 +260,21 @@ impl Upkeep {
         watch.retired_at = Some(now);
         watch.mute_logs = watch.mute_logs.saturating_add((!is_troubled).into());
         true
+    }
+
+    /// One member's word will do, since a dead writer may have reached only one. So a liar can cause a close,
+    /// but no more often than a busy sharer does.
+    fn is_old_shared_log(&mut self, placer: LogPlacer, volume: &Volume) -> bool {
+        let has_entries = |seat: &stonework_map::LogSeat| {
+            let heard = placer.liveness.get(seat.server);
+            let status = heard.and_then(|it| it.volume(volume.id));
+            status.is_some_and(|it| it.log == Some(volume.log.id) && it.log_bytes > 0)
+        };
+        let (log, now) = (&volume.log, placer.liveness.now());
+        volume.is_shared()
+            && log.quota_bytes > 0
+            && log.members.iter().any(has_entries)
+            && now - *self.watch(volume.id, now).written_at.get_or_insert(now) >= MAX_SHARED_LOG_AGE
     }
 
     fn review_closer(

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BadRecord, Endpoint, Grant, Group, GroupId, LogId, Mode, PinId, PublicKey, Signed, Verified,
-    Volume,
+    BadRecord, Claim, Endpoint, Grant, Group, GroupId, LogId, Mode, PinId, PublicKey, Signed,
+    Verified, Volume,
 };
 
 /// What the manager wants of a holder. It has the log closed if the holder does not comply. A group
@@ -17,6 +17,8 @@ pub struct Demands {
     pub pins: Vec<PinId>,
     /// Any mode but the sole one calls for a commit that shares the volume.
     pub mode: Mode,
+    /// Every process that has claimed the client's attachment before this must stop.
+    pub claim: Claim,
 }
 
 /// [`Credentials`] as they come from the manager.

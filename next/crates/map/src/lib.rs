@@ -28,7 +28,7 @@ pub use ids::{
     Start, Term, VolumeId,
 };
 pub use petition::{Afterwards, Commit, Declined, Petition, VotedCatalog};
-pub use sharing::{Grant, Grants, Mode, SECTOR_BYTES, SharedRoom, Sharing};
+pub use sharing::{Claim, Grant, Grants, Mode, SECTOR_BYTES, SharedRoom, Sharing};
 pub use stonework_base::{
     Accusation, BadKey, BadRecord, Endpoint, Misbehaviour, NodeKey, PublicKey, Record, ServerId,
     Signed, Suspect, VARIANT, Verified,

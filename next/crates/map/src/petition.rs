@@ -31,12 +31,22 @@ pub enum Petition {
         /// The sum at which cleaning would be cheap. It is granted only out of plenty.
         wished_parts: u64,
     },
-    /// The sender is in use, and needs a shared log. A standby sends this when it is first read. It
+    /// The sender is in use, and needs a shared log. A standby sends this when it is read. It
     /// shares an idle volume at once, and otherwise the holder must. A sender that the record names as its
     /// user has given that opening up, so the steward should not wait for it.
     Share,
     /// Has the steward close this shared log, which lacks room, unless that has begun.
     Retire(LogId),
+    /// Makes the sender the one process of its attachment. See [`Claim`](crate::Claim).
+    Claim {
+        /// Drawn anew by each process.
+        incarnation: Incarnation,
+        /// The number of the claim that the sender has seen. After any other the petition does nothing,
+        /// so that a late one cannot stop a later process.
+        after: u64,
+    },
+    /// The sender is a standby that is no longer read, so its holder may return to sole mode.
+    Rest,
 }
 
 /// Why a petition has no answer.

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{AttachmentId, PublicKey, Record, VolumeId};
+use crate::{AttachmentId, Incarnation, PublicKey, Record, VolumeId};
 
 /// The least that a shared write changes, without touching its neighbours.
 pub const SECTOR_BYTES: usize = 512;
@@ -13,13 +13,36 @@ pub const SECTOR_BYTES: usize = 512;
 /// The mode in which the manager wants a volume to be.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Mode {
-    /// At most one attachment is in use, and it writes. A standby that has not read is not in use.
+    /// At most one attachment is in use, and it writes. A standby is in use only while it is being read.
     #[default]
     Sole,
     /// Shared, and no attachment may write, so the log needs no room.
     SharedReads,
-    /// Shared, with at least one writer.
+    /// Shared, and any number of attachments may write.
     Shared,
+    /// Shared between readers and one exclusive writer. No other writer can have had the volume, so that
+    /// one may open it again after it was deposed, as in sole mode.
+    Watched,
+}
+
+impl Mode {
+    /// Whether the log is shared, and needs room for entries.
+    pub fn has_shared_writes(self) -> bool {
+        matches!(self, Self::Shared | Self::Watched)
+    }
+}
+
+/// Which process uses a writer's or a standby's attachment.
+///
+/// Two processes with one key have one grant, so the servers cannot tell them apart. Instead each claims
+/// the attachment when it starts, and stops when its credentials show a later claim. The later process has
+/// the log closed, and nobody gets onto the next log without new credentials.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Claim {
+    /// Rises with each claim. It is 0 if no process has ever used the attachment.
+    pub number: u64,
+    /// What the process drew when it started.
+    pub incarnation: Incarnation,
 }
 
 /// What a shared log has beside what every log has.

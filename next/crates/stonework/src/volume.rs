@@ -104,7 +104,7 @@ enum Command {
         /// The volume
         name: String,
         /// The gateway or library client [default: all of them]
-        #[arg(long, visible_alias = "gateway")]
+        #[arg(long)]
         node: Option<String>,
         /// How long to wait for the servers to confirm that; 0 does not wait
         #[arg(long, default_value_t = 60, value_name = "SECONDS")]
@@ -117,7 +117,7 @@ struct Attach {
     /// The volume
     name: String,
     /// The gateway or library client [default: the only gateway]
-    #[arg(long, visible_alias = "gateway")]
+    #[arg(long)]
     node: Option<String>,
     /// What the node may do with the volume
     #[arg(long, value_enum, default_value_t = Mode::Exclusive)]

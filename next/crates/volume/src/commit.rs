@@ -56,7 +56,7 @@ impl Committer {
     pub fn parting(&self) -> Afterwards {
         match self.session().credentials().demands.mode {
             Mode::Sole => Afterwards::Release,
-            Mode::SharedReads | Mode::Shared => Afterwards::Share(SharedRoom::default()),
+            _ => Afterwards::Share(SharedRoom::default()),
         }
     }
 

@@ -3,18 +3,23 @@
 //! A handle runs a [`Holder`] while its attachment is the only one in use, and is one of the sharers
 //! otherwise. Requests wait while it changes over. A holder first ends its requests, and shares the volume
 //! with its last commit. A sharer first finds out what became of its entries, and then opens the volume.
+//!
+//! A handle that may write begins with a [claim](stonework_map::Claim), which stops the attachment's earlier
+//! processes.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::Either;
 use stonework_log::SharedLog;
-use stonework_map::{Credentials, Incarnation, Mode, NodeKey, SECTOR_BYTES};
+use stonework_map::{Credentials, Incarnation, Mode, NodeKey, Petition, SECTOR_BYTES};
+use stonework_mutant::mutant;
 use stonework_task::{Session, Signal, Task, first};
 
 use crate::petitioner::Petitioner;
@@ -24,6 +29,8 @@ use crate::{Counters, Error, Holder, Reply, Request, Resources, Tuning};
 
 const SECTOR: u64 = SECTOR_BYTES as u64;
 
+const MAX_STANDBY_LULL: Duration = Duration::from_secs(60);
+
 /// What an attachment may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -31,15 +38,15 @@ pub enum Role {
     Writer,
     /// It only reads.
     Reader,
-    /// It only reads, and leaves the volume's holder in sole mode until it does.
+    /// It only reads, and leaves the volume's holder in sole mode while it does not.
     Standby,
 }
 
 /// A volume as a block device, for any attachment. Dropping it is like a crash.
 ///
 /// While the volume is shared, writes and trims must be whole sectors. The writes that are in progress
-/// fail with [`Error::Fenced`] if others get the volume from a holder that has fallen silent, and the
-/// handle then goes on.
+/// fail with [`Error::Fenced`] if other writers get the volume from a holder that has fallen silent, and
+/// the handle then goes on.
 pub struct Handle {
     state: Rc<State>,
     _life: Task<()>,
@@ -232,11 +239,50 @@ impl State {
 
     async fn live(self: Rc<Self>) {
         let detached = self.manager.detached().map(|()| Err(Error::Fenced));
-        let work = first(self.change_modes(), self.watchdog.run(&self.manager));
+        let chores = first(self.watchdog.run(&self.manager), self.rest_when_unread());
+        let work = first(self.change_modes(), chores);
         self.end(first(self.outcome(), first(detached, work)).await);
     }
 
+    /// Stops the attachment's earlier processes, and has their shared log closed. An entry that one of them
+    /// has left half stored could otherwise surface later, on top of a write of this one.
+    async fn claim(&self) {
+        let has_predecessor = self.role.get() != Role::Reader && self.manager.claim().await;
+        if !has_predecessor || self.role.get() != Role::Writer || mutant!(keeps_predecessors_log) {
+            return;
+        }
+
+        let (log, mut backoff) = (self.session().volume().log.id, self.manager.backoff());
+        while self.session().volume().is_shared() && self.session().volume().log.id == log {
+            self.manager.ask(Petition::Retire(log)).await;
+            backoff.pause().await;
+        }
+    }
+
+    /// A hypervisor reads a sector as soon as it begins to wait for a migration, which must not slow the
+    /// guest until that ends. The lull doubles, since a guest that has moved may read for long before it
+    /// writes, and each change of mode is a pause.
+    async fn rest_when_unread<Never>(&self) -> Never {
+        let (mut lull, mut rested_in) = (self.manager.tuning().standby_lull, None);
+        loop {
+            let slows_a_holder = || {
+                let credentials = self.session().credentials();
+                self.role.get() == Role::Standby
+                    && credentials.demands.mode.has_shared_writes()
+                    && credentials.volume.is_shared()
+                    && rested_in != Some(credentials.volume.log.id)
+            };
+            self.changed().until(slows_a_holder).await;
+            self.watchdog.lull(&self.resources.context, lull).await;
+
+            rested_in = Some(self.session().volume().log.id);
+            self.manager.insist(Petition::Rest).await;
+            lull = (2 * lull).min(MAX_STANDBY_LULL);
+        }
+    }
+
     async fn change_modes(&self) -> Result<(), Error> {
+        first(self.claim(), self.released()).await;
         while !(self.is_releasing.get() && self.watchdog.is_idle()) {
             if self.wants_sole() && self.sharer.is_settled() {
                 self.hold().await?;
@@ -280,8 +326,9 @@ impl State {
             self.is_holding.set(false);
             holder.release().await
         };
-        // The manager lets nobody open a shared log that others use.
-        let is_overtaken = || !self.wants_sole() && session.newest().is_shared();
+        // The manager lets nobody open a shared log that other writers use.
+        let is_overtaken =
+            || session.credentials().demands.mode == Mode::Shared && session.newest().is_shared();
         let overtaken = self.changed().until(is_overtaken).map(Ok);
         let outcome = first(serve, first(holder.ended().map(Err), overtaken)).await;
 
@@ -301,7 +348,7 @@ impl State {
     }
 
     async fn way(&self) -> Way {
-        loop {
+        while !self.manager.is_detached() {
             if let Some(holder) = self.open_holder() {
                 return Way::Sole(holder);
             }
@@ -314,6 +361,7 @@ impl State {
             }
             self.changed().next().await;
         }
+        std::future::pending().await
     }
 
     /// Runs work that counts as a request, until the handle ends.

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use stonework_map::{Declined, Generation, Incarnation, Petition, PublicKey, User};
+use stonework_mutant::mutant;
 use stonework_task::{Context, Session, Sleep};
 
 use crate::{Error, Tuning};
@@ -30,6 +31,8 @@ pub struct Petitioner {
     session: Session,
     tuning: Tuning,
     is_detached: Rc<Cell<bool>>,
+    /// The number of this process's claim, if it has made one.
+    claim: Rc<Cell<Option<u64>>>,
 }
 
 impl Petitioner {
@@ -38,6 +41,7 @@ impl Petitioner {
             session,
             tuning,
             is_detached: Rc::default(),
+            claim: Rc::default(),
         }
     }
 
@@ -75,10 +79,31 @@ impl Petitioner {
         }
     }
 
-    /// Ends when the manager has said that the attachment has ended.
+    /// Whether the manager has said that the attachment has ended, or that a later process has claimed it.
+    pub fn is_detached(&self) -> bool {
+        let newest = self.session.credentials().demands.claim.number;
+        let is_replaced = self.claim.get().is_some_and(|own| own < newest);
+        (self.is_detached).update(|known| known || is_replaced && !mutant!(ignores_claims));
+        self.is_detached.get()
+    }
+
+    /// Ends when the process [is detached](Self::is_detached).
     pub async fn detached(&self) {
-        let changed = self.session.changed();
-        changed.until(|| self.is_detached.get()).await;
+        self.session.changed().until(|| self.is_detached()).await;
+    }
+
+    /// Makes this the one process of its attachment, and says whether the attachment has had another.
+    pub async fn claim(&self) -> bool {
+        let incarnation = Incarnation(self.session.context().random());
+        let newest = || self.session.credentials().demands.claim;
+        loop {
+            let after = newest().number;
+            self.insist(Petition::Claim { incarnation, after }).await;
+            if newest().incarnation == incarnation {
+                self.claim.set(Some(newest().number));
+                return after > 0;
+            }
+        }
     }
 
     /// Whether the generation is the newest that is known.
@@ -104,8 +129,7 @@ impl Petitioner {
         loop {
             let seen = self.session.newest();
             let has_another_written = previous.is_some_and(|own| own != seen.last_writer);
-            if seen.is_deleted || has_another_written && !stonework_mutant::mutant!(holder_retries)
-            {
+            if seen.is_deleted || has_another_written && !mutant!(holder_retries) {
                 return Err(Error::Fenced);
             }
 

@@ -34,6 +34,8 @@ pub struct Tuning {
     pub retry: Duration,
     /// The holder asks for fresh credentials when a request or a commit has taken this long.
     pub patience: Duration,
+    /// A standby that has not been read for this long lets its holder return to sole mode.
+    pub standby_lull: Duration,
 }
 
 impl Tuning {
@@ -52,6 +54,7 @@ impl Tuning {
             growth_blocks: 16,
             retry: Duration::from_millis(20),
             patience: Duration::from_millis(500),
+            standby_lull: Duration::from_millis(40),
         }
     }
 }
@@ -71,6 +74,7 @@ impl Default for Tuning {
             growth_blocks: 4096,
             retry: Duration::from_millis(10),
             patience: Duration::from_secs(1),
+            standby_lull: Duration::from_secs(2),
         }
     }
 }

@@ -5,9 +5,10 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use stonework_map::Petition;
-use stonework_task::Signal;
+use stonework_task::{Context, Signal};
 
 use crate::petitioner::Petitioner;
 
@@ -47,6 +48,16 @@ impl Watchdog {
     /// Ends when some work is in progress.
     pub async fn busy(&self) {
         self.changed.until(|| !self.is_idle()).await;
+    }
+
+    /// Ends when no work has been in progress for this long.
+    pub async fn lull(&self, context: &Context, length: Duration) {
+        loop {
+            self.idle().await;
+            if context.timeout(length, self.changed.next()).await.is_none() {
+                return;
+            }
+        }
     }
 
     /// Refreshes the credentials whenever some work has lasted for a whole period.

@@ -218,6 +218,7 @@ impl Manager {
                 .map(|seat| keys::endpoint(seat.server))
                 .collect(),
             demands: Demands {
+                claim: Default::default(),
                 retire: is_unwanted.then_some(log.id),
                 pins: facts.wanted_pins.clone(),
                 mode: facts.sharers.mode(),
@@ -239,8 +240,9 @@ impl Manager {
     ) {
         let manager = self.clone();
         let answer = async move {
-            if petition == Petition::Share {
-                manager.facts.borrow_mut().sharers.note_use(&caller);
+            if manager.is_ready() || petition == Petition::Share {
+                let volume = manager.credentials().volume;
+                (manager.facts.borrow_mut().sharers).note_petition(&caller, &volume, &petition);
             }
             manager
                 .amend(|present| {
@@ -278,13 +280,13 @@ impl Manager {
     ) -> Option<Volume> {
         let volume = &*present.volume;
         match *petition {
-            Petition::Refresh => None,
+            Petition::Refresh | Petition::Claim { .. } | Petition::Rest => None,
             Petition::Share if present.demands.mode == Mode::Sole => None,
             Petition::Share if volume.is_used_by(&key) => {
                 self.settle();
                 None
             }
-            Petition::Share => next::share(volume, || self.plan_log()),
+            Petition::Share => next::share(volume, present.demands.mode, || self.plan_log()),
             Petition::Retire(log) => {
                 if volume.log.id == log && volume.is_shared() {
                     self.settle();

@@ -118,7 +118,7 @@ impl Event {
             Self::Petition {
                 from,
                 id,
-                petition: Petition::Open { .. },
+                petition: Petition::Open { .. } | Petition::Claim { .. },
                 ..
             } => Some((Site::Open, (*from, *id))),
             Self::Petition {

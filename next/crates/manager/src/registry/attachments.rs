@@ -8,8 +8,8 @@
 use std::collections::BTreeSet;
 
 use stonework_control::{AttachmentId, Capability};
-use stonework_ledger::next::grant;
-use stonework_map::{Access, Credentials, Mode, PublicKey, Volume, VolumeId};
+use stonework_ledger::next::{claim, grant};
+use stonework_map::{Access, Credentials, Incarnation, Mode, PublicKey, Volume, VolumeId};
 
 use super::{AttachmentEntry, Event, Registry, next};
 use crate::audit::audit;
@@ -51,9 +51,13 @@ impl Registry {
 
     pub(crate) fn mode(&self, volume: VolumeId) -> Mode {
         let index = self.volume_attachments.get(&volume);
+        let writer = index.and_then(|it| it.writers.first());
+        let is_exclusive =
+            writer.is_some_and(|id| self.attachments[id].access == Access::Exclusive);
         match index.map_or((0, 0), |it| (it.in_use.len(), it.writers.len())) {
             (0, _) | (1, 1) => Mode::Sole,
             (_, 0) => Mode::SharedReads,
+            _ if is_exclusive => Mode::Watched,
             _ => Mode::Shared,
         }
     }
@@ -74,6 +78,7 @@ impl Registry {
         let entry = &self.state.attachments[&id];
         let (key, may_write) = (self.nodes[&entry.node].key, entry.access.may_write());
         let mut credentials = self.credentials(entry.volume);
+        credentials.demands.claim = entry.claim;
         if credentials.demands.mode != Mode::Sole || credentials.volume.log.sharing.is_some() {
             credentials.grant = Some(self.sign(grant(&credentials.volume, id, key, may_write)));
         }
@@ -92,24 +97,46 @@ impl Registry {
         entry.needs_fence |= access.may_write();
     }
 
-    /// A standby has been read, so its holder must share the volume.
-    pub(crate) fn note_use(&mut self, id: AttachmentId) {
-        let mut entry = self.state.attachments[&id].clone();
-        if !std::mem::replace(&mut entry.is_in_use, true) {
-            self.set_attachment(id, Some(entry));
+    /// A standby's holder must share the volume for as long as the standby is being read.
+    pub(crate) fn note_use(&mut self, id: AttachmentId, is_in_use: bool) {
+        let entry = self.state.attachments[&id].clone();
+        if entry.is_standby && entry.is_in_use != is_in_use {
+            self.set_attachment(id, Some(AttachmentEntry { is_in_use, ..entry }));
+        }
+    }
+
+    pub(crate) fn note_claim(&mut self, id: AttachmentId, incarnation: Incarnation, after: u64) {
+        let entry = &self.state.attachments[&id];
+        let volume = self.state.volume(entry.volume);
+        if let Some(claim) = claim(volume, entry.claim, incarnation, after) {
+            self.state.attachments.edit(&id).claim = claim;
+        }
+    }
+
+    /// A restored manager cannot know that an attachment has had no process.
+    pub(super) fn doubt_claims(&mut self) {
+        for id in Vec::from_iter(self.state.attachments.keys().copied()) {
+            if self.state.attachments[&id].claim.number == 0 {
+                self.state.attachments.edit(&id).claim.number = 1;
+            }
         }
     }
 
     /// Makes a standby the volume's only writer. It keeps its address.
     pub(crate) fn promote_standby(&mut self, id: AttachmentId) {
-        let AttachmentEntry { volume, node, .. } = self.state.attachments[&id].clone();
+        let AttachmentEntry {
+            volume,
+            node,
+            claim,
+            ..
+        } = self.state.attachments[&id].clone();
         for writer in self.volume_attachments[&volume].writers.clone() {
             self.detach(writer);
         }
         let name = &self.state.volumes[&volume].name;
         audit!(INFO, volume = name, node, "a standby has taken over");
         let entry = AttachmentEntry::new(volume, node, Access::Exclusive);
-        self.set_attachment(id, Some(entry));
+        self.set_attachment(id, Some(AttachmentEntry { claim, ..entry }));
 
         // Clients tell the new grant from the old by the revision that comes with it.
         self.want_fence(volume);

@@ -29,7 +29,7 @@ fn the_bytes_of_the_rows_are_pinned() {
 
     let rows = Vec::from_iter(rows.into_iter().map(|(key, value)| (key, value.unwrap())));
     assert_eq!(State::load(&rows, key(1)).unwrap().meta, meta());
-    assert_eq!(&hash.to_hex()[..16], "ffa514ceee973620");
+    assert_eq!(&hash.to_hex()[..16], "19ef1458561da52d");
 }
 
 /// A row in each table.
@@ -51,6 +51,10 @@ fn state() -> State {
         access: Access::Shared,
         is_standby: false,
         is_in_use: true,
+        claim: Claim {
+            number: 3,
+            incarnation: Incarnation(4),
+        },
     };
     state.attachments.insert(AttachmentId(2), attachment);
     state.idempotency_keys.insert(3, idempotency_key());

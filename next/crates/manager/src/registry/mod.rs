@@ -858,6 +858,7 @@ impl Registry {
                 .filter_map(|it| self.endpoint(it))
                 .collect(),
             demands: Demands {
+                claim: Default::default(),
                 retire: entry.retiring_log.filter(|_| entry.is_retiring()),
                 pins: Vec::new(),
                 mode: self.mode(id),
@@ -1149,6 +1150,7 @@ impl Registry {
         for id in &self.kept_volumes {
             self.state.volumes.edit(id).has_unknown_grants = true;
         }
+        self.doubt_claims();
         self.events
             .extend(self.kept_volumes.iter().copied().map(Event::RecordWanted));
     }

@@ -236,8 +236,9 @@ pub(crate) struct AttachmentEntry {
     pub(crate) access: Access,
     /// It only reads for now, and may take the volume over.
     pub(crate) is_standby: bool,
-    /// False only for a standby that has not been read.
+    /// False only for a standby that is not being read.
     pub(crate) is_in_use: bool,
+    pub(crate) claim: stonework_map::Claim,
 }
 
 impl AttachmentEntry {
@@ -248,6 +249,7 @@ impl AttachmentEntry {
             access,
             is_standby: false,
             is_in_use: true,
+            claim: Default::default(),
         }
     }
 

@@ -170,7 +170,9 @@ pub(crate) fn note_petition(registry: &mut Registry, id: AttachmentId, petition:
         {
             registry.want_fence(volume)
         }
-        Petition::Share => registry.note_use(id),
+        Petition::Share => registry.note_use(id, true),
+        Petition::Rest => registry.note_use(id, false),
+        Petition::Claim { incarnation, after } => registry.note_claim(id, incarnation, after),
         Petition::Retire(log) if record.is_shared() && record.log.id == log => {
             registry.want_new_log(volume)
         }

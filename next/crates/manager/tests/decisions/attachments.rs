@@ -67,7 +67,7 @@ fn a_standby_gets_a_grant_only_by_reading_and_the_volume_only_by_taking_it_over(
 
     // This holder does not comply, so the steward shares the volume.
     world.petition(B, &standby, Petition::Share).unwrap();
-    assert_eq!(world.credentials("v").demands.mode, Mode::Shared);
+    assert_eq!(world.credentials("v").demands.mode, Mode::Watched);
     world.kill_host(A);
     world.run_until(|world| world.record("v").is_shared());
 

@@ -5,9 +5,7 @@
 //! store in the quota that is left. There is no holder to clean either, so the closes do that.
 
 use stonework_index::{Cleaning, Prepared};
-use stonework_map::{
-    Afterwards, BLOCK_BYTES, Commit, Log, Mode, Petition, SharedRoom, Verified, Volume,
-};
+use stonework_map::{Afterwards, BLOCK_BYTES, Commit, Log, Petition, SharedRoom, Verified, Volume};
 use stonework_segment::part_blocks;
 
 use crate::commit::Committer;
@@ -74,7 +72,7 @@ struct Plan<'a> {
 impl<'a> Plan<'a> {
     fn new(committer: &'a Committer, live_blocks: u64) -> Option<Self> {
         let credentials = committer.session().credentials();
-        (credentials.demands.mode == Mode::Shared).then(|| Self {
+        credentials.demands.mode.has_shared_writes().then(|| Self {
             committer,
             volume: credentials.volume.clone(),
             live_blocks: live_blocks.min(credentials.volume.blocks()),

@@ -10,7 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stonework_ledger::next;
-use stonework_map::{AttachmentId, Credentials, Mode, NodeKey, PublicKey, ServerId, Volume};
+use stonework_map::{
+    AttachmentId, Claim, Credentials, Mode, NodeKey, Petition, PublicKey, ServerId, Volume,
+};
 use stonework_task::Session;
 use stonework_volume::{Error, Handle, Resources, Role};
 
@@ -35,6 +37,7 @@ struct Attachment {
     key: Arc<NodeKey>,
     role: Role,
     is_in_use: bool,
+    claim: Claim,
 }
 
 /// The manager's list of the attachments that have handles or lie. No restore takes it back.
@@ -45,6 +48,8 @@ pub(crate) struct Attachments {
     /// The processes whose attachments have newer ones.
     stale: Vec<NodeId>,
     last_id: u64,
+    /// Whether the volume will have only one writer.
+    is_exclusive: bool,
 }
 
 impl Attachments {
@@ -61,8 +66,18 @@ impl Attachments {
         !self.present.is_empty() || !self.ended.is_empty()
     }
 
-    pub fn note_use(&mut self, key: &PublicKey) {
-        (self.present.entry(*key)).and_modify(|attachment| attachment.is_in_use = true);
+    pub fn note_petition(&mut self, key: &PublicKey, volume: &Volume, petition: &Petition) {
+        let Some(own) = self.present.get_mut(key) else {
+            return;
+        };
+        match *petition {
+            Petition::Share => own.is_in_use = true,
+            Petition::Rest => own.is_in_use = own.role != Role::Standby,
+            Petition::Claim { incarnation, after } => {
+                own.claim = next::claim(volume, own.claim, incarnation, after).unwrap_or(own.claim)
+            }
+            _ => {}
+        }
     }
 
     pub fn mode(&self) -> Mode {
@@ -72,6 +87,7 @@ impl Attachments {
             in_use().any(|one| one.role == Role::Writer),
         ) {
             (0, _) | (1, true) => Mode::Sole,
+            (_, true) if self.is_exclusive => Mode::Watched,
             (_, true) => Mode::Shared,
             (_, false) => Mode::SharedReads,
         }
@@ -80,13 +96,14 @@ impl Attachments {
     /// Whether the node may open the volume, if it is attached at all.
     pub fn may_open(&self, key: &PublicKey, volume: &Volume) -> bool {
         self.present.get(key).is_none_or(|attachment| {
-            attachment.role == Role::Writer && (self.mode() == Mode::Sole || !volume.is_shared())
+            attachment.role == Role::Writer && next::may_open(volume, self.mode())
         })
     }
 
-    /// The credentials with the node's grant.
-    pub fn grant(&self, key: &PublicKey, credentials: Credentials) -> Credentials {
+    /// The credentials with the node's grant and claim.
+    pub fn grant(&self, key: &PublicKey, mut credentials: Credentials) -> Credentials {
         let grant = self.present.get(key).map(|attachment| {
+            credentials.demands.claim = attachment.claim;
             let may_write = attachment.role == Role::Writer;
             sign(next::grant(
                 &credentials.volume,
@@ -118,6 +135,12 @@ impl World {
         self.manager().filter(|manager| manager.is_ready())?;
         let attachment = self.add_attachment(role);
         self.start_handle(attachment)
+    }
+
+    /// Like [`World::join`], for the only writer that the volume will have.
+    pub fn join_exclusively(&mut self) -> Option<NodeId> {
+        self.facts.borrow_mut().sharers.is_exclusive = true;
+        self.join(Role::Writer)
     }
 
     /// Like [`World::join`], for a host that does nothing but what [`World::write_falsely`] says.
@@ -287,6 +310,7 @@ impl World {
             key: NodeKey::from_seed(seed).into(),
             role,
             is_in_use: role != Role::Standby,
+            claim: Claim::default(),
         };
         sharers
             .present

@@ -46,6 +46,8 @@ pub const SHARED_SCRIPTS: &[(&str, &str)] = &[
     ("no-manager", "Join Write Outage Burst Wait Burst Read Restart Outage Admit Read"),
     ("restore", "Backup Join Write Reclose Restore Write Leave Restore Write Read OldRead"),
     ("restarted-sharer", "Join Write@Append Crash Read Write Go Read Narrow Crash Read"),
+    ("watched-holder", "Write@Append Watch Reclose Read Go Read Write Crash Read Write Read"),
+    ("resting-standby", "Write Stand Read Read Write@Append Read Wait Go Write Burst Wait Read Read Burst"),
 ];
 
 /// A step of a script. A call goes to any host that is attached.
@@ -132,7 +134,10 @@ pub(crate) fn play_in(world: &mut World, seed: u64) -> Result<(), Violation> {
     if rng.random_ratio(1, 8) && !world.setup.loses_logs {
         inherit_from_a_liar(world);
     }
-    world.join(Role::Writer);
+    match (script.iter()).any(|(step, _)| matches!(step, Step::Join | Step::JoinLiar)) {
+        true => world.join(Role::Writer),
+        false => world.join_exclusively(),
+    };
     world.run_for(Duration::from_millis(10));
     world.set_weather(weather(is_stormy, rng));
 

@@ -5,6 +5,7 @@
 //! the rule that the story is about, and the judge must then object.
 
 mod admission;
+mod claims;
 mod commits;
 mod durability;
 mod fences;

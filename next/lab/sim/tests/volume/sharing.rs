@@ -79,6 +79,27 @@ fn a_standby_leaves_the_holder_in_sole_mode_until_it_reads() {
 }
 
 #[test]
+fn a_standby_that_is_no_longer_read_lets_the_holder_return_to_sole_mode() {
+    Story::tell(|story| {
+        let holder = story.world.join_exclusively().expect("a manager is up");
+        let standby = story.join(Role::Standby);
+        for lull_seconds in [2, 4] {
+            for _ in 0..2 * lull_seconds {
+                let read = story.read(standby, 0);
+                story.step(Action::Notify);
+                story.wait(1);
+                assert!(read.is_done() && story.record().is_shared());
+            }
+
+            story.wait(lull_seconds);
+            story.step(Action::Notify);
+            assert!(story.write(holder, 0).is_done());
+            assert!(story.record().log.sharing.is_none());
+        }
+    });
+}
+
+#[test]
 fn a_reader_of_an_idle_volume_needs_one_record_and_no_room() {
     Story::tell(|story| {
         let holder = story.takeover();

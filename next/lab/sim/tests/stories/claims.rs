@@ -1,0 +1,81 @@
+//! An attachment has one process at a time, also while its volume is shared.
+
+use stonework_lab_sim::{Action, Site, Story};
+use stonework_volume::Role;
+
+#[test]
+fn a_second_process_stops_the_first_while_the_volume_is_shared() {
+    Story::tell(|story| {
+        let [first, _] = story.writers();
+        let second = story.world.start_twin(first).expect("a manager is up");
+        story.ready(second);
+        let write = story.write(second, 0);
+        story.must_succeed(write);
+
+        let late = story.write(first, 0);
+        story.wait(3);
+        story.must_not_succeed(late);
+    });
+}
+
+#[test]
+fn a_dead_processs_late_claim_does_not_stop_its_successor() {
+    Story::tell(|story| {
+        let [mut node, _] = story.writers();
+        let claim = story.delay(Site::Open, [], |story| {
+            node = story.world.restart_handle(node).expect("a manager is up");
+            story.step(Action::Notify);
+        });
+        let successor = story.world.restart_handle(node).expect("a manager is up");
+        story.ready(successor);
+
+        story.go(claim);
+        story.step(Action::Notify);
+        let write = story.write(successor, 0);
+        story.must_succeed(write);
+    });
+}
+
+#[test]
+fn a_predecessors_half_stored_entry_is_settled_before_its_successor_writes() {
+    Story::tell(|story| {
+        let ([first, _], mut writes) = (story.writers(), Vec::new());
+        let rest = story.delay(Site::Append, 2..6, |story| {
+            writes.push(story.write(first, 0))
+        });
+        let second = story.world.start_twin(first).expect("a manager is up");
+        story.write(second, 0);
+        story.read(second, 0);
+
+        story.go(rest);
+        writes
+            .into_iter()
+            .for_each(|late| story.must_not_succeed(late));
+    });
+}
+
+#[test]
+fn an_exclusive_holder_that_is_deposed_for_a_reader_only_pauses() {
+    for held_up in [0..6, 4..6] {
+        Story::tell(|story| {
+            let holder = story.world.join_exclusively().expect("a manager is up");
+            story.ready(holder);
+            let mut writes = Vec::new();
+            let rest = story.delay(Site::Append, held_up.clone(), |story| {
+                writes.extend([story.write(holder, 0), story.patch(holder, 1..9)])
+            });
+
+            let reader = story.world.join(Role::Reader).expect("a manager is up");
+            story.step(Action::Reclose);
+            story.read(reader, 0);
+            story.go(rest);
+            story.wait(3);
+
+            writes
+                .into_iter()
+                .for_each(|write| story.must_succeed(write));
+            story.read(reader, 0);
+            assert!(story.record().is_shared());
+        });
+    }
+}
