@@ -44,8 +44,8 @@ pub enum Misbehaviour {
     /// Certain: a signature or a secret failed its check.
     #[error("showed a forged record, secret or proof")]
     Forgery,
-    /// Uncertain: the server's disk may have lost the version, with no lie.
-    #[error("reported an older version than one that it had acknowledged")]
+    /// Uncertain: the server's disk may have lost the data, with no lie.
+    #[error("withholds or has lost data that it signed for")]
     Forgot,
     /// Uncertain: the version's holders may have lost their disks one after another.
     #[error("reported a committed version of which the other members have no trace")]
@@ -81,8 +81,8 @@ pub enum Misbehaviour {
     /// Uncertain: the server may be overloaded, or the network to it may be.
     #[error("keeps answering long after the other members")]
     Slow,
-    /// Uncertain: the server may have missed writes, or whole writes may overtake the request.
-    #[error("keeps reporting other versions than the other members")]
+    /// Uncertain: the server may have missed writes, and be about to rebuild them.
+    #[error("keeps lacking data that the other members have")]
     Outvoted,
     /// Uncertain: the client's writes may have stalled, because it cannot reach a quorum.
     #[error("holds much of a server's budget with writes that it has not committed")]

@@ -50,6 +50,7 @@ impl Watch {
             let serving = open.iter().map(|attachment| Serving {
                 attachment: attachment.id(),
                 volume: attachment.volume(),
+                revision: attachment.credentials().volume.revision,
                 uri: None,
             });
             match manager.watch(seen, &serving.collect::<Vec<_>>(), POLL_WAIT) {

@@ -55,6 +55,8 @@ pub struct Serving {
     pub attachment: AttachmentId,
     /// Its volume, for a restored manager that lacks the attachment.
     pub volume: VolumeId,
+    /// The revision of the volume's record by which the node works.
+    pub revision: u64,
     /// Where a guest finds the volume. It includes the [`Capability`].
     pub uri: Option<String>,
 }

@@ -566,6 +566,7 @@ fn serving() -> Serving {
     Serving {
         attachment: AttachmentId(1),
         volume: VolumeId(2),
+        revision: 4,
         uri: Some("c".into()),
     }
 }
@@ -606,6 +607,7 @@ fn group() -> Group {
         epoch: Epoch(3),
         code: "4+2".parse().unwrap(),
         members: vec![seat.clone()],
+        abandoned: Vec::new(),
         former: Some(Former { position: 5, seat }),
     }
 }
@@ -616,6 +618,7 @@ fn volume() -> Volume {
         number: 6,
     };
     let view = View {
+        lost_entries: 3,
         commit: 7,
         mark,
         root: vec![8],
@@ -650,6 +653,7 @@ fn volume() -> Volume {
             }],
             quota_bytes: 18,
             is_fenced: true,
+            lost_members: 0,
             sharing: None,
         },
         mark,

@@ -143,10 +143,10 @@ impl Watcher {
             if !attachment.is_ready() {
                 is_opening |= attachment.ended().is_none();
             } else if let uri @ Some(_) = self.address.uri(listed, self.requires_tls) {
-                let (attachment, volume) = (listed.id, listed.volume);
                 serving.push(Serving {
-                    attachment,
-                    volume,
+                    attachment: listed.id,
+                    volume: listed.volume,
+                    revision: attachment.credentials().volume.revision,
                     uri,
                 });
             }

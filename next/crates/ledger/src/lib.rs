@@ -14,4 +14,4 @@ mod sharing;
 
 pub use admission::Standing;
 pub use proposals::{Relearned, check, propose, relearn};
-pub use replacement::{may_dismiss_former, replace_member};
+pub use replacement::{abandon_member, may_dismiss_former, replace_member};

@@ -27,6 +27,7 @@ impl LogPlan {
             members: self.members,
             quota_bytes: self.quota_bytes,
             is_fenced: false,
+            lost_members: 0,
             sharing: None,
         }
     }
@@ -85,6 +86,19 @@ pub fn fence(volume: &Volume) -> Volume {
         next.log.is_fenced = true;
     }
     next
+}
+
+/// Lets a close do without so many members of the log, if that is more than a quorum can spare and
+/// leaves enough to decode every acknowledged entry.
+pub fn give_up_members(volume: &Volume, lost_members: usize) -> Option<Volume> {
+    let faults = volume.code.faults();
+    let spared = faults.max(volume.log.lost_members.into());
+    let is_useful = (spared + 1..=2 * faults).contains(&lost_members);
+    (is_useful && !volume.is_idle() && !volume.is_deleted).then(|| {
+        let mut next = copy(volume);
+        next.log.lost_members = lost_members as u8;
+        next
+    })
 }
 
 /// Deposes the user, and lets the servers discard everything.
@@ -214,5 +228,6 @@ fn view_after(volume: &Volume, commit: &Commit) -> View {
         catalogs,
         size_bytes: volume.size_bytes,
         stamped_since,
+        lost_entries: before.lost_entries.saturating_add(commit.lost_entries),
     }
 }

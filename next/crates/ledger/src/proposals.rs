@@ -15,8 +15,9 @@ use stonework_wire::{Body, Priority, Reply};
 
 /// Ends once the proposal, which follows the session's record, may be signed as a record.
 ///
-/// The manager must make no other proposal for this revision in this term.
-pub async fn propose(session: &Session, proposal: Signed<Proposal>) {
+/// The manager must make no other proposal for this revision in this term. So no record can lower
+/// the [`Volume::closing_quorum`] while this waits, and the caller passes the one that holds by now.
+pub async fn propose(session: &Session, proposal: Signed<Proposal>, closing_quorum: usize) {
     let (before, next) = (session.volume(), &proposal.claim().volume);
     assert_eq!(next.revision, before.revision + 1);
     mutant!(fence_unstored => if next.log.is_fenced { return });
@@ -27,7 +28,7 @@ pub async fn propose(session: &Session, proposal: Signed<Proposal>) {
     let code = before.code.log();
     let ends_a_close = before.log.is_fenced && next.log.id != before.log.id;
     let needed = if ends_a_close && !mutant!(trusts_closer_to_fence) {
-        code.quorum()
+        closing_quorum
     } else {
         code.witnesses() - usize::from(mutant!(few_stores))
     };
@@ -72,7 +73,7 @@ async fn inquire(session: &Session, term: Term, patience: Option<Duration>) -> R
     let mut highest: Option<Verified<Proposal>> = None;
 
     let mut answers = 0;
-    while answers < known.code.log().quorum() - usize::from(mutant!(few_relearned)) {
+    while answers < known.closing_quorum() - usize::from(mutant!(few_relearned)) {
         let reply = async {
             loop {
                 if let Ok(Reply::Newest { volume, proposal }) = round.next().await.result {

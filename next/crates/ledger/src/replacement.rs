@@ -8,9 +8,24 @@ use stonework_mutant::mutant;
 /// The group's next record, in which `joiner` has this position. A group replaces one member at a time,
 /// so this is `None` while it has a former one.
 pub fn replace_member(group: &Group, position: Position, joiner: Endpoint) -> Option<Group> {
-    if group.former.is_some() {
-        return None;
-    }
+    group.former.is_none().then(|| {
+        let (mut next, leaver) = reseat(group, position, joiner);
+        next.former = Some(leaver);
+        next
+    })
+}
+
+/// The same for a member that is gone for good, while the group has a former one. A replacement ends
+/// only with a commit, which needs n − f members, so several dead ones cannot wait for each other.
+pub fn abandon_member(group: &Group, position: Position, joiner: Endpoint) -> Option<Group> {
+    (group.former.is_some() && group.abandoned.len() < Group::MAX_ABANDONED).then(|| {
+        let (mut next, leaver) = reseat(group, position, joiner);
+        next.abandoned.push(leaver);
+        next
+    })
+}
+
+fn reseat(group: &Group, position: Position, joiner: Endpoint) -> (Group, Former) {
     let mut next = group.clone();
     next.revision += 1;
     next.epoch = Epoch(group.epoch.0 + 1);
@@ -19,8 +34,7 @@ pub fn replace_member(group: &Group, position: Position, joiner: Endpoint) -> Op
         since: next.epoch,
     };
     let seat = std::mem::replace(&mut next.members[usize::from(position)], seat);
-    next.former = Some(Former { position, seat });
-    Some(next)
+    (next, Former { position, seat })
 }
 
 /// Whether one volume no longer needs the group's former member. It may leave when none does.

@@ -95,7 +95,11 @@ impl Inquiry<'_> {
         question: Body,
     ) -> Result<Option<Counted>, Overtaken> {
         let mut poll = self.ask_all(question);
-        let needed = self.code().quorum() - usize::from(mutant!(few_verdicts));
+        let quorum = match self.asker {
+            Asker::Closer(_) => self.volume.closing_quorum(),
+            Asker::Reader(_) => self.code().quorum(),
+        };
+        let needed = quorum - usize::from(mutant!(few_verdicts));
         tally.fragments.clear();
 
         loop {

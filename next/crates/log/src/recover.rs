@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use stonework_map::{Misbehaviour, Volume};
 use stonework_mutant::mutant;
-use stonework_task::Session;
+use stonework_task::{Session, first};
 use stonework_wire::{Body, EntryHeader, EntryKind, EntryName, Reply};
 
 use crate::decide::{Asker, Inquiry, Tally};
@@ -29,6 +29,22 @@ pub struct Recovered {
 /// every acknowledged one that its holder has not let go, and the log's quota bounds their size.
 pub async fn recover(session: &Session, volume: &Volume) -> Vec<Recovered> {
     assert!(volume.log.is_fenced);
+    let mut volume = volume.clone();
+    loop {
+        // An admin may give up the members that the close is waiting for.
+        let has_lost_more = || {
+            let log = &session.volume().log;
+            log.id == volume.log.id && log.lost_members > volume.log.lost_members
+        };
+        let lost_more = session.changed().until(has_lost_more).map(|()| None);
+        if let Some(entries) = first(lost_more, decide_all(session, &volume).map(Some)).await {
+            return entries;
+        }
+        volume.log = session.volume().log.clone();
+    }
+}
+
+async fn decide_all(session: &Session, volume: &Volume) -> Vec<Recovered> {
     let closer = Inquiry {
         session,
         volume,
@@ -58,7 +74,7 @@ async fn list(closer: &Inquiry<'_>, mark: u64) -> BTreeMap<EntryName, usize> {
     let mut poll = closer.ask_all(Body::List { log: log.id });
     let mut listers = BTreeMap::new();
     let max_entries = (log.quota_bytes / EntryHeader::OVERHEAD_BYTES) as usize;
-    let needed = closer.code().quorum() - usize::from(mutant!(few_lists));
+    let needed = closer.volume.closing_quorum() - usize::from(mutant!(few_lists));
 
     loop {
         let is_doubtful = |&count: &usize| closer.is_doubtful(count);

@@ -129,7 +129,11 @@ impl Attempt<'_> {
             below,
             wants_data: self.wants_data,
         }));
-        let needed = code.quorum() - usize::from(mutant!(few_names));
+        // A log without room has no entries, so the answers need only show that it is still open.
+        let needed = match inquiry.volume.log.quota_bytes {
+            0 => code.witnesses() - usize::from(mutant!(few_empty_witnesses)),
+            _ => code.quorum() - usize::from(mutant!(few_names)),
+        };
         let least_end = sectors.end.min(sectors.start + Ask::MAX_RUNS as u64);
 
         let mut witnesses = Vec::with_capacity(needed);

@@ -15,7 +15,8 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 use stonework_control::{HeartbeatReport, ScrubProgress, Usage};
 use stonework_map::{
-    Group, GroupId, MemberCounters, ServerId, ShareStatus, Volume, VolumeId, VolumeStatus,
+    Accusation, Group, GroupId, MemberCounters, Misbehaviour, ServerId, ShareStatus, Suspect,
+    Volume, VolumeId, VolumeStatus,
 };
 
 use crate::long_polls::Link;
@@ -40,8 +41,12 @@ const MIN_CHANGE_INTERVAL: Duration = Duration::from_millis(250);
 const ADDRESS_INTERVAL: Duration = Duration::from_secs(30);
 const ADDRESS_BURST: u32 = 10;
 
-/// A server that comes back again within this time is flapping.
-const FLAPPING_TIME: Duration = Duration::from_secs(60);
+/// A server that comes back more often than this is flapping. Each such span forgives one return.
+const FLAPPING_TIME: Duration = Duration::from_secs(10);
+const MAX_FLAPS: u32 = 8;
+
+/// How long the accusations may keep coming that a server has earned while it lacked parts.
+const EXCUSE_TIME: Duration = Duration::from_secs(30);
 
 /// The most volumes whose records a server is asked to show in one report.
 const MAX_WANTED: usize = 16;
@@ -61,6 +66,9 @@ pub(crate) struct ServerLiveness {
     /// When it last started on a disk that was behind.
     pub(crate) disk_changed_at: Option<Instant>,
     pub(crate) down_since: Instant,
+    pub(crate) up_since: Instant,
+    /// When it last said that it was starting, or that it lacked or had rebuilt parts.
+    lacked_at: Option<Instant>,
     /// When it last came back, and how often it has come back soon after the time before.
     returns: Option<(Instant, u32)>,
     is_admitted: bool,
@@ -85,6 +93,8 @@ impl ServerLiveness {
             addresses_paid_until: now,
             disk_changed_at: None,
             down_since: now,
+            up_since: now,
+            lacked_at: None,
             returns: None,
             is_admitted: false,
             volumes: FxHashMap::default(),
@@ -127,8 +137,9 @@ impl ServerLiveness {
 
     /// How many times in a row it has restarted or come back, each soon after the last.
     pub(crate) fn flaps(&self, now: Instant) -> u32 {
-        let recent = self.returns.filter(|&(at, _)| now < at + FLAPPING_TIME);
-        recent.map_or(0, |(_, count)| count)
+        self.returns.map_or(0, |(at, count)| {
+            count.saturating_sub((now - at).div_duration_f32(FLAPPING_TIME) as u32)
+        })
     }
 
     pub(crate) fn volume(&self, id: VolumeId) -> Option<&VolumeStatus> {
@@ -170,6 +181,8 @@ pub(crate) struct Liveness {
     grace_period_end: Instant,
     /// When an admin last began to wait for the servers to be in sync.
     checked_at: Option<Instant>,
+    /// Whether some server has yet to answer that check.
+    is_checking: bool,
 }
 
 impl Index<ServerId> for Liveness {
@@ -195,6 +208,7 @@ impl Liveness {
             now,
             grace_period_end: now + MAX_SILENCE,
             checked_at: None,
+            is_checking: false,
         };
         liveness.require_all(registry);
         liveness
@@ -290,12 +304,29 @@ impl Liveness {
     /// hear from each again.
     pub(crate) fn begin_check(&mut self, registry: &Registry) {
         self.checked_at = Some(self.now);
+        self.is_checking = true;
         self.require_all(registry);
     }
 
-    /// Whether the server has reported after a response that was sent since the last check began.
-    pub(crate) fn has_answered_check(&self, server: ServerId) -> bool {
-        self[server].spoke_after >= self.checked_at
+    /// Is true once for each check, when every server that is up has answered it.
+    pub(crate) fn take_answered_check(&mut self, registry: &Registry) -> bool {
+        let is_answered =
+            self.is_checking && !self.servers().any(|it| self.owes_check(registry, it));
+        self.is_checking &= !is_answered;
+        is_answered
+    }
+
+    /// Whether an admin has begun to wait for the servers after this moment.
+    pub(crate) fn is_checked_since(&self, moment: Option<Instant>) -> bool {
+        self.checked_at > moment
+    }
+
+    /// Whether the server is up and in use, and has yet to report after a response that was sent since the
+    /// last check began.
+    pub(crate) fn owes_check(&self, registry: &Registry, server: ServerId) -> bool {
+        self[server].is_up()
+            && registry.is_named(server)
+            && self[server].spoke_after < self.checked_at
     }
 
     fn require_all(&mut self, registry: &Registry) {
@@ -321,6 +352,23 @@ impl Liveness {
         self[server].is_admitted() && registry.volumes_in(group.id).live.iter().all(is_whole_in)
     }
 
+    /// Whether the member is whole, and cannot have lost or missed what no commit has yet. Nothing rebuilds
+    /// that, so a server that has been away counts as faulty until the volumes have left their logs.
+    pub(crate) fn is_in_sync(&self, registry: &Registry, server: ServerId, group: &Group) -> bool {
+        let may_lack_writes = |id: &VolumeId| {
+            let entry = &registry.volumes[id];
+            let is_in_log = !entry.record.is_idle() && entry.record.log.seat_of(server).is_some();
+            is_in_log && !self.speaks_for(registry, server, &entry.record)
+                || entry.is_exposed() && self[server].returns.is_some()
+        };
+        self.is_whole(registry, server, group)
+            && !registry
+                .volumes_in(group.id)
+                .live
+                .iter()
+                .any(may_lack_writes)
+    }
+
     /// Whether the server is up, and speaks for the volume's log.
     pub(crate) fn speaks_for(&self, state: &State, server: ServerId, volume: &Volume) -> bool {
         let heard = self
@@ -328,6 +376,37 @@ impl Liveness {
             .filter(|it| it.is_admitted() && !it.is_mute_in(volume));
         let seat = volume.log.seat_of(server).filter(|_| heard.is_some());
         seat.is_some_and(|(_, seat)| !state.servers[&server].standing.has_forgotten(seat))
+    }
+
+    /// Whether the members of one of the volume's groups store different numbers of its parts. One has
+    /// then missed a segment, and does not know that before a commit.
+    pub(crate) fn is_uneven(&self, state: &State, volume: &Volume) -> bool {
+        volume.shares.iter().any(|share| {
+            let statuses = members(state.group(share.group))
+                .filter_map(|it| self[it].share(volume.id, share.group));
+            let mut counts = statuses.map(|it| it.stored_parts);
+            counts
+                .next()
+                .is_some_and(|first| counts.any(|it| it != first))
+        })
+    }
+
+    /// Whether a server is accused only of lacking what it has itself said that it lacks.
+    pub(crate) fn excuses(&self, accusation: &Accusation) -> bool {
+        let Suspect::Server(server) = accusation.suspect else {
+            return false;
+        };
+        self.get(server).is_some_and(|server| {
+            let has_lacked = server
+                .lacked_at
+                .is_some_and(|at| self.now < at + EXCUSE_TIME);
+            let has_lost = server.disk_changed_at.is_some() || server.counters.damaged > 0;
+            match accusation.misbehaviour {
+                Misbehaviour::Outvoted => !server.is_admitted() || has_lacked,
+                Misbehaviour::Forgot => !server.is_admitted() || has_lacked && has_lost,
+                _ => false,
+            }
+        })
     }
 
     /// Forgets all that was heard under this id.
@@ -368,7 +447,7 @@ impl Liveness {
 
     pub(crate) fn note_return(&mut self, id: ServerId) {
         let (now, flaps) = (self.now, self[id].flaps(self.now));
-        self.server_mut(id).returns = Some((now, flaps.saturating_add(1)));
+        self.server_mut(id).returns = Some((now, (flaps + 1).min(MAX_FLAPS)));
     }
 
     pub(crate) fn note_disk_change(&mut self, id: ServerId) {
@@ -409,7 +488,14 @@ impl Liveness {
         }
 
         server.is_newly_ahead = !server.ahead_in.is_empty() && server.ahead_in != was_ahead_in;
-        server.link = Some(link);
+        let is_lacking =
+            (server.volumes().flat_map(|it| &it.shares)).any(|it| it.lacking_parts > 0);
+        if is_lacking || !report.member.is_admitted || report.member.counters != server.counters {
+            server.lacked_at = Some(now);
+        }
+        if server.link.replace(link).is_none() {
+            server.up_since = now;
+        }
         server.reported_at = Some(now);
         server.spoke_after = responded_at;
         server.is_admitted = report.member.is_admitted;

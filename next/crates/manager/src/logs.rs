@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use stonework_ledger::next::LogPlan;
+use stonework_ledger::next::{self, LogPlan};
 use stonework_map::{Log, LogSeat, PublicKey, ServerId, Volume};
 
 use crate::liveness::Liveness;
@@ -250,7 +250,20 @@ impl LogPlacer<'_> {
 
     /// Whether enough servers are up for a close.
     pub(crate) fn can_be_closed(&self, volume: &Volume) -> bool {
-        self.speakers(volume) >= volume.code.log().quorum() && self.can_store(volume)
+        self.speakers(volume) >= volume.closing_quorum() && self.can_store(volume)
+    }
+
+    /// The record that lets a close do without the members that are lost for good, if one is due. Those
+    /// that have only lost their disks may get them back, so it takes an admin to give one up.
+    pub(crate) fn without_lost_members(&self, volume: &Volume) -> Option<Volume> {
+        let entry = |seat: &LogSeat| self.registry.servers.get(&seat.server);
+        let is_given_up = |seat| entry(seat).is_some_and(|it| it.intent == Intent::Abandon);
+        let lost = volume.log.members.iter().filter(|&seat| {
+            is_given_up(seat) && !self.liveness.is_probably_up(seat.server)
+                || entry(seat).is_some_and(|it| it.standing.has_forgotten(*seat))
+        });
+        let has_consent = lost.clone().any(is_given_up);
+        next::give_up_members(volume, lost.count()).filter(|_| has_consent)
     }
 
     /// How many members are up and speak for the log.

@@ -249,7 +249,7 @@ impl Manager {
             StewardReport::Settled { volume, after } => self.upkeep.handle_settled(volume, after),
             StewardReport::Accusation(accusation) => {
                 self.suspects
-                    .handle_accusations(&self.registry, key, &[accusation], now)
+                    .handle_accusations(&self.registry, &self.liveness, key, &[accusation])
             }
         }
         self.dispatch_events();
@@ -636,7 +636,7 @@ impl Manager {
             }
             NodeRequest::Accuse(accusations) => {
                 self.suspects
-                    .handle_accusations(&self.registry, key, &accusations, now);
+                    .handle_accusations(&self.registry, &self.liveness, key, &accusations);
                 return Ok(Some(Reply::Done));
             }
         };
@@ -803,11 +803,7 @@ impl Manager {
 
             AddServer { name, key, domain } => return self.add_server(name, key, domain),
             DrainServer { name, drain } => return self.drain_server(&name, drain),
-            RemoveServer { name, force } => {
-                servers::remove(registry, &name, force)?;
-                self.plan();
-                return Ok(Reply::Done);
-            }
+            RemoveServer { name, force } => return self.remove_server(&name, force),
             ListServers => return Ok(Reply::Servers(self.views().servers())),
             CanStop { servers, within_ms } => {
                 return servers::blockers_of_stopping(registry, liveness, &servers, within_ms)
@@ -883,6 +879,26 @@ impl Manager {
         Ok(Reply::Server(Box::new(self.views().server(id))))
     }
 
+    fn remove_server(&mut self, name: &str, force: bool) -> Response {
+        let id = self.registry.find_server(name)?;
+        if !force && self.registry.groups_of(id).next().is_none() {
+            let behind = servers::nodes_with_old_records(
+                &self.registry,
+                &self.watchers,
+                &mut self.upkeep,
+                id,
+            );
+            if !behind.is_empty() {
+                // Their next watches say what they have by then.
+                behind.iter().for_each(|node| self.wake_node(node));
+                return Err(servers::old_records(name, &behind));
+            }
+        }
+        servers::remove(&mut self.registry, &self.liveness, name, force)?;
+        self.plan();
+        Ok(Reply::Done)
+    }
+
     fn drain_server(&mut self, name: &str, is_draining: bool) -> Response {
         servers::set_draining(&mut self.registry, name, is_draining)?;
         self.plan();
@@ -891,6 +907,9 @@ impl Manager {
     }
 
     fn status(&mut self, check: u64) -> Reply {
+        if self.liveness.take_answered_check(&self.registry) {
+            self.handle_answered_check();
+        }
         // Between the end of one move and the start of the next, a drain would seem to be over.
         if self.planner.plan_at().is_some() {
             self.plan();
@@ -902,6 +921,18 @@ impl Manager {
             self.ended_scrub = scrub.number;
         }
         Reply::Status(Box::new(status))
+    }
+
+    /// An admin is about to be told that any 2f servers can be spared. That is false while a member lacks
+    /// a segment that no commit has, so such a volume must commit first.
+    fn handle_answered_check(&mut self) {
+        for id in self.registry.kept_volumes().clone() {
+            if (self.liveness).is_uneven(&self.registry, self.registry.volume(id)) {
+                self.registry.expose(id);
+                self.upkeep.review_now(id);
+            }
+        }
+        self.planner.plan_soon(self.liveness.now());
     }
 
     /// From now on, members count as in sync only by later reports, of the present records.
@@ -945,8 +976,12 @@ impl Manager {
                 "a server is up"
             );
         }
-        self.suspects
-            .handle_accusations(&self.registry, entry.key, &report.accusations, now);
+        self.suspects.handle_accusations(
+            &self.registry,
+            &self.liveness,
+            entry.key,
+            &report.accusations,
+        );
         if has_restarted || has_come_up && self.liveness[server].has_reported() {
             self.liveness.note_return(server);
             self.registry.note_absence(server);

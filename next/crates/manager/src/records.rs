@@ -75,6 +75,7 @@ enum Stage {
         next: Box<Volume>,
         cause: Cause,
         sender: Option<Sender>,
+        closing_quorum: usize,
     },
 }
 
@@ -203,6 +204,15 @@ impl Records {
     }
 
     fn step(&mut self, parts: &mut Parts, id: VolumeId, work: &mut Work) {
+        if let Stage::Proposing {
+            next,
+            closing_quorum,
+            ..
+        } = &mut work.stage
+            && parts.closing_quorum(id) < *closing_quorum
+        {
+            *closing_quorum = parts.send_proposal(next);
+        }
         if !matches!(work.stage, Stage::Free) {
             return;
         }
@@ -224,6 +234,10 @@ impl Records {
         }
         if let Some((next, cause)) = parts.admins_change(id) {
             work.stage = parts.propose(next, cause, None);
+            return;
+        }
+        if let Some(next) = parts.loss_of_members(id) {
+            work.stage = parts.propose(next, Cause::Other, None);
             return;
         }
 
@@ -252,6 +266,7 @@ impl Records {
             next,
             cause,
             sender,
+            ..
         } = std::mem::take(&mut work.stage)
         else {
             unreachable!("the stage was just matched");
@@ -344,21 +359,34 @@ impl Parts<'_> {
 
     fn propose(&mut self, next: Volume, cause: Cause, sender: Option<Sender>) -> Stage {
         self.quotas.handle_proposal(self.registry, &next);
-        let proposal = self.registry.sign_proposal(next.clone()).into();
-        self.commands.push(StewardCommand::Propose(
-            self.registry.credentials(next.id),
-            proposal,
-        ));
         Stage::Proposing {
+            closing_quorum: self.send_proposal(&next),
             next: next.into(),
             cause,
             sender,
         }
     }
 
+    /// Returns the quorum with which the proposal may end a close.
+    fn send_proposal(&mut self, next: &Volume) -> usize {
+        let proposal = self.registry.sign_proposal(next.clone()).into();
+        let (credentials, quorum) = (
+            self.registry.credentials(next.id),
+            self.closing_quorum(next.id),
+        );
+        (self.commands).push(StewardCommand::Propose(credentials, proposal, quorum));
+        quorum
+    }
+
+    fn closing_quorum(&self, id: VolumeId) -> usize {
+        let due = self.loss_of_members(id);
+        (due.as_ref().unwrap_or(self.registry.volume(id))).closing_quorum()
+    }
+
     fn may_need_record(&self, id: VolumeId, work: &Work) -> bool {
         self.registry.volumes[&id].is_ahead_of_record()
             || self.is_idle_change_due(id)
+            || self.loss_of_members(id).is_some()
             || work
                 .queue
                 .iter()
@@ -420,6 +448,10 @@ impl Parts<'_> {
         }
         (next.size_bytes, next.limits) = (entry.size_bytes, entry.limits);
         Some((next, cause))
+    }
+
+    fn loss_of_members(&self, id: VolumeId) -> Option<Volume> {
+        self.placer().without_lost_members(self.registry.volume(id))
     }
 
     fn is_idle_change_due(&self, id: VolumeId) -> bool {

@@ -3,7 +3,7 @@
 //!
 //! Nothing repairs a log, or a segment that no commit has. So after any trouble the holder is told to
 //! commit and leave its log. A server that keeps restarting must not keep a guest pausing, so these
-//! demands come at doubling intervals.
+//! demands come at doubling intervals, unless an admin is waiting.
 //!
 //! The steward closes the logs that no holder will: a shared one, that of a detached volume,
 //! and that of a holder
@@ -195,7 +195,9 @@ impl Upkeep {
                 quotas,
             };
             self.review_closer(placer, watchers, id, commands);
-            if self.should_retire(placer, id) {
+            if placer.without_lost_members(registry.volume(id)).is_some() {
+                registry.want_record(id);
+            } else if self.should_retire(placer, id) {
                 registry.want_new_log(id);
             }
         }
@@ -254,7 +256,8 @@ impl Upkeep {
             watch.mute_logs
         };
         let pause = (FIRST_PAUSE * (1 << doublings.min(16))).min(LONGEST_PAUSE);
-        if age < pause || !placer.can_be_replaced(volume) {
+        let is_due = age >= pause || placer.liveness.is_checked_since(watch.retired_at);
+        if !is_due || !placer.can_be_replaced(volume) {
             return false;
         }
         watch.retired_at = Some(now);

@@ -29,6 +29,8 @@ struct Watcher {
     links: BTreeMap<Link, Instant>,
     /// What the node last said that it serves, and at which URI.
     serving: BTreeMap<AttachmentId, Option<String>>,
+    /// The revision by which it last said that it works in each of those, if it has watched at all.
+    revisions: Option<BTreeMap<AttachmentId, u64>>,
     /// Since when it has been saying of each of its other attachments that it does not serve it.
     unserved_since: BTreeMap<AttachmentId, Instant>,
     /// The link on which it said what it serves.
@@ -65,6 +67,7 @@ impl Watchers {
             .filter(|serving| attachments.contains(&serving.attachment));
 
         let watcher = self.by_node.entry(node.into()).or_default();
+        watcher.revisions = Some(own.clone().map(|it| (it.attachment, it.revision)).collect());
         watcher.serving = own
             .map(|serving| (serving.attachment, serving.uri.filter(is_printable)))
             .collect();
@@ -86,6 +89,12 @@ impl Watchers {
     /// How many attachments the node has told this process that it can serve, the oldest first.
     pub(crate) fn max_volumes(&self, node: &str) -> Option<usize> {
         Some(self.by_node.get(node)?.max_volumes? as usize)
+    }
+
+    /// Whether the node has said that it works by this revision or a later one, or not at all.
+    pub(crate) fn has_heard(&self, node: &str, attachment: AttachmentId, revision: u64) -> bool {
+        let revisions = self.by_node.get(node).and_then(|it| it.revisions.as_ref());
+        revisions.is_some_and(|it| it.get(&attachment).is_none_or(|&own| own >= revision))
     }
 
     /// Whether the node has sent this process a watch, which names its limit.
@@ -203,6 +212,7 @@ mod tests {
         let serving = [own, foreign].map(|attachment| Serving {
             attachment,
             volume: stonework_map::VolumeId(1),
+            revision: 1,
             uri: Some("bad\nuri".into()),
         });
         let mut watchers = Watchers::default();

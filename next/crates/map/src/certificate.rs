@@ -94,9 +94,13 @@ impl Certificate {
             .is_some_and(|share| share.epoch < group.epoch);
         mutant!(former_signs_on => let former_counts = true);
         mutant!(present_members_only => let former_counts = false);
-        let seats = group
-            .sources()
-            .take(group.members.len() + usize::from(former_counts));
+        let earlier = if former_counts {
+            1 + group.abandoned.len()
+        } else {
+            0
+        };
+        mutant!(abandoned_receipts_void => let earlier = earlier.min(1));
+        let seats = group.signers().take(group.members.len() + earlier);
 
         let (mut positions, mut signers) = (0u32, 0);
         for (position, seat) in seats {

@@ -38,9 +38,15 @@ pub struct Group {
     pub members: Vec<Seat>,
     /// Set until n − f members lack nothing of commits that name this epoch.
     pub former: Option<Former>,
+    /// The members that an admin has given up while there was a former one. Nothing is fetched from
+    /// them, but their receipts count for as long as the former member's do.
+    pub abandoned: Vec<Former>,
 }
 
 impl Group {
+    /// The most abandoned members in one record.
+    pub const MAX_ABANDONED: usize = 16;
+
     /// The position of the member that has this key.
     pub fn position_of(&self, key: &PublicKey) -> Option<Position> {
         let position = self
@@ -58,6 +64,12 @@ impl Group {
             .map(|former| (former.position, &former.seat));
         (0..).zip(&self.members).chain(former)
     }
+
+    /// The sources, and then the abandoned members.
+    pub fn signers(&self) -> impl Iterator<Item = (Position, &Seat)> {
+        let abandoned = self.abandoned.iter();
+        (self.sources()).chain(abandoned.map(|member| (member.position, &member.seat)))
+    }
 }
 
 impl Record for Group {
@@ -70,8 +82,7 @@ impl Record for Group {
         };
         self.members.len() == self.code.width()
             && self.members.iter().all(is_listed_once)
-            && self
-                .sources()
-                .all(|(position, _)| usize::from(position) < self.code.width())
+            && self.abandoned.len() <= Self::MAX_ABANDONED
+            && (self.signers()).all(|(position, _)| usize::from(position) < self.code.width())
     }
 }

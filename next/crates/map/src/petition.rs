@@ -75,6 +75,8 @@ pub struct Commit {
     pub pins: Vec<PinId>,
     /// What becomes of the log.
     pub afterwards: Afterwards,
+    /// The acknowledged entries that the close has found missing, if the commit ends one.
+    pub lost_entries: u64,
 }
 
 /// What becomes of the log and its user after a commit.
@@ -82,8 +84,9 @@ pub struct Commit {
 pub enum Afterwards {
     /// The user goes on, in the same log unless that is fenced.
     Continue,
-    /// The user goes on in a new log. Nobody fences the old one, so the user neither reads nor
-    /// writes from taking the mark until it has a record with a later commit or generation.
+    /// The user goes on in a new log. Nobody fences the old one, so the user does not write from
+    /// taking the mark, nor read from sending the commit, until it has a record with a later commit or
+    /// generation.
     NewLog,
     /// The volume becomes idle. The user has stopped as it would for a new log.
     Release,

@@ -77,6 +77,9 @@ pub struct Log {
     pub quota_bytes: u64,
     /// Whether the log takes no more entries.
     pub is_fenced: bool,
+    /// How many members will never speak for the log again, if that is more than f and an admin has given
+    /// some of them up. Otherwise 0. See [`Volume::closing_quorum`].
+    pub lost_members: u8,
     /// Set if the log belongs to no holder, but to all that have a grant. That never changes.
     pub sharing: Option<Sharing>,
 }
@@ -124,6 +127,8 @@ pub struct View {
     /// The index has the stamps of the shared logs from this one on. Only the steward is trusted with
     /// stamps, so any other commit discards them, and raises this to its own revision.
     pub stamped_since: LogId,
+    /// The acknowledged entries that closers have ever said were missing from the volume's logs.
+    pub lost_entries: u64,
 }
 
 impl View {
@@ -186,6 +191,15 @@ impl Volume {
         self.log.sharing.is_some() && !self.log.is_fenced
     }
 
+    /// The answers that a close needs: q, or those of all the remaining members if up to 2f are lost.
+    ///
+    /// An acknowledged entry is on q members, so k of any t − 2f have it. That leaves no room for a liar.
+    pub fn closing_quorum(&self) -> usize {
+        let code = self.code.log();
+        let remaining = code.width() - usize::from(self.log.lost_members);
+        (code.quorum()).min(remaining - usize::from(mutant!(few_survivors)))
+    }
+
     /// Whether a grant, which the manager has signed, is valid.
     pub fn honours(&self, grant: &Grant) -> bool {
         (grant.volume, grant.epoch) == (self.id, self.grants.epoch)
@@ -229,6 +243,7 @@ impl Record for Volume {
             && self.size_bytes.is_multiple_of(self.block_bytes.into())
             && self.size_bytes <= Self::MAX_BYTES
             && self.log.members.len() == self.code.log().width()
+            && usize::from(self.log.lost_members) <= 2 * self.code.faults()
             && self.log.quota_bytes <= Log::MAX_QUOTA_BYTES
             && (self.log.sharing.iter()).all(|sharing| sharing.keys.len() == self.log.members.len())
             && !self.shares.is_empty()

@@ -143,6 +143,10 @@ pub(crate) struct Gather<'a> {
     asked: [Rows; MAX_WIDTH + 1],
     /// A bit for each source that has refused, or whose answer was of no use.
     failed: u32,
+    /// The requests that members have refused, though they are up.
+    refused: Vec<usize>,
+    /// The volume's commit when the first request was sent.
+    commit: u64,
     /// A bit for each column of which a server has a substitute.
     substitutes: u32,
     round: Round,
@@ -168,6 +172,8 @@ impl<'a> Gather<'a> {
             held: Grid::default(),
             asked: Default::default(),
             failed: 0,
+            refused: Vec::new(),
+            commit: reader.session.credentials().volume.view.commit,
             substitutes: 0,
             round: reader.session.round(reader.class.priority()),
             requests: Vec::new(),
@@ -268,7 +274,30 @@ impl<'a> Gather<'a> {
                 (self.reader.peers).note_beaten(request.source.server, request.sent);
             }
         }
+        if !self.refused.is_empty() {
+            self.blame_refusers();
+        }
         self.rounds
+    }
+
+    /// A later commit may have freed the part, at some members sooner than at others.
+    fn blame_refusers(&self) {
+        let Reader {
+            session,
+            peers,
+            line,
+            ..
+        } = self.reader;
+        let newest = session.newest();
+        if newest.view.commit != self.commit || newest.revision > session.volume().revision {
+            return;
+        }
+        for &index in &self.refused {
+            let Request { source, sent, .. } = self.requests[index];
+            let is_owed =
+                line.segment.mark <= newest.view.mark && self.reader.group.former.is_none();
+            peers.note_refusal(source.server, line, is_owed, sent);
+        }
     }
 
     fn take(&mut self, answer: Answer) -> Option<Served> {
@@ -278,7 +307,8 @@ impl<'a> Gather<'a> {
             // To go round a busy server at once would put m times the load on the others.
             Err(Refusal::Busy) if !is_down => return None,
             Err(_) if request.state == State::Ended => return None,
-            Err(_) => {}
+            Err(_) if is_down || request.source.index == MAX_WIDTH => {}
+            Err(_) => self.refused.push(answer.index),
             Ok(Reply::Leaves { proof }) => {
                 request.state = State::Ended;
                 self.rounds = self.rounds.max(request.rounds);

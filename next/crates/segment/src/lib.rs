@@ -77,11 +77,20 @@ impl Segments {
 
         let claim = self.space.claim(mark, shape.parts() as u64);
         let (session, space) = (self.session.clone(), self.space.clone());
+        let peers = self.peers.clone();
         async move {
             let mut segment = claim.place().await;
             loop {
-                if let Some(certified) =
-                    put::put(&session, &space, segment, shape, data.clone(), priority).await
+                if let Some(certified) = put::put(
+                    &session,
+                    &peers,
+                    &space,
+                    segment,
+                    shape,
+                    data.clone(),
+                    priority,
+                )
+                .await
                 {
                     return certified;
                 }

@@ -9,16 +9,20 @@
 //! - **Hedges** have a budget, which ordinary requests earn.
 //! - A server is **avoided** only when it is late far more often than the median server.
 //!   Probes that no guest waits for then find out when it is well again.
+//!
+//! A server that answers at once, but refuses what others then supply, costs a second round too. It may
+//! be rebuilding or lying, and is avoided for a moment whenever it has done so a few times.
 
 use std::cell::RefCell;
 use std::cmp::Ordering;
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use stonework_map::{Misbehaviour, ServerId};
+use stonework_map::{Digest, Line, Misbehaviour, ServerId};
 use stonework_task::{Context, Session, Time};
 use stonework_wire::{Body, Priority, Refusal};
 
@@ -48,6 +52,14 @@ const LATE_SHARE_WINDOW: f32 = 128.0;
 
 /// How long a server is avoided after a false answer.
 const DISTRUST: Duration = Duration::from_secs(60);
+
+/// A refusal outweighs so many true answers, and three refusals in a row have a server avoided.
+const REFUSAL_WEIGHT: u32 = 16;
+const AVOIDED_REFUSALS: u32 = 40;
+const REFUSER_DISTRUST: Duration = Duration::from_secs(1);
+
+/// The signers of so many of the latest segments are remembered.
+const MAX_RECEIPTS: usize = 4096;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A server is accused once every probe has been late for this long, and so many have.
@@ -107,6 +119,8 @@ struct State {
     /// It may be negative, since a hedge is paid for after it has been sent.
     credits: i64,
     credited_at: Time,
+    /// The servers that have signed for each of the latest descriptors.
+    receipts: VecDeque<(Digest, Vec<ServerId>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -124,6 +138,9 @@ struct Peer {
     lateness: f32,
     /// When its lateness last rose for a read.
     late_at: Time,
+    /// Rises with each refusal of what others had, and falls with each true answer.
+    refusals: u32,
+    refused_at: Time,
     distrusted_until: Time,
     next_probe: Time,
     /// Since when every probe has been late, and how many have.
@@ -199,6 +216,7 @@ impl Peers {
             lateness_step: MAX_LATENESS_STEP,
             credits: MAX_CREDITS,
             credited_at: context.now(),
+            receipts: VecDeque::new(),
         };
         Self {
             context: context.clone(),
@@ -246,6 +264,7 @@ impl Peers {
         let peer = state.servers.entry(server).or_default();
         peer.round_trips[class] = Some(RoundTrip::with(peer.round_trips[class], elapsed));
         peer.count(elapsed > patience.duration);
+        peer.refusals = peer.refusals.saturating_sub(1);
         if elapsed <= patience.duration {
             peer.add_lateness(-1.0);
             peer.late_probes = None;
@@ -279,6 +298,43 @@ impl Peers {
         self.context.accuse(server, lie);
         let until = self.context.now() + DISTRUST;
         self.with_peer(server, |peer| peer.distrusted_until = until);
+    }
+
+    pub(crate) fn note_receipts(&self, descriptor: Digest, signers: Vec<ServerId>) {
+        let receipts = &mut self.state.borrow_mut().receipts;
+        receipts.truncate(MAX_RECEIPTS - 1);
+        receipts.push_front((descriptor, signers));
+    }
+
+    /// Others have supplied a part that this member refused, in answer to a request that was sent then.
+    ///
+    /// A correct member may miss a Put, and owes the segment only once it has signed for it, or has had
+    /// time to rebuild it after a commit.
+    pub(crate) fn note_refusal(&self, server: ServerId, line: &Line, is_owed: bool, sent: Time) {
+        let now = self.context.now();
+        let has_become_avoided = self.with_peer(server, |peer| {
+            // One large read meets one missing segment many times, and counts once.
+            if sent >= peer.refused_at {
+                (peer.refusals, peer.refused_at) = (peer.refusals + REFUSAL_WEIGHT, now);
+            }
+            if peer.refusals < AVOIDED_REFUSALS {
+                return false;
+            }
+            peer.refusals = 0;
+            peer.distrusted_until = peer.distrusted_until.max(now + REFUSER_DISTRUST);
+            true
+        });
+        if !has_become_avoided {
+            return;
+        }
+
+        let has_signed = (self.state.borrow().receipts.iter())
+            .any(|(signed, signers)| *signed == line.descriptor && signers.contains(&server));
+        if has_signed {
+            self.context.accuse(server, Misbehaviour::Forgot);
+        } else if is_owed {
+            self.context.accuse(server, Misbehaviour::Outvoted);
+        }
     }
 
     /// Sends a late server the request that a read has spared it, unless it has just had a probe.

@@ -13,11 +13,13 @@ use stonework_seal::{Column, SealedSegment};
 use stonework_task::{Session, first};
 use stonework_wire::{Body, Priority, Refusal, Reply};
 
+use crate::peers::Peers;
 use crate::space::Space;
 
 /// Gives `None` if a closer finds the group full, and has others to try.
 pub(crate) async fn put(
     session: &Session,
+    peers: &Peers,
     space: &Space,
     segment: SegmentId,
     shape: Shape,
@@ -50,6 +52,12 @@ pub(crate) async fn put(
         let replaced = session.changed().until(is_replaced).map(|()| Some(()));
         first(replaced, put.send_to(&group)).await?;
         if !is_replaced() {
+            let signer =
+                |it: &SeatSignature| group.members[usize::from(it.position)].endpoint.server;
+            peers.note_receipts(
+                put.line.descriptor,
+                put.receipts.iter().map(signer).collect(),
+            );
             return Some(Certified {
                 line: put.line,
                 certificate: Certificate(put.receipts),

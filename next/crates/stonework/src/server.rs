@@ -74,7 +74,10 @@ enum Command {
         /// The server
         name: String,
         /// The server is gone for good: rebuild its data on other servers now, and forget it when
-        /// that is done, without waiting for clients
+        /// that is done, without waiting for clients.
+        ///
+        /// If a volume's log has lost more than f servers, its last writes are taken from
+        /// the remaining ones, which is safe only if none of those lies
         #[arg(long)]
         force: bool,
         /// Wait until the server is replaced and forgotten. That work goes on if this command is
@@ -151,7 +154,9 @@ pub fn run(
                     false => {
                         say!(
                             "{name} is being replaced, and will then be removed; \
-                     `stonework status` shows the progress"
+                     `stonework status` shows the progress\n\
+                             where a log has lost more than f servers, its last writes are safe only if \
+                             none of the others lies"
                         )
                     }
                 },

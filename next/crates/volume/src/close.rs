@@ -106,6 +106,7 @@ pub async fn close(committer: &Committer, afterwards: Afterwards) -> Findings {
     let parts = parts(layer.extents.len() + layout.segments() as usize);
 
     let mut draft = committer.draft(COMMIT_NUMBER, afterwards);
+    draft.lost_entries = findings.lost_entries;
     let store = async {
         let mark = committer.mark(PACK_NUMBER);
         for placed in layout

@@ -73,6 +73,7 @@ impl Committer {
             epochs: groups.map(|group| (group.id, group.epoch)).collect(),
             pins: credentials.demands.pins.clone(),
             afterwards,
+            lost_entries: 0,
         }
     }
 

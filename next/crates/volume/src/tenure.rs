@@ -33,6 +33,8 @@ pub struct Tenure {
     decided: Signal,
     /// The mark of the commit in flight, if that leaves the log, and what follows it.
     leaving: Cell<Option<(Mark, Afterwards)>>,
+    /// Whether that commit has been sent to the manager, and so may have landed.
+    may_have_left: Cell<bool>,
     /// The number of the last commit, and the highest number that a caller wants committed.
     committed: Cell<u64>,
     wanted: Cell<u64>,
@@ -56,6 +58,7 @@ impl Tenure {
             progress: Signal::default(),
             decided: Signal::default(),
             leaving: Cell::new(None),
+            may_have_left: Cell::new(false),
             committed: Cell::new(writer.book().last_number()),
             wanted: Cell::new(0),
             writer: writer.into(),
@@ -69,9 +72,10 @@ impl Tenure {
     }
 
     /// Whether a request may begin. Nobody fences a log that its holder leaves, so a fence check would
-    /// not notice a takeover of the next one.
+    /// not notice a takeover of the next one. Reads do go on while such a commit is being stored, which
+    /// takes for ever if more than f servers are down.
     pub fn may_serve(&self) -> bool {
-        self.is_current() && (self.leaving.get().is_none() || mutant!(reads_during_move))
+        self.is_current() && (!self.may_have_left.get() || mutant!(reads_during_move))
     }
 
     /// Whether the generation has ended with the holder's own release.
@@ -242,6 +246,7 @@ impl Tenure {
         let mut draft = committer.draft(number, afterwards);
         if afterwards != Afterwards::Continue {
             self.leaving.set(Some((draft.mark, afterwards)));
+            mutant!(stops_reading_early => self.may_have_left.set(true));
         }
         shared.work.notify();
 
@@ -266,7 +271,10 @@ impl Tenure {
             room::ask(committer, &prepared).await;
             room::allot(committer, &mut draft, &prepared);
         }
-        let on_petition = || self.writer.borrow_mut().note_petition(number);
+        let on_petition = || {
+            self.writer.borrow_mut().note_petition(number);
+            self.may_have_left.set(self.leaving.get().is_some());
+        };
         committer.land(draft, prepared, on_petition).await;
         shared.count(|counters| {
             counters.commits += 1;
@@ -293,6 +301,7 @@ impl Tenure {
         let log = &session.volume().log;
         self.writer.borrow_mut().retire(number, log);
         if self.leaving.take().is_some() {
+            self.may_have_left.set(false);
             self.fence.replace(FenceCheck::new(session, log));
             self.shared.interrupt.notify();
         }

@@ -311,6 +311,7 @@ impl LyingHost {
         let credentials = self.session.credentials();
         let groups = credentials.groups.iter();
         Commit {
+            lost_entries: 0,
             after: credentials.volume.view.commit,
             mark,
             root: credentials.volume.view.root.clone(),

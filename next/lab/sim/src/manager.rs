@@ -48,6 +48,7 @@ impl Facts {
                 epoch: Epoch(1),
                 code: setup.code,
                 members,
+                abandoned: Vec::new(),
                 former: None,
             })
         };
@@ -386,7 +387,7 @@ impl Manager {
             },
             keys::manager(),
         );
-        propose(session, proposal).await;
+        propose(session, proposal, session.volume().closing_quorum()).await;
         self.adopt(sign(volume));
     }
 
@@ -493,6 +494,12 @@ impl Manager {
         }
     }
 
+    pub fn abandon(&self, position: Position, joiner: ServerId) {
+        let group = &mut self.facts.borrow_mut().groups[0];
+        let next = stonework_ledger::abandon_member(group, position, keys::endpoint(joiner));
+        *group = sign(next.expect("the group has a former member"));
+    }
+
     fn dismiss_formers(&self) {
         let (volume, statuses) = (self.rows.borrow().volume.clone(), self.statuses.borrow());
         for group in &mut self.facts.borrow_mut().groups {
@@ -513,6 +520,7 @@ impl Manager {
             }) {
                 *group = sign(Group {
                     revision: group.revision + 1,
+                    abandoned: Vec::new(),
                     former: None,
                     ..(**group).clone()
                 });

@@ -285,6 +285,21 @@ impl Story {
         manager.replace(position, ServerId(joiner));
     }
 
+    /// Like [`Story::replace`], for a member that is gone for good while another is being replaced.
+    pub fn abandon(&mut self, position: u8, joiner: u32) {
+        let manager = self.world.manager().expect("a manager is up");
+        manager.abandon(position, ServerId(joiner));
+    }
+
+    /// An admin gives up so many members of the log.
+    pub fn give_up(&mut self, members: usize) {
+        let give_up = move |present: &Credentials| {
+            stonework_ledger::next::give_up_members(&present.volume, members)
+        };
+        self.world.with_manager(|manager| manager.change(give_up));
+        self.then(());
+    }
+
     /// Asks for a snapshot. Nobody is told.
     pub fn ask_for_snapshot(&mut self) {
         self.world.ask_for_snapshot();

@@ -18,6 +18,11 @@ pub(super) const MUTANTS: &[(&str, CaughtBy)] = &[
     ("appends_past_fence", Test("has_given_its_list_takes_no_more")),
     ("acks_unsynced", Test("an_entry_is_acknowledged_only_from_the_disk")),
     ("anybody_is_the_user", Test("cannot_write_to_the_next_holders_log")),
+    // Beyond f faults.
+    ("few_survivors", Test("waits_for_2f_members_ends_once")),
+    ("abandoned_receipts_void", Test("waits_for_2f_members_ends_once")),
+    ("few_empty_witnesses", Test("the_reader_of_a_log_without_room")),
+    ("stops_reading_early", Test("while_its_commit_for_a_new_log_is_stuck")),
     // The holder.
     ("reads_unacked", Test("a_write_that_a_close_may_pass_over")),
     ("reads_behind_commit", Test("nothing_older_than_a_snapshot_has_shown")),

@@ -275,6 +275,7 @@ impl Rig {
     pub fn sign(&mut self, mark: Mark, root: Vec<u8>, changes: &[CatalogChange]) {
         assert!(root.len() <= View::MAX_ROOT_BYTES);
         self.volume.view = View {
+            lost_entries: 0,
             commit: self.volume.view.commit + 1,
             mark,
             root,
@@ -410,6 +411,7 @@ fn first_record(setup: Setup) -> Volume {
             members: vec![seat; setup.code.log().width()],
             quota_bytes: 0,
             is_fenced: false,
+            lost_members: 0,
             sharing: None,
         },
         mark: Mark {

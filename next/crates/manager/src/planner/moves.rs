@@ -211,7 +211,14 @@ impl Plan<'_> {
         let group = self.registry.group(id).clone();
         let endpoint = &group.members[usize::from(position)].endpoint;
         let leaver = endpoint.server;
-        if group.former.is_some() {
+        if group.former.is_some() && !self.is_expendable(&group, leaver) {
+            if cause == Cause::Dead && !self.liveness.can_write(&group) {
+                let reason = format!(
+                    "too few members of group {id} are up to end another replacement; bring them \
+                     back, or give up on them with `stonework server remove --force`"
+                );
+                self.memory.blocked.entry(leaver).or_insert(reason);
+            }
             return;
         }
 
@@ -228,6 +235,16 @@ impl Plan<'_> {
         if let Some(target) = target.or(has_old_key.then_some(leaver)) {
             self.make_move(loads, cause, &group, position, target);
         }
+    }
+
+    /// Whether the member may be replaced without staying as a place to fetch from. It would discard its
+    /// parts if it came back, so the others must have enough.
+    fn is_expendable(&self, group: &Group, member: ServerId) -> bool {
+        let whole = members(group).filter(|&it| self.liveness.is_whole(self.registry, it, group));
+        self.registry.servers[&member].intent == Intent::Abandon
+            && !self.liveness.is_probably_up(member)
+            && whole.count() >= group.code.data()
+            && group.abandoned.len() < Group::MAX_ABANDONED
     }
 
     /// `None` if the move must only wait for others, or for space that is on its way.
@@ -293,8 +310,16 @@ impl Plan<'_> {
         servers: impl Iterator<Item = ServerId>,
     ) -> Vec<ServerId> {
         let taken = self.registry.domains_without(group, leaver);
-        let is_eligible =
-            |&it: &ServerId| it != leaver && !taken.contains(&&self.registry.servers[&it].domain);
+        // A server holds one column of a segment, so the former member can take only its own seat.
+        let former = group
+            .former
+            .as_ref()
+            .filter(|_| joiner(group) != Some(leaver));
+        let is_eligible = |&it: &ServerId| {
+            it != leaver
+                && former.is_none_or(|former| former.seat.endpoint.server != it)
+                && !taken.contains(&&self.registry.servers[&it].domain)
+        };
         let mut eligible = Vec::from_iter(servers.filter(is_eligible));
         let bytes = self.space.shard_bytes(group.id);
         eligible.sort_by_cached_key(|&it| {
@@ -360,11 +385,19 @@ impl Plan<'_> {
             if let Some(target) =
                 eligible.find(|&it| self.is_free(loads, it) && self.has_room(&group, it))
                 && members(&group).all(|it| self.liveness.is_whole(self.registry, it, &group))
+                && self.has_heard_since_arrival(&group, target)
             {
                 let cause = fill.map_or(Cause::Rebalance, Cause::Overfull);
                 return self.make_move(loads, cause, &group, position, target);
             }
         }
+    }
+
+    /// A new server often comes because another has just failed, which takes seconds to show. A move that
+    /// could have waited would then have taken the only spare.
+    fn has_heard_since_arrival(&self, group: &Group, target: ServerId) -> bool {
+        let arrived_at = self.liveness[target].up_since;
+        members(group).all(|it| self.liveness[it].has_spoken_since(arrived_at))
     }
 
     fn make_move(

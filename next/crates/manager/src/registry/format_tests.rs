@@ -29,7 +29,7 @@ fn the_bytes_of_the_rows_are_pinned() {
 
     let rows = Vec::from_iter(rows.into_iter().map(|(key, value)| (key, value.unwrap())));
     assert_eq!(State::load(&rows, key(1)).unwrap().meta, meta());
-    assert_eq!(&hash.to_hex()[..16], "19ef1458561da52d");
+    assert_eq!(&hash.to_hex()[..16], "867d088e4b276342");
 }
 
 /// A row in each table.
@@ -139,6 +139,7 @@ fn group() -> Group {
         epoch: Epoch(3),
         code: "4+2".parse().unwrap(),
         members: (1..=6).map(seat).collect(),
+        abandoned: Vec::new(),
         former: Some(Former {
             position: 4,
             seat: seat(7),
@@ -169,6 +170,7 @@ fn volume() -> Volume {
         number,
     };
     let view = View {
+        lost_entries: 3,
         commit: 4,
         mark: mark(5),
         root: vec![6],
@@ -207,6 +209,7 @@ fn volume() -> Volume {
             members: (1..=6).map(seat).collect(),
             quota_bytes: 17,
             is_fenced: true,
+            lost_members: 0,
             sharing: Some(Sharing {
                 keys: (1..=6).map(key).collect(),
                 takes_new_blocks: false,

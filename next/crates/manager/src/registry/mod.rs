@@ -552,11 +552,16 @@ impl Registry {
     /// The server is back, and may have missed or lost some of its volumes' uncommitted writes.
     pub(crate) fn note_absence(&mut self, server: ServerId) {
         for id in self.volumes_on(server) {
-            let entry = &self.state.volumes[&id];
-            if !entry.record.is_idle() && !entry.is_exposed() {
-                let log = entry.record.log.id;
-                self.state.volumes.edit(&id).exposed_log = Some(log);
-            }
+            self.expose(id);
+        }
+    }
+
+    /// Notes that a server may lack some of the volume's latest writes.
+    pub(crate) fn expose(&mut self, id: VolumeId) {
+        let entry = &self.state.volumes[&id];
+        if !entry.record.is_idle() && !entry.is_exposed() {
+            let log = entry.record.log.id;
+            self.state.volumes.edit(&id).exposed_log = Some(log);
         }
     }
 
@@ -717,6 +722,7 @@ impl Registry {
             epoch,
             code,
             members,
+            abandoned: Vec::new(),
             former: None,
         });
         id
@@ -725,8 +731,12 @@ impl Registry {
     /// Gives a position to `joiner`, under its present key. The group must have no former member.
     pub(crate) fn replace_member(&mut self, id: GroupId, position: Position, joiner: ServerId) {
         let joiner = self.endpoint(joiner).expect("a joiner has reported");
-        let next = stonework_ledger::replace_member(self.state.group(id), position, joiner);
-        self.sign_group(next.expect("a group replaces one member at a time"));
+        let group = self.state.group(id);
+        let next = match group.former {
+            None => stonework_ledger::replace_member(group, position, joiner),
+            Some(_) => stonework_ledger::abandon_member(group, position, joiner),
+        };
+        self.sign_group(next.expect("the record has room for the leaver"));
     }
 
     /// The former member deletes its parts when it hears of this.
@@ -734,6 +744,7 @@ impl Registry {
         let old = self.state.group(id);
         self.sign_group(Group {
             revision: old.revision + 1,
+            abandoned: Vec::new(),
             former: None,
             ..old.clone()
         });
@@ -942,6 +953,11 @@ impl Registry {
             entry.retiring_log = Some(entry.record.log.id);
             self.tell_attached(id);
         }
+    }
+
+    /// Has the volume looked at for a record that follows from no change to its entry.
+    pub(crate) fn want_record(&mut self, id: VolumeId) {
+        self.events.push(Event::RecordWanted(id));
     }
 
     fn want(&mut self, id: VolumeId) -> &mut VolumeEntry {

@@ -14,6 +14,8 @@ use super::nodes::check_unused;
 use crate::liveness::Liveness;
 use crate::names;
 use crate::registry::{Intent, Registry, ServerEntry, VolumeEntry, log_members, members};
+use crate::upkeep::Upkeep;
+use crate::watchers::Watchers;
 
 /// The list of so many servers still fits in one response.
 const MAX_SERVERS: usize = 4096;
@@ -62,7 +64,12 @@ pub(crate) fn set_draining(
     Ok(())
 }
 
-pub(crate) fn remove(registry: &mut Registry, name: &str, force: bool) -> Result<(), Refusal> {
+pub(crate) fn remove(
+    registry: &mut Registry,
+    liveness: &Liveness,
+    name: &str,
+    force: bool,
+) -> Result<(), Refusal> {
     let id = registry.find_server(name)?;
     let groups = registry.groups_of(id).count();
     if groups > 0 && !force {
@@ -75,9 +82,52 @@ pub(crate) fn remove(registry: &mut Registry, name: &str, force: bool) -> Result
         )));
     }
 
+    // A close may do without a server that is given up, and is then not safe from a liar.
+    let mut logs = registry
+        .logs_on(id)
+        .volumes
+        .iter()
+        .map(|it| &registry.volumes[it]);
+    if let Some(entry) = logs.find(|it| !it.record.is_idle())
+        && !force
+        && !liveness[id].is_up()
+    {
+        let message = format!("{name} may still hold the latest writes to {}", entry.name);
+        return Err(Refusal::new(RefusalKind::InUse, message)
+            .hint("start it, or use --force if it is gone for good"));
+    }
+
     check_replaceable(registry, id)?;
     registry.set_intent(id, Intent::Abandon);
     Ok(())
+}
+
+/// The nodes that may still take the server for a member. A client believes the members in its records,
+/// whoever has their keys by now, so a server is not removed before they have newer ones.
+pub(crate) fn nodes_with_old_records(
+    registry: &Registry,
+    watchers: &Watchers,
+    upkeep: &mut Upkeep,
+    leaver: ServerId,
+) -> BTreeSet<String> {
+    let groups = registry.servers[&leaver].groups_ever.iter();
+    let volumes = BTreeSet::from_iter(groups.flat_map(|&it| &registry.volumes_in(it).live));
+
+    let mut behind = BTreeSet::new();
+    for volume in volumes.into_iter().map(|&it| registry.volume(it)) {
+        let needed = upkeep.answered_at(volume).max(volume.log.id.0);
+        let attached = registry.attached(volume.id);
+        let late = attached.filter(|(id, it)| !watchers.has_heard(&it.node, *id, needed));
+        behind.extend(late.map(|(_, it)| it.node.clone()));
+    }
+    behind
+}
+
+pub(crate) fn old_records(leaver: &str, nodes: &BTreeSet<String>) -> Refusal {
+    let nodes = names::list(nodes.iter().map(String::as_str));
+    let message = format!("{nodes} may still take {leaver} for a member");
+    Refusal::new(RefusalKind::OldRecords, message)
+        .hint("detach the volumes of a host or a program that is not running, or use --force")
 }
 
 /// Refuses to move a server's shards if one of them could never go to any registered server.

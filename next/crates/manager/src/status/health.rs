@@ -137,12 +137,8 @@ impl<'a> HealthReport<'a> {
         reasons.extend(stuck.into_iter().map(|(_, reason)| reason));
 
         let servers = self.registry.servers.iter();
-        let awaited = servers.filter(|&(&id, _)| {
-            check > 0
-                && self.liveness[id].is_up()
-                && self.registry.is_named(id)
-                && !self.liveness.has_answered_check(id)
-        });
+        let awaited =
+            servers.filter(|&(&id, _)| check > 0 && self.liveness.owes_check(self.registry, id));
         let awaited = names::list(awaited.map(|(_, entry)| entry.name.as_str()));
         if !awaited.is_empty() {
             reasons.push(format!("{awaited} must report again"));
@@ -163,6 +159,7 @@ impl<'a> HealthReport<'a> {
         }
         let (suspects, remarks) = self.suspects.summary(self.registry, self.liveness.now());
         notes.extend(remarks);
+        notes.splice(..0, self.losses());
         let entries = self
             .registry
             .kept_volumes()
@@ -206,14 +203,34 @@ impl<'a> HealthReport<'a> {
         }
     }
 
+    /// A note on each volume that has lost acknowledged writes. It stays for the life of the volume.
+    fn losses(&self) -> impl Iterator<Item = String> {
+        let explain = |(name, &id)| {
+            let entries = self.registry.volume(id).view.lost_entries;
+            (entries > 0).then(|| {
+                format!(
+                    "{name} HAS LOST acknowledged writes: its logs lacked {entries} of their entries, so \
+                     too many servers have failed, or a host lies; check its file system, or restore it"
+                )
+            })
+        };
+        (self.registry.volume_names().iter())
+            .filter_map(explain)
+            .take(MAX_LISTED)
+    }
+
     fn group_health(&self, group: &Group) -> Health {
         let is_sound = |server| {
             self.liveness.is_whole(self.registry, server, group)
                 && !quotas::is_full(self.registry, server)
         };
+        let has_sound_logs = || {
+            let mut volumes = self.registry.volumes_in(group.id).live.iter();
+            volumes.all(|&id| self.registry.is_deleted(id) || self.log_trouble(id, 0).is_none())
+        };
         if !self.liveness.can_write(group) || self.has_lost_data(group) {
             Health::Unavailable
-        } else if group.former.is_none() && members(group).all(is_sound) {
+        } else if group.former.is_none() && members(group).all(is_sound) && has_sound_logs() {
             Health::Ok
         } else {
             Health::Degraded
@@ -253,7 +270,13 @@ impl<'a> HealthReport<'a> {
         let speakers = log_members(volume)
             .filter(|&it| self.liveness.speaks_for(self.registry, it, volume))
             .count();
-        if speakers < code.quorum() {
+        if speakers < code.quorum() && speakers >= code.width() - 2 * code.faults() {
+            Some((
+                Health::Unavailable,
+                "until they are back with their disks, or given up with `stonework server remove \
+                 --force`, too few servers can take a write in the log of",
+            ))
+        } else if speakers < code.quorum() {
             Some((
                 Health::Unavailable,
                 "too few servers can take a write in the log of",

@@ -12,6 +12,7 @@ use stonework_control::message::MAX_ACCUSATIONS;
 use stonework_control::{Confidence, SuspectView};
 use stonework_map::{Accusation, Misbehaviour, PublicKey, Suspect};
 
+use crate::liveness::Liveness;
 use crate::registry::Registry;
 
 const MAX_PER_ACCUSER: usize = 64;
@@ -98,11 +99,12 @@ impl Suspects {
     pub(crate) fn handle_accusations(
         &mut self,
         registry: &Registry,
+        liveness: &Liveness,
         accuser: PublicKey,
         accusations: &[Accusation],
-        now: Instant,
     ) {
-        for accusation in accusations.iter().take(MAX_ACCUSATIONS) {
+        let (now, accusations) = (liveness.now(), accusations.iter().take(MAX_ACCUSATIONS));
+        for accusation in accusations.filter(|it| !liveness.excuses(it)) {
             let misbehaviour = accusation.misbehaviour;
             let key = match accusation.suspect {
                 Suspect::Caller(key) => Some(key),

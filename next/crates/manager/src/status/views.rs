@@ -106,7 +106,7 @@ impl Views<'_> {
             in_sync_groups: self
                 .registry
                 .shards_of(id)
-                .filter(|group| self.liveness.is_whole(self.registry, id, group))
+                .filter(|group| self.liveness.is_in_sync(self.registry, id, group))
                 .count() as u32,
             source_groups: named_in - groups,
             blocked: self.planner.blocked_reason(id).cloned(),

@@ -32,8 +32,8 @@ const CHECK_PATIENCE: Duration = Duration::from_millis(500);
 #[derive(Clone, Debug)]
 pub enum StewardCommand {
     /// Have the log of these credentials store the proposal, in place of any earlier request to the
-    /// volume's log.
-    Propose(Credentials, Box<Signed<Proposal>>),
+    /// volume's log. The number is that of the members that the end of a close needs.
+    Propose(Credentials, Box<Signed<Proposal>>, usize),
     /// Ask the log of these credentials what it knows, in place of any earlier request.
     Relearn(Credentials, Term),
     /// The same for a manager that has no reason to doubt its record, and so does not wait long.
@@ -99,9 +99,13 @@ impl Steward {
     pub fn handle_command(&mut self, driver: &Driver, command: StewardCommand) {
         let context = driver.context();
         match command {
-            StewardCommand::Propose(credentials, proposal) => {
+            StewardCommand::Propose(credentials, proposal, closing_quorum) => {
                 let id = credentials.volume.id;
-                let work = propose(Session::new(context, credentials), *proposal);
+                let work = propose(
+                    Session::new(context, credentials),
+                    *proposal,
+                    closing_quorum,
+                );
                 self.rounds.insert(id, self.spawn(driver, work));
             }
             StewardCommand::Relearn(credentials, term) => {
@@ -184,7 +188,11 @@ fn relearned(session: &Session, term: Term, found: Relearned) -> StewardReport {
     }
 }
 
-async fn propose(session: Session, proposal: Signed<Proposal>) -> StewardReport {
+async fn propose(
+    session: Session,
+    proposal: Signed<Proposal>,
+    closing_quorum: usize,
+) -> StewardReport {
     let Proposal { term, volume: next } = proposal.claim();
     let stored = StewardReport::Stored {
         volume: next.id,
@@ -200,7 +208,7 @@ async fn propose(session: Session, proposal: Signed<Proposal>) -> StewardReport 
         StewardReport::Outdated(session.newest())
     };
     let store = async {
-        ledger::propose(&session, proposal.clone()).await;
+        ledger::propose(&session, proposal.clone(), closing_quorum).await;
         stored
     };
     // A newer record counts even if it comes in the same turn as the last acknowledgement.

@@ -155,6 +155,7 @@ fn no_report_or_petition_stops_the_manager_or_another_hosts_writes() {
             ..Default::default()
         };
         let commit = Commit {
+            lost_entries: 0,
             after: record.view.commit,
             mark: Mark {
                 generation: record.generation,

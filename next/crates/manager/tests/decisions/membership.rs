@@ -207,9 +207,7 @@ fn a_drain_ends_beside_a_member_or_a_joiner_that_is_never_whole() {
     }
 }
 
-/// An open bug: a close needs q members of the log, and nothing lowers q for those that are given up.
 #[test]
-#[should_panic(expected = "stalled")]
 fn a_log_is_closed_once_two_of_its_members_are_removed_by_force() {
     let mut world = World::with_volume(8);
     world.kill_host(A);
@@ -219,4 +217,55 @@ fn a_log_is_closed_once_two_of_its_members_are_removed_by_force() {
     }
     world.attach(B, "v", true).unwrap();
     world.open(B, "v");
+    assert_eq!(world.read(B, "v", 0), Ok(1));
+    world.wait_ok();
+}
+
+#[test]
+fn a_close_beside_a_dead_member_and_an_emptied_one_waits_for_the_admin() {
+    let mut world = with_data(6);
+    world.kill_host(A);
+    world.kill(0);
+    world.wipe(1);
+    world.add_server("rack-0");
+    world.run(2 * GRACE);
+    assert!(!world.record("v").is_idle());
+    let reasons = world.status().reasons;
+    assert!(
+        reasons.iter().any(|it| it.contains("remove --force")),
+        "{reasons:?}"
+    );
+
+    world.admin(remove(0, true)).unwrap();
+    world.wait_ok();
+    check_data(&mut world);
+}
+
+#[test]
+fn a_move_that_two_deaths_have_stranded_ends_once_they_are_given_up() {
+    let mut world = with_data(6);
+    world.hosts[A].is_deaf = true;
+    world.add_server("rack-0");
+    world.admin(drain(0)).unwrap();
+    world.run(SECOND);
+    assert!(!world.status().moves.is_empty());
+    world.kill_host(A);
+    for dead in [1, 2] {
+        world.kill(dead);
+        world.add_server(&format!("rack-{dead}"));
+    }
+    world.run(2 * GRACE);
+    assert!(
+        world.server_views()[1]
+            .blocked
+            .as_ref()
+            .unwrap()
+            .contains("remove --force")
+    );
+
+    [1, 2]
+        .into_iter()
+        .for_each(|dead| drop(world.admin(remove(dead, true)).unwrap()));
+    world.wait_ok();
+    check_data(&mut world);
 }

@@ -116,6 +116,44 @@ fn the_steward_soon_stands_in_for_a_dead_holder_whose_log_has_lost_a_disk() {
 }
 
 #[test]
+fn no_group_or_server_is_in_sync_while_a_dead_holders_log_has_lost_a_disk() {
+    let mut world = World::with_volume(6);
+    world.kill_host(A);
+    world.wipe(0);
+    world.run(2 * SECOND);
+    assert_eq!(
+        (
+            world.status().groups_ok,
+            world.server_views()[0].in_sync_groups
+        ),
+        (0, 0)
+    );
+}
+
+#[test]
+fn after_a_check_any_2f_servers_can_go_even_if_another_has_missed_a_segment_unseen() {
+    let mut world = World::with_volume(6);
+    world.servers[5].is_deaf = true;
+    world.write(A, "v", MIB, MIB, 2).unwrap();
+    world.run(SECOND / 10);
+    world.servers[5].is_deaf = false;
+    world.wait_ok();
+    (0..2).for_each(|index| world.kill(index));
+    for offset in (MIB..2 * MIB).step_by(64 << 10) {
+        assert_eq!(world.read(A, "v", offset), Ok(2));
+    }
+}
+
+#[test]
+fn an_admin_who_keeps_restarting_one_server_waits_for_no_pause() {
+    let mut world = World::with_volume(6);
+    for _ in 0..10 {
+        world.restart(0);
+        assert!(world.wait_ok() < 2 * SECOND);
+    }
+}
+
+#[test]
 fn a_deaf_holder_is_deposed_after_its_grace_and_loses_nothing() {
     let mut world = World::with_volume(6);
     world.commit(A, "v");

@@ -840,7 +840,8 @@ impl World {
             let serving = host
                 .holders
                 .iter()
-                .map(|(&volume, &(attachment, _))| Serving {
+                .map(|(&volume, &(attachment, ref holder))| Serving {
+                    revision: holder.credentials().volume.revision,
                     attachment,
                     volume,
                     uri: None,

@@ -138,6 +138,7 @@ impl Rig {
             epoch: Epoch(1),
             code,
             members: (0..code.width()).map(|server| seat(server, 1)).collect(),
+            abandoned: Vec::new(),
             former: None,
         };
         let volume = first_record(code);
@@ -597,6 +598,7 @@ fn first_record(code: Code) -> Volume {
             members: seats.collect(),
             quota_bytes: 1 << 20,
             is_fenced: false,
+            lost_members: 0,
             sharing: None,
         },
         mark: Mark {

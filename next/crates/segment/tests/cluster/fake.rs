@@ -110,6 +110,7 @@ impl Cluster {
             members: (0..code.width())
                 .map(|at| seat(at, &servers[at], Epoch(1)))
                 .collect(),
+            abandoned: Vec::new(),
             former: None,
         }];
         let log_seat = |at: usize| LogSeat {
@@ -131,6 +132,7 @@ impl Cluster {
                 members: (0..code.log().width()).map(log_seat).collect(),
                 quota_bytes: 0,
                 is_fenced: false,
+                lost_members: 0,
                 sharing: None,
             },
             mark: mark(0),

@@ -224,3 +224,19 @@ fn a_segment_with_junk_columns_outlives_f_of_its_true_ones() {
         }
     }
 }
+
+#[test]
+fn a_member_that_withholds_what_it_signed_for_is_named_and_costs_few_second_rounds() {
+    let (mut cluster, line) = filled(Code::ALL[0]);
+    cluster.holder(&line, 0).fault = Some(Fault::Forgets);
+    let rounds = Vec::from_iter((0..20).map(|_| read(&mut cluster, line, &[0]).0));
+    assert_eq!((&rounds[..3], &rounds[3..]), (&[2; 3][..], &[1; 17][..]));
+    assert_eq!(
+        cluster.accusations(),
+        [(position(line, 0), Misbehaviour::Forgot)]
+    );
+
+    cluster.holder(&line, 0).fault = None;
+    cluster.wait(Duration::from_secs(1));
+    assert_eq!(read(&mut cluster, line, &[0]), (1, 1));
+}

@@ -176,6 +176,7 @@ impl Rig {
             epoch: Epoch(1),
             code,
             members: (0..6).map(seat).collect(),
+            abandoned: Vec::new(),
             former: None,
         };
 
@@ -201,6 +202,7 @@ impl Rig {
                 members: (0..6).map(log_seat).collect(),
                 quota_bytes: 4 << 20,
                 is_fenced: false,
+                lost_members: 0,
                 sharing: None,
             },
             mark: Mark {

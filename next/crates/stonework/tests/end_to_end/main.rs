@@ -20,7 +20,7 @@ mod joining;
 // TO PORT: mod keys;
 // TO PORT: mod library;
 // TO PORT: mod managers;
-// TO PORT: mod membership;
+mod membership;
 mod mistakes;
 // TO PORT: mod neighbours;
 // TO PORT: mod outages;

@@ -505,15 +505,17 @@ fn a_drain_ends_without_force_beside_a_member_that_reports_but_serves_nobody_and
         cluster.manager_address().unwrap(),
     );
     let usage = Usage {
-        data_capacity_bytes: u64::MAX,
+        free_bytes: u64::MAX,
+        slots: u64::MAX,
+        row_bytes: u64::MAX,
         ..Usage::default()
     };
-    let mut report = HeartbeatReport {
+    let report = HeartbeatReport {
         address: liar.address.to_string(),
         usage,
         ..HeartbeatReport::default()
     };
-    let mut lie = || report.cursor = manager.heartbeat(report.clone()).unwrap().cursor;
+    let mut lie = || drop(manager.heartbeat(report.clone()).unwrap());
     lie();
 
     cluster

@@ -168,7 +168,7 @@ fn with_default_settings_a_whole_group_comes_back_by_itself_with_two_members_dea
 #[test]
 fn writes_that_were_acknowledged_just_before_everything_was_killed_are_recovered() {
     let cluster = TestCluster::up("--servers 6");
-    crate::closing::attach_exclusively(&cluster);
+    cluster.command("volume attach vol0 --node gateway-0 --force").succeeds();
     for round in 1..=5 {
         cluster.disk().write(0, &[round; 8192]).unwrap();
         cluster.kill("gateway-0").unwrap();

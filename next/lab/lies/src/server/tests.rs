@@ -59,6 +59,7 @@ fn record(revision: u64) -> Signed<Volume> {
             members: (0..6).map(log_seat).collect(),
             quota_bytes: 100 * EntryHeader::OVERHEAD_BYTES,
             is_fenced: false,
+            lost_members: 0,
             sharing: None,
         },
         mark: mark(0),
@@ -82,6 +83,7 @@ fn shown() -> Box<Shown> {
         epoch: Epoch(1),
         code: Code::default(),
         members: (0..6).map(seat).collect(),
+        abandoned: Vec::new(),
         former: None,
     };
     Box::new(Shown {

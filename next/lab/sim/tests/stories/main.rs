@@ -9,6 +9,7 @@ mod claims;
 mod commits;
 mod durability;
 mod fences;
+mod losses;
 mod lying_closers;
 mod lying_holders;
 mod lying_indexes;

@@ -182,7 +182,9 @@ fn a_closer_reports_an_acknowledged_entry_that_is_missing() {
             };
             liar.append(2, history, Body::Trim(only(0..1)), &[]).await;
         });
-        guest.counters().lost_entries
+        let recorded = guest.world.judge.borrow().latest_record().view.lost_entries;
+        assert_eq!(recorded, guest.counters().lost_entries);
+        recorded
     };
     assert_eq!((missing(1), missing(2)), (0, 1));
 }
