@@ -417,6 +417,7 @@ fn credentials() -> SignedCredentials {
         log_endpoints: vec![endpoint()],
         demands: Demands {
             claim: Default::default(),
+            clean: false,
             retire: Some(LogId(1)),
             pins: vec![PinId(2)],
             mode: Default::default(),

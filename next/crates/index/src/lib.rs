@@ -41,6 +41,7 @@ use stonework_map::{CatalogChange, Certificate, Certified, Line, SegmentId};
 
 pub use cache::PageCache;
 pub use index::{Index, rewrite_parts};
+pub use root::Hints;
 pub use stamps::Stamp;
 
 /// The most segments in one commit's [`Changes`]. The rest of a catalog's additions are the index's.

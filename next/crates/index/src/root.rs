@@ -7,7 +7,7 @@
 //!
 //! An empty root is that of an empty volume.
 
-use stonework_map::{BLOCK_BYTES, SegmentId, View, VolumeId};
+use stonework_map::{BLOCK_BYTES, SegmentId, View, Volume, VolumeId};
 use stonework_mutant::mutant;
 
 use crate::encoding::{Input, put_number};
@@ -28,6 +28,25 @@ pub(crate) struct Root {
     pub top: Option<Child>,
     /// The top page of the stamps, unless those are a holder's.
     pub stamps: Option<Child>,
+}
+
+/// What the writer of the last commit says that it holds.
+pub struct Hints {
+    /// At least the number of blocks that hold data.
+    pub live_blocks: u64,
+    /// At least the number of blocks that have become garbage since they were last counted.
+    pub churn_blocks: u64,
+}
+
+impl Hints {
+    /// From the record alone.
+    pub fn of(volume: &Volume) -> Self {
+        let root = Root::of(volume.id, &volume.view);
+        Self {
+            live_blocks: root.live_blocks,
+            churn_blocks: root.churn_blocks,
+        }
+    }
 }
 
 impl Root {

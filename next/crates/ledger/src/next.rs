@@ -139,6 +139,7 @@ pub fn commit(
         && commit.mark > volume.mark
         && commit.root.len() <= View::MAX_ROOT_BYTES
         && commit.catalogs.len() <= volume.shares.len()
+        && (is_within_quotas(volume, commit) || mutant!(commits_past_quota))
         && has_its_votes(present, commit);
     if !is_valid {
         return None;
@@ -188,6 +189,14 @@ pub fn commit(
         begin_generation_afresh(&mut next);
     }
     Some(next)
+}
+
+/// No member takes more than the quota, but a liar can send each segment to only n − f of them. All would
+/// then rebuild the rest, in space that is promised to other volumes.
+fn is_within_quotas(volume: &Volume, commit: &Commit) -> bool {
+    commit.catalogs.iter().all(|voted| {
+        (volume.share(voted.group)).is_some_and(|share| voted.catalog.parts <= share.quota_parts)
+    })
 }
 
 fn has_its_votes(present: &Credentials, commit: &Commit) -> bool {

@@ -27,6 +27,7 @@ mod requests;
 mod service;
 mod settings;
 mod simulated;
+mod small_disks;
 mod space;
 mod status;
 mod steward;

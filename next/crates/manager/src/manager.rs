@@ -1100,6 +1100,7 @@ impl Manager {
     fn make_records(&mut self) {
         // A petition may call for a review, and a review for a record.
         for _ in 0..2 {
+            (self.quotas).review(&mut self.registry, self.liveness.now());
             self.upkeep.review(
                 &mut self.registry,
                 &self.liveness,

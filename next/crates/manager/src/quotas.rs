@@ -7,26 +7,42 @@
 //!
 //! A holder counts on its quota for the writes that it has acknowledged since its last commit. So a
 //! quota falls only in a record that ends a log, when there are none. To win space back from a live
-//! holder, the manager has it leave its log.
+//! holder, the manager has it clean its garbage away, and then leave its log. The steward cleans an idle volume.
 //!
 //! **Invariant.** No quota is raised beyond what each member has left after the signed records, the
-//! proposed ones, and the lowered ones that the member has yet to act on.
+//! proposed ones, and the lowered ones that the member has yet to act on. Only an
+//! [undersized](crate::small_disks) member is left out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use stonework_map::{BLOCK_BYTES, MAX_PART_ROWS, ServerId, Share, Volume, VolumeId};
-use stonework_volume::working_quota_parts;
+use stonework_volume::{
+    cleanable_parts, committed_parts, excess_garbage_parts, live_parts, working_quota_parts,
+};
 
 use crate::liveness::{Liveness, MAX_SILENCE};
 use crate::registry::{Intent, Registry, log_members, members, sources};
+use crate::small_disks::is_undersized;
 
 /// The share of a disk that is promised to holders. Only a closer may borrow the rest.
 const PROMISED_PERCENT: u64 = 97;
 
-/// The holders on one server are given room for about this many bytes of new data between them, ahead
-/// of their need, so that their guests go on for a while if the manager stops.
-const AHEAD_BYTES: u64 = 256 << 20;
+/// The holders on one server are given room for at least this many bytes of writes between them, ahead
+/// of their need, so that their guests do not notice a manager's restart.
+const MIN_AHEAD_BYTES: u64 = 512 << 20;
+
+/// A large disk gives this fraction of itself instead, but no holder gets more than these bytes.
+const AHEAD_FRACTION: u64 = 256;
+const MAX_AHEAD_BYTES: u64 = 8 << 30;
+
+/// How often idle volumes are searched for garbage, and those that could give nothing are forgiven.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(60);
+
+/// How long a holder may clean without gaining anything.
+const CLEANING_PATIENCE: Duration = Duration::from_secs(10);
+
+const MIN_ROW_BYTES: u64 = 512 << 10;
 
 const QUIET_TIME: Duration = Duration::from_secs(5);
 
@@ -71,18 +87,7 @@ fn size_parts(volume: &Volume) -> u64 {
     parts_for(volume, volume.size_bytes)
 }
 
-/// The parts of the last commit, with their garbage.
-fn committed_parts(volume: &Volume) -> u64 {
-    let parts = volume.view.catalogs.iter().map(|(_, root)| root.parts);
-    parts.fold(0, u64::saturating_add)
-}
-
-/// At least the parts that the volume's live data would fill.
-fn live_parts(volume: &Volume) -> u64 {
-    committed_parts(volume).min(size_parts(volume))
-}
-
-/// The most that the volume's user is granted. No correct holder asks for more, and a liar must not take
+/// The most that the volume's user may ask for. No correct holder asks for more, and a liar must not take
 /// what it could not fill. The steward has no limit, since a liar may have filled all this with litter.
 pub(crate) fn limit_parts(registry: &Registry, volume: &Volume) -> u64 {
     match volume.is_used_by(&registry.meta.manager) {
@@ -112,18 +117,47 @@ struct Hold {
     until: Option<Instant>,
 }
 
+/// One round of winning a volume's spare space back.
+#[derive(Default)]
+struct Shrinking {
+    /// The fewest parts that its commits have had in this round, and since when.
+    fewest: Option<(u64, Instant)>,
+    has_had_steward: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Quotas {
     holds: BTreeMap<ServerId, Vec<Hold>>,
     /// What each holder has been granted of its need since its last commit.
     needs: BTreeMap<VolumeId, u64>,
     /// The volumes whose spare space is wanted back.
-    shrinking: BTreeSet<VolumeId>,
+    shrinking: BTreeMap<VolumeId, Shrinking>,
+    /// The spare parts that each of these volumes has lately failed to give back.
+    unyielding: BTreeMap<VolumeId, u64>,
+    sweep_at: Option<Instant>,
     /// The most that each volume has needed or stored since its quotas last fell.
     peaks: BTreeMap<VolumeId, u64>,
     /// The volumes that need less than half of that, each with the time of its last commit.
     surplus_since: BTreeMap<VolumeId, Instant>,
     is_spare_space_withheld: bool,
+}
+
+/// What a quota is raised for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    Wish,
+    Need,
+    Close,
+}
+
+/// Whether quotas must fit the server. One that is given up may be gone, and must not hold up the others.
+/// No wish overfills a server that still has room for the data.
+fn is_binding(registry: &Registry, server: ServerId, purpose: Purpose) -> bool {
+    let may_overflow = || {
+        purpose != Purpose::Wish || needed_parts(registry, server) >= usable_parts(registry, server)
+    };
+    registry.servers[&server].intent != Intent::Abandon
+        && !(is_undersized(registry, server) && may_overflow())
 }
 
 /// The space is held by others, who are about to give it back.
@@ -155,8 +189,8 @@ impl Quotas {
         sum
     }
 
-    /// Raises the quotas in a volume's `next` record. It changes nothing while the need cannot be met
-    /// until others have given space back.
+    /// Raises the quotas in a volume's `next` record. It fails if none of the need can be met until others
+    /// have given space back. What is free is taken at once, or their wishes would take it again.
     pub(crate) fn grant(
         &mut self,
         registry: &Registry,
@@ -167,36 +201,59 @@ impl Quotas {
         let limit_parts = limit_parts(registry, next);
         let needed_parts = needed_parts.min(limit_parts);
         let mut granted = next.clone();
-        let short = self.raise(registry, &mut granted, needed_parts, next.log.is_fenced);
-        if self.reclaim(registry, &short, Some(next.id)) {
+        let purpose = if next.log.is_fenced {
+            Purpose::Close
+        } else {
+            Purpose::Need
+        };
+        let short = self.raise(registry, &mut granted, needed_parts, purpose);
+        if self.reclaim(registry, &short, Some(next.id)) && granted.shares == next.shares {
             return Err(Reclaiming);
         }
         if next.log.is_fenced {
             // A closer cannot tell how much litter takes its room, so its wish may be its need.
-            self.raise(registry, &mut granted, wished_parts.min(limit_parts), true);
+            self.raise(
+                registry,
+                &mut granted,
+                wished_parts.min(limit_parts),
+                purpose,
+            );
         }
         self.needs
             .insert(next.id, needed_parts.min(quota_parts(&granted)));
 
-        let neighbours = next
-            .shares
-            .iter()
-            .flat_map(|it| members(registry.group(it.group)));
-        let holders = neighbours.map(|it| registry.logs_on(it).in_use).max();
-        let ahead_parts = parts_for(next, AHEAD_BYTES / (holders.unwrap_or(0) + 1));
-        let ahead_parts = (needed_parts.max(need(next, live_parts(next))) + ahead_parts)
-            .min(need(next, size_parts(next)));
-        let wished_parts = wished_parts.max(ahead_parts).min(limit_parts);
-        if !self.is_spare_space_withheld {
-            self.raise(
-                registry,
-                &mut granted,
-                wished_parts.min(fair_parts(registry, next, needed_parts)),
-                false,
-            );
-        }
+        let least_parts = needed_parts.max(need(next, live_parts(next)));
+        let wished_parts = wished_parts
+            .min(limit_parts)
+            .max(least_parts + ahead_parts(registry, next));
+        self.grant_wish(registry, &mut granted, needed_parts, wished_parts);
         *next = granted;
         Ok(())
+    }
+
+    /// Restores the room ahead in a commit's record, once data has taken half of it.
+    pub(crate) fn top_up(&mut self, registry: &Registry, next: &mut Volume) {
+        let (least_parts, ahead_parts) =
+            (need(next, live_parts(next)), ahead_parts(registry, next));
+        if quota_parts(next) < least_parts + ahead_parts / 2
+            && !next.is_used_by(&registry.meta.manager)
+            && !self.surplus_since.contains_key(&next.id)
+        {
+            self.grant_wish(registry, next, 0, least_parts + ahead_parts);
+        }
+    }
+
+    fn grant_wish(
+        &self,
+        registry: &Registry,
+        next: &mut Volume,
+        needed_parts: u64,
+        wished_parts: u64,
+    ) {
+        if !self.is_spare_space_withheld && !self.shrinking.contains_key(&next.id) {
+            let fair_parts = fair_parts(registry, next, needed_parts);
+            self.raise(registry, next, wished_parts.min(fair_parts), Purpose::Wish);
+        }
     }
 
     /// Raises the lowest quotas towards this sum. If it is not reached, returns the servers that are full.
@@ -205,7 +262,7 @@ impl Quotas {
         registry: &Registry,
         next: &mut Volume,
         target_parts: u64,
-        may_borrow: bool,
+        purpose: Purpose,
     ) -> Vec<ServerId> {
         let mut left = BTreeMap::new();
         let raised = excess(registry, next, registry.volume(next.id));
@@ -214,11 +271,9 @@ impl Quotas {
             .iter()
             .flat_map(|it| sources(registry.group(it.group)))
         {
-            let entry = &registry.servers[&server];
-            let limit_parts = match entry.intent {
-                // It may be gone, and must not hold up the others.
-                Intent::Abandon => u64::MAX,
-                _ if may_borrow => entry.capacity.slots,
+            let limit_parts = match purpose {
+                _ if !is_binding(registry, server, purpose) => u64::MAX,
+                Purpose::Close => registry.servers[&server].capacity.slots,
                 _ => usable_parts(registry, server),
             };
             let taken_parts = self.promised(registry, server).parts
@@ -268,15 +323,57 @@ impl Quotas {
 
         for id in volumes.into_iter().filter(|&id| Some(id) != except) {
             let volume = registry.volume(id);
-            let least_parts = self.least_parts(volume);
             // A holder is not disturbed for a trifle.
-            if quota_parts(volume) > least_parts + least_parts / 32 && volume.log.sharing.is_none()
-            {
-                self.shrinking.insert(id);
-                is_coming = true;
+            let kept_parts = quota_parts(volume) / 32 + self.unyielding.get(&id).unwrap_or(&0);
+            if self.spare_parts(volume) > kept_parts && volume.log.sharing.is_none() {
+                self.shrinking.entry(id).or_default();
             }
+            is_coming |= self.shrinking.contains_key(&id);
         }
         is_coming
+    }
+
+    /// What the volume may be able to give back.
+    fn spare_parts(&self, volume: &Volume) -> u64 {
+        let kept_parts = self
+            .least_parts(volume)
+            .saturating_sub(cleanable_parts(volume));
+        quota_parts(volume).saturating_sub(kept_parts.max(self.asked_parts(volume)))
+    }
+
+    /// Says which of the volumes that are to shrink must be cleaned first.
+    pub(crate) fn review(&mut self, registry: &mut Registry, now: Instant) {
+        if *self.sweep_at.get_or_insert(now + SWEEP_INTERVAL) <= now {
+            self.sweep_at = None;
+            self.sweep(registry);
+        }
+
+        let mut cleanings = BTreeSet::new();
+        for (&id, round) in &mut self.shrinking {
+            let volume = registry.volume(id);
+            let parts = committed_parts(volume);
+            let earlier = round.fewest.filter(|&(fewest, _)| fewest <= parts);
+            let (_, since) = *round.fewest.insert(earlier.unwrap_or((parts, now)));
+
+            let is_stewards = volume.is_used_by(&registry.meta.manager) && !volume.log.is_fenced;
+            round.has_had_steward |= is_stewards;
+            let is_gaining = !round.has_had_steward && now < since + CLEANING_PATIENCE;
+            if is_stewards || is_gaining && cleanable_parts(volume) > 0 {
+                cleanings.insert(id);
+            }
+        }
+        registry.want_cleanings(cleanings);
+    }
+
+    /// Servers allocate what they promise, so an idle volume gives much garbage back unasked.
+    fn sweep(&mut self, registry: &Registry) {
+        self.unyielding.clear();
+        for &id in registry.kept_volumes() {
+            let volume = registry.volume(id);
+            if volume.is_idle() && cleanable_parts(volume) > quota_parts(volume) / 4 {
+                self.shrinking.entry(id).or_default();
+            }
+        }
     }
 
     /// While a rebuild waits for the space that is being reclaimed, no wish may take it.
@@ -293,7 +390,7 @@ impl Quotas {
         volume: &Volume,
     ) -> bool {
         let has_waited = |since: &Instant| *since + QUIET_TIME <= liveness.now();
-        self.shrinking.contains(&volume.id)
+        self.shrinking.contains_key(&volume.id) && !registry.is_cleaning_wanted(volume.id)
             || self.surplus_since.get(&volume.id).is_some_and(has_waited)
                 && stored_parts(registry, liveness, volume) <= committed_parts(volume)
     }
@@ -307,13 +404,14 @@ impl Quotas {
         if volume.is_idle() && committed_parts == 0 {
             return 0;
         }
-        let asked_parts = self.needs.get(&volume.id).filter(|_| !volume.is_idle());
         // Garbage takes the place of the room that is meant for it, but not that of the reserves.
-        let live_parts = live_parts(volume);
-        let garbage_parts = committed_parts - live_parts;
-        need(volume, live_parts)
-            .saturating_add(garbage_parts.saturating_sub(live_parts / 12))
-            .max(asked_parts.copied().unwrap_or(0))
+        let parts = need(volume, live_parts(volume)) + excess_garbage_parts(volume);
+        parts.max(self.asked_parts(volume))
+    }
+
+    fn asked_parts(&self, volume: &Volume) -> u64 {
+        let asked_parts = self.needs.get(&volume.id).filter(|_| !volume.is_idle());
+        asked_parts.copied().unwrap_or(0)
     }
 
     /// Takes a commit's record, before it is proposed. Servers allocate what they promise, so a volume
@@ -325,10 +423,10 @@ impl Quotas {
         next: &Volume,
     ) {
         self.needs.remove(&next.id);
-        let least_parts = self.least_parts(next);
+        let least_parts = need(next, live_parts(next));
         let peak_parts = self.peaks.entry(next.id).or_default();
         *peak_parts = least_parts
-            .max(stored_parts(registry, liveness, next))
+            .max(stored_parts(registry, liveness, next).min(size_parts(next)))
             .max(*peak_parts);
         match least_parts <= *peak_parts / 2 {
             true => self.surplus_since.insert(next.id, liveness.now()),
@@ -338,20 +436,32 @@ impl Quotas {
 
     /// Takes the spare space out of a record that begins a new log, if the volume is idle or its space is
     /// wanted back.
-    pub(crate) fn lower(&mut self, next: &mut Volume) {
+    pub(crate) fn lower(&mut self, registry: &Registry, next: &mut Volume) {
         assert_eq!(
             next.log.id.0, next.revision,
             "acknowledged writes may count on the quota"
         );
         let has_surplus = self.surplus_since.remove(&next.id).is_some();
-        let is_wanted = self.shrinking.remove(&next.id) || has_surplus || next.is_idle();
+        let is_over = |it: &Shrinking| it.has_had_steward || !registry.is_cleaning_wanted(next.id);
+        let ends_round = self.shrinking.get(&next.id).is_some_and(is_over);
+        if ends_round {
+            self.shrinking.remove(&next.id);
+        }
+        let is_wanted = ends_round || has_surplus || next.is_idle();
         // A shared log's room was measured against the quotas as they are.
         if !is_wanted || next.is_shared() {
             return;
         }
 
         self.peaks.remove(&next.id);
-        let excess_parts = quota_parts(next).saturating_sub(self.least_parts(next));
+        let ahead_parts = match ends_round || next.is_idle() {
+            true => 0,
+            false => ahead_parts(registry, next) / 4,
+        };
+        let excess_parts = quota_parts(next).saturating_sub(self.least_parts(next) + ahead_parts);
+        if ends_round && excess_parts == 0 {
+            self.unyielding.insert(next.id, self.spare_parts(next));
+        }
         let unused = |share: &Share| {
             share
                 .quota_parts
@@ -392,6 +502,8 @@ impl Quotas {
             self.needs.remove(&new.id);
             self.peaks.remove(&new.id);
             self.surplus_since.remove(&new.id);
+        }
+        if new.is_deleted {
             self.shrinking.remove(&new.id);
         }
     }
@@ -442,6 +554,24 @@ impl Quotas {
         };
         holds.extract_if(.., |hold| is_released(hold)).count() > 0
     }
+}
+
+/// The room that the volume's holder is given beyond its need, if there is plenty.
+fn ahead_parts(registry: &Registry, volume: &Volume) -> u64 {
+    let servers = volume
+        .shares
+        .iter()
+        .flat_map(|it| members(registry.group(it.group)));
+    let at = |server| {
+        let present = registry.volume(volume.id);
+        let is_counted = !present.is_idle() && present.log.seat_of(server).is_some();
+        let holders = registry.logs_on(server).in_use + u64::from(!is_counted);
+        let parts = usable_parts(registry, server) / AHEAD_FRACTION;
+        parts.max(parts_for(volume, MIN_AHEAD_BYTES)) / holders
+    };
+    servers
+        .map(at)
+        .fold(parts_for(volume, MAX_AHEAD_BYTES), u64::min)
 }
 
 /// The parts that the volume has, committed or not, by what f+1 members of each group say.
@@ -495,7 +625,11 @@ pub(crate) fn usable_parts(registry: &Registry, server: ServerId) -> u64 {
 
 /// The bytes of the server's rows that logs may be promised. Records and catalogs need the rest.
 pub(crate) fn usable_log_bytes(registry: &Registry, server: ServerId) -> u64 {
-    registry.servers[&server].capacity.row_bytes / 4 * 3
+    match registry.servers[&server].capacity.row_bytes {
+        // No store has so little. A liar must not shrink the logs that it is in.
+        ..MIN_ROW_BYTES => u64::MAX / 4,
+        row_bytes => row_bytes / 4 * 3,
+    }
 }
 
 /// What the server's volumes need for the data that they have.
@@ -524,7 +658,7 @@ pub(crate) fn is_full(registry: &Registry, server: ServerId) -> bool {
 pub(crate) fn is_out_of_room(registry: &Registry, volume: &Volume) -> bool {
     let is_closed = |share: &Share| {
         members(registry.group(share.group))
-            .any(|it| registry.servers[&it].intent != Intent::Abandon && is_full(registry, it))
+            .any(|it| is_binding(registry, it, Purpose::Need) && is_full(registry, it))
     };
     quota_parts(volume) < need(volume, size_parts(volume)) && volume.shares.iter().all(is_closed)
 }
@@ -557,7 +691,7 @@ fn fair_parts(registry: &Registry, volume: &Volume, asked_parts: u64) -> u64 {
     };
     let of_share = |share: &Share| {
         let kept = members(registry.group(share.group))
-            .filter(|it| registry.servers[it].intent != Intent::Abandon);
+            .filter(|&it| is_binding(registry, it, Purpose::Wish));
         kept.map(|server| at(server, share)).min().unwrap_or(0)
     };
     volume.shares.iter().map(of_share).sum()

@@ -473,7 +473,7 @@ impl Parts<'_> {
         for share in &mut next.shares {
             share.epoch = self.registry.group(share.group).epoch;
         }
-        self.quotas.lower(&mut next);
+        self.quotas.lower(self.registry, &mut next);
         Some(next)
     }
 
@@ -530,7 +530,10 @@ impl Parts<'_> {
             return Outcome::Wait;
         }
 
-        let plan = volume.is_idle().then(|| self.placer().plan(volume));
+        let plan = volume.is_idle().then(|| match user.key == steward {
+            true => Some(self.placer().idle_plan(volume)),
+            false => self.placer().plan(volume),
+        });
         if let Some(None) = plan {
             return Outcome::Wait;
         }
@@ -561,7 +564,9 @@ impl Parts<'_> {
         self.quotas
             .handle_commit(self.registry, self.liveness, &next);
         if next.log.id != volume.log.id {
-            self.quotas.lower(&mut next);
+            self.quotas.lower(self.registry, &mut next);
+        } else if self.registry.is_current() {
+            self.quotas.top_up(self.registry, &mut next);
         }
         Some(next)
     }

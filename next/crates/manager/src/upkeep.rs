@@ -298,7 +298,7 @@ impl Upkeep {
             self.settling.remove(&id);
             commands.push(StewardCommand::StopSettling(id));
         }
-        if volume.is_idle() {
+        if volume.is_idle() && !registry.is_cleaning_wanted(id) {
             return;
         }
 
@@ -309,7 +309,8 @@ impl Upkeep {
         }
 
         // A sharer learns from the steward's close what has become of its writes.
-        let is_abandoned = volume.is_used_by(&steward)
+        let is_abandoned = volume.is_idle()
+            || volume.is_used_by(&steward)
             || registry.holder(id).is_none()
             || volume.user.is_none() && (volume.log.sharing.is_some() || !is_sole);
         let is_due = is_abandoned || self.has_holder_failed(placer, watchers, id);

@@ -13,6 +13,8 @@ use crate::{
 pub struct Demands {
     /// A commit that leaves this log.
     pub retire: Option<LogId>,
+    /// Commits that clean, since others need the space that the garbage takes.
+    pub clean: bool,
     /// A commit that names these pins.
     pub pins: Vec<PinId>,
     /// Any mode but the sole one calls for a commit that shares the volume.

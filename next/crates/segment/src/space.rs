@@ -66,14 +66,16 @@ impl Space {
         }
     }
 
-    /// Counts the segment in the next group instead, whatever room that seems to have, and gives its id there.
+    /// Counts the segment in the next group that may have room instead, and gives its id there.
     pub fn move_on(&self, segment: SegmentId) -> SegmentId {
         let mut counts = self.counts();
+        let parts = counts.unsettled.get(&segment).copied().unwrap_or(0);
         let position = counts.room.iter().position(|&(id, _)| id == segment.group);
-        let (group, _) = counts.room[position.map_or(0, |at| (at + 1) % counts.room.len())];
+        let (earlier, later) = counts.room.split_at(position.map_or(0, |at| at + 1));
+        let next = (later.iter().chain(earlier)).find(|&&(_, room)| room >= parts.into());
+        let group = next.map_or(segment.group, |&(group, _)| group);
         let moved = SegmentId { group, ..segment };
 
-        let parts = counts.unsettled.get(&segment).copied().unwrap_or(0);
         counts.add(segment, 0);
         counts.add(moved, parts);
         moved

@@ -32,13 +32,19 @@ struct State {
     reads: Option<Vec<oneshot::Sender<()>>>,
     damage: VecDeque<Damage>,
     rotten_rows: BTreeSet<Key>,
+    max_parts: Option<u64>,
 }
 
-/// A [`Storage`] of unlimited size. Nothing becomes durable until [`Memory::finish`].
+/// A [`Storage`] in memory. Nothing becomes durable until [`Memory::finish`].
 #[derive(Default)]
 pub struct Memory(RefCell<State>);
 
 impl Memory {
+    /// Makes the disk refuse more than so many parts.
+    pub fn limit(&self, parts: u64) {
+        self.0.borrow_mut().max_parts = Some(parts);
+    }
+
     /// Whether anything waits for [`Memory::finish`].
     pub fn is_busy(&self) -> bool {
         let state = self.0.borrow();
@@ -122,6 +128,7 @@ impl Memory {
             position,
             pieces,
             rotten_rows: state.rotten_rows.clone(),
+            max_parts: state.max_parts,
             ..State::default()
         }))
     }
@@ -226,6 +233,16 @@ impl Storage for Memory {
         parts: Vec<(u8, PartImage)>,
     ) -> Pending<Result<(), Full>> {
         let state = &mut *self.0.borrow_mut();
+        let stored = || {
+            state
+                .pieces
+                .values()
+                .map(|it| it.images.len())
+                .sum::<usize>()
+        };
+        if (state.max_parts).is_some_and(|max| (stored() + parts.len()) as u64 > max) {
+            return ready(Err(Full)).boxed_local();
+        }
         let (held, arriving) = Default::default();
         let piece = Piece {
             descriptor,

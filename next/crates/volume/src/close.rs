@@ -4,10 +4,10 @@
 //! would not have written is skipped as a whole. Nothing is read from the volume before the commit has
 //! landed, since another closer may decide otherwise about an entry that was never acknowledged.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stonework_index::{Changes, Cleaning};
-use stonework_map::{Afterwards, Credentials, Mark, Petition, Statement, Volume};
+use stonework_map::{Afterwards, Credentials, GroupId, Mark, Petition, Share, Statement, Volume};
 use stonework_mutant::mutant;
 use stonework_segment::part_blocks;
 use stonework_task::{Session, first};
@@ -17,6 +17,7 @@ use crate::buffer::Layer;
 use crate::commit::{Committer, MAX_RUNS, MAX_SEGMENTS};
 use crate::entry::{Body, Payload, Placed};
 use crate::extents::Place;
+use crate::garbage::clean_and_release;
 use crate::pack::Layout;
 use crate::petitioner::Petitioner;
 use crate::space::quota_parts;
@@ -33,8 +34,8 @@ pub struct Findings {
     pub skipped_entries: u64,
 }
 
-/// The steward's work: opens the volume in the generation after that of these credentials, closes its
-/// log if that needs it, and commits. It leaves the volume idle, or shared if the manager wants that.
+/// The steward's work: opens the volume in the generation after that of these credentials, and closes its
+/// log, or cleans it if it was idle. It leaves the volume idle, or shared if the manager wants that.
 /// It ends early if somebody else gets the volume.
 pub async fn settle(resources: Resources, tuning: Tuning, credentials: Credentials) {
     let (context, after) = (&resources.context, credentials.volume.generation);
@@ -46,7 +47,12 @@ pub async fn settle(resources: Resources, tuning: Tuning, credentials: Credentia
             return;
         }
         let committer = Committer::new(&manager, &resources);
-        let release = async { _ = close(&committer, committer.parting()).await };
+        let release = async {
+            match manager.session().volume().log.is_fenced {
+                true => _ = close(&committer, committer.parting()).await,
+                false => clean_and_release(&committer).await,
+            }
+        };
         let refresh = async {
             loop {
                 context.sleep(tuning.patience).await;
@@ -168,6 +174,7 @@ async fn replay(committer: &Committer, volume: &Volume) -> (Layer, Findings) {
 
     let credentials = committer.session().credentials();
     let (mut layer, mut applied) = (Layer::default(), 0);
+    let mut room = Room::of(volume);
     for (number, entry) in &entries {
         let segments = entry.body.segments();
         let mark = Mark {
@@ -177,7 +184,7 @@ async fn replay(committer: &Committer, volume: &Volume) -> (Layer, Findings) {
         let is_within_bounds = (layer.segments.len() + segments.len()) as u64 <= MAX_SEGMENTS
             && layer.extents.len() as u64 <= MAX_RUNS;
         let is_proven = |placed| is_proven(placed, mark, &credentials);
-        if is_within_bounds && segments.iter().all(is_proven) {
+        if is_within_bounds && segments.iter().all(is_proven) && room.take(segments) {
             applied += 1;
             layer.extents.extend(entry.extents(applied));
             (segments.iter()).for_each(|placed| layer.add_segment(&placed.segment));
@@ -190,6 +197,31 @@ async fn replay(committer: &Committer, volume: &Volume) -> (Layer, Findings) {
     };
     report(findings, volume);
     (layer, findings)
+}
+
+/// What the last commit has left of each quota. A liar that sends each segment to only n − f members can
+/// have more certified than that, and no commit may keep it.
+struct Room(BTreeMap<GroupId, u64>);
+
+impl Room {
+    fn of(volume: &Volume) -> Self {
+        let left = |share: &Share| {
+            let committed = volume.view.catalog(share.group).parts;
+            (share.group, share.quota_parts.saturating_sub(committed))
+        };
+        Self(volume.shares.iter().map(left).collect())
+    }
+
+    /// Takes room for all these segments, or for none.
+    fn take(&mut self, segments: &[Placed]) -> bool {
+        let mut left = self.0.clone();
+        let fits = segments.iter().try_for_each(|Placed { segment, .. }| {
+            let parts = left.get_mut(&segment.line.segment.group)?;
+            *parts = parts.checked_sub(segment.line.shape.parts() as u64)?;
+            Some(())
+        });
+        fits.map(|()| self.0 = left).is_some() || mutant!(keeps_notices_past_quota)
+    }
 }
 
 /// A notice counts only if its segment has the notice's own mark, for then no commit can have passed

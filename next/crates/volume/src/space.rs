@@ -14,11 +14,13 @@ use std::time::Duration;
 
 use stonework_index::{Cleaning, Index, Usage};
 use stonework_map::{BLOCK_BYTES, Code, Petition, Volume};
+use stonework_mutant::mutant;
 use stonework_segment::{Segments, part_blocks};
 use stonework_task::Time;
 
 use crate::Tuning;
 use crate::commit::Committer;
+use crate::garbage::{cleanable_parts, live_parts};
 use crate::pace::Pace;
 use crate::writer::Load;
 
@@ -42,12 +44,21 @@ pub fn working_quota_parts(volume: &Volume, live_blocks: u64) -> u64 {
 
 fn quota_with_index(part_blocks: u64, live_blocks: u64, index_parts: u64) -> u64 {
     let data = live_blocks.div_ceil(part_blocks);
-    let aged = (data * INDEX_BYTES_PER_BLOCK).div_ceil(BLOCK_BYTES as u64);
-    let index = index_parts.max(aged).max(1);
 
-    // The index has as much garbage as pages, and the holder and a closer may each write it anew. Each
-    // of the two also packs a part, and one more is being written.
-    data + data.div_ceil(12) + 4 * index + 3 + min_cleaning_parts(data)
+    // The holder and a closer may each write the index anew. Each of the two also packs a part, and one
+    // more is being written.
+    let reserves = 2 * aged_index_parts(data, index_parts) + 3;
+    settled_parts(data, index_parts) + reserves + min_cleaning_parts(data)
+}
+
+/// What so much data takes once it has been cleaned. The index has as much garbage as pages.
+pub fn settled_parts(data_parts: u64, index_parts: u64) -> u64 {
+    data_parts + data_parts.div_ceil(12) + 2 * aged_index_parts(data_parts, index_parts)
+}
+
+fn aged_index_parts(data_parts: u64, index_parts: u64) -> u64 {
+    let aged = (data_parts * INDEX_BYTES_PER_BLOCK).div_ceil(BLOCK_BYTES as u64);
+    index_parts.max(aged).max(1)
 }
 
 /// The least room in which the cleaner can gain a part, which for little data is room for all of it.
@@ -72,6 +83,8 @@ pub enum Effort {
     Count,
     /// It also copies the live blocks out of the emptiest parts.
     Clean,
+    /// It copies until little garbage is left, because the manager wants the space back.
+    Shrink,
 }
 
 /// Whether a write may fill its holes.
@@ -158,6 +171,11 @@ pub struct Space {
     /// No room is asked for before this, unless a write waits for the answer.
     ask_after: Time,
 
+    /// How often the reserve for the index has been halved. See [`Self::note_starvation`].
+    index_halvings: u32,
+    /// Whether a change has waited after a futile cleaning, since the manager last answered.
+    is_starving: bool,
+
     last: LastCommit,
     /// How long the last cleaning took for each part that it was allowed.
     time_per_part: Duration,
@@ -181,6 +199,8 @@ impl Space {
             wanted_room: None,
             refused_at: 0,
             ask_after: Time::ZERO,
+            index_halvings: 0,
+            is_starving: false,
             last: LastCommit::default(),
             time_per_part: Duration::from_micros(500),
         }
@@ -307,11 +327,16 @@ impl Space {
     pub fn note_answer(&mut self, asking: Asking) -> bool {
         let has_risen = self.quota() > asking.quota;
         if has_risen {
+            self.index_halvings = 0;
             self.ask_after = self.time();
             self.filling = 0;
         } else if self.quota() < asking.needed {
             self.refused_at = asking.sent_at;
+            if self.is_starving && !mutant!(believes_index_size) {
+                self.index_halvings = (self.index_halvings + 1).min(u64::BITS - 1);
+            }
         }
+        self.is_starving = false;
         has_risen
     }
 
@@ -334,12 +359,22 @@ impl Space {
         }
         let unpacked = self.parts(load.unpacked_blocks);
         let runs = load.frozen.runs + load.active_runs(self.part_blocks);
-        let holders = unpacked + self.index.commit_parts(runs as usize);
+        let holders = unpacked + self.index_parts(runs);
         let closers = match runs {
             0 => 0,
             _ => holders + load.packing_parts,
         };
         holders + closers
+    }
+
+    /// What is set aside for the pages of a commit of so many runs.
+    fn index_parts(&self, runs: u64) -> u64 {
+        let parts = self.index.commit_parts(runs as usize);
+        if self.index_halvings == 0 {
+            return parts;
+        }
+        let old_pages = self.index.commit_parts(0);
+        parts - old_pages + (old_pages >> self.index_halvings).max(1)
     }
 
     /// What the guest and the cleaner can share.
@@ -403,13 +438,26 @@ impl Space {
         if self.wants_count && !(has_counted && cleaning == Some(Time::ZERO)) {
             return Some((Time::ZERO, Effort::Count));
         }
+        if self.owes_space() && !(last.was_futile && cleaning.is_some()) {
+            let due = if last.was_futile {
+                last.next_due
+            } else {
+                Time::ZERO
+            };
+            return Some((due, Effort::Shrink));
+        }
         let rest = last.has_more.then_some((last.next_due, Effort::Drop));
         cleaning.map(|due| (due, Effort::Clean)).or(rest)
     }
 
     /// A change waits for space. If cleaning has not helped, pins or padding hold the quota.
+    ///
+    /// Or else the reserves do. They allow for rewriting the whole index, whose size a lying holder can
+    /// overstate. With no more quota to be had, the holder would wait for ever, so it reserves less. If
+    /// a commit then needs more, it waits for room, which that liar could have brought about anyway.
     pub fn note_starvation(&mut self) {
         if self.last.was_futile && self.time() >= self.ask_after {
+            self.is_starving = true;
             let needed = self.quota() + self.target_room();
             self.want(needed, needed);
         }
@@ -430,10 +478,11 @@ impl Space {
                 (cleaning, None)
             }
             Effort::Clean => self.plan_cleaning(load),
+            Effort::Shrink => self.plan_shrinking(load),
         };
 
         let free_parts = self.segments.free_parts();
-        let index_parts = self.index.commit_parts(load.active.runs as usize);
+        let index_parts = self.index_parts(load.active.runs);
         let taken = self.quota().saturating_sub(free_parts);
         self.committing = Some(Committing {
             effort,
@@ -469,6 +518,28 @@ impl Space {
         // The blocks that are not yet packed take their room twice.
         let share = (room - allowed_parts + load.packing_parts) * self.part_blocks;
         let blocks = share - self.pack_blocks().min(share / 2);
+        (cleaning, Some(Pace::new(self.time(), expected, blocks)))
+    }
+
+    /// Whether the manager wants garbage cleaned away.
+    fn owes_space(&self) -> bool {
+        let credentials = self.segments.session().credentials();
+        credentials.demands.clean && cleanable_parts(&credentials.volume) > 0
+    }
+
+    /// The guest goes on meanwhile, and is given half of what the copies should gain.
+    fn plan_shrinking(&self, load: &Load) -> (Cleaning, Option<Pace>) {
+        let (volume, room) = (self.segments.session().volume(), self.room(load));
+        let most = self.parts(self.tuning.cleaning_blocks);
+        let cleaning = Cleaning {
+            wanted_parts: cleanable_parts(&volume) + load.active.parts,
+            allowed_parts: (room / 2).min(most).max(self.cleaners_parts().min(room)),
+            recount: self.last.effort != Effort::Shrink || room == 0,
+        };
+        let copied_parts = cleaning.allowed_parts.min(live_parts(&volume));
+        let gain = cleaning.wanted_parts.saturating_mul(copied_parts) / live_parts(&volume).max(1);
+        let expected = self.time_per_part.mul_f64(copied_parts as f64);
+        let blocks = gain.max(1) * self.part_blocks / 2;
         (cleaning, Some(Pace::new(self.time(), expected, blocks)))
     }
 
@@ -513,7 +584,9 @@ impl Space {
         self.last = LastCommit {
             effort: commit.effort,
             has_more: commit.has_more,
-            was_futile: commit.effort == Effort::Clean && !has_gained && !commit.has_more,
+            was_futile: matches!(commit.effort, Effort::Clean | Effort::Shrink)
+                && !has_gained
+                && !commit.has_more,
             next_due: self.time() + self.tuning.patience,
         };
     }

@@ -318,6 +318,7 @@ impl Tenure {
             let is_answered = self.shared.manager.ask(asking.petition()).await;
             let is_granted = is_answered && self.space.borrow_mut().note_answer(asking);
             self.decided.notify();
+            self.shared.work.notify();
 
             if is_answered {
                 backoff = self.shared.manager.backoff();

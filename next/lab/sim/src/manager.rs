@@ -220,6 +220,7 @@ impl Manager {
                 .collect(),
             demands: Demands {
                 claim: Default::default(),
+                clean: false,
                 retire: is_unwanted.then_some(log.id),
                 pins: facts.wanted_pins.clone(),
                 mode: facts.sharers.mode(),

@@ -380,11 +380,15 @@ impl Plan<'_> {
                         && self.space.excess_with(it, bytes) == 0
                 }
             };
+            // A full leaver may have had no room for some of its shard.
+            let is_ready = |it| {
+                it == leaver && fill.is_some() || self.liveness.is_whole(self.registry, it, &group)
+            };
             let better = loads.candidates.iter().copied().filter(is_better);
             let mut eligible = self.eligible(loads, &group, leaver, better).into_iter();
             if let Some(target) =
                 eligible.find(|&it| self.is_free(loads, it) && self.has_room(&group, it))
-                && members(&group).all(|it| self.liveness.is_whole(self.registry, it, &group))
+                && members(&group).all(is_ready)
                 && self.has_heard_since_arrival(&group, target)
             {
                 let cause = fill.map_or(Cause::Rebalance, Cause::Overfull);

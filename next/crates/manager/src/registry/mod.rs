@@ -92,6 +92,8 @@ pub(crate) struct Registry {
     applied_requests: HashSet<u128>,
     /// The servers whose journal positions have risen since they were last stored.
     unsaved_standings: BTreeSet<ServerId>,
+    /// The volumes whose garbage is to be cleaned away. A new manager finds that out for itself.
+    wanted_cleanings: BTreeSet<VolumeId>,
 }
 
 /// There is no `DerefMut`, so the tables can be read from outside and cannot be changed.
@@ -137,6 +139,7 @@ impl Registry {
             applied_requests: (state.idempotency_keys.values())
                 .map(|key| key.request)
                 .collect(),
+            wanted_cleanings: BTreeSet::new(),
             unsaved_standings: BTreeSet::new(),
             state,
             key,
@@ -870,6 +873,7 @@ impl Registry {
                 .collect(),
             demands: Demands {
                 claim: Default::default(),
+                clean: self.is_cleaning_wanted(id),
                 retire: entry.retiring_log.filter(|_| entry.is_retiring()),
                 pins: Vec::new(),
                 mode: self.mode(id),
@@ -894,7 +898,7 @@ impl Registry {
             volume.generation,
             volume.size_bytes,
             volume.limits,
-            entry.retiring_log,
+            (entry.retiring_log, self.is_cleaning_wanted(id)),
             self.mode(id),
             volume.grants.epoch,
             groups,
@@ -958,6 +962,17 @@ impl Registry {
     /// Has the volume looked at for a record that follows from no change to its entry.
     pub(crate) fn want_record(&mut self, id: VolumeId) {
         self.events.push(Event::RecordWanted(id));
+    }
+
+    /// Tells the holders of these volumes to clean, and no others.
+    pub(crate) fn want_cleanings(&mut self, volumes: BTreeSet<VolumeId>) {
+        let changed = &volumes ^ &self.wanted_cleanings;
+        self.wanted_cleanings = volumes;
+        changed.into_iter().for_each(|id| self.tell_attached(id));
+    }
+
+    pub(crate) fn is_cleaning_wanted(&self, id: VolumeId) -> bool {
+        self.wanted_cleanings.contains(&id)
     }
 
     fn want(&mut self, id: VolumeId) -> &mut VolumeEntry {

@@ -5,6 +5,7 @@ mod attachments;
 mod doubts;
 mod extremes;
 mod faults;
+mod full_clusters;
 mod membership;
 mod restores;
 mod retirement;

@@ -128,11 +128,19 @@ fn a_full_cluster_refuses_only_new_blocks_and_takes_them_again_after_a_deletion(
 }
 
 #[test]
-fn a_liar_gets_no_more_than_its_volume_could_use() {
-    let mut world = World::new(6);
-    world.create("v", 64 * MIB).unwrap();
-    world.attach(A, "v", false).unwrap();
-    assert!(ask(&mut world, "v", u64::MAX, u64::MAX) < 3 * 256);
+fn a_liar_keeps_no_more_than_its_volume_could_use() {
+    let mut world = World::with_disks(6, 1200, 8 * MIB);
+    for (name, size_bytes) in [("liar", 16 * MIB), ("other", 4096 * MIB)] {
+        world.create(name, size_bytes).unwrap();
+    }
+    world.attach(A, "liar", false).unwrap();
+    let unasked_parts = ask(&mut world, "liar", 0, 0);
+    assert!(ask(&mut world, "liar", u64::MAX, u64::MAX) < unasked_parts + 3 * 64);
+
+    world.attach(B, "other", false).unwrap();
+    world.open(B, "other");
+    assert_eq!(world.fill(B, "other", 4096, 1), Err(Error::Full));
+    assert!(ask(&mut world, "liar", u64::MAX, u64::MAX) < 3 * 64);
 }
 
 #[test]
@@ -205,12 +213,12 @@ fn adding_servers_cures_a_full_cluster() {
     world.fill(A, "v", 48, 2).unwrap();
 }
 
-/// An open bug: a server's word on its own capacity is believed.
 #[test]
-#[should_panic(expected = "Full")]
 fn one_server_that_claims_a_tiny_disk_stops_no_new_blocks() {
     let mut world = World::new(6);
+    world.servers[0].is_faulty = true;
     world.servers[0].usage.slots = 1;
+    world.servers[0].usage.row_bytes = 0;
     world.run(5 * SECOND);
     world.create_on(A, "v", MIB);
     world.fill(A, "v", 1, 1).unwrap();

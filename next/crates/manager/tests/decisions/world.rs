@@ -59,7 +59,12 @@ pub struct Server {
     pub is_deaf: bool,
     /// It never says that it has all the parts of a later revision than this.
     pub whole_at_most: u64,
+    /// It may lie about its size, so it may be promised more than it says it has.
+    pub is_faulty: bool,
+    /// How long its disk takes to make anything durable.
+    pub disk_delay: Duration,
     pub revocations: Revocations,
+    durable_at: Option<Instant>,
     id: ServerId,
     domain: String,
     run: Option<(Driver, Member)>,
@@ -202,7 +207,10 @@ impl World {
             address: format!("{name}:1"),
             is_deaf: false,
             whole_at_most: u64::MAX,
+            is_faulty: false,
+            disk_delay: Duration::ZERO,
             revocations: Revocations::default(),
+            durable_at: None,
             id: view.id,
             domain: view.domain,
             run: None,
@@ -227,7 +235,7 @@ impl World {
 
     pub fn kill(&mut self, index: usize) {
         let server = &mut self.servers[index];
-        (server.run, server.report_at) = (None, None);
+        (server.run, server.report_at, server.durable_at) = (None, None, None);
         server.disk = server.disk.after_crash(0).into();
         let (id, key) = (server.id, server.key.public());
         if let Some(link) = server.link.take() {
@@ -286,6 +294,76 @@ impl World {
             .flat_map(|it| &it.shares)
             .map(|it| it.stored_parts)
             .sum()
+    }
+
+    /// The sum of the quotas of the server's shares.
+    pub fn promised_parts(&self, index: usize) -> u64 {
+        self.shares_at(index)
+            .map(|(_, share)| share.quota_parts)
+            .sum()
+    }
+
+    /// Whether the server has every committed part of its shares.
+    pub fn is_whole(&self, index: usize) -> bool {
+        let report = self.servers[index].run.as_ref().unwrap().1.report();
+        self.shares_at(index).all(|(volume, share)| {
+            let mut statuses = report
+                .iter()
+                .flat_map(|it| &it.volumes)
+                .filter(|it| it.volume == volume.id)
+                .flat_map(|it| &it.shares);
+            statuses.any(|it| it.group == share.group && it.whole_at >= volume.revision)
+        })
+    }
+
+    fn shares_at(&self, index: usize) -> impl Iterator<Item = (Verified<Volume>, Share)> {
+        let id = self.servers[index].id;
+        let kept = self.manager.volumes().filter(|it| !it.volume.is_deleted);
+        kept.flat_map(move |Credentials { volume, groups, .. }| {
+            let groups = groups
+                .into_iter()
+                .filter(move |it| it.members.iter().any(|seat| seat.endpoint.server == id));
+            groups.map(move |group| (volume.clone(), *volume.share(group.id).unwrap()))
+        })
+    }
+
+    /// The state of each volume, for the message of a failure.
+    pub fn describe(&self) -> String {
+        let line = |Credentials {
+                        volume,
+                        groups,
+                        demands,
+                        ..
+                    }| {
+            let share = |(share, group): (&Share, &Verified<Group>)| {
+                let parts = volume.view.catalog(share.group).parts;
+                let members = Vec::from_iter(
+                    group
+                        .members
+                        .iter()
+                        .map(|it| self.index_of(it.endpoint.server)),
+                );
+                format!("{parts}/{} on {members:?}", share.quota_parts)
+            };
+            let live_parts = volume::live_parts(&volume);
+            format!(
+                "{} MiB, revision {}, idle {}, fenced {}, {live_parts} live parts need {}, {demands:?}, {}\n",
+                volume.size_bytes / MIB,
+                volume.revision,
+                volume.is_idle(),
+                volume.log.is_fenced,
+                volume::working_quota_parts(&volume, live_parts * 64),
+                Vec::from_iter(volume.shares.iter().zip(&groups).map(share)).join(", "),
+            )
+        };
+        let kept = self.manager.volumes().filter(|it| !it.volume.is_deleted);
+        let servers = (self.servers.iter().enumerate())
+            .map(|(index, it)| (self.promised_parts(index), it.usage.slots, it.is_faulty));
+        format!(
+            "{}promised, slots, faulty: {:?}",
+            String::from_iter(kept.map(line)),
+            Vec::from_iter(servers)
+        )
     }
 
     fn index_of(&self, server: ServerId) -> usize {
@@ -572,6 +650,7 @@ impl World {
         self.wait_for(task);
     }
 
+    #[track_caller]
     pub fn wait_for<T>(&mut self, task: Task<T>) -> T {
         self.run_until(|_| task.is_finished());
         task.now_or_never().unwrap()
@@ -635,11 +714,12 @@ impl World {
         self.settle();
     }
 
+    #[track_caller]
     pub fn run_until(&mut self, mut condition: impl FnMut(&mut Self) -> bool) {
         let end = self.now + PATIENCE;
         self.settle();
         while !condition(self) {
-            assert!(self.now < end, "stalled");
+            assert!(self.now < end, "stalled\n{}", self.describe());
             self.now = self.next_due();
             self.settle();
         }
@@ -650,7 +730,8 @@ impl World {
             .drivers()
             .filter_map(|(_, it)| it.poll_timeout())
             .map(|it| self.origin + it);
-        let reports = self.servers.iter().filter_map(|it| it.report_at);
+        let reports =
+            (self.servers.iter()).flat_map(|it| it.report_at.into_iter().chain(it.durable_at));
         let watches = self
             .hosts
             .iter()
@@ -733,6 +814,9 @@ impl World {
 
         let mut is_busy = false;
         for index in 0..self.servers.len() {
+            let server = &mut self.servers[index];
+            let is_due = server.disk_delay.is_zero()
+                || server.durable_at.take_if(|at| *at <= self.now).is_some();
             let Server {
                 run: Some((driver, member)),
                 disk,
@@ -743,8 +827,10 @@ impl World {
                 continue;
             };
             driver.run();
-            is_busy |= disk.is_busy();
-            disk.finish();
+            if is_due {
+                is_busy |= disk.is_busy();
+                disk.finish();
+            }
             driver.run();
             while let Some((reply_to, response)) = member.poll_response() {
                 is_busy = true;
@@ -753,7 +839,13 @@ impl World {
                     driver.handle_response(*id, response);
                 }
             }
-            is_busy |= disk.is_busy();
+            if disk.is_busy() {
+                let server = &mut self.servers[index];
+                match server.disk_delay {
+                    Duration::ZERO => is_busy = true,
+                    delay => _ = server.durable_at.get_or_insert(self.now + delay),
+                }
+            }
             self.report(index);
         }
         is_busy
@@ -988,9 +1080,11 @@ impl World {
             }
         }
         for (server, (parts, log_bytes)) in promised {
-            let usage = self.servers[self.index_of(server)].usage;
+            let Server {
+                usage, is_faulty, ..
+            } = self.servers[self.index_of(server)];
             assert!(
-                parts <= usage.slots && log_bytes <= usage.row_bytes / 4 * 3,
+                is_faulty || parts <= usage.slots && log_bytes <= usage.row_bytes / 4 * 3,
                 "more is promised than there is"
             );
         }

@@ -228,9 +228,7 @@ fn a_size_of_the_index_that_is_too_low_stops_no_trim() {
     a_thin_volume_is_trimmed_after(0);
 }
 
-/// An open bug: the reserves follow the hint, up to four times what the volume stores.
 #[test]
-#[should_panic(expected = "the trim waits")]
 fn a_size_of_the_index_that_is_too_high_stops_no_trim() {
     a_thin_volume_is_trimmed_after(u64::MAX);
 }
