@@ -9,7 +9,7 @@ use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
-use stonework_map::{Access, Credentials, Declined, Petition};
+use stonework_map::{Access, Credentials, Declined, Petition, ServerId};
 use stonework_volume::{Error, Reply, Request, Span};
 
 use crate::attachment::Attachment;
@@ -110,6 +110,13 @@ impl Volume {
     /// The volume's signed records, as the manager last gave them.
     pub fn credentials(&self) -> Credentials {
         self.0.attachment.credentials()
+    }
+
+    /// The servers that a small write at this offset goes to, in the order of their positions. They are
+    /// the members of the volume's log, whatever the offset is.
+    pub fn servers_at(&self, _offset: u64) -> Vec<ServerId> {
+        let volume = self.credentials().volume;
+        volume.log.members.iter().map(|seat| seat.server).collect()
     }
 
     /// Reads any range. What was never written reads as zeros.

@@ -166,13 +166,10 @@ impl Story {
         let observer = self.cluster.add_client("observer")?;
         self.admin
             .attach(VOLUME, "observer", Access::ReadOnly, false)?;
-        let credentials = observer.client()?.open(VOLUME)?.credentials;
+        let credentials = observer.client()?.find(VOLUME)?.credentials;
         let servers = self.admin.list_servers()?;
         self.admin.detach(VOLUME, Some("observer"))?;
-        let group = credentials
-            .groups
-            .iter()
-            .find(|group| group.id == credentials.volume.group_of(0));
+        let group = credentials.groups.first();
         let shards = group.context("the volume has no group")?.members.iter();
         let views = shards.filter_map(|shard| {
             servers

@@ -85,7 +85,7 @@ impl Client {
 }
 
 fn watch(mut manager: ManagerClient, disks: &[Disk]) {
-    let (mut seen, mut revisions) = (0, BTreeMap::new());
+    let (mut seen, mut news) = (0, BTreeMap::new());
     loop {
         let Ok(attachments) = manager.watch(seen, &[], WATCH) else {
             std::thread::sleep(RETRY_PAUSE);
@@ -93,9 +93,9 @@ fn watch(mut manager: ManagerClient, disks: &[Disk]) {
         };
         seen = attachments.digest;
         for attachment in attachments.list {
-            if revisions
-                .insert(attachment.volume, attachment.revision)
-                .is_some_and(|old| old < attachment.revision)
+            if news
+                .insert(attachment.volume, attachment.news)
+                .is_some_and(|old| old != attachment.news)
                 && let Some(disk) = disks
                     .iter()
                     .find(|disk| disk.volume.credentials().volume.id == attachment.volume)

@@ -116,7 +116,7 @@ fn find_groups(plan: &Plan, admin: &mut ManagerClient, code: Code) -> Result<Gro
         };
         admin.attach(&name, NODE, Access::ReadOnly, false)?;
         let known = groups.len();
-        for group in node.open(&name)?.credentials.groups {
+        for group in node.find(&name)?.credentials.groups {
             groups.insert(
                 group.id,
                 group

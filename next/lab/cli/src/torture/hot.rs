@@ -252,7 +252,6 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 /// until `end_ns`.
 fn lie(cluster: &Cluster, history: &Path, blocks: u64, end_ns: u64) -> Result<()> {
     use client::Mode::*;
-    server::report_garbage_falsely(cluster, LYING_SERVER, VOLUME)?;
     let target = client::Target::of(cluster)?;
     let recorder = Recorder::create(history, Clock::local())?;
 

@@ -60,9 +60,6 @@ pub struct Arguments {
     /// Also have Porcupine judge the start of the busiest blocks. This needs Go and the source tree
     #[arg(long)]
     porcupine: bool,
-    /// Kill 2f servers before the last reads, also at the codes whose reads can spare one fewer
-    #[arg(long)]
-    read_beside_2f_dead: bool,
     #[command(flatten)]
     testbed: TestbedArguments,
 }
@@ -95,11 +92,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let mut rounds = (1..).take_while(|_| Instant::now() < deadline);
     let played = rounds.try_for_each(|number| nemesis.play_round(&mut pools, number));
     let played = nemesis.clients.stop_load(played.is_err()).and(played);
-    let needed = match arguments.read_beside_2f_dead {
-        true => code.decision_quorum(),
-        false => code.decision_quorum().max(code.lasting_quorum()),
-    };
-    let played = played.and_then(|()| final_reads(&mut nemesis, seed, code.width() - needed));
+    let played = played.and_then(|()| final_reads(&mut nemesis, seed, 2 * code.faults()));
     let played = played.and_then(|()| {
         nemesis
             .clients

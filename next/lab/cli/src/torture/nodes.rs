@@ -26,10 +26,6 @@ pub(crate) const MANAGER: &str = "manager";
 /// How long anything that must happen may take. It is generous, because the machine may be small
 /// and busy.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(120);
-/// These two are lower than the defaults, so that lying clients meet their quota, and garbage
-/// collection races with the faults, within one round.
-const QUOTA_BYTES: u32 = 32 << 20;
-const ABANDONED_AFTER_SECONDS: u32 = 2;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,9 +84,6 @@ impl Nodes {
         node.configure(|config| {
             config["manager"]["addresses"] = self.manager.addresses.clone().into();
             if let Some(front) = front {
-                let protocol =
-                    toml::toml! { quota_bytes = QUOTA_BYTES abandoned_after_seconds = ABANDONED_AFTER_SECONDS };
-                config.insert("protocol".into(), protocol.into());
                 config.insert("advertise".into(), front.to_string().into());
             }
         })

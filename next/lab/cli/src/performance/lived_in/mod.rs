@@ -8,7 +8,6 @@
 //!
 //! Invariant: every answer is checked, and a wrong one voids all figures of its subject.
 
-mod scale;
 mod summary;
 mod trial;
 
@@ -56,7 +55,7 @@ pub struct Arguments {
     /// Stored data as a percentage of `capacity_bytes`. Each gets a cluster of its own
     #[arg(long, value_delimiter = ',', default_value = "85", value_parser = clap::value_parser!(u8).range(1..=100))]
     fill: Vec<u8>,
-    /// The rows to measure [default: all but compare and scale]
+    /// The rows to measure [default: all but compare]
     #[arg(long, value_enum, value_delimiter = ',')]
     rows: Vec<Row>,
     /// The erasure code. There are as many servers, or OSDs, as it is wide
@@ -150,9 +149,6 @@ enum Row {
     /// 1 MiB sequential writes
     #[value(name = "write-1m")]
     Write1m,
-    /// One server with 3 and with 30 million fragments, in clusters of their own. The counts follow
-    /// --data
-    Scale,
 }
 
 /// All that one run has measured.
@@ -230,7 +226,7 @@ impl Arguments {
 
     fn has_row(&self, row: Row) -> bool {
         if self.rows.is_empty() {
-            !matches!(row, Row::Compare | Row::Scale)
+            row != Row::Compare
         } else {
             self.rows.contains(&row)
         }
@@ -383,9 +379,7 @@ pub(crate) fn measure(arguments: &Arguments, interrupted: &AtomicBool) -> Result
         eprintln!("== {}", column.name());
         fs::create_dir_all(arguments.folder())?;
 
-        if let Err(error) =
-            trial::measure(arguments, column).and_then(|()| scale::measure(arguments, column))
-        {
+        if let Err(error) = trial::measure(arguments, column) {
             let error = format!("{error:#}");
             eprintln!("== {} FAILED: {error}", column.name());
             if error.contains("WRONG ANSWER") {

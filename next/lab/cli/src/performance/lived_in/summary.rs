@@ -28,7 +28,7 @@ enum Goal {
     TimesReplicas(f64),
 }
 
-const LINES: [(&str, Figure, Goal); 35] = {
+const LINES: [(&str, Figure, Goal); 31] = {
     use Figure::{Milliseconds, Plain, Quotient, Rate};
     [
         ("times overwritten", Plain("/age_passes"), Goal::None),
@@ -137,29 +137,6 @@ const LINES: [(&str, Figure, Goal); 35] = {
         ),
         ("pages compared", Plain("/comparing-pages"), Goal::None),
         ("extents listed", Plain("/comparing-listings"), Goal::None),
-        (
-            "large: fragments",
-            Plain("/scale-large/fragments"),
-            Goal::None,
-        ),
-        (
-            "large: writes/s",
-            Plain("/scale-large/writes_per_second"),
-            Goal::None,
-        ),
-        (
-            "large/small",
-            Quotient(
-                "/scale-large/writes_per_second",
-                "/scale-small/writes_per_second",
-            ),
-            Goal::AtLeast(0.8),
-        ),
-        (
-            "large: start s",
-            Plain("/scale-large/start_seconds"),
-            Goal::AtMost(5.0),
-        ),
     ]
 };
 

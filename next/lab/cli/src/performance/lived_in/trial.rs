@@ -30,10 +30,6 @@ const VICTIM: &str = "server-1";
 
 /// Starts the column's subject, and measures the chosen rows on it.
 pub(super) fn measure(arguments: &Arguments, column: &mut Column) -> Result<()> {
-    if arguments.rows == [Row::Scale] {
-        return Ok(());
-    }
-
     let (mut stonework, mut pids) = (None, Vec::new());
     let uris = match column.subject {
         Subject::Stonework | Subject::Cached => {

@@ -28,7 +28,7 @@ pub(super) fn server_faults() -> Vec<Fault> {
 }
 
 pub(super) fn client_faults() -> Vec<Fault> {
-    client::Mode::ALL
+    client::Mode::SHARERS
         .map(|mode| {
             fault(format!("client-{mode}"), move |nemesis| {
                 attack(nemesis, mode)
