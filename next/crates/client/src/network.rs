@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 use stonework_links::ServerLinks;
 use stonework_map::{Credentials, Declined, Petition, ServerId, Suspect, VolumeId};
-use stonework_task::{Context, Driver, PetitionId, Task, Time};
+use stonework_task::{Context, Driver, PetitionId, Task, Time, first};
 use stonework_volume::{Counters, Error, Reply, Request, Resources};
 
 use crate::attachment::{Attachment, RELEASE_TIMEOUT, Stage};
@@ -123,7 +123,7 @@ pub struct Network {
     /// When to look at a volume again. An entry may outlast its reason.
     timers: BTreeSet<(Time, VolumeId)>,
     outbox: Rc<RefCell<Outbox>>,
-    /// The counters of the holders that are gone.
+    /// The counters of the links, and of the holders that are gone.
     past_counters: Counters,
 }
 
@@ -133,6 +133,23 @@ struct Outbox {
     results: VecDeque<Ended>,
     /// The attachments whose holders have ended or are given up, and why.
     ended: Vec<(Attachment, Error)>,
+    /// Counts the requests that have succeeded.
+    counters: Counters,
+}
+
+impl Outbox {
+    fn deliver(&mut self, id: RequestId, is_trim: bool, result: Result<Reply, Error>) {
+        match result {
+            Ok(Reply::Read { rounds, .. }) => {
+                self.counters.reads += 1;
+                self.counters.read_rounds += u64::from(rounds);
+            }
+            Ok(Reply::Done) if is_trim => self.counters.trims += 1,
+            Ok(Reply::Done) => self.counters.writes += 1,
+            _ => {}
+        }
+        self.results.push_back((id, result));
+    }
 }
 
 struct HeldVolume {
@@ -223,6 +240,8 @@ impl Network {
         self.receive();
         let now = Instant::now();
         self.links.send(&self.driver, now);
+        let before = std::mem::replace(&mut self.past_counters.messages, self.links.sent());
+        self.past_counters.batches += u64::from(before < self.links.sent());
         self.send_petitions();
 
         while let Some(accusation) = self.driver.poll_accusation() {
@@ -253,7 +272,8 @@ impl Network {
             .volumes
             .values()
             .map(|held| held.opening.handle.counters());
-        present.fold(self.past_counters, add_counters)
+        let own = add_counters(self.past_counters, self.outbox.borrow().counters);
+        present.fold(own, add_counters)
     }
 
     fn context(&self) -> &Context {
@@ -297,10 +317,17 @@ impl Network {
         let observed = opening.clone();
         let (opened, outbox) = (attachment.clone(), self.outbox.clone());
         let observer = self.context().spawn(async move {
-            if observed.handle.ready().await.is_ok() {
-                opened.advance(Stage::Ready);
-            }
-            let reason = observed.handle.ended().await;
+            let ended = async {
+                if observed.handle.ready().await.is_ok() {
+                    opened.advance(Stage::Ready);
+                }
+                observed.handle.ended().await
+            };
+            let voided = async {
+                observed.handle.voided(opened.id()).await;
+                Error::Fenced
+            };
+            let reason = first(ended, voided).await;
             outbox.borrow_mut().ended.push((opened, reason));
         });
         let held = HeldVolume {
@@ -346,8 +373,9 @@ impl Network {
             }
             let (opening, outbox) = (held.opening.clone(), self.outbox.clone());
             let deliver = async move {
+                let is_trim = matches!(request, Request::Trim { .. });
                 let result = opening.call(request).await;
-                outbox.borrow_mut().results.push_back((id, result));
+                outbox.borrow_mut().deliver(id, is_trim, result);
             };
             context.spawn(deliver).detach();
         }

@@ -7,9 +7,9 @@
 //!
 //! **Rule.** Before a write starts, its [`Fingerprint`] goes into the attachment's *ledger*, which is
 //! a file. A reply may be lost, so the entry stays until the client shows that it has the reply: it
-//! uses the request's cookie again, or says that it is leaving. A write that matches an entry from
-//! before its connection's first write, or of a connection that has been lost, is refused. It takes
-//! that entry's place, since the refusal may be lost too. A new write that happens to match is
+//! uses the request's cookie again, or says that it is leaving. A write that matches another
+//! connection's entry is refused, since the gateway may not have seen that connection end. It takes
+//! the entry's place, since the refusal may be lost too. A new write that happens to match is
 //! refused as well, once.
 //!
 //! The file is synced only when it is opened and closed. So a crash of the host loses entries, and
@@ -35,7 +35,7 @@ const MAX_ENTRIES: usize = 2048;
 /// writes have been answered. QEMU has at most 16 requests in flight, and Linux 128.
 const MAX_ANSWERED_WRITES: usize = 256;
 
-/// A client sends its second copies before it has made this many other writes on its new connection.
+/// A client sends its second copies before it has made this many other writes since its connection was lost.
 const MAX_SUSPECT_WRITES: u64 = 1 << 16;
 
 /// The smallest block. The first part of a write in [parts](crate::parts) has at least so much.
@@ -163,6 +163,7 @@ struct LedgerFile {
     entries: BTreeMap<u64, Entry>,
     free_rows: Vec<usize>,
     last_number: u64,
+    connections: u64,
     has_lost_entries: bool,
     is_closed: bool,
 }
@@ -170,15 +171,18 @@ struct LedgerFile {
 struct Entry {
     row: usize,
     fingerprint: Fingerprint,
-    /// The ledger's last number when the write's connection was lost, if this process has seen that.
+    /// The number of the write's connection, or 0 for one of an earlier process.
+    connection: u64,
+    /// The ledger's last number when the write's connection was lost, or else when the file was opened.
     lost_at: Option<u64>,
 }
 
 impl Entry {
-    fn new(row: usize, fingerprint: Fingerprint) -> Self {
+    fn new(row: usize, fingerprint: Fingerprint, connection: u64) -> Self {
         Self {
             row,
             fingerprint,
+            connection,
             lost_at: None,
         }
     }
@@ -210,12 +214,17 @@ impl Ledger {
         {
             match number {
                 0 => free_rows.push(row),
-                _ => drop(entries.insert(number, Entry::new(row, Fingerprint(fingerprint)))),
+                _ => drop(entries.insert(number, Entry::new(row, Fingerprint(fingerprint), 0))),
             }
+        }
+        let last_number = entries.keys().next_back().copied().unwrap_or(0);
+        for entry in entries.values_mut() {
+            entry.lost_at = Some(last_number);
         }
         Ok(Self(Arc::new(Mutex::new(LedgerFile {
             file,
-            last_number: entries.keys().next_back().copied().unwrap_or(0),
+            last_number,
+            connections: 0,
             entries,
             free_rows,
             has_lost_entries,
@@ -226,7 +235,12 @@ impl Ledger {
 
 impl LedgerFile {
     /// Returns the entry's number. The entry takes the row of the one that it `replaces`, if any.
-    fn add(&mut self, fingerprint: Fingerprint, replaces: Option<u64>) -> io::Result<u64> {
+    fn add(
+        &mut self,
+        fingerprint: Fingerprint,
+        connection: u64,
+        replaces: Option<u64>,
+    ) -> io::Result<u64> {
         if self.is_closed {
             return Err(io::Error::other("the gateway is stopping"));
         }
@@ -246,7 +260,8 @@ impl LedgerFile {
             Some(number) => drop(self.entries.remove(&number)),
             None => drop(self.free_rows.pop()),
         }
-        self.entries.insert(number, Entry::new(row, fingerprint));
+        self.entries
+            .insert(number, Entry::new(row, fingerprint, connection));
         self.last_number = number;
         Ok(number)
     }
@@ -283,20 +298,22 @@ struct UnconfirmedWrite {
 pub(crate) struct ResendGuard {
     ledger: Ledger,
     may_outlive_host: bool,
-    /// The number of the last entry before this connection's first write.
-    last_earlier_number: Option<u64>,
-    writes: u64,
+    connection: u64,
     unanswered: VecDeque<UnconfirmedWrite>,
     answered: VecDeque<UnconfirmedWrite>,
 }
 
 impl ResendGuard {
     pub fn new(ledger: Ledger, may_outlive_host: bool) -> Self {
+        let connection = {
+            let mut file = lock(&ledger.0);
+            file.connections += 1;
+            file.connections
+        };
         Self {
             ledger,
             may_outlive_host,
-            last_earlier_number: None,
-            writes: 0,
+            connection,
             unanswered: VecDeque::new(),
             answered: VecDeque::new(),
         }
@@ -309,17 +326,15 @@ impl ResendGuard {
             return Err(Doubt::EntriesLost);
         }
 
-        self.writes += 1;
-        let last_earlier_number = *self.last_earlier_number.get_or_insert(ledger.last_number);
-        let may_be_resent = |number, entry: &Entry| {
-            number <= last_earlier_number && self.writes <= MAX_SUSPECT_WRITES
-                || (entry.lost_at).is_some_and(|it| ledger.last_number - it < MAX_SUSPECT_WRITES)
+        let may_be_resent = |entry: &Entry| {
+            entry.connection != self.connection
+                && (entry.lost_at).is_none_or(|it| ledger.last_number - it < MAX_SUSPECT_WRITES)
         };
         let first_copy = ledger.entries.iter().find_map(|(&number, entry)| {
-            (entry.fingerprint == fingerprint && may_be_resent(number, entry)).then_some(number)
+            (entry.fingerprint == fingerprint && may_be_resent(entry)).then_some(number)
         });
 
-        let number = ledger.add(fingerprint, first_copy)?;
+        let number = ledger.add(fingerprint, self.connection, first_copy)?;
         (self.unanswered).push_back(UnconfirmedWrite { cookie, number });
         first_copy.map_or(Ok(()), |_| Err(Doubt::MayBeResent))
     }
@@ -441,11 +456,11 @@ mod tests {
     }
 
     #[test]
-    fn equal_writes_are_made_by_connections_that_work_side_by_side_or_after_a_disconnect() {
+    fn an_equal_write_is_made_only_on_the_same_connection_or_after_a_disconnect() {
         let ledger = Host::new().start_gateway(BOOT);
         let (mut one, mut other) = (connect(&ledger), connect(&ledger));
         assert!(write(&mut one, 1, 1) && write(&mut other, 1, 2));
-        assert!(write(&mut one, 2, 7) && write(&mut one, 3, 7) && write(&mut other, 2, 7));
+        assert!(write(&mut one, 2, 7) && write(&mut one, 3, 7) && !write(&mut other, 2, 7));
 
         one.handle_disconnect();
         other.handle_disconnect();

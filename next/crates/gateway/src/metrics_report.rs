@@ -209,7 +209,55 @@ fn fill_holders(encoder: &mut MetricsEncoder, report: &MetricsReport) {
         "Reads that were repeated because too few servers had the blocks.",
         all.read_retries,
     );
+    count(
+        "gateway_read_rounds_total",
+        "The round trips that reads took.",
+        all.read_rounds,
+    );
+    count(
+        "gateway_messages_total",
+        "Messages sent to servers.",
+        all.messages,
+    );
+    count(
+        "gateway_flow_limited_total",
+        "Times that a volume's writes began to wait.",
+        all.log_waits + all.memory_waits + all.space_waits,
+    );
+    count(
+        "gateway_cached_partial_writes_total",
+        "Writes to part of a block that needed no read.",
+        all.cached_partial_writes,
+    );
+    count(
+        "gateway_merged_writes_total",
+        "Writes that shared an entry with an earlier one.",
+        all.merged_writes,
+    );
+    count(
+        "gateway_rewrites_total",
+        "Blocks and entries that were written again, because a close had interrupted them.",
+        all.repeated_blocks + all.repeated_entries,
+    );
+    count(
+        "gateway_shared_logs_total",
+        "Shared logs that were used.",
+        all.shared_logs,
+    );
+    count(
+        "gateway_shared_entries_total",
+        "Entries appended to shared logs, which take two rounds each.",
+        all.shared_entries,
+    );
 
+    let help = "Requests, or parts of large ones, that the volumes have served.";
+    for (op, calls) in [
+        ("read", all.reads),
+        ("write", all.writes),
+        ("trim", all.trims),
+    ] {
+        encoder.counter("gateway_calls_total", help, &[("op", op)], calls);
+    }
     let help = "Blocks of 4 KiB that were written, by the way that they took.";
     for (way, blocks) in [
         ("logged", all.logged_blocks),

@@ -43,6 +43,7 @@ pub struct ServerLinks {
     probe_at: Instant,
     /// A buffer for the encoded request, without its payload.
     head: Vec<u8>,
+    sent: u64,
 }
 
 /// At most one link to each server.
@@ -80,6 +81,7 @@ impl ServerLinks {
             avoided: BTreeSet::new(),
             probe_at: origin,
             head: Vec::new(),
+            sent: 0,
         })
     }
 
@@ -108,6 +110,7 @@ impl ServerLinks {
         let mut is_busy = false;
         while let Some((server, request)) = driver.poll_request() {
             is_busy = true;
+            self.sent += 1;
             if !self.avoided.contains(&server) {
                 self.queue(driver, server, &request, now);
             }
@@ -123,6 +126,11 @@ impl ServerLinks {
             lane.routes.clear();
             lane.links.flush(now);
         }
+    }
+
+    /// How many requests the driver has had for servers so far.
+    pub fn sent(&self) -> u64 {
+        self.sent
     }
 
     /// When the next turn of the links or the driver is due, if the poll reports nothing. It may be in

@@ -174,6 +174,8 @@ pub enum Failure {
     NoSpace = 28,
     /// `EOVERFLOW`.
     Overflow = 75,
+    /// `ENOTSUP`.
+    NotSupported = 95,
     /// `ESHUTDOWN`.
     ShuttingDown = 108,
 }

@@ -16,6 +16,9 @@ const REQUEST_BYTES: usize = 28;
 /// A client that wants more asks again from where the reply ends.
 const MAX_EXTENTS: usize = 1 << 16;
 
+/// A shorter zeroing is no faster than a write.
+const MIN_FAST_ZERO_BYTES: u64 = 64 << 10;
+
 /// How every simple reply begins: its magic, and the high bytes of its error, which are zero.
 const SIMPLE_START: [u8; 7] = {
     let [a, b, c, d] = SIMPLE_REPLY_MAGIC.to_be_bytes();
@@ -194,9 +197,18 @@ impl Transmission {
                 Failure::Invalid,
                 "the request is empty, or not aligned to the minimum block size",
             ))
+        } else if flags & CMD_FLAG_FAST_ZERO != 0 && !self.zeroes_quickly(offset, length) {
+            Err((Failure::NotSupported, "a write would be as fast"))
         } else {
             Ok(())
         }
+    }
+
+    /// Zeroing spares only the data of whole blocks, and a few of those cost no more than the round trip.
+    fn zeroes_quickly(&self, offset: u64, length: u64) -> bool {
+        let block_bytes = u64::from(self.export.preferred_block_bytes);
+        let blocks = ((offset + length) / block_bytes).saturating_sub(offset.div_ceil(block_bytes));
+        blocks * block_bytes >= MIN_FAST_ZERO_BYTES
     }
 
     pub fn reply_done(&self, ticket: Ticket, output: &mut Output) {

@@ -284,7 +284,7 @@ impl<'a> Service<'a> {
         };
 
         if self.node.revoked.contains(&caller) {
-            self.refuse(job, Refusal::Unauthorized);
+            self.refuse(job, Refusal::Revoked);
         } else if self.is_unknown_peer(link) {
             // It must not take a place in the backlog, and it pays for the check of its records.
             self.serve(job);

@@ -66,8 +66,10 @@ impl Round {
         })
         .await;
 
-        if let Err(Refusal::Superseded(record)) = &answer.result {
-            self.inbox.session.hear_of(answer.server, record);
+        match &answer.result {
+            Err(Refusal::Superseded(record)) => self.inbox.session.hear_of(answer.server, record),
+            Err(Refusal::Revoked) => self.inbox.session.hear_of_revocation(answer.server),
+            _ => {}
         }
         answer
     }

@@ -17,6 +17,8 @@ struct State {
     newest: RefCell<Verified<Volume>>,
     /// The servers that have been sent the present records.
     shown_to: RefCell<FxHashSet<ServerId>>,
+    /// The servers that have said that this node's key is revoked.
+    revoked_at: RefCell<FxHashSet<ServerId>>,
     changed: Signal,
 }
 
@@ -36,6 +38,7 @@ impl Session {
             newest: credentials.volume.clone().into(),
             credentials: Rc::new(credentials).into(),
             shown_to: Default::default(),
+            revoked_at: Default::default(),
             changed: Signal::default(),
         }))
     }
@@ -59,6 +62,16 @@ impl Session {
     /// credentials. It lets a holder find out that it is deposed while no manager runs.
     pub fn newest(&self) -> Verified<Volume> {
         self.0.newest.borrow().clone()
+    }
+
+    /// Whether so many of the log's members call this node's key revoked that it must be. A node that is
+    /// cut off from the manager has no other way to know.
+    pub fn is_revoked(&self) -> bool {
+        let (servers, volume) = (self.0.revoked_at.borrow(), self.0.newest.borrow());
+        let members = volume.log.members.iter();
+        !servers.is_empty()
+            && members.filter(|it| servers.contains(&it.server)).count()
+                >= volume.code.log().witnesses()
     }
 
     /// Is notified whenever the credentials or the newest record may have changed.
@@ -132,6 +145,12 @@ impl Session {
 
     pub(crate) fn show_again(&self, server: ServerId) {
         self.0.shown_to.borrow_mut().remove(&server);
+    }
+
+    pub(crate) fn hear_of_revocation(&self, server: ServerId) {
+        if self.0.revoked_at.borrow_mut().insert(server) {
+            self.0.changed.notify();
+        }
     }
 
     pub(crate) fn hear_of(&self, server: ServerId, record: &Signed<Volume>) {

@@ -1,8 +1,32 @@
-//! What a holder has done, for metrics and tests.
+//! What a client has done, for metrics and tests.
 
-/// What a holder has done so far.
+/// What a client has done so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counters {
+    /// The reads that it has answered.
+    pub reads: u64,
+    /// The round trips that those reads took.
+    pub read_rounds: u64,
+    /// The writes that it has acknowledged.
+    pub writes: u64,
+    /// The trims that it has acknowledged.
+    pub trims: u64,
+    /// The messages for servers.
+    pub messages: u64,
+    /// The turns that produced any message. With one request at a time, these are its rounds.
+    pub batches: u64,
+    /// The shared logs that it has used.
+    pub shared_logs: u64,
+    /// The entries that it has appended to shared logs.
+    pub shared_entries: u64,
+    /// The entries of shared logs that a close has missed, and that it has written again.
+    pub repeated_entries: u64,
+    /// The writes that shared an entry with an earlier one.
+    pub merged_writes: u64,
+    /// The reads from servers that writes to parts of blocks have needed.
+    pub merge_reads: u64,
+    /// The writes to parts of blocks that found the rest in the buffer.
+    pub cached_partial_writes: u64,
     /// The times that the holder has got the volume. Each after the first follows a deposition.
     pub openings: u64,
     /// The logs that it has closed.

@@ -18,7 +18,9 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::Either;
 use stonework_log::SharedLog;
-use stonework_map::{Credentials, Incarnation, Mode, NodeKey, Petition, SECTOR_BYTES};
+use stonework_map::{
+    AttachmentId, Credentials, Incarnation, Mode, NodeKey, Petition, SECTOR_BYTES,
+};
 use stonework_mutant::mutant;
 use stonework_task::{Session, Signal, Task, first};
 
@@ -160,10 +162,24 @@ impl Handle {
         async move { reason(state.outcome().await) }
     }
 
-    /// What its holders have done so far.
+    /// Ends when a record shows that this attachment has ended, which a server may tell before the manager.
+    pub async fn voided(&self, attachment: AttachmentId) {
+        let is_void = || {
+            self.state
+                .session()
+                .newest()
+                .grants
+                .fenced
+                .contains(&attachment)
+        };
+        self.state.changed().until(is_void).await;
+    }
+
+    /// What it has done so far.
     pub fn counters(&self) -> Counters {
         let holder = self.state.holder.borrow();
-        (holder.as_ref()).map_or(self.state.counters.get(), |holder| holder.counters())
+        let held = (holder.as_ref()).map_or(self.state.counters.get(), |holder| holder.counters());
+        self.state.sharer.add_counters(held)
     }
 }
 

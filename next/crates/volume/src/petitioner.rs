@@ -79,12 +79,12 @@ impl Petitioner {
         }
     }
 
-    /// Whether the manager has said that the attachment has ended, or that a later process has claimed it.
+    /// Whether the attachment has ended, or a later process has claimed it.
     pub fn is_detached(&self) -> bool {
         let newest = self.session.credentials().demands.claim.number;
         let is_replaced = self.claim.get().is_some_and(|own| own < newest);
         (self.is_detached).update(|known| known || is_replaced && !mutant!(ignores_claims));
-        self.is_detached.get()
+        self.is_detached.get() || self.session.is_revoked()
     }
 
     /// Ends when the process [is detached](Self::is_detached).

@@ -68,7 +68,11 @@ impl Reader<'_> {
         if self.count_holes(blocks.clone()).await == blocks.end - blocks.start {
             return Ok(Place::Zeros);
         }
-        let (items, _) = self.load(blocks).await?;
+        let (items, rounds) = self.load(blocks).await?;
+        (self.shared).count(|counters| match rounds {
+            0 => counters.cached_partial_writes += 1,
+            _ => counters.merge_reads += 1,
+        });
         Ok(Place::Memory(Data(items.into()).into_bytes()))
     }
 

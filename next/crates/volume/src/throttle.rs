@@ -142,12 +142,14 @@ impl Throttle {
     fn begin(&mut self, next: Next, backlog: &mut Backlog, writer: &mut Writer, space: &mut Space) {
         let batch = backlog.take(next);
         space.note_change(batch.new_blocks, matches!(next, Next::Trim { .. }));
+        let writes = batch.tickets.len() as u64;
         writer.begin(next, batch);
         self.last_write = self.shared.now();
         self.account(writer);
 
         self.shared.count(|counters| {
             counters.entries += 1;
+            counters.merged_writes += writes.saturating_sub(1);
             match next {
                 Next::Data { blocks, .. } => counters.logged_blocks += blocks,
                 Next::Write { blocks } => counters.direct_blocks += blocks,

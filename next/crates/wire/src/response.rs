@@ -94,6 +94,8 @@ pub enum Refusal {
     Invalid,
     /// The server may have dropped what is asked for, since it has higher entries.
     Collected,
+    /// The sender's key has been revoked.
+    Revoked,
 }
 
 impl Response {

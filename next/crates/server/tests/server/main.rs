@@ -320,9 +320,9 @@ fn a_revoked_key_is_refused_even_after_the_disk_has_gone() {
         ..ManagerCommands::default()
     });
     reports.wait_for(|report| report.revoked_through == 5);
-    assert_eq!(holder.ask(&get(1)), Err(Refusal::Unauthorized));
+    assert_eq!(holder.ask(&get(1)), Err(Refusal::Revoked));
 
     drop(reports);
     rig.lose_disk();
-    assert_eq!(rig.dial(&key(1)).ask(&get(1)), Err(Refusal::Unauthorized));
+    assert_eq!(rig.dial(&key(1)).ask(&get(1)), Err(Refusal::Revoked));
 }

@@ -1,16 +1,16 @@
 //! Real processes, driven through the command and the tools that operators use. One binary, since
 //! linking is slow.
 
-// TO PORT: mod appends;
+mod appends;
 mod attachments;
 // TO PORT: mod backups;
 mod capabilities;
-// TO PORT: mod closing;
+mod closing;
 mod dead_links;
 mod dev_cluster;
-// TO PORT: mod fences;
+mod fences;
 mod full_disks;
-// TO PORT: mod gateway;
+mod gateway;
 mod harness;
 mod healing;
 mod images;
@@ -18,7 +18,7 @@ mod images;
 mod joining;
 // TO PORT: mod key_updates;
 // TO PORT: mod keys;
-// TO PORT: mod library;
+mod library;
 // TO PORT: mod managers;
 mod membership;
 mod mistakes;
@@ -28,7 +28,7 @@ mod mistakes;
 mod rot;
 mod seeing;
 mod space;
-// TO PORT: mod standby;
+mod standby;
 mod tools;
 // TO PORT: mod trust;
 mod upgrades;

@@ -24,7 +24,7 @@ use crate::petitioner::Petitioner;
 use crate::reader::{load_committed, locate_committed, reply_of, spans_of};
 use crate::request::blocks_of;
 use crate::watchdog::Watchdog;
-use crate::{Error, Reply, Resources};
+use crate::{Counters, Error, Reply, Resources};
 
 /// The most blocks of which one question to the log is sure to tell.
 const READ_BLOCKS: u64 = Ask::MAX_RUNS as u64 / BLOCK_SECTORS;
@@ -59,6 +59,7 @@ pub struct Sharer {
     log: RefCell<Option<SharedLog>>,
     /// The changes that have entries of which it is not yet known whether they count.
     unsettled: Cell<usize>,
+    counters: RefCell<Counters>,
 }
 
 /// Counts one change as unsettled until it is dropped.
@@ -80,12 +81,25 @@ impl Sharer {
             key,
             log: RefCell::new(None),
             unsettled: Cell::new(0),
+            counters: RefCell::default(),
         }
     }
 
     /// The log on which requests may begin. The session's signal is notified when there is a new one.
     pub fn log(&self) -> Option<SharedLog> {
         self.log.borrow().clone().filter(|log| self.is_open(log))
+    }
+
+    /// A holder's counters, with those of shared mode.
+    pub fn add_counters(&self, held: Counters) -> Counters {
+        let own = self.counters.borrow();
+        Counters {
+            shared_logs: own.shared_logs,
+            shared_entries: own.shared_entries,
+            repeated_entries: own.repeated_entries,
+            full_writes: held.full_writes + own.full_writes,
+            ..held
+        }
     }
 
     /// Whether no change needs a stamp any more, so that a holder's commit may discard those.
@@ -118,6 +132,7 @@ impl Sharer {
 
             let log = SharedLog::new(self.session());
             self.log.replace(Some(log.clone()));
+            self.counters.borrow_mut().shared_logs += 1;
             self.changed().notify();
 
             // Closes that bring no room follow each other ever more slowly.
@@ -197,6 +212,7 @@ impl Sharer {
         self.unsettled.update(|count| count + 1);
         let _unsettled = Unsettled(self);
         let (pieces, rest) = cut(log, &change);
+        self.counters.borrow_mut().shared_entries += pieces.len() as u64;
         let stamp = Stamp {
             log: log.volume().log.id,
             time,
@@ -236,6 +252,7 @@ impl Sharer {
             .is_stamped(piece.sectors.clone(), stamp)
             .await;
         let is_done = is_done.ok_or(Error::Fenced)? && !mutant!(always_retries);
+        self.counters.borrow_mut().repeated_entries += u64::from(!is_done);
         Ok((!is_done && !mutant!(never_retries)).then_some(piece))
     }
 
@@ -266,6 +283,7 @@ impl Sharer {
             for extent in self.locate(log, blocks.clone()).await {
                 if extent.place == Place::Zeros {
                     return if has_retired {
+                        self.counters.borrow_mut().full_writes += 1;
                         Err(Error::Full)
                     } else {
                         Ok(false)
