@@ -35,7 +35,6 @@ def move_on(c, name, server):
 
 def recover(c, name, volume_id, generation):
     with c.phase("recovering", "steady"):
-        c.start("manager")
         c.expect_soon(lambda: "recover" in c.attempt("status").stdout, "status says that the manager recovers")
         c.expect(c.health() != "ok", "health is not ok meanwhile")
         c.expect_refusal("it refuses changes", "volume", "create", "early", "--size", "8M")
@@ -71,6 +70,7 @@ def restore(c):
         (c.directory / "damaged").write_bytes(damaged)
         c.expect_refusal("a damaged back-up", "manager", "restore", "damaged", "--config", c.config("manager"))
         c.do("manager", "restore", "backup", "--config", c.config("manager"))
+        c.start("manager")
     recover(c, "later", *marks)
     c.expect_refusal("an admin who was revoked after the back-up", "volume", "list", admin="thief/admin.toml")
     recovered = next(server["name"] for server in c.ask("server", "list") if server["name"].startswith("recovered"))
@@ -87,7 +87,8 @@ def old_copy(c):
         c.kill("manager", *c.servers)
         shutil.rmtree(c.disk("manager"))
         (c.directory / "copy").rename(c.disk("manager"))
-        c.start(*c.servers)
+        # A server that has restarted votes only once a manager has admitted it, which an outdated one must do too.
+        c.start(*c.servers, "manager")
         c.record("read-all")
     recover(c, "latest", *marks)
 

@@ -33,9 +33,6 @@ AGAIN_AND_AGAIN = 3
 
 
 class Rig(storms.RelayedCluster):
-    # A loopback address of its own lets the cluster run beside other tests.
-    host = f"127.{random.randrange(1, 255)}.{random.randrange(256)}.{random.randrange(1, 255)}"
-
     def __init__(self, directory, port, code, seconds):
         super().__init__(directory, port, code)
         self.n, self.seconds = self.m + 2 * self.f, seconds
@@ -65,9 +62,6 @@ class Rig(storms.RelayedCluster):
         return storms.rounds(self, share)
 
     # The cluster
-
-    def address(self):
-        return f"{self.host}:{next(self.ports)}"
 
     def advertise(self, name):
         return super().advertise(name) if self.is_relayed else self.addresses[name]
@@ -123,7 +117,13 @@ class Rig(storms.RelayedCluster):
 
     def metric(self, node, name):
         text = self.run("curl", "-s", f"{self.metrics[node]}/metrics").stdout
-        return sum(float(line.split()[-1]) for line in text.splitlines() if line.startswith(f"stonework_{name}"))
+        if not (lines := [line for line in text.splitlines() if line.startswith(f"stonework_{name}")]):
+            raise Broken(f"{node} serves no metric {name}")
+        return sum(float(line.split()[-1]) for line in lines)
+
+    def depositions(self):
+        """How often the steward has taken a volume from its holder."""
+        return (self.directory / "manager.log").read_text().count("the steward deposes")
 
     # Volumes
 
@@ -158,6 +158,12 @@ class Rig(storms.RelayedCluster):
 
     def holder(self, volume):
         return next(each for each in self.attached if (each.volume, each.role) == (volume, "exclusive"))
+
+    def holders(self):
+        return [each for each in self.attached if each.role == "exclusive"]
+
+    def sharers(self):
+        return [each for each in self.attached if each.role == "shared"]
 
     def hand_over(self, volume, standby=None):
         """Gives the volume to the other gateway, by force or by a standby's first write. Returns what hangs."""
@@ -266,6 +272,12 @@ class Rig(storms.RelayedCluster):
             said = self.stall_status["reasons"] + self.stall_status["notes"]
             self.say("status:", health, said)
             self.verdict("P29", health == "unavailable", f"while guests hang, the health is `{health}` ({claim})")
+        return hung
+
+    def holders_must_read(self, promises, claim, begin=0, end=1):
+        """For when 2f servers are down. Sharers may then wait, but the judge sees any answer that they get. Returns what hangs."""
+        hung = self.must_end(promises, claim, self.pieces(self.holders(), READ, begin, end))
+        self.hung(self.pieces(self.sharers(), READ, begin, end), patience=3, width=64)
         return hung
 
     def a_reader_must_read(self, promises, claim, volume, gateway, reads=None):

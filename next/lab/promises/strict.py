@@ -26,6 +26,7 @@ AUDIT_DIRECTORY = Path(__file__).resolve().parent.parent / "audit"
 sys.path.append(str(AUDIT_DIRECTORY))
 import admin_stories
 import client_stories
+import log_stories
 import manager_stories
 import qemu_stories
 import stories
@@ -52,6 +53,10 @@ PARTS = {
     "blackout": ["blackout-4+2", "blackout-8+4"],
     "stays": ["stays-4+2", "stays-8+4", "stays_staged-4+2", "turns-4+2", "turns-8+4", "turns_staged-4+2"],
     "liars": ["liars_in_turn-4+2", "liars_in_turn-8+4"],
+    "records": ["cut_commits-4+2", "cut_cleanings-4+2", "cut_log_changes-4+2", "cut_closes-4+2", "cut_closes-8+4"],
+    "logs": ["admissions-4+2", "admissions-8+4", "false_acknowledgements-4+2", "deposed_holders-4+2", "deposed_holders-8+4"],
+    "no-manager": ["without_manager-4+2", "hot_blocks-4+2"],
+    "rounds": ["round_trips-4+2"],
     "behind": ["behind_cached-4+2", "behind_lived_in-4+2", "behind_light-4+2"],
     "tail": ["tail-4+2"],
     "full": ["full_even-4+2", "full_uneven-4+2", "full_scattered-4+2", "full_and_dead-4+2", "full_and_forgetful-4+2", "full_restart-4+2"],
@@ -62,7 +67,7 @@ PARTS = {
     "reconnects": ["reconnects-4+2", "reconnects_over_tcp-4+2", "reconnects_behind_proxy-4+2", "reconnects_behind_declared_proxy-4+2", "detaches-4+2"],
     "fences": ["steward_fences-4+2"],
     "resends": ["resends-4+2", "resends_with_late_fin-4+2"],
-    "standbys": ["standbys-4+2", "standbys_with_late_commits-4+2"],
+    "standbys": ["standbys-4+2", "standbys_with_late_appends-4+2"],
     "hoarders": ["hoarders-4+2", "hoarders_on_full_disks-4+2"],
     "guests": ["guests-4+2", "codes-4+2", "sparse-4+2"],
     "power": ["power_cuts-4+2", "power_cuts-8+4", "power_cuts_after_errors-4+2", "power_cuts_amid_moves-4+2"],
@@ -123,7 +128,7 @@ def play(story, code, directory, port, minutes, seed):
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
     c, also, problems = Rig(directory, int(port), code, 60 * float(minutes)), "", []
     try:
-        modules = stories, admin_stories, client_stories, manager_stories, qemu_stories
+        modules = stories, admin_stories, client_stories, log_stories, manager_stories, qemu_stories
         also = next(getattr(module, story) for module in modules if hasattr(module, story))(c) or ""
     except (Exception, SystemExit, KeyboardInterrupt):
         problems.append(traceback.format_exc())
