@@ -159,7 +159,7 @@ class Rig(storms.RelayedCluster):
     def holder(self, volume):
         return next(each for each in self.attached if (each.volume, each.role) == (volume, "exclusive"))
 
-    def holders(self):
+    def sole_writers(self):
         return [each for each in self.attached if each.role == "exclusive"]
 
     def sharers(self):
@@ -276,7 +276,7 @@ class Rig(storms.RelayedCluster):
 
     def holders_must_read(self, promises, claim, begin=0, end=1):
         """For when 2f servers are down. Sharers may then wait, but the judge sees any answer that they get. Returns what hangs."""
-        hung = self.must_end(promises, claim, self.pieces(self.holders(), READ, begin, end))
+        hung = self.must_end(promises, claim, self.pieces(self.sole_writers(), READ, begin, end))
         self.hung(self.pieces(self.sharers(), READ, begin, end), patience=3, width=64)
         return hung
 
@@ -331,6 +331,9 @@ class Rig(storms.RelayedCluster):
             self.verdict(promise, False, f"{len(texts)} violations in the record, such as {texts[0][:900]}")
         if not any(call.kind == "read" and call.outcome == "ok" and any(call.value) for call in calls):
             raise Broken("no read returned data, so nothing was checked")
+        proxies = "".join(log.read_text() for log in self.directory.glob("*-proxy.log"))
+        if "now: corrupt" in proxies and "lied about" not in proxies:
+            raise Broken("the liars told no lie, so they were not checked")
         dead = sum(call.kind == "write" and call.outcome != "ok" for call in calls)
         clean = " ".join(promise for promise in f"P1 P2 P3 P4 P22 {also}".split() if promise not in found)
         self.verdict(clean, True, f"the record has {len(calls)} calls, {dead} of them writes without an acknowledgement")

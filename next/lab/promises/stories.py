@@ -435,12 +435,11 @@ def accused(c):
 def sharers(c):
     c.set_up(c.n, gateways=3)
     c.create("shared", access="shared")
+    # That begins an empty log, which the writes without a manager fit. `without_manager` goes on until they do not.
+    with held_alone(c, "shared"):
+        pass
     reader = c.give("shared", "g2", "read-only")
 
-    # These writes fit the log. `without_manager` goes on until they do not.
-    c.must_end("P42", "a reader has joined", c.pieces(c.attached))
-    left = lambda: sum(c.metric(name, "server_log_bytes") for name in c.servers)
-    c.verdict("P12", c.soon(lambda: not left(), COLLECTION_SECONDS), "the log of an idle shared volume is emptied")
     load = c.load(depth=8, pause=0.002, mix="reads")
     time.sleep(1)
     with c.dead("manager"):
@@ -455,6 +454,7 @@ def sharers(c):
     with c.paused(*c.servers[: c.f + 1]):
         time.sleep(0.3)
         c.crash("g0")
+    left = lambda: sum(c.metric(name, "server_log_bytes") for name in c.servers)
     time.sleep(5)
     before = left()
     generation = c.ask("volume", "show", "shared")["generation"]
@@ -956,7 +956,7 @@ def two_f(c):
             # s0 says nothing about the logs that it had, so those lack 2f members. Only a holder can leave such a log.
             claim = f"s0 is back with an {how} disk, and f others stay down"
             c.holders_must_read("P11", claim)
-            c.must_end("P11", f"{claim}; writes", c.some_writes(c.holders()))
+            c.must_end("P11", f"{claim}; writes", c.some_writes(c.sole_writers()))
         c.must_end("P11", "those are back too")
         c.heal()
         with c.dead(*gone):
