@@ -16,7 +16,7 @@ import record
 from cluster import Broken
 from guest import READ, WRITE, Attachment, Guest
 from rig import MIB, Rig, gateway_of
-from stories import HEAVY, LIES, other_gateway
+from stories import HEAVY, LIES, held_alone, other_gateway
 
 SMALL_DISK = f"cache_bytes = {MIB}\ncapacity_bytes = {128 * MIB}\n"
 # A load that gets no answer for so long has paused. It is ten times what a gateway here waits for room.
@@ -207,15 +207,21 @@ def deposed_holders(c: Rig) -> str:
         # The holder has these writes in its memory, and needs no server to read them.
         c.must_end("P7", "the holder writes", writes := c.some_writes([old]))
         reads = [(old, READ, *write[2:]) for write in writes]
-        with c.lying(liars, "stale"), c.cut([gateway_of(old), *unaware], [*aware, heir, "manager"]), c.cut(unaware, liars):
-            c.hand_over("plain")
-            hung = c.must_end("P9", "its heir overwrites them", [(c.holder("plain"), *write[1:]) for write in writes])
+        with c.cut([gateway_of(old), *unaware], [*aware, heir, "manager"]), c.cut(unaware, liars):
+            with c.cut([gateway_of(old)], liars):
+                c.hand_over("plain")
+                hung = c.must_end("P9", "its heir overwrites them", [(c.holder("plain"), *write[1:]) for write in writes])
+                for name in liars:
+                    faults.lie(c, name, "stale")
             for promises, calls in ("P6 P44", set(reads)), ("P6 P39", set(writes)):
                 answered = len(calls) - len(c.hung(calls, patience=3, width=len(calls)))
                 c.verdict(promises, not answered, f"{answered} of a deposed holder's {len(calls)} calls succeed")
+        may_lie(c, liars)
         c.heal()
         if hung or c.must_end("P22", "the cuts have ended"):
             break
+    if "stale: lied about confirm" not in (c.directory / "s0-proxy.log").read_text():
+        raise Broken("no liar has called a fenced log open, so the story has missed its aim")
     return "P39 P40 P44"
 
 
@@ -227,7 +233,7 @@ def without_manager(c: Rig) -> str:
     c.set_up(c.n, gateway_settings="wait_for_room_seconds = 1\n", store=lambda _: SMALL_DISK)
     c.create("plain")
     c.create("thin", size=64 * MIB, fill=0.125)
-    c.create("shared", access="shared", fill=1 / 32)
+    c.create("shared", access="shared", size=32 * MIB, fill=1 / 128)
     c.heal()
 
     began = time.monotonic()
@@ -312,12 +318,14 @@ def round_trips(c: Rig) -> None:
     c.is_relayed = True
     c.set_up(c.n)
     c.create("plain", size=64 * MIB, fill=1)
-    c.create("shared", access="shared", fill=1)
+    c.create("shared", access="shared", size=256 * MIB, fill=0)
+    eight = lambda pieces: pieces[:: len(pieces) // 8]
+    with held_alone(c, "shared") as filler:
+        c.must_end("P7", "the shared volume gets data", eight(c.pieces([filler], WRITE)))
     holder, sharer, _ = c.attached
 
     def must_take(most: int, claim: str, attachment: Attachment, command: int, count: int) -> None:
-        pieces = c.pieces([attachment])
-        rounds = [count_rounds(c, attachment, command, first, count) for _, _, first, _ in pieces[:: len(pieces) // 8]]
+        rounds = [count_rounds(c, attachment, command, first, count) for _, _, first, _ in eight(c.pieces([attachment]))]
         c.verdict("P14", mean(rounds) < most + 0.5, f"{claim} take {rounds} rounds")
 
     # The holder is to have neither data nor index in its memory.

@@ -557,18 +557,23 @@ def guests(c):
     c.create("shared-sectors", unit=512, access="shared", size=4 * MIB)
     guests_amid_faults(c)
     refusals(c)
-
-    c.create("bulk", size=64 * MIB, fill=0)
-    # The journal does not grow with the data, and on disks this small it would hide it.
-    slots = lambda: sum(file.stat().st_blocks * 512 for name in c.servers for file in c.disk(name).glob("slots-*"))
-    time.sleep(5)
-    empty = slots()
-    c.hung(c.pieces(c.attached[-1:], WRITE))
-    ratio = lambda: (slots() - empty) / (64 * MIB)
-    c.soon(lambda: ratio() > 1.5)
-    time.sleep(5)
-    c.verdict("P13", 1 < ratio() < 2, f"new data takes {ratio():.2f} times its size")
     return "P39 P40 P41 P44 P45 P46 P47 P48"
+
+
+def coded_space(c):
+    """Servers allocate slots ahead of need, and reuse free ones. So this counts the pages that are written on new disks."""
+    c.set_up(c.n, gateways=1)
+    c.create("bulk", size=64 * MIB, fill=1)
+    c.heal()
+    time.sleep(5)
+
+    def written(path):
+        with open(path, "rb") as file:
+            return sum(len(page) for page in iter(lambda: file.read(4096), b"") if page != bytes(len(page)))
+
+    ratio = sum(written(path) for name in c.servers for path in c.disk(name).iterdir()) / (64 * MIB)
+    c.verdict("P13", 1 < ratio < 2, f"new data takes {ratio:.2f} times its size")
+    c.must_end("P13", "and is all there")
 
 
 def codes(c):

@@ -69,7 +69,7 @@ PARTS = {
     "resends": ["resends-4+2", "resends_with_late_fin-4+2"],
     "standbys": ["standbys-4+2", "standbys_with_late_appends-4+2"],
     "hoarders": ["hoarders-4+2", "hoarders_on_full_disks-4+2"],
-    "guests": ["guests-4+2", "codes-4+2", "sparse-4+2"],
+    "guests": ["guests-4+2", "codes-4+2", "coded_space-4+2", "sparse-4+2"],
     "power": ["power_cuts-4+2", "power_cuts-8+4", "power_cuts_after_errors-4+2", "power_cuts_amid_moves-4+2"],
     "placement": ["placement-4+2"],
     "seeing": ["seeing-4+2"],
