@@ -58,6 +58,10 @@ const TICK: Duration = Duration::from_millis(500);
 /// by a manager that has restarted too.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 
+/// Any sharer may have the log closed. One that did so at once each time would keep the others from ever
+/// writing, so they get this long to hear of a new log and use it.
+const MIN_SHARED_LOG_LIFE: Duration = Duration::from_millis(50);
+
 const MAX_WATCH_WAIT: Duration = Duration::from_secs(60);
 
 /// No disk has more slots or bytes than this, and sums of such claims cannot overflow.
@@ -69,7 +73,7 @@ enum Held {
     Heartbeat(ServerId),
     Watch(String),
     /// One that depends on who is up or on what they hold, before the servers have had time to
-    /// report.
+    /// report. Or a petition to close a shared log that has only just been made.
     Early(PublicKey, Request),
     /// One that has a ticket for the volume's next records.
     Record(VolumeId, Awaited),
@@ -267,6 +271,7 @@ impl Manager {
     /// Does the work that is due.
     pub(crate) fn advance(&mut self, now: Instant) {
         self.liveness.set_time(now);
+        self.records.begin_turn();
         let is_tick = self.tick_at <= now;
         if is_tick {
             self.tick();
@@ -296,10 +301,15 @@ impl Manager {
 
     /// When to call [`Manager::advance`] if nothing else happens.
     pub(crate) fn poll_timeout(&self) -> Instant {
-        [self.polls.next_deadline(), self.planner.plan_at()]
-            .into_iter()
-            .flatten()
-            .fold(self.tick_at, Instant::min)
+        let next_turn = self.records.needs_turn().then(|| self.liveness.now());
+        [
+            self.polls.next_deadline(),
+            self.planner.plan_at(),
+            next_turn,
+        ]
+        .into_iter()
+        .flatten()
+        .fold(self.tick_at, Instant::min)
     }
 
     pub(crate) fn take_outputs(&mut self) -> Outputs {
@@ -382,6 +392,11 @@ impl Manager {
                 self.handle_report(link, server, *report).map(|()| None)
             }
             (Some(Principal::Node(node)), Request::Node(request)) => {
+                if let Some(until) = self.spares_log_until(&request) {
+                    self.polls
+                        .hold(link, until, Held::Early(key, Request::Node(request)));
+                    return Ok(None);
+                }
                 self.handle_node_request(link, key, node, request)
             }
             (Some(Principal::Admin), request)
@@ -492,6 +507,20 @@ impl Manager {
             && attached.is_ok_and(|it| it.len() >= Attachments::MIN_SERVED)
             && self.registry.nodes[node].role == Role::Gateway
             && !self.watchers.has_watched(node)
+    }
+
+    /// The time for which this request must wait, if it would close a shared log too soon.
+    fn spares_log_until(&self, request: &NodeRequest) -> Option<Instant> {
+        let &NodeRequest::Petition {
+            volume,
+            petition: Petition::Retire(log),
+            ..
+        } = request
+        else {
+            return None;
+        };
+        let until = self.records.shared_at(volume)? + MIN_SHARED_LOG_LIFE;
+        (self.registry.volume(volume).log.id == log && until > self.liveness.now()).then_some(until)
     }
 
     fn hold_for_servers(&mut self, link: Link, key: PublicKey, request: Request) {

@@ -5,6 +5,10 @@
 //! record that results. The admin's changes go before any petition, so a host that has been detached
 //! gets nothing more. No volume waits for another.
 //!
+//! A petition costs the manager signatures and a write, and a host may send them in a loop on many links.
+//! So hosts are served in turn: each has only a few judged in one turn of the manager, and the rest wait
+//! for the next. The steward's closes go before them all.
+//!
 //! A manager cannot tell its database from an old copy, and a record that the copy lacks may have reached
 //! no server yet. So before a term's first record of a volume it *checks* the log for a proposal, and signs
 //! that first. If fewer than q members answer, it makes do with the 2f+1 that a record needs.
@@ -13,6 +17,7 @@
 //! term lasts.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Instant;
 
 use stonework_control::AttachmentId;
 use stonework_ledger::{Relearned, next};
@@ -28,6 +33,9 @@ use crate::quotas::{self, Quotas};
 use crate::registry::Registry;
 use crate::steward::StewardCommand;
 use crate::upkeep::Upkeep;
+
+/// A host's share of a turn. A petition counts as one, and so does each certificate that it has.
+const MAX_TURN_COST: usize = 16;
 
 /// Who waits for a volume's record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -117,6 +125,11 @@ pub(crate) struct Records {
     /// The volumes that may have a next step.
     due: BTreeSet<VolumeId>,
     answered: Vec<(Sender, VolumeId)>,
+    /// What each host's petitions have cost in this turn, and the volumes where more wait for the next.
+    spent: BTreeMap<PublicKey, usize>,
+    deferred: BTreeSet<VolumeId>,
+    /// When each shared log that takes writes was made.
+    shared_at: BTreeMap<VolumeId, Instant>,
     /// The volumes that have a record from before this term, and whose logs have not been asked since.
     unchecked: BTreeSet<VolumeId>,
 }
@@ -127,6 +140,9 @@ impl Records {
             work: BTreeMap::new(),
             due: BTreeSet::new(),
             answered: Vec::new(),
+            spent: BTreeMap::new(),
+            deferred: BTreeSet::new(),
+            shared_at: BTreeMap::new(),
             unchecked: registry.kept_volumes().clone(),
         }
     }
@@ -134,6 +150,22 @@ impl Records {
     /// Something is wanted of the volume.
     pub(crate) fn wake(&mut self, volume: VolumeId) {
         self.due.insert(volume);
+    }
+
+    /// Gives every host a new share.
+    pub(crate) fn begin_turn(&mut self) {
+        self.spent.clear();
+        self.due.append(&mut self.deferred);
+    }
+
+    /// Whether petitions wait for nothing but the next turn.
+    pub(crate) fn needs_turn(&self) -> bool {
+        !self.deferred.is_empty()
+    }
+
+    /// When the volume's log was made, if it is a shared one that takes writes.
+    pub(crate) fn shared_at(&self, volume: VolumeId) -> Option<Instant> {
+        self.shared_at.get(&volume).copied()
     }
 
     /// Has the parked petitions judged again.
@@ -146,7 +178,11 @@ impl Records {
 
     /// The sender comes out of [`Self::take_answered`] once the petition has had its effect, if any.
     pub(crate) fn submit(&mut self, volume: VolumeId, ticket: Ticket) {
-        self.work.entry(volume).or_default().queue.push_back(ticket);
+        let queue = &mut self.work.entry(volume).or_default().queue;
+        match ticket.sender {
+            Sender::Steward(_) => queue.push_front(ticket),
+            Sender::Link(_) => queue.push_back(ticket),
+        }
         self.due.insert(volume);
     }
 
@@ -197,7 +233,8 @@ impl Records {
         while let Some(id) = self.due.pop_first() {
             let mut work = self.work.remove(&id).unwrap_or_default();
             self.step(parts, id, &mut work);
-            if !matches!(work.stage, Stage::Free) || !work.parked.is_empty() {
+            let has_tickets = !work.queue.is_empty() || !work.parked.is_empty();
+            if !matches!(work.stage, Stage::Free) || has_tickets {
                 self.work.insert(id, work);
             }
         }
@@ -241,7 +278,7 @@ impl Records {
             return;
         }
 
-        while let Some(ticket) = work.queue.pop_front() {
+        while let Some(ticket) = self.next_ticket(&mut work.queue) {
             match parts.judge(id, &ticket) {
                 Outcome::Nothing => self.answered.push((ticket.sender, id)),
                 Outcome::Wait => work.parked.push(ticket),
@@ -251,9 +288,29 @@ impl Records {
                 }
             }
         }
+        if !work.queue.is_empty() {
+            self.deferred.insert(id);
+        }
         if let Some(next) = parts.idle_change(id) {
             work.stage = parts.propose(next, Cause::Other, None);
         }
+    }
+
+    /// Takes the first ticket whose sender has some of its share left.
+    fn next_ticket(&mut self, queue: &mut VecDeque<Ticket>) -> Option<Ticket> {
+        let has_share = |it: &Ticket| {
+            self.spent
+                .get(&it.key)
+                .is_none_or(|&cost| cost < MAX_TURN_COST)
+        };
+        let ticket = queue.remove(queue.iter().position(has_share)?)?;
+        if ticket.attachment.is_some() {
+            *self.spent.entry(ticket.key).or_default() += match &ticket.petition {
+                Petition::Commit(commit) => 1 + commit.catalogs.len(),
+                _ => 1,
+            };
+        }
+        Some(ticket)
     }
 
     /// Enough members have stored the proposal of this revision, in this term.
@@ -291,6 +348,11 @@ impl Records {
             .handle_record(registry, &old, new, parts.liveness.now());
         if old.log.id != new.log.id {
             parts.liveness.require(new);
+        }
+        if !new.is_shared() {
+            self.shared_at.remove(&id);
+        } else if old.log.id != new.log.id && new.log.quota_bytes > 0 {
+            self.shared_at.insert(id, parts.liveness.now());
         }
         if new.is_deleted {
             parts.liveness.note_deletion(id);

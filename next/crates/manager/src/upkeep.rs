@@ -74,6 +74,8 @@ pub(crate) struct Upkeep {
     /// The volumes that should not wait for the next review of all.
     due: BTreeSet<VolumeId>,
     is_review_due: bool,
+    /// The volume whose close began last.
+    last_settled: VolumeId,
     /// The epochs that each volume named when it was last looked at, and the first revision seen with them.
     answered_at: BTreeMap<VolumeId, (Vec<Epoch>, u64)>,
 }
@@ -86,6 +88,7 @@ impl Upkeep {
             settling: BTreeMap::new(),
             due: BTreeSet::new(),
             is_review_due: false,
+            last_settled: VolumeId::default(),
             answered_at: BTreeMap::new(),
         }
     }
@@ -177,7 +180,10 @@ impl Upkeep {
             due.extend(registry.kept_volumes());
         }
 
-        for id in due {
+        // The volumes take turns at the steward, or a few that are closed in a loop would have it for ever.
+        let (earlier, later): (Vec<_>, Vec<_>) =
+            due.into_iter().partition(|&id| id <= self.last_settled);
+        for id in later.into_iter().chain(earlier) {
             let entry = &registry.volumes[&id];
             if entry.is_deleted && self.settling.remove(&id).is_some() {
                 commands.push(StewardCommand::StopSettling(id));
@@ -332,6 +338,7 @@ impl Upkeep {
                 has_deposed_a_holder,
             },
         );
+        self.last_settled = id;
         commands.push(StewardCommand::Settle(registry.credentials(id)));
     }
 

@@ -31,6 +31,9 @@ use crate::rows::{self, Table};
 /// reader of a hot sector can then fetch the entry that it has just been told of.
 const GRACE: Duration = Duration::from_secs(1);
 
+/// The year 2262.
+const NO_CLOCK_SHOWS_NS: u64 = 1 << 63;
+
 /// The rows that a starting server reads side by side.
 const LOAD_WINDOW: usize = 64;
 
@@ -154,7 +157,7 @@ impl SharedLog {
                         && entries.iter().all(|(_, tags)| tags.len() <= width),
                 )?;
                 for (name, tags) in entries {
-                    self.take_tags(host, &call.volume, position, name, &tags);
+                    self.take_tags(host, call, position, name, &tags);
                 }
                 Ok(Answer::Now(Reply::Done))
             }
@@ -181,6 +184,10 @@ impl SharedLog {
 
         // A liar could otherwise take the highest timestamp there is, and nobody could write after it.
         if u128::from(name.number) > host.wall_clock().as_nanos() && !mutant!(no_clock) {
+            // A correct writer's is at most a little above what some correct member's clock has shown.
+            if name.number > NO_CLOCK_SHOWS_NS {
+                call.convict(Misbehaviour::Unauthorized);
+            }
             return Err(Refusal::Busy);
         }
 
@@ -308,7 +315,7 @@ impl SharedLog {
     fn take_tags(
         &mut self,
         host: &Host,
-        record: &Volume,
+        call: &Call,
         own: Position,
         name: EntryName,
         tags: &[(Position, Tag)],
@@ -316,12 +323,19 @@ impl SharedLog {
         let Some(&held) = self.registers.get(&name).filter(|held| held.awaits_tags) else {
             return;
         };
+        let record = &*call.volume;
         let is_valid = |&&(from, tag): &&(Position, Tag)| {
             let key = self.tag_keys(host, record).get(usize::from(from));
             key.is_some_and(|key| tag.ct_eq(&key.tag(record, from, own, name)).into())
                 || mutant!(unchecked_tags)
         };
         let signers: BTreeSet<_> = tags.iter().filter(is_valid).map(|(from, _)| from).collect();
+
+        // Lying members can have spoiled f of the tags, and a change of this member's key all of them.
+        let false_tags = tags.len() - signers.len();
+        if false_tags > record.code.faults() && signers.len() > 1 {
+            call.convict(Misbehaviour::ForgedTags);
+        }
 
         if signers.len() >= record.code.log().quorum() - usize::from(mutant!(few_tags)) {
             self.registers.note_tags(&name);

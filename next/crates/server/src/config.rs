@@ -165,9 +165,6 @@ impl Config {
             ("limits.unread_seconds", limits.unread_seconds.into()),
             ("limits.threads", limits.threads as u64),
         ];
-        if limits.max_queue_delay_microseconds != Limits::default().max_queue_delay_microseconds {
-            tracing::warn!("`limits.max_queue_delay_microseconds` has no effect in this release");
-        }
         match positive.iter().find(|(_, value)| *value == 0) {
             Some((name, _)) => refuse(
                 format!("`{name}` is 0"),
@@ -234,8 +231,8 @@ pub struct Limits {
     /// While all links together take this much, or one key's a quarter of it, each of them may have
     /// only one large request in progress.
     pub total_bytes: usize,
-    /// The most memory for requests that wait while the store is busy. More are refused, and their
-    /// senders try again.
+    /// The most memory for requests that wait while the store is busy. A key may take only as much
+    /// as it leaves free. More are refused, and their senders try again.
     pub waiting_write_bytes: usize,
     /// A key's oldest link is closed when it has more than this many.
     pub links_per_key: usize,
@@ -248,10 +245,19 @@ pub struct Limits {
     pub unread_seconds: u32,
     /// The most threads that serve. All but the first only check and rebuild columns.
     pub threads: usize,
-    /// It has no effect, since servers do not yet ask busy volumes to send less.
+    /// Whether a busy host's reads and writes of segments wait for their turn, so that they do not
+    /// queue at the disk ahead of quiet ones'.
     pub ease_loud_volumes: bool,
-    /// It has no effect, for the same reason.
-    pub max_queue_delay_microseconds: u32,
+    /// It is obsolete, and a file that has it is refused.
+    #[doc(hidden)]
+    #[serde(skip_serializing, deserialize_with = "refuse_queue_delay")]
+    pub max_queue_delay_microseconds: (),
+}
+
+fn refuse_queue_delay<'de, D: Deserializer<'de>>(_: D) -> Result<(), D::Error> {
+    Err(serde::de::Error::custom(
+        "`limits.max_queue_delay_microseconds` is obsolete, since hosts and volumes now take turns whatever the delay; remove it",
+    ))
 }
 
 impl Default for Limits {
@@ -266,7 +272,7 @@ impl Default for Limits {
             unread_seconds: 10,
             threads: 4,
             ease_loud_volumes: true,
-            max_queue_delay_microseconds: 2000,
+            max_queue_delay_microseconds: (),
         }
     }
 }

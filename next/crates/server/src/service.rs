@@ -28,7 +28,7 @@ use stonework_task::Driver;
 use stonework_wire::{Refusal, Request, Response};
 
 use crate::admission::{AdmissionControl, cost_bytes};
-use crate::backlog::{Backlog, Class, Job, Verdict};
+use crate::backlog::{Backlog, Job, Pass, Verdict};
 use crate::node::{Node, STORE};
 use crate::relay;
 use crate::reports::Reporter;
@@ -49,8 +49,7 @@ pub(crate) enum Ending {
 struct Unanswered {
     link: LinkId,
     cost_bytes: usize,
-    /// Whether it counts as background work in progress.
-    is_background: bool,
+    pass: Option<Pass>,
 }
 
 pub(crate) struct Service<'a> {
@@ -91,7 +90,7 @@ impl<'a> Service<'a> {
             peers: ServerLinks::new(registry, &node.key, now)?,
             store,
             admission: AdmissionControl::new(node.config.limits),
-            backlog: Backlog::new(node.config.limits.waiting_write_bytes),
+            backlog: Backlog::new(node.config.limits),
             unanswered: Slab::new(),
             reporter: Reporter::default(),
             incarnation: None,
@@ -126,7 +125,7 @@ impl<'a> Service<'a> {
         let timers = [
             self.peers.poll_timeout(&self.driver),
             self.node.links.poll_timeout(),
-            releasable.map(|_| self.now),
+            releasable.then_some(self.now),
         ];
         let due = timers
             .into_iter()
@@ -170,9 +169,8 @@ impl<'a> Service<'a> {
         while let Some(event) = self.node.links.poll_event(self.now) {
             self.handle_link_event(event);
         }
-        while let Some((job, class)) = self.backlog.release(|| self.store.is_congested()) {
-            self.unanswered[job.reply_to as usize].is_background = class == Class::Background;
-            self.serve(job);
+        while let Some((job, pass)) = self.backlog.release(|| self.store.is_congested()) {
+            self.serve(job, pass);
         }
 
         self.driver.run();
@@ -274,7 +272,7 @@ impl<'a> Service<'a> {
         let reply_to = self.unanswered.insert(Unanswered {
             link,
             cost_bytes,
-            is_background: false,
+            pass: None,
         }) as ReplyTo;
         let job = Job {
             reply_to,
@@ -287,12 +285,11 @@ impl<'a> Service<'a> {
             self.refuse(job, Refusal::Revoked);
         } else if self.is_unknown_peer(link) {
             // It must not take a place in the backlog, and it pays for the check of its records.
-            self.serve(job);
+            self.serve(job, None);
             self.driver.run();
         } else {
-            let class = Class::of(&job.request);
-            match self.backlog.admit(job, class, || self.store.is_congested()) {
-                Verdict::Serve(job) => self.serve(job),
+            match self.backlog.admit(job, || self.store.is_congested()) {
+                Verdict::Serve(job, pass) => self.serve(job, pass),
                 Verdict::Waits => {}
                 Verdict::Refuse(job) => self.refuse(job, Refusal::Busy),
             }
@@ -300,7 +297,8 @@ impl<'a> Service<'a> {
         self.spend(link, cost_bytes);
     }
 
-    fn serve(&mut self, job: Job) {
+    fn serve(&mut self, job: Job, pass: Option<Pass>) {
+        self.unanswered[job.reply_to as usize].pass = pass;
         self.member
             .handle_request(job.reply_to, job.caller, job.request);
     }
@@ -319,11 +317,11 @@ impl<'a> Service<'a> {
         let Unanswered {
             link,
             cost_bytes,
-            is_background,
+            pass,
         } = self.unanswered.remove(reply_to as usize);
         self.admission.discharge(link, cost_bytes);
-        if is_background {
-            self.backlog.finish_background(cost_bytes);
+        if let Some(pass) = pass {
+            self.backlog.finish(pass);
         }
         self.head.clear();
         let payload = response.encode(&mut self.head);
