@@ -315,6 +315,12 @@ impl AdmissionControl {
         }
     }
 
+    pub(crate) fn close_links_of(&mut self, key: &PublicKey, links: &mut Links) {
+        while let Some(&link) = self.by_key.get(key).and_then(VecDeque::front) {
+            self.close(link, links);
+        }
+    }
+
     /// Charges for a request that has arrived. [`discharge`](Self::discharge) must follow.
     pub(crate) fn charge(&mut self, link: LinkId, bytes: usize, links: &mut Links) {
         self.total_bytes += bytes;

@@ -372,6 +372,10 @@ impl<'a> Service<'a> {
     fn accuse(&mut self, accusation: Accusation) {
         match accusation.suspect {
             Suspect::Caller(key) if !self.member.knows(&key) => {
+                // A signature is the costliest thing that an unknown peer can have checked.
+                if accusation.misbehaviour == Misbehaviour::Forgery {
+                    self.admission.close_links_of(&key, &mut self.node.links);
+                }
                 self.node.accusations.add_against_unknown_peer(accusation)
             }
             _ => self.node.accusations.add(accusation),

@@ -1,9 +1,14 @@
 //! The bodies of the fuzz targets: one for each parser of foreign bytes.
 //!
-//! `fuzz/` runs them under libFuzzer, which needs a nightly compiler. This crate's test runs each on a
-//! fixed number of mutated seeds. A target fails by panicking.
+//! `fuzz/` runs them under libFuzzer, which needs a nightly compiler. This crate's tests run each on a
+//! fixed number of mutated seeds, and on every input that once found a bug. A target fails by panicking.
 
+mod frames;
+mod live;
+mod manager;
 mod messages;
+mod nbd;
+mod script;
 mod seals;
 mod stored;
 mod target;
@@ -11,7 +16,7 @@ mod target;
 pub use target::Target;
 
 /// Every target.
-pub const TARGETS: [Target; 7] = [
+pub const TARGETS: [Target; 11] = [
     messages::WIRE,
     messages::CONTROL,
     seals::SEALS,
@@ -19,17 +24,30 @@ pub const TARGETS: [Target; 7] = [
     stored::CATALOG,
     stored::INDEX,
     stored::JOURNAL,
+    Target {
+        name: "frames",
+        run: frames::run,
+        seeds: frames::seeds,
+    },
+    Target {
+        name: "nbd",
+        run: nbd::run,
+        seeds: nbd::seeds,
+    },
+    Target {
+        name: "live",
+        run: live::run,
+        seeds: live::seeds,
+    },
+    Target {
+        name: "manager",
+        run: manager::run,
+        seeds: manager::seeds,
+    },
 ];
 
 /// The target with this name.
 pub fn named(name: &str) -> &'static Target {
     let found = TARGETS.iter().find(|target| target.name == name);
     found.expect("there is such a target")
-}
-
-#[test]
-fn every_target_survives_mutations_of_its_seeds() {
-    for target in TARGETS {
-        target.inputs(20_000).for_each(|input| (target.run)(&input));
-    }
 }

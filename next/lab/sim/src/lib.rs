@@ -27,6 +27,7 @@ mod search;
 mod servers;
 mod sharing;
 mod story;
+mod tamper;
 mod world;
 
 pub use actions::Action;
@@ -34,7 +35,7 @@ pub use hosts::Call;
 pub use judge::{Judge, Verdict, Violation};
 pub use liar::Lie;
 pub use network::{HoldId, Site, Weather};
-pub use scripts::{SCRIPTS, fingerprint, play};
+pub use scripts::{SCRIPTS, fingerprint, play, play_tampered};
 pub use search::search;
 pub use sharing::{FIRST_SHARED_SEED, FalseWrite, SHARED_SCRIPTS};
 pub use stonework_lab_lying_host::{FalseEntry, LyingHost, Spread};

@@ -201,6 +201,13 @@ pub fn play(seed: u64) -> Result<(), Violation> {
     play_in(&mut world_of(seed), seed)
 }
 
+/// Like [`play`], but `patch` may alter the encoding of each message that a liar sends.
+pub fn play_tampered(seed: u64, patch: impl FnMut(&mut [u8]) + 'static) -> Result<(), Violation> {
+    let mut world = world_of(seed);
+    world.tamper = Some(crate::tamper::Tamper(Box::new(patch)));
+    play_in(&mut world, seed)
+}
+
 /// The hash of every step and message of one seed.
 pub fn fingerprint(seed: u64) -> u64 {
     let mut world = world_of(seed);

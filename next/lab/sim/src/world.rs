@@ -16,6 +16,7 @@ use crate::hosts::Host;
 use crate::manager::{Facts, Manager, Rows};
 use crate::network::{Event, Network};
 use crate::servers::{Machine, Server};
+use crate::tamper::Tamper;
 use crate::{Judge, Weather, keys};
 
 /// After this long, a client gives a petition up.
@@ -116,6 +117,7 @@ pub struct World {
     has_jitter: Rc<Cell<bool>>,
     /// Takes in every line of the trace, if somebody wants to compare two runs.
     pub(crate) fingerprint: Option<RefCell<DefaultHasher>>,
+    pub(crate) tamper: Option<Tamper>,
     is_traced: bool,
 }
 
@@ -148,6 +150,7 @@ impl World {
             last_node: 0,
             has_jitter: Rc::default(),
             fingerprint: None,
+            tamper: None,
             is_traced: std::env::var_os("TRACE").is_some(),
         };
         world.start_manager(false);
@@ -280,6 +283,11 @@ impl World {
 
         let (network, now, caller) = (&mut self.network, self.now, node.key);
         while let Some((to, mut request)) = node.driver.poll_request() {
+            if let Some(tamper) = &mut self.tamper
+                && self.judge.borrow().lying_hosts.contains(&caller)
+            {
+                tamper.alter(&mut request.body);
+            }
             self.judge.borrow_mut().handle_request(id, &request);
             if matches!(&node.role, Role::Host(host) if host.is_inspector()) {
                 // An inspector's record is made up, and so must reach no server.
@@ -295,7 +303,12 @@ impl World {
                 },
             );
         }
-        while let Some((petition_id, _, petition)) = node.driver.poll_petition() {
+        while let Some((petition_id, _, mut petition)) = node.driver.poll_petition() {
+            if let Some(tamper) = &mut self.tamper
+                && self.judge.borrow().lying_hosts.contains(&caller)
+            {
+                tamper.alter(&mut petition);
+            }
             let verdict = Err(Declined::Unreachable);
             network.schedule(
                 now + PETITION_TIMEOUT,
@@ -355,7 +368,16 @@ impl World {
                 to,
                 request,
             } => self.deliver_request(from, caller, to, request),
-            Event::Response { from, to, response } => {
+            Event::Response {
+                from,
+                to,
+                mut response,
+            } => {
+                if let Some(tamper) = &mut self.tamper
+                    && self.facts.borrow().liars.contains(&from)
+                {
+                    tamper.alter(&mut response.result);
+                }
                 _ = self.turn(to, |node| node.driver.handle_response(from, response))
             }
             Event::Verdict { to, id, verdict } => {

@@ -10,4 +10,5 @@ mod membership;
 mod restores;
 mod retirement;
 mod space;
+mod turns;
 mod world;

@@ -1,4 +1,4 @@
-//! Peers that send TLS records which bring no frame (S6), or frames that never end (S10).
+//! Peers that send TLS records which bring no frame, or frames that never end.
 
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
@@ -81,7 +81,7 @@ fn guest_works_beside(records: usize, queue_record: fn(&mut Attacker)) {
     for words in ["create other --size 4M", "attach other --node host"] {
         cluster.command(&format!("volume {words}")).succeeds();
     }
-    let opened = config.client().unwrap().open("other").unwrap();
+    let opened = config.client().unwrap().find("other").unwrap();
     let mut disk = cluster.disk();
 
     let mut attackers = Vec::new();

@@ -41,8 +41,7 @@ pub(super) struct LyingClient<'a> {
 }
 
 impl<'a> LyingClient<'a> {
-    pub fn join(target: &'a Target, plan: &'a Plan) -> Result<Self> {
-        let name = format!("liar-{}", plan.mode);
+    pub fn join(target: &'a Target, plan: &'a Plan, name: String) -> Result<Self> {
         let (config, mut admin) = (target.add_client(&name)?, target.admin()?);
         let access = match plan.mode {
             Mode::ReadOnly | Mode::OtherVolume | Mode::NoGrant => Access::ReadOnly,

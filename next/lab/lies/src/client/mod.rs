@@ -201,9 +201,14 @@ pub struct Report {
 /// Attacks one block. Servers may be down or lying meanwhile; an error means that the manager could
 /// not be used.
 pub fn attack(target: &Target, plan: &Plan) -> Result<Report> {
+    attack_as(&format!("liar-{}", plan.mode), target, plan)
+}
+
+/// Like [`attack`], as the node with this name.
+pub fn attack_as(name: &str, target: &Target, plan: &Plan) -> Result<Report> {
     ensure!(
         plan.values[0] != plan.values[1],
         "the two values must differ"
     );
-    lies::tell(lying_client::LyingClient::join(target, plan)?)
+    lies::tell(lying_client::LyingClient::join(target, plan, name.into())?)
 }

@@ -1,6 +1,7 @@
 //! What these tests add to `stonework-lab-harness`: the `stonework` command, a guest in the
 //! background, and clusters that are set up as an operator would.
 
+pub mod caller;
 mod cluster;
 mod command;
 mod etcd;

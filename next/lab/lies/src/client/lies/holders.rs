@@ -212,9 +212,24 @@ pub(super) fn misdeeds(client: &mut LyingClient) -> Result<()> {
     })
 }
 
-/// Asks for all the room that there is, and stores segments that it never commits until it is refused.
+/// Fills its log with junk, asks for all the room that there is, and stores segments until it is refused.
 pub(super) fn hoard_segments(client: &mut LyingClient) -> Result<()> {
     let (host, until) = (client.host.clone(), Instant::now() + client.plan.duration);
+    let mut entry = FalseEntry::new(0, &volume::Body::Trim(Vec::new()));
+    entry.payload.resize(HOARDED_SEGMENT_BYTES, 0);
+    let (code, quota_bytes) = (host.volume().code.log(), host.volume().log.quota_bytes);
+    for number in 1..=quota_bytes / stonework_log::charge(code, HOARDED_SEGMENT_BYTES) + 1 {
+        let payload = entry.payload.clone();
+        client.network.run(host.append(
+            FalseEntry {
+                number,
+                payload,
+                ..entry
+            },
+            &Spread::all(),
+        ))?;
+    }
+
     let mut counter = 0;
     for parts in [1 << 8, 1 << 16, u64::MAX] {
         client.petition(Petition::Room {

@@ -1,0 +1,135 @@
+//! What one host can take of the manager and its steward.
+
+use std::time::Duration;
+
+use stonework_control::SignedAttachment;
+use stonework_control::message::{AdminRequest, NodeRequest, Request};
+use stonework_manager::{StewardCommand, StewardReport};
+use stonework_map::{Access, Incarnation, Petition, Volume, VolumeId};
+
+use crate::world::*;
+
+const HOSTS: [&str; 2] = ["a", "b"];
+
+/// Gives the manager a petition, and does not let it take a turn.
+fn submit(
+    world: &mut World,
+    host: usize,
+    found: &SignedAttachment,
+    petition: fn(&Volume) -> Petition,
+) {
+    let (attachment, volume) = (found.attachment.id, found.attachment.volume);
+    let petition = petition(found.credentials.volume.claim());
+    let request = Request::Node(NodeRequest::Petition {
+        attachment,
+        volume,
+        petition,
+    });
+    (world.manager).handle_request(!attachment.0, key(HOSTS[host]).public(), request, world.now);
+}
+
+fn take_turn(world: &mut World, pick: fn(StewardCommand) -> Option<VolumeId>) -> Vec<VolumeId> {
+    world.manager.advance(world.now);
+    Vec::from_iter(
+        world
+            .manager
+            .take_steward_commands()
+            .into_iter()
+            .filter_map(pick),
+    )
+}
+
+/// A volume that both hosts share, whose log has no room yet.
+fn share(world: &mut World, name: &str) -> SignedAttachment {
+    world.create(name, 4 * MIB).unwrap();
+    for node in HOSTS {
+        let attach = AdminRequest::Attach {
+            volume: name.into(),
+            node: node.into(),
+            access: Access::Shared,
+            force: false,
+        };
+        world.admin(attach).unwrap();
+    }
+    let found = world.find(A, name).unwrap();
+    assert!(
+        world
+            .petition(A, &found.attachment, Petition::Share)
+            .unwrap()
+            .is_shared()
+    );
+    world.find(A, name).unwrap()
+}
+
+#[test]
+fn a_host_with_many_petitions_gets_a_share_of_each_turn_and_holds_up_no_other() {
+    let mut world = World::new(6);
+    let hosts = [[A; 40].as_slice(), &[B]].concat();
+    let found = Vec::from_iter(hosts.iter().enumerate().map(|(number, &host)| {
+        let name = format!("v{number}");
+        world.create(&name, 4 * MIB).unwrap();
+        world.attach(host, &name, false).unwrap();
+        world.find(host, &name).unwrap()
+    }));
+    for (&host, found) in hosts.iter().zip(&found) {
+        submit(&mut world, host, found, |record| Petition::Open {
+            incarnation: Incarnation(1),
+            after: record.generation,
+        });
+    }
+
+    let turns = [(); 3].map(|()| {
+        let proposed = take_turn(&mut world, |command| match command {
+            StewardCommand::Propose(credentials, ..) => Some(credentials.volume.id),
+            _ => None,
+        });
+        (proposed, world.manager.poll_timeout() <= world.now)
+    });
+    assert!(turns[0].0.contains(&found[40].attachment.volume));
+    assert_eq!(
+        turns.map(|(proposed, goes_on)| (proposed.len(), goes_on)),
+        [(17, true), (16, true), (8, false)]
+    );
+}
+
+#[test]
+fn volumes_that_keep_needing_the_steward_take_turns_with_the_others() {
+    let mut world = World::new(6);
+    let found = Vec::from_iter((0..40).map(|number| share(&mut world, &format!("v{number}"))));
+    for found in &found {
+        submit(&mut world, A, found, |record| {
+            Petition::Retire(record.log.id)
+        });
+    }
+
+    // No close gets anywhere, so every volume needs another at once.
+    let mut settled = std::collections::BTreeSet::new();
+    for _ in 0..2 {
+        settled.extend(take_turn(&mut world, |command| match command {
+            StewardCommand::Settle(credentials) => Some(credentials.volume.id),
+            _ => None,
+        }));
+        for record in found.iter().map(|it| it.credentials.volume.claim()) {
+            let report = StewardReport::Settled {
+                volume: record.id,
+                after: record.generation,
+            };
+            world.manager.handle_steward_report(report, world.now);
+        }
+    }
+    assert_eq!(settled.len(), found.len());
+}
+
+#[test]
+fn a_sharer_that_has_every_log_closed_leaves_the_others_time_to_use_each() {
+    let mut world = World::new(6);
+    let own = share(&mut world, "v").attachment;
+    let mut lives = Vec::new();
+    for _ in 0..4 {
+        let (log, since) = (world.record("v").log.id, world.now);
+        world.petition(A, &own, Petition::Retire(log)).unwrap();
+        world.run_until(|world| world.manager.volumes().all(|it| it.volume.log.id != log));
+        lives.push(world.now - since);
+    }
+    assert_eq!(lives, [0, 50, 50, 50].map(Duration::from_millis));
+}
