@@ -6,9 +6,7 @@ use std::ops::{Deref, DerefMut, Range};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use stonework_log::replica::{self, TagKey};
-use stonework_map::{
-    self as map, Credentials, LogCode, NodeKey, Petition, Position, SECTOR_BYTES, ServerId,
-};
+use stonework_map::{Credentials, LogCode, NodeKey, Petition, Position, SECTOR_BYTES, ServerId};
 use stonework_seal::EntrySeal;
 use stonework_wire::{
     Ask, Body, EntryHeader, EntryKind, EntryName, Priority, Replica, Reply, Request, Sectors,
@@ -64,7 +62,7 @@ impl<'a> Sharer<'a> {
         let next = |Credentials {
                         volume, demands, ..
                     }: &Credentials| {
-            let lacks_room = volume.log.quota_bytes == 0 && demands.mode == map::Mode::Shared;
+            let lacks_room = volume.log.quota_bytes == 0 && demands.mode.has_shared_writes();
             if !volume.is_shared() {
                 Some(Petition::Share)
             } else if lacks_room || demands.retire == Some(volume.log.id) {

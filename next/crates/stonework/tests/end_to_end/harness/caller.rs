@@ -24,8 +24,11 @@ pub fn open(manager: &mut ManagerClient, volume: &str) -> Credentials {
             Mode::Sole if record.last_writer != incarnation => {
                 Petition::Open { incarnation, after }
             }
-            Mode::Shared | Mode::SharedReads if !record.is_shared() => Petition::Share,
-            Mode::Shared if record.log.quota_bytes == 0 => Petition::Retire(record.log.id),
+            Mode::Sole => return true,
+            _ if !record.is_shared() => Petition::Share,
+            _ if mode.has_shared_writes() && record.log.quota_bytes == 0 => {
+                Petition::Retire(record.log.id)
+            }
             _ => return true,
         };
         if let Ok(newer) = manager.petition(found.attachment.id, record.id, petition) {
@@ -117,7 +120,9 @@ pub fn rights_at(
     target: &Credentials,
     to: &Endpoint,
 ) -> (bool, bool) {
-    let (volume, group, data) = (&target.volume, first_group(target), [66; BLOCK_BYTES]);
+    // Each key has data of its own, since any reader may pass on an entry that a writer has made.
+    let data = key.public().0.repeat(BLOCK_BYTES / 32);
+    let (volume, group) = (&target.volume, first_group(target));
     let (log, code, generation) = (volume.log.id, volume.code, volume.generation);
     let segment = SegmentId {
         volume: volume.id,
@@ -145,7 +150,7 @@ pub fn rights_at(
     ];
 
     let shape = Shape::new(code, MAX_PART_ROWS, 1).unwrap();
-    let mut sealed = SealedSegment::new(&segment.name(), shape, &[data.to_vec().into()]);
+    let mut sealed = SealedSegment::new(&segment.name(), shape, &[data.clone().into()]);
     let column = segment.column_at(group.position_of(&to.key).unwrap_or(0), code);
     let Column { evidence, leaves } = sealed.columns.swap_remove(column.into());
     let mut writes = vec![(
