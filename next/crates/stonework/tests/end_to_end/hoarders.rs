@@ -68,6 +68,11 @@ fn status(cluster: &TestCluster, flags: &str) -> bool {
     output.status.success()
 }
 
+/// Lets the attack stand for longer than several of a holder's graces.
+fn let_the_attack_stand() {
+    std::thread::sleep(Duration::from_secs(30));
+}
+
 /// The limit only tells a stall from a write that goes through, and says nothing of speed.
 fn assert_a_write_ends(disk: &mut Disk) {
     let began = Instant::now();
@@ -106,6 +111,7 @@ fn a_dozen_hoarding_hosts_do_not_stop_another_hosts_writes() {
 
     // The hoards are at their largest now, and the guest needs more than they have left.
     Region::filled(&mut disk, 0..256 * MIB).check(&mut disk);
+    let_the_attack_stand();
     assert_a_guest_can_write(&cluster);
     let mut admin = cluster.admin().unwrap();
     assert_eq!(admin.show_volume(VOLUME).unwrap().generation, generation);
@@ -138,6 +144,7 @@ fn one_hoarding_host_and_two_restarts_do_not_stop_another_hosts_writes() {
     }
 
     hoard(&cluster, "rest", 2);
+    let_the_attack_stand();
     assert_a_guest_can_write(&cluster);
 }
 
