@@ -29,7 +29,7 @@ use crate::connections::ConnectionPermit;
 use crate::disconnects::{Admission, Candidate, DisconnectGuard, Path, WriteRecord};
 use crate::exports::{Export, Exports, Lookup};
 use crate::ledger::{Fingerprint, ResendGuard};
-use crate::parts::{Parts, Step};
+use crate::parts::{MAX_ZEROS_BYTES, Parts, Step, write_of_zeros};
 use crate::socket::{Delivery, Socket};
 
 /// A connection is not read while its requests and unsent replies reach either of these limits.
@@ -527,6 +527,15 @@ impl Session {
             Event::StartTls => self.stage = SessionStage::StartingTls,
             Event::Disconnect => self.stage = SessionStage::Closing,
             Event::LongWrite { ticket, bytes } => self.begin_parts(Kind::Write, ticket, bytes),
+            Event::Request {
+                ticket,
+                command:
+                    Command::WriteZeroes {
+                        offset,
+                        length_bytes,
+                        no_hole: true,
+                    },
+            } => self.provision(ticket, offset, length_bytes.into(), now),
             Event::Request { ticket, command } => match translate(command) {
                 Some(request) => self.handle_request(ticket, request, now),
                 // Every acknowledged write is durable, so a flush has nothing to wait for. It needs
@@ -560,6 +569,20 @@ impl Session {
             _ => return self.begin_parts(kind, ticket, bytes),
         }
         self.offer(Some(ticket), request, bytes, now);
+    }
+
+    /// Only stored blocks are sure to have room for their next write, so the zeros are stored.
+    fn provision(&mut self, ticket: Ticket, offset: u64, length: u64, now: Instant) {
+        let Some(export) = &self.export else {
+            return self.nbd.reply_failure(ticket, Failure::Invalid);
+        };
+        if length <= MAX_ZEROS_BYTES
+            && take_room(export, Kind::Write, length, &mut self.charged_bytes)
+        {
+            return self.handle_request(ticket, write_of_zeros(offset, length), now);
+        }
+        let block_bytes = export.block_bytes as u64;
+        self.parts = Some(Parts::zeroing(ticket, offset..offset + length, block_bytes));
     }
 
     fn begin_parts(&mut self, kind: Kind, ticket: Ticket, bytes: Range<u64>) {
@@ -1020,8 +1043,7 @@ fn copy_if_short(part: &mut Bytes, block_bytes: usize) {
     }
 }
 
-/// What the disk must do, if anything. A zeroed range always becomes a hole: no space is ever set
-/// aside for a volume.
+/// What the disk must do, if anything. Zeros that need not take space become a hole.
 fn translate(command: Command) -> Option<Request> {
     Some(match command {
         Command::Flush => return None,

@@ -145,7 +145,7 @@ impl Index {
 
     /// What so many runs of stamps add to [`Index::commit_parts`].
     pub fn stamp_parts(&self, runs: usize) -> u64 {
-        writer::max_stamp_parts(&self.tree(), &self.0.session.volume(), runs as u64)
+        writer::max_stamp_parts(&self.tree().root, &self.0.session.volume(), runs as u64)
     }
 
     /// Stores the index that has these changes, in segments with this mark, and cleans. It stores
@@ -247,6 +247,12 @@ impl Index {
 /// What [`Index::commit_parts`] gives for no runs, from the record alone.
 pub fn rewrite_parts(volume: &Volume) -> u64 {
     writer::max_parts(&Root::of(volume.id, &volume.view), volume, 0)
+}
+
+/// The same for the stamps, if there are any.
+pub fn rewrite_stamp_parts(volume: &Volume) -> u64 {
+    let root = Root::of(volume.id, &volume.view);
+    (root.stamps).map_or(0, |_| writer::max_stamp_parts(&root, volume, 0))
 }
 
 async fn find(tree: &Rc<Tree>, blocks: &Range<u64>) -> Vec<(u64, Found)> {

@@ -40,7 +40,7 @@ use std::ops::Range;
 use stonework_map::{CatalogChange, Certificate, Certified, Line, SegmentId};
 
 pub use cache::PageCache;
-pub use index::{Index, rewrite_parts};
+pub use index::{Index, rewrite_parts, rewrite_stamp_parts};
 pub use root::Hints;
 pub use stamps::Stamp;
 

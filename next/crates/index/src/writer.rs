@@ -35,11 +35,11 @@ pub(crate) fn max_parts(root: &Root, volume: &Volume, runs: u64) -> u64 {
 }
 
 /// Like [`max_parts`], for the stamps.
-pub(crate) fn max_stamp_parts(tree: &Tree, volume: &Volume, runs: u64) -> u64 {
-    let old = tree.root.stamps.and_then(|top| top.site());
+pub(crate) fn max_stamp_parts(root: &Root, volume: &Volume, runs: u64) -> u64 {
+    let old = root.stamps.and_then(|top| top.site());
     let old_bytes = old.map_or(0, |site| site.tree_bytes + site.growth_bytes);
     let sectors = stamps::addresses(volume.blocks()).end - stamps::BASE;
-    let top = top_level(tree.root.stamps, sectors);
+    let top = top_level(root.stamps, sectors);
     parts_of_tree(volume, (sectors, top), old_bytes, runs)
 }
 

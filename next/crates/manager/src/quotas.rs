@@ -75,6 +75,12 @@ fn need(volume: &Volume, live_parts: u64) -> u64 {
     working_quota_parts(volume, live_parts * part_blocks(volume))
 }
 
+/// The least quota for the last commit. Garbage takes the place of the room that is meant for it, but not
+/// that of the reserves.
+fn settled_quota_parts(volume: &Volume) -> u64 {
+    need(volume, live_parts(volume)) + excess_garbage_parts(volume)
+}
+
 fn part_blocks(volume: &Volume) -> u64 {
     (MAX_PART_ROWS * volume.code.data()) as u64
 }
@@ -118,11 +124,12 @@ struct Hold {
 }
 
 /// One round of winning a volume's spare space back.
-#[derive(Default)]
 struct Shrinking {
     /// The fewest parts that its commits have had in this round, and since when.
     fewest: Option<(u64, Instant)>,
     has_had_steward: bool,
+    /// The sum of its quotas when the round began.
+    quota_parts: u64,
 }
 
 #[derive(Default)]
@@ -201,23 +208,24 @@ impl Quotas {
         let limit_parts = limit_parts(registry, next);
         let needed_parts = needed_parts.min(limit_parts);
         let mut granted = next.clone();
-        let purpose = if next.log.is_fenced {
-            Purpose::Close
-        } else {
-            Purpose::Need
-        };
-        let short = self.raise(registry, &mut granted, needed_parts, purpose);
-        if self.reclaim(registry, &short, Some(next.id)) && granted.shares == next.shares {
-            return Err(Reclaiming);
-        }
+        let is_sharing = next.log.sharing.is_some();
         if next.log.is_fenced {
-            // A closer cannot tell how much litter takes its room, so its wish may be its need.
-            self.raise(
-                registry,
-                &mut granted,
-                wished_parts.min(limit_parts),
-                purpose,
-            );
+            // A closer cannot tell how much litter takes its room, so its wish may be its need. Sharers
+            // leave no litter, and what their closer asks for is mostly room for new blocks.
+            let borrowed_parts = match is_sharing {
+                true if committed_parts(next) == 0 => 0,
+                true => needed_parts.min(settled_quota_parts(next) + 2),
+                false => wished_parts.min(limit_parts).max(needed_parts),
+            };
+            self.raise(registry, &mut granted, borrowed_parts, Purpose::Close);
+        }
+        let short = self.raise(registry, &mut granted, needed_parts, Purpose::Need);
+        // No sharer can read while the close waits.
+        if self.reclaim(registry, &short, Some(next.id))
+            && granted.shares == next.shares
+            && !is_sharing
+        {
+            return Err(Reclaiming);
         }
         self.needs
             .insert(next.id, needed_parts.min(quota_parts(&granted)));
@@ -325,12 +333,20 @@ impl Quotas {
             let volume = registry.volume(id);
             // A holder is not disturbed for a trifle.
             let kept_parts = quota_parts(volume) / 32 + self.unyielding.get(&id).unwrap_or(&0);
-            if self.spare_parts(volume) > kept_parts && volume.log.sharing.is_none() {
-                self.shrinking.entry(id).or_default();
+            if self.spare_parts(volume) > kept_parts {
+                self.begin_round(volume);
             }
             is_coming |= self.shrinking.contains_key(&id);
         }
         is_coming
+    }
+
+    fn begin_round(&mut self, volume: &Volume) {
+        self.shrinking.entry(volume.id).or_insert(Shrinking {
+            fewest: None,
+            has_had_steward: false,
+            quota_parts: quota_parts(volume),
+        });
     }
 
     /// What the volume may be able to give back.
@@ -358,7 +374,10 @@ impl Quotas {
             let is_stewards = volume.is_used_by(&registry.meta.manager) && !volume.log.is_fenced;
             round.has_had_steward |= is_stewards;
             let is_gaining = !round.has_had_steward && now < since + CLEANING_PATIENCE;
-            if is_stewards || is_gaining && cleanable_parts(volume) > 0 {
+            if is_stewards
+                || volume.log.sharing.is_some()
+                || is_gaining && cleanable_parts(volume) > 0
+            {
                 cleanings.insert(id);
             }
         }
@@ -371,7 +390,7 @@ impl Quotas {
         for &id in registry.kept_volumes() {
             let volume = registry.volume(id);
             if volume.is_idle() && cleanable_parts(volume) > quota_parts(volume) / 4 {
-                self.shrinking.entry(id).or_default();
+                self.begin_round(volume);
             }
         }
     }
@@ -390,7 +409,8 @@ impl Quotas {
         volume: &Volume,
     ) -> bool {
         let has_waited = |since: &Instant| *since + QUIET_TIME <= liveness.now();
-        self.shrinking.contains_key(&volume.id) && !registry.is_cleaning_wanted(volume.id)
+        self.shrinking.contains_key(&volume.id)
+            && (volume.is_shared() || !registry.is_cleaning_wanted(volume.id))
             || self.surplus_since.get(&volume.id).is_some_and(has_waited)
                 && stored_parts(registry, liveness, volume) <= committed_parts(volume)
     }
@@ -404,9 +424,7 @@ impl Quotas {
         if volume.is_idle() && committed_parts == 0 {
             return 0;
         }
-        // Garbage takes the place of the room that is meant for it, but not that of the reserves.
-        let parts = need(volume, live_parts(volume)) + excess_garbage_parts(volume);
-        parts.max(self.asked_parts(volume))
+        settled_quota_parts(volume).max(self.asked_parts(volume))
     }
 
     fn asked_parts(&self, volume: &Volume) -> u64 {
@@ -435,21 +453,24 @@ impl Quotas {
     }
 
     /// Takes the spare space out of a record that begins a new log, if the volume is idle or its space is
-    /// wanted back.
-    pub(crate) fn lower(&mut self, registry: &Registry, next: &mut Volume) {
+    /// wanted back. A shared log keeps the parts that it counts on.
+    pub(crate) fn lower(&mut self, registry: &Registry, next: &mut Volume, counted_on_parts: u64) {
         assert_eq!(
             next.log.id.0, next.revision,
             "acknowledged writes may count on the quota"
         );
         let has_surplus = self.surplus_since.remove(&next.id).is_some();
-        let is_over = |it: &Shrinking| it.has_had_steward || !registry.is_cleaning_wanted(next.id);
+        let is_over = |it: &Shrinking| match next.is_shared() {
+            // Only its closes clean a shared volume.
+            true => {
+                cleanable_parts(next) == 0
+                    || cleanable_parts(next) >= cleanable_parts(registry.volume(next.id))
+            }
+            false => it.has_had_steward || !registry.is_cleaning_wanted(next.id),
+        };
         let ends_round = self.shrinking.get(&next.id).is_some_and(is_over);
-        if ends_round {
-            self.shrinking.remove(&next.id);
-        }
         let is_wanted = ends_round || has_surplus || next.is_idle();
-        // A shared log's room was measured against the quotas as they are.
-        if !is_wanted || next.is_shared() {
+        if !is_wanted {
             return;
         }
 
@@ -458,23 +479,17 @@ impl Quotas {
             true => 0,
             false => ahead_parts(registry, next) / 4,
         };
-        let excess_parts = quota_parts(next).saturating_sub(self.least_parts(next) + ahead_parts);
-        if ends_round && excess_parts == 0 {
+        let kept_parts = (self.least_parts(next) + ahead_parts)
+            .max(counted_on_parts.min(limit_parts(registry, registry.volume(next.id))));
+        let excess_parts = quota_parts(next).saturating_sub(kept_parts);
+        cut(next, excess_parts);
+
+        // Nobody waits again for a volume that has nothing more to give, or gives nothing.
+        if ends_round
+            && let Some(round) = self.shrinking.remove(&next.id)
+            && (cleanable_parts(next) == 0 || quota_parts(next) >= round.quota_parts)
+        {
             self.unyielding.insert(next.id, self.spare_parts(next));
-        }
-        let unused = |share: &Share| {
-            share
-                .quota_parts
-                .saturating_sub(next.view.catalog(share.group).parts)
-        };
-        let unused = Vec::from_iter(next.shares.iter().map(unused));
-        let (mut excess_parts, mut unused_parts) = (excess_parts, unused.iter().sum::<u64>());
-        for (share, own_parts) in next.shares.iter_mut().zip(unused).filter(|(_, it)| *it > 0) {
-            let cut = u128::from(excess_parts) * u128::from(own_parts) / u128::from(unused_parts);
-            let cut_parts = (cut as u64).min(own_parts);
-            share.quota_parts -= cut_parts;
-            excess_parts -= cut_parts;
-            unused_parts -= own_parts;
         }
     }
 
@@ -556,6 +571,24 @@ impl Quotas {
     }
 }
 
+/// Takes so many parts out of the quotas, in proportion to what each has unused.
+fn cut(next: &mut Volume, excess_parts: u64) {
+    let unused = |share: &Share| {
+        share
+            .quota_parts
+            .saturating_sub(next.view.catalog(share.group).parts)
+    };
+    let unused = Vec::from_iter(next.shares.iter().map(unused));
+    let (mut excess_parts, mut unused_parts) = (excess_parts, unused.iter().sum::<u64>());
+    for (share, own_parts) in next.shares.iter_mut().zip(unused).filter(|(_, it)| *it > 0) {
+        let cut = u128::from(excess_parts) * u128::from(own_parts) / u128::from(unused_parts);
+        let cut_parts = (cut as u64).min(own_parts);
+        share.quota_parts -= cut_parts;
+        excess_parts -= cut_parts;
+        unused_parts -= own_parts;
+    }
+}
+
 /// The room that the volume's holder is given beyond its need, if there is plenty.
 fn ahead_parts(registry: &Registry, volume: &Volume) -> u64 {
     let servers = volume
@@ -587,6 +620,16 @@ fn stored_parts(registry: &Registry, liveness: &Liveness, volume: &Volume) -> u6
             .unwrap_or(0)
     };
     volume.shares.iter().map(of_share).sum()
+}
+
+/// Whether a member says that it has no room in the quota for what it must rebuild. Only a lying holder
+/// can cause that, and only a close frees its litter.
+pub(crate) fn is_littered(registry: &Registry, liveness: &Liveness, volume: &Volume) -> bool {
+    volume.shares.iter().any(|share| {
+        let up = members(registry.group(share.group)).filter(|&it| liveness[it].is_up());
+        up.filter_map(|it| liveness[it].share(volume.id, share.group))
+            .any(|it| it.stored_parts.saturating_add(it.lacking_parts) > share.quota_parts)
+    })
 }
 
 /// What a record takes at each server.

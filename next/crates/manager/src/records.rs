@@ -535,7 +535,7 @@ impl Parts<'_> {
         for share in &mut next.shares {
             share.epoch = self.registry.group(share.group).epoch;
         }
-        self.quotas.lower(self.registry, &mut next);
+        self.quotas.lower(self.registry, &mut next, 0);
         Some(next)
     }
 
@@ -626,7 +626,12 @@ impl Parts<'_> {
         self.quotas
             .handle_commit(self.registry, self.liveness, &next);
         if next.log.id != volume.log.id {
-            self.quotas.lower(self.registry, &mut next);
+            let counted_on_parts = match commit.afterwards {
+                Afterwards::Share(room) if next.is_shared() => room.quota_parts,
+                _ => 0,
+            };
+            self.quotas
+                .lower(self.registry, &mut next, counted_on_parts);
         } else if self.registry.is_current() {
             self.quotas.top_up(self.registry, &mut next);
         }

@@ -17,7 +17,7 @@ use stonework_map::{Epoch, Generation, Mode, Volume, VolumeId};
 
 use crate::liveness::Liveness;
 use crate::logs::LogPlacer;
-use crate::quotas::Quotas;
+use crate::quotas::{self, Quotas};
 use crate::registry::Registry;
 use crate::steward::StewardCommand;
 use crate::watchers::Watchers;
@@ -53,6 +53,8 @@ struct Watch {
     owing_since: Option<Instant>,
     /// Its closer needs more room than any but the steward gets.
     needs_steward: bool,
+    /// Since when a member has said that the holder stores more than its quota.
+    littered_since: Option<Instant>,
     retired_at: Option<Instant>,
     /// How many of its logs in a row have soon had a mute member.
     mute_logs: u32,
@@ -214,6 +216,7 @@ impl Upkeep {
             heard_at: now,
             owing_since: None,
             needs_steward: false,
+            littered_since: None,
             retired_at: None,
             mute_logs: 0,
             written_at: None,
@@ -356,12 +359,20 @@ impl Upkeep {
             || registry.has_old_epoch(volume)
             || registry.mode(id) != Mode::Sole;
 
+        let is_littered = quotas::is_littered(registry, placer.liveness, volume);
+
         let grace = self.holder_grace;
         let watch = self.watch(id, now);
         if is_in_touch || is_excused {
             watch.heard_at = now;
         }
         watch.owing_since = (is_owing && !is_excused).then(|| watch.owing_since.unwrap_or(now));
+
+        watch.littered_since = is_littered.then(|| watch.littered_since.unwrap_or(now));
+        // The member may be the liar, so a holder is deposed on its word only once in a long while.
+        watch.needs_steward |= (watch.littered_since)
+            .take_if(|since| now - *since > grace)
+            .is_some();
 
         let silence = now - watch.heard_at;
         let is_absent = silence >= SILENT_PATIENCE || volume.user.is_none();

@@ -61,6 +61,8 @@ pub struct SharedRoom {
     pub log_bytes: u64,
     /// See [`Sharing::takes_new_blocks`].
     pub takes_new_blocks: bool,
+    /// The sum of the quotas on which the log and its close count.
+    pub quota_parts: u64,
 }
 
 /// One attachment's right to use a volume's shared logs. It outlives their closes.

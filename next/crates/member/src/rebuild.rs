@@ -10,12 +10,13 @@ use std::rc::Rc;
 
 use futures::future::join_all;
 use stonework_map::{BLOCK_BYTES, Line, Parts, SegmentId};
+use stonework_mutant::mutant;
 use stonework_seal::PartImage;
 use stonework_task::Signal;
 
 use crate::pace::Backoff;
 use crate::pieces::Pieces;
-use crate::place::Place;
+use crate::place::{Place, Seated};
 
 /// One share's segments that are rebuilt side by side. It is below the server's limit, so that a share
 /// whose peers are silent does not hold up the others.
@@ -99,6 +100,9 @@ impl Rebuilder {
         let Some(Lack { line, .. }) = self.lack(segment) else {
             return Some(());
         };
+        if !self.has_room_for(line.live.len() as u64) {
+            return None;
+        }
         let rows = line.live.iter().map(|part| line.shape.rows_in(part));
         let bytes = rows.sum::<usize>() * BLOCK_BYTES;
         host.throttle.admit(bytes as u64).await;
@@ -127,7 +131,7 @@ impl Rebuilder {
             return Some(());
         };
         images.retain(|&(part, _)| lack.line.live.contains(part));
-        if images.is_empty() {
+        if images.is_empty() || !self.has_room_for(images.len() as u64) {
             return None;
         }
         let parts: Parts = images.iter().map(|&(part, _)| part).collect();
@@ -147,6 +151,22 @@ impl Rebuilder {
         counters.rebuilt_parts += parts.len() as u64;
         counters.rebuilt_bytes += bytes as u64;
         Some(())
+    }
+
+    /// A correct holder leaves room for all that it has committed. A liar can fill the quota with other
+    /// segments first, and its rebuild must not then take what is promised to other volumes.
+    fn has_room_for(&self, parts: u64) -> bool {
+        let Some(Seated { volume, .. }) = self.place.seated() else {
+            return false;
+        };
+        let quota = volume
+            .share(self.place.group)
+            .map_or(0, |it| it.quota_parts);
+        let committed = volume
+            .views()
+            .map(|view| view.catalog(self.place.group).parts);
+        self.place.stored_parts() + parts <= quota.max(committed.sum())
+            || mutant!(rebuilds_past_quota)
     }
 
     fn lack(&self, segment: SegmentId) -> Option<Lack> {

@@ -119,7 +119,7 @@ pub enum Command {
         offset: u64,
         /// Up to 4 GiB.
         length_bytes: u32,
-        /// Whether the client would like the space to stay allocated.
+        /// Whether the range must be allocated afterwards, as after a write.
         no_hole: bool,
     },
     /// Answer with [`reply_status`](crate::Connection::reply_status), for the range or any first
@@ -156,7 +156,8 @@ impl Ticket {
 pub struct Extent {
     /// A multiple of the export's minimum block size.
     pub length_bytes: u64,
-    /// If false, the extent takes no space and reads as zeros. It is always safe to say true.
+    /// If false, the extent takes no space and reads as zeros. If true, no write to it may fail
+    /// with [`Failure::NoSpace`].
     pub allocated: bool,
 }
 

@@ -190,6 +190,11 @@ impl Transmission {
                 Failure::Invalid
             };
             Err((failure, "the request passes the end of the export"))
+        } else if flags & CMD_FLAG_NO_HOLE != 0 && flags & CMD_FLAG_FAST_ZERO != 0 {
+            Err((
+                Failure::NotSupported,
+                "allocating is no faster than writing",
+            ))
         } else if length == 0
             || !(offset | length).is_multiple_of(self.export.minimum_block_bytes.into())
         {

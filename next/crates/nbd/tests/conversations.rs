@@ -149,6 +149,13 @@ fn a_bad_request_gets_its_error_and_the_stream_stays_in_step() {
         (CMD_WRITE, 0, 0, (32 << 20) + 512, Failure::Invalid),
         (CMD_WRITE, 0, 100, 512, Failure::Invalid),
         (CMD_WRITE, CMD_FLAG_NO_HOLE, 0, 512, Failure::Invalid),
+        (
+            CMD_WRITE_ZEROES,
+            CMD_FLAG_NO_HOLE | CMD_FLAG_FAST_ZERO,
+            0,
+            512,
+            Failure::NotSupported,
+        ),
         (CMD_WRITE_ZEROES, 0, SIZE_BYTES, 512, Failure::NoSpace),
         (
             CMD_WRITE_ZEROES,

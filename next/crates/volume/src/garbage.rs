@@ -47,7 +47,8 @@ fn parts_of(volume: &Volume, blocks: u64) -> u64 {
 
 fn excess_over(volume: &Volume, live_parts: u64) -> u64 {
     let index_parts = stonework_index::rewrite_parts(volume);
-    committed_parts(volume).saturating_sub(settled_parts(live_parts, index_parts))
+    let stamp_parts = stonework_index::rewrite_stamp_parts(volume);
+    committed_parts(volume).saturating_sub(settled_parts(live_parts, index_parts) + 2 * stamp_parts)
 }
 
 /// The steward's work on a volume that was idle: commits that clean, and then one that releases it.

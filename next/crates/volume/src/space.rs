@@ -39,7 +39,9 @@ pub fn least_quota_parts(code: Code, live_blocks: u64) -> u64 {
 /// The same for one volume, whose index may be larger than that.
 pub fn working_quota_parts(volume: &Volume, live_blocks: u64) -> u64 {
     let index_parts = stonework_index::rewrite_parts(volume);
-    quota_with_index(part_blocks(volume.code) as u64, live_blocks, index_parts)
+    // A shared volume's stamps have their garbage too, and each close writes them anew.
+    let stamp_parts = 3 * stonework_index::rewrite_stamp_parts(volume);
+    quota_with_index(part_blocks(volume.code) as u64, live_blocks, index_parts) + stamp_parts
 }
 
 fn quota_with_index(part_blocks: u64, live_blocks: u64, index_parts: u64) -> u64 {
@@ -446,7 +448,11 @@ impl Space {
             };
             return Some((due, Effort::Shrink));
         }
-        let rest = last.has_more.then_some((last.next_due, Effort::Drop));
+        // Room that is free outlasts a manager's absence, so dead parts go well before it is used up.
+        let rest = match load.active.parts > room {
+            true => Some((Time::ZERO, Effort::Drop)),
+            false => last.has_more.then_some((last.next_due, Effort::Drop)),
+        };
         cleaning.map(|due| (due, Effort::Clean)).or(rest)
     }
 

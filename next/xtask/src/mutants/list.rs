@@ -48,6 +48,11 @@ pub(super) const MUTANTS: &[(&str, CaughtBy)] = &[
     ("votes_again", Test("a_rival_change")),
     ("votes_unsynced", Test("a_vote_is_given_only_from_the_disk")),
     ("waits_for_room_in_silence", Seeds),
+    // Space.
+    ("commits_past_quota", Test("has_committed_more_than_its_quota")),
+    ("keeps_notices_past_quota", Test("no_more_of_a_liars_notices_than_its_quota")),
+    ("rebuilds_past_quota", Test("store_twice_its_quota")),
+    ("believes_index_size", Test("that_is_too_high_stops_no_trim")),
     // The close.
     ("trusts_closer_to_fence", Test("a_closer_that_hides_the_fence")),
     ("any_notice", Test("a_notice_of_a_segment_that_was_passed_over")),

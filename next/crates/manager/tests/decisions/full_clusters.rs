@@ -1,7 +1,7 @@
 //! A random search of full clusters, with the real manager, steward, members and holders.
 //!
-//! Several tenants fill small disks, and go on writing and trimming while hosts crash, volumes come and
-//! go, the manager restarts, and one server at a time is dead or lies. The judge demands that only writes
+//! Several tenants fill small disks, and go on writing and trimming while hosts crash, volumes come, go
+//! and are shared, the manager restarts, and one server at a time is dead or lies. The judge demands that only writes
 //! to holes are refused, that everything else ends, that no block is lost, and that in the end most of
 //! the disks can be filled with data.
 //!
@@ -45,6 +45,8 @@ fn only_new_blocks_are_refused_and_everything_else_ends() {
 struct Tenant {
     name: String,
     host: Option<usize>,
+    /// Whether the other host writes too.
+    is_shared: bool,
     unit_blocks: u64,
     units: u64,
     /// The byte that each unit is full of, unless it is a hole.
@@ -68,6 +70,7 @@ struct Search {
     faulty: Option<usize>,
     removed: BTreeSet<usize>,
     created: u32,
+    refusals: u64,
 }
 
 impl Search {
@@ -83,6 +86,7 @@ impl Search {
             faulty: None,
             removed: BTreeSet::new(),
             created: 0,
+            refusals: 0,
         };
         for _ in 0..servers {
             let slots = least + search.rng.random_range(0..=spread);
@@ -103,6 +107,7 @@ impl Search {
             self.interrupt(changes);
             self.rearrange();
         }
+        println!("{} writes were refused", self.refusals);
         self.heal();
         self.fill_what_is_left();
         for index in 0..self.tenants.len() {
@@ -143,6 +148,7 @@ impl Search {
         self.tenants.push(Tenant {
             name,
             host: None,
+            is_shared: false,
             unit_blocks,
             units: size_bytes / BLOCK / unit_blocks,
             data: BTreeMap::new(),
@@ -152,6 +158,9 @@ impl Search {
     }
 
     fn take_over(&mut self, index: usize, host: usize) {
+        if self.tenants[index].is_shared {
+            self.detach(index);
+        }
         let tenant = &mut self.tenants[index];
         self.world.attach(host, &tenant.name, true).unwrap();
         self.world.open(host, &tenant.name);
@@ -230,9 +239,11 @@ impl Search {
             units.start * unit_bytes,
             (units.end - units.start) * unit_bytes,
         );
-        (self.world).begin(tenant.host.unwrap(), &tenant.name, |holder| {
-            holder.call(request)
-        })
+        let host = match tenant.is_shared {
+            true => self.rng.random_range(A..=B),
+            false => tenant.host.unwrap(),
+        };
+        self.world.request(host, &tenant.name, request)
     }
 
     // The judge.
@@ -254,6 +265,7 @@ impl Search {
                 Some(Ok(_)) => vec![byte; old.len()],
                 Some(Err(Error::Full)) => {
                     assert!(byte != 0 && old.contains(&0), "no new block was refused");
+                    self.refusals += 1;
                     continue;
                 }
                 outcome => {
@@ -339,7 +351,8 @@ impl Search {
     /// Does something while the changes are under way, and then judges them.
     fn interrupt(&mut self, changes: Vec<Change>) {
         let (mut deposed, host) = (Vec::new(), self.rng.random_range(A..=B));
-        let guests = (0..self.tenants.len()).filter(|&it| self.tenants[it].host == Some(host));
+        let guests = (0..self.tenants.len())
+            .filter(|&it| self.tenants[it].host == Some(host) || self.tenants[it].is_shared);
         match self.rng.random_range(0..8) {
             0 | 1 => {
                 deposed.extend(guests);
@@ -363,7 +376,7 @@ impl Search {
     fn rearrange(&mut self) {
         let index = self.rng.random_range(0..self.tenants.len());
         match (self.rng.random_range(0..12), self.tenants[index].host) {
-            (0, Some(host)) => {
+            (0, Some(host)) if !self.tenants[index].is_shared => {
                 let task = (self.world).begin(host, &self.tenants[index].name, Holder::release);
                 self.world.wait_for(task).unwrap();
                 self.detach(index);
@@ -377,6 +390,14 @@ impl Search {
             }
             (5, _) => self.heal(),
             (6, _) => self.replace_the_faulty_server(),
+            (8 | 9, host) => {
+                if host.is_some() {
+                    self.detach(index);
+                }
+                let tenant = &mut self.tenants[index];
+                (tenant.host, tenant.is_shared) = (Some(A), true);
+                (A..=B).for_each(|host| self.world.share(host, &tenant.name));
+            }
             (7, _) => self.world.run(self.rng.random_range(1..90) * SECOND),
             _ => {}
         }
@@ -384,7 +405,7 @@ impl Search {
 
     fn detach(&mut self, index: usize) {
         let tenant = &mut self.tenants[index];
-        tenant.host = None;
+        (tenant.host, tenant.is_shared) = (None, false);
         self.world.detach(&tenant.name);
         (self.world).run_until(|world| world.record(&tenant.name).is_idle());
     }

@@ -14,7 +14,7 @@ use stonework_member::Member;
 use stonework_segment::{Peers, Segments};
 use stonework_storage::Memory;
 use stonework_task::{Driver, PetitionId, Session, Task};
-use stonework_volume::{self as volume, Holder, Resources, Tuning};
+use stonework_volume::{self as volume, Handle, Holder, Resources, Tuning};
 use stonework_wire::Priority;
 
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -47,6 +47,7 @@ enum Waiter {
     Heartbeat(usize),
     Watch(usize),
     Petition(usize, PetitionId),
+    Refresh(usize, VolumeId),
     Test,
 }
 
@@ -80,6 +81,7 @@ pub struct Host {
     pub is_deaf: bool,
     pub watch_responses: usize,
     holders: BTreeMap<VolumeId, (AttachmentId, Holder)>,
+    handles: BTreeMap<VolumeId, (AttachmentId, Handle)>,
     resources: Resources,
     driver: Driver,
     link: Option<u64>,
@@ -179,6 +181,7 @@ impl World {
             is_deaf: false,
             watch_responses: 0,
             holders: BTreeMap::new(),
+            handles: BTreeMap::new(),
             resources: Resources::new(driver.context(), 256 << 20),
             driver,
             link: None,
@@ -347,10 +350,11 @@ impl World {
             };
             let live_parts = volume::live_parts(&volume);
             format!(
-                "{} MiB, revision {}, idle {}, fenced {}, {live_parts} live parts need {}, {demands:?}, {}\n",
+                "{} MiB, revision {}, idle {}, shared {}, fenced {}, {live_parts} live parts need {}, {demands:?}, {}\n",
                 volume.size_bytes / MIB,
                 volume.revision,
                 volume.is_idle(),
+                volume.log.sharing.is_some(),
                 volume.log.is_fenced,
                 volume::working_quota_parts(&volume, live_parts * 64),
                 Vec::from_iter(volume.shares.iter().zip(&groups).map(share)).join(", "),
@@ -590,9 +594,55 @@ impl World {
             credentials,
         );
         let task = host.driver.context().spawn(holder.ready());
+        host.handles.remove(&attachment.volume);
         host.holders
             .insert(attachment.volume, (attachment.id, holder));
         self.wait_for(task).unwrap();
+    }
+
+    /// Attaches the volume for one of several writers, and starts a handle.
+    pub fn share(&mut self, index: usize, name: &str) {
+        let (volume, node) = (name.into(), HOST_NAMES[index].into());
+        let (access, force) = (Access::Shared, false);
+        (self.admin(AdminRequest::Attach {
+            volume,
+            node,
+            access,
+            force,
+        }))
+        .unwrap();
+
+        let found = self.find(index, name).unwrap();
+        let credentials = found.credentials.verify(&key("manager").public()).unwrap();
+        let (host, key) = (&mut self.hosts[index], key(HOST_NAMES[index]).into());
+        let handle = Handle::start(
+            &host.resources,
+            Tuning::default(),
+            key,
+            volume::Role::Writer,
+            credentials,
+        );
+        host.holders.remove(&found.attachment.volume);
+        host.handles
+            .insert(found.attachment.volume, (found.attachment.id, handle));
+    }
+
+    /// Gives a request to the host's handle or holder of the volume.
+    pub fn request(
+        &mut self,
+        host: usize,
+        name: &str,
+        request: volume::Request,
+    ) -> Task<Result<volume::Reply, volume::Error>> {
+        let id = self.view(name).id;
+        let host = &self.hosts[host];
+        match host.handles.get(&id) {
+            Some((_, handle)) => host.driver.context().spawn(handle.call(request)),
+            None => host
+                .driver
+                .context()
+                .spawn(host.holders[&id].1.call(request)),
+        }
     }
 
     /// Ends the host's process. The next one opens nothing, and stays out of touch.
@@ -915,7 +965,8 @@ impl World {
                 continue;
             }
             let request = NodeRequest::Petition {
-                attachment: host.holders[&volume].0,
+                attachment: (host.handles.get(&volume))
+                    .map_or_else(|| host.holders[&volume].0, |it| it.0),
                 volume,
                 petition,
             };
@@ -978,6 +1029,13 @@ impl World {
                     };
                     self.hosts[index].driver.handle_verdict(id, verdict);
                 }
+                Some(Waiter::Refresh(index, volume)) => {
+                    if let Ok(Reply::Credentials(signed)) = response
+                        && let Some((_, handle)) = self.hosts[index].handles.get(&volume)
+                    {
+                        handle.update(signed.verify(&key("manager").public()).unwrap());
+                    }
+                }
                 Some(Waiter::Test) => drop(self.answers.insert(link, response)),
                 None => {}
             }
@@ -1023,6 +1081,19 @@ impl World {
                 Some((_, holder)) => holder.end(volume::Error::Fenced),
                 None => {}
             }
+        }
+        for (volume, attachment) in Vec::from_iter(host.handles.iter().map(|(&id, it)| (id, it.0)))
+        {
+            let request = NodeRequest::Petition {
+                attachment,
+                volume,
+                petition: Petition::Refresh,
+            };
+            let (key, waiter) = (
+                key(HOST_NAMES[index]).public(),
+                Waiter::Refresh(index, volume),
+            );
+            self.send(None, key, Request::Node(request), waiter);
         }
     }
 

@@ -9,7 +9,8 @@ use stonework_map::{Afterwards, BLOCK_BYTES, Commit, Log, Petition, SharedRoom, 
 use stonework_segment::part_blocks;
 
 use crate::commit::Committer;
-use crate::space::{least_quota_parts, min_cleaning_parts, quota_parts};
+use crate::garbage::cleanable_parts;
+use crate::space::{min_cleaning_parts, quota_parts, working_quota_parts};
 
 /// A log for fewer blocks would not take the largest entry.
 const MIN_LOG_BLOCKS: u64 = 32;
@@ -18,19 +19,40 @@ const MIN_LOG_BLOCKS: u64 = 32;
 /// parts, and says how that close should clean.
 pub async fn prepare(committer: &Committer, blocks: u64, parts: u64) -> Cleaning {
     let live_blocks = committer.index.usage().await.live_blocks + blocks;
-    let Some(plan) = Plan::new(committer, live_blocks) else {
-        return Cleaning::default();
-    };
-    plan.ask(parts).await;
+    let plan = Plan::new(committer, live_blocks);
+    if let Some(plan) = &plan {
+        plan.ask(parts).await;
+    }
+    let free = committer.segments.free_parts().saturating_sub(parts);
+    let credentials = committer.session().credentials();
+    let part_blocks = part_blocks(credentials.volume.code) as u64;
+    let most = committer
+        .manager
+        .tuning()
+        .cleaning_blocks
+        .div_ceil(part_blocks);
 
+    let own = plan.map_or(Cleaning::default(), |plan| {
+        plan_cleaning(&plan, blocks, free, most)
+    });
+    match cleanable_parts(&credentials.volume) {
+        owed @ 1.. if credentials.demands.clean => Cleaning {
+            wanted_parts: owed.max(own.wanted_parts),
+            allowed_parts: free.min(most),
+            recount: true,
+        },
+        _ => own,
+    }
+}
+
+/// The cleaning that makes room for the next log, given so many free parts, of which copies may take `most`.
+fn plan_cleaning(plan: &Plan, blocks: u64, free: u64, most: u64) -> Cleaning {
     // Room that is kept free cannot hold garbage, which makes each copy gain less.
     let quota = plan.quota();
     let spare = quota.saturating_sub(plan.parts(plan.live_blocks));
     let target = (2 * plan.close_parts(plan.wished_blocks()))
         .min(spare / 2)
         .max(plan.least_free_parts());
-    let free = committer.segments.free_parts().saturating_sub(parts);
-    let most = plan.parts(committer.manager.tuning().cleaning_blocks);
 
     let is_short = free < target;
     Cleaning {
@@ -45,10 +67,14 @@ pub async fn prepare(committer: &Committer, blocks: u64, parts: u64) -> Cleaning
     }
 }
 
-/// Asks for the quota that a holder's first shared log needs.
+/// Asks for the quota that a holder's first shared log needs. Its guest is paused, so it does not wait
+/// for other volumes to give space back.
 pub async fn ask(committer: &Committer, prepared: &Prepared) {
     if let Some(plan) = Plan::new(committer, prepared.live_blocks) {
-        plan.ask(0).await;
+        let patience = committer.manager.tuning().patience;
+        (committer.session().context())
+            .timeout(patience, plan.ask(0))
+            .await;
     }
 }
 
@@ -121,18 +147,33 @@ impl<'a> Plan<'a> {
             sizes.filter(|&blocks| self.close_parts(blocks) + self.reserved_parts() <= free);
         let growing = (fitting.clone()).find(|&blocks| self.quota_for(blocks) <= self.quota());
 
-        let log_bytes = match growing.or_else(|| fitting.max()) {
+        // With no garbage left to clean, the cleaner's reserve must not stop overwrites and trims.
+        let is_clean = !prepared.has_more && self.close_parts(MIN_LOG_BLOCKS) < free;
+        let blocks = growing
+            .or_else(|| fitting.max())
+            .or(is_clean.then_some(MIN_LOG_BLOCKS));
+        let counted_on = |blocks| {
+            let unused = free.saturating_sub(self.close_parts(blocks) + self.reserved_parts());
+            self.quota()
+                .saturating_sub(unused)
+                .max(self.quota_for(blocks))
+        };
+        let log_bytes = match blocks {
             Some(blocks) if blocks >= self.volume.blocks() => Log::MAX_QUOTA_BYTES,
             blocks => blocks.unwrap_or(0) * BLOCK_BYTES as u64 / self.fragments(),
         };
         SharedRoom {
             log_bytes,
             takes_new_blocks: growing.is_some(),
+            quota_parts: blocks.map_or(self.quota(), counted_on),
         }
     }
 
-    /// The blocks that the log should be able to change.
+    /// The blocks that the log should be able to change, which are few while others need the space.
     fn wished_blocks(&self) -> u64 {
+        if self.committer.session().credentials().demands.clean {
+            return MIN_LOG_BLOCKS;
+        }
         let fitting = Log::MAX_QUOTA_BYTES * self.fragments() / BLOCK_BYTES as u64;
         let blocks = fitting.min(self.committer.manager.tuning().commit_blocks);
         blocks.min(self.volume.blocks()).max(MIN_LOG_BLOCKS)
@@ -141,8 +182,7 @@ impl<'a> Plan<'a> {
     /// The quota with which a log may fill so many holes, and all the data can then be overwritten for ever.
     fn quota_for(&self, blocks: u64) -> u64 {
         let live_blocks = (self.live_blocks + blocks).min(self.volume.blocks());
-        let index = self.close_parts(0);
-        least_quota_parts(self.volume.code, live_blocks) + self.close_parts(blocks) + 2 * index
+        working_quota_parts(&self.volume, live_blocks) + self.close_parts(blocks)
     }
 
     /// What the close of a log that has changed so many blocks stores.

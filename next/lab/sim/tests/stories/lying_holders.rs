@@ -2,7 +2,7 @@
 
 use stonework_lab_sim::{Action, FalseEntry, Lie, Setup, Spread, Story};
 use stonework_map::{BLOCK_BYTES, Epoch, Parts, Petition, SeatSignature};
-use stonework_volume::{Body, Reply};
+use stonework_volume::{Body, Placed, Reply};
 
 /// The first byte of the volume, as a new holder reads it.
 fn first_byte(story: &mut Story) -> Option<u8> {
@@ -256,9 +256,37 @@ fn a_volume_is_closed_and_written_after_a_liar_has_committed_more_than_its_quota
             assert!(hoard.len() > 24);
             liar.append(write_of(4, 7), &Spread::all()).await;
             liar.commit(3, &hoard.iter().collect::<Vec<_>>()).await;
+            assert!(stonework_volume::committed_parts(&liar.volume()) <= 24);
         });
         let holder = story.takeover();
         story.write(holder, 1);
+    });
+}
+
+#[test]
+fn a_close_keeps_no_more_of_a_liars_notices_than_its_quota() {
+    // The closer can borrow room for the index, but not for the whole hoard.
+    let setup = Setup {
+        max_quota_parts: 27,
+        blocks: 64,
+        ..small_quota()
+    };
+    Story::tell_with(setup, |story| {
+        let liar = story.lying_holder();
+        story.lie(liar, async |liar| {
+            let placed = (0..)
+                .zip(liar.hoard(liar.mark(2)).await)
+                .map(|(block, segment)| {
+                    let run = block..block + 1;
+                    Placed {
+                        segment,
+                        runs: vec![run],
+                    }
+                });
+            let notice = FalseEntry::new(2, &Body::Pack(placed.collect()));
+            liar.append(notice, &Spread::all()).await;
+        });
+        assert_eq!(first_byte(story), Some(0));
     });
 }
 
