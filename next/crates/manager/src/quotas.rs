@@ -128,6 +128,8 @@ struct Shrinking {
     /// The fewest parts that its commits have had in this round, and since when.
     fewest: Option<(u64, Instant)>,
     has_had_steward: bool,
+    /// Whether a shared log has been open in this round, so that its closer knows of the demand.
+    has_been_shared: bool,
     /// The sum of its quotas when the round began.
     quota_parts: u64,
 }
@@ -345,6 +347,7 @@ impl Quotas {
         self.shrinking.entry(volume.id).or_insert(Shrinking {
             fewest: None,
             has_had_steward: false,
+            has_been_shared: false,
             quota_parts: quota_parts(volume),
         });
     }
@@ -373,6 +376,7 @@ impl Quotas {
 
             let is_stewards = volume.is_used_by(&registry.meta.manager) && !volume.log.is_fenced;
             round.has_had_steward |= is_stewards;
+            round.has_been_shared |= volume.is_shared();
             let is_gaining = !round.has_had_steward && now < since + CLEANING_PATIENCE;
             if is_stewards
                 || volume.log.sharing.is_some()
@@ -461,6 +465,7 @@ impl Quotas {
         );
         let has_surplus = self.surplus_since.remove(&next.id).is_some();
         let is_over = |it: &Shrinking| match next.is_shared() {
+            true if !it.has_been_shared => false,
             // Only its closes clean a shared volume.
             true => {
                 cleanable_parts(next) == 0

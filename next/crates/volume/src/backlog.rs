@@ -192,7 +192,12 @@ impl Backlog {
     /// pack already, and would take effect twice.
     pub fn repeat(&mut self, newest: Extents, tickets: Vec<Ticket>) {
         let later = std::mem::take(&mut self.queue);
-        let all = Ticket::new(|| tickets.into_iter().for_each(Ticket::finish));
+        let all = Ticket::new(|refused| {
+            for ticket in tickets {
+                ticket.refuse(&refused);
+                ticket.finish();
+            }
+        });
         let pieces = newest.into_iter().map(|extent| {
             Piece::Whole(Extent {
                 number: 0,
@@ -200,6 +205,54 @@ impl Backlog {
             })
         });
         self.push(pieces.collect(), u64::MAX, all);
+        self.queue.extend(later);
+    }
+
+    /// For each queued piece, the blocks that it gives data.
+    pub fn written_blocks(&self) -> Vec<Range<u64>> {
+        let of =
+            |Waiting { piece, .. }: &Waiting| piece.data_blocks().map_or(0..0, |_| piece.blocks());
+        self.queue.iter().map(of).collect()
+    }
+
+    /// The first pieces are known to fill just these holes.
+    pub fn note_holes(&mut self, holes: &[Vec<Range<u64>>]) {
+        for (waiting, holes) in self.queue.iter_mut().zip(holes) {
+            self.new_blocks -= waiting.new_blocks;
+            waiting.new_blocks = holes.iter().map(|run| run.end - run.start).sum();
+            self.new_blocks += waiting.new_blocks;
+        }
+    }
+
+    /// Cuts the units with these ascending holes out of the first pieces. The rest of each is still
+    /// written, since a repeated piece may stand for overwrites that it has replaced.
+    pub fn refuse(&mut self, holes: &[Vec<Range<u64>>]) {
+        let later = self.queue.split_off(holes.len());
+        for (waiting, holes) in std::mem::take(&mut self.queue).into_iter().zip(holes) {
+            if holes.is_empty() {
+                self.queue.push_back(waiting);
+                continue;
+            }
+
+            let mut rest = Pieces::new();
+            if let Piece::Whole(extent) = &waiting.piece {
+                let ends = holes
+                    .iter()
+                    .map(|run| run.start - run.start % self.unit_blocks);
+                let starts = holes
+                    .iter()
+                    .map(|run| run.end.next_multiple_of(self.unit_blocks));
+                let runs = [extent.blocks.start]
+                    .into_iter()
+                    .chain(starts)
+                    .zip(ends.chain([extent.blocks.end]));
+                let runs = runs.filter(|(start, end)| start < end);
+                rest.extend(runs.map(|(start, end)| Piece::Whole(extent.clip(&(start..end)))));
+            }
+            self.new_blocks -= waiting.new_blocks;
+            waiting.ticket.refuse(holes);
+            self.push(rest, 0, waiting.ticket);
+        }
         self.queue.extend(later);
     }
 

@@ -349,7 +349,7 @@ impl State {
         let patches = pieces.iter().filter_map(Piece::edge).count() as u64;
         let has_room = || (self.tenure()).is_some_and(|tenure| tenure.has_plenty_for(blocks));
         if patches == 0 && (blocks == 0 || has_room()) {
-            return self.queue(pieces, blocks, responder);
+            return self.queue(pieces, written, blocks, responder);
         }
 
         self.shared
@@ -366,7 +366,7 @@ impl State {
                 }
             };
             match state.serve(prepare).await {
-                Ok(new_blocks) => state.queue(pieces, new_blocks, responder),
+                Ok(new_blocks) => state.queue(pieces, written, new_blocks, responder),
                 Err(error) => {
                     let is_full = u64::from(error == Error::Full);
                     state
@@ -379,8 +379,24 @@ impl State {
         self.shared.context().spawn(task).detach();
     }
 
-    fn queue(&self, pieces: Pieces, new_blocks: u64, responder: Responder) {
-        let ticket = Ticket::new(|| responder.respond(Ok(Reply::Done)));
+    fn queue(
+        &self,
+        pieces: Pieces,
+        written: Option<Range<u64>>,
+        new_blocks: u64,
+        responder: Responder,
+    ) {
+        let ticket = Ticket::new(move |refused| {
+            let own = written.unwrap_or_default();
+            let is_refused = refused
+                .iter()
+                .any(|run| run.start < own.end && own.start < run.end);
+            responder.respond(if is_refused {
+                Err(Error::Full)
+            } else {
+                Ok(Reply::Done)
+            });
+        });
         (self.shared.backlog.borrow_mut()).push(pieces, new_blocks, ticket);
         self.shared.work.notify();
     }

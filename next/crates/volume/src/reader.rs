@@ -77,12 +77,18 @@ impl Reader<'_> {
     }
 
     /// How many of the blocks take no space, as far as is acknowledged.
-    pub async fn count_holes(&self, mut blocks: Range<u64>) -> u64 {
-        let mut holes = 0;
+    pub async fn count_holes(&self, blocks: Range<u64>) -> u64 {
+        let holes = self.holes(blocks).await;
+        holes.iter().map(|run| run.end - run.start).sum()
+    }
+
+    /// The ascending runs of these blocks that are holes.
+    pub async fn holes(&self, mut blocks: Range<u64>) -> Vec<Range<u64>> {
+        let mut holes = Vec::new();
         while !blocks.is_empty() {
             for extent in self.locate(blocks.clone()).await {
-                holes += u64::from(extent.place == Place::Zeros) * extent.len();
                 blocks.start = extent.blocks.end;
+                holes.extend((extent.place == Place::Zeros).then_some(extent.blocks));
             }
         }
         holes

@@ -253,6 +253,11 @@ impl Space {
         growth.max(self.tuning.growth_blocks)
     }
 
+    /// Whether the quota allows so many new blocks.
+    pub fn has_room_for(&self, new_blocks: u64) -> bool {
+        self.quota_for(self.live_blocks(new_blocks)) <= self.quota()
+    }
+
     /// Whether there is plenty of room for so many new blocks, so that a write need not find out how
     /// many of its blocks are holes.
     pub fn has_plenty_for(&self, new_blocks: u64) -> bool {
@@ -268,7 +273,7 @@ impl Space {
     /// Whether a write that has waited since `arrival` may fill holes. `new_blocks` counts them and
     /// those of the backlog. A write fails only on a refusal and a count that are newer than it is.
     pub fn judge(&mut self, new_blocks: u64, arrival: Moment) -> Verdict {
-        if self.quota_for(self.live_blocks(new_blocks)) <= self.quota() {
+        if self.has_room_for(new_blocks) {
             let is_near = !self.has_plenty_for(new_blocks);
             if is_near && self.filling > 0 && self.time() >= self.ask_after {
                 self.want_growth(new_blocks);

@@ -5,6 +5,7 @@ use std::future::{pending, poll_fn};
 use std::ops::Range;
 use std::rc::Rc;
 
+use futures::future::join_all;
 use stonework_log::FenceCheck;
 use stonework_map::{Afterwards, Mark};
 use stonework_mutant::mutant;
@@ -171,8 +172,14 @@ impl Tenure {
 
     async fn write<Never>(&self) -> Never {
         let (shared, context) = (&self.shared, self.shared.context());
+        let mut reviewed_log = None;
         loop {
             context.quiet().await;
+            let log = self.writer.borrow().log().id;
+            if reviewed_log.replace(log) != Some(log) {
+                self.review_backlog().await;
+                continue;
+            }
             let woken = first(shared.work.next(), shared.session().changed().next());
 
             // A write above a commit that leaves the log would be left behind in it.
@@ -185,6 +192,35 @@ impl Tenure {
 
             let answered = poll_fn(|task| self.writer.borrow_mut().poll(task));
             first(answered, first(woken, self.sleep_until(due.flatten()))).await;
+        }
+    }
+
+    /// The quota may fall with a new log, and the queued writes were judged by the old one. Nothing begins
+    /// meanwhile, since a repeated write must not be overtaken.
+    async fn review_backlog(&self) {
+        let backlog = &self.shared.backlog;
+        if self
+            .space
+            .borrow()
+            .has_room_for(backlog.borrow().new_blocks())
+        {
+            return;
+        }
+        let (reader, written) = (self.reader(), backlog.borrow().written_blocks());
+        let holes = join_all(written.into_iter().map(|blocks| reader.holes(blocks))).await;
+        backlog.borrow_mut().note_holes(&holes);
+
+        let arrival = self.space.borrow_mut().moment();
+        while holes.iter().any(|runs| !runs.is_empty()) {
+            let verdict = (self.space.borrow_mut()).judge(backlog.borrow().new_blocks(), arrival);
+            self.progress.notify();
+            match verdict {
+                Verdict::Yes => return,
+                Verdict::Wait => {
+                    first(self.decided.next(), self.shared.session().changed().next()).await
+                }
+                Verdict::Full => return backlog.borrow_mut().refuse(&holes),
+            }
         }
     }
 

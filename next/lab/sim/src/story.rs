@@ -125,6 +125,13 @@ impl Story {
         self.world.manager().expect("a manager is up").credentials()
     }
 
+    /// The parts that a server stores for the volume's first group.
+    pub fn stored_parts(&self, server: u32) -> u64 {
+        let volume = self.record();
+        let disk = &*self.world.machine(ServerId(server)).disk;
+        stonework_storage::Storage::stored_parts(disk, volume.id, volume.shares[0].group)
+    }
+
     /// Every segment that a member has signed for, the newest last.
     pub fn segments(&self) -> Vec<Certified> {
         self.world.judge.borrow().segments.clone()

@@ -49,7 +49,7 @@ pub(super) const MUTANTS: &[(&str, CaughtBy)] = &[
     ("votes_unsynced", Test("a_vote_is_given_only_from_the_disk")),
     ("waits_for_room_in_silence", Seeds),
     // Space.
-    ("commits_past_quota", Test("has_committed_more_than_its_quota")),
+    ("commits_past_quota", Test("to_commit_more_than_its_quota")),
     ("keeps_notices_past_quota", Test("no_more_of_a_liars_notices_than_its_quota")),
     ("rebuilds_past_quota", Test("store_twice_its_quota")),
     ("believes_index_size", Test("that_is_too_high_stops_no_trim")),

@@ -266,7 +266,7 @@ impl Search {
                 Some(Err(Error::Full)) => {
                     assert!(byte != 0 && old.contains(&0), "no new block was refused");
                     self.refusals += 1;
-                    continue;
+                    self.read(tenant, &units)
                 }
                 outcome => {
                     assert!(deposed.contains(&tenant), "{outcome:?}");

@@ -273,3 +273,82 @@ fn a_sparse_volume_is_overwritten_and_trimmed_after_a_neighbour_has_taken_all_it
         world.wait_for(task).unwrap();
     }
 }
+
+/// Leaves the thin volume `old` with 16 MiB of data, spread thinly over 64 MiB of parts.
+fn world_with_garbage() -> World {
+    let mut world = World::with_disks(6, 400, 8 * MIB);
+    world.create_on(A, "old", 1024 * MIB);
+    world.fill(A, "old", 64, 1).unwrap();
+    for offset in (0..64 * MIB).step_by(64 << 10) {
+        let (offset, length) = (offset + (16 << 10), 48 << 10);
+        let task = world.request(A, "old", Request::Trim { offset, length });
+        world.wait_for(task).unwrap();
+    }
+    world.commit(A, "old");
+    assert!(world.stored_parts(0) >= 256);
+    world
+}
+
+fn fill_a_newcomer(world: &mut World) {
+    world.create_on(B, "new", 1024 * MIB);
+    world.fill(B, "new", 56, 2).unwrap();
+    world.attach(B, "old", true).unwrap();
+    world.open(B, "old");
+    for offset in (0..64 * MIB).step_by(64 << 10) {
+        assert_eq!(world.read(B, "old", offset), Ok(1));
+    }
+}
+
+#[test]
+fn a_holder_that_writes_nothing_cleans_for_a_newcomer() {
+    fill_a_newcomer(&mut world_with_garbage());
+}
+
+#[test]
+fn the_steward_cleans_a_detached_volume_for_a_newcomer() {
+    let mut world = world_with_garbage();
+    world.detach("old");
+    fill_a_newcomer(&mut world);
+}
+
+#[test]
+fn the_steward_cleans_a_dead_hosts_volume_for_a_newcomer() {
+    let mut world = world_with_garbage();
+    world.kill_host(A);
+    fill_a_newcomer(&mut world);
+}
+
+#[test]
+fn the_steward_cleans_a_shared_volume_for_a_newcomer() {
+    let mut world = world_with_garbage();
+    world.detach("old");
+    (A..=B).for_each(|host| world.share(host, "old"));
+    let (offset, data) = (0, vec![1; 4096].into());
+    let task = world.request(A, "old", Request::Write { offset, data });
+    world.wait_for(task).unwrap();
+    fill_a_newcomer(&mut world);
+}
+
+#[test]
+fn the_steward_cleans_a_detached_volume_unasked() {
+    let mut world = world_with_garbage();
+    world.detach("old");
+    world.run_until(|world| world.stored_parts(0) < 80 && world.quota_parts("old") < 100);
+
+    let revision = world.record("old").revision;
+    world.run(300 * SECOND);
+    assert_eq!(world.record("old").revision, revision);
+}
+
+#[test]
+fn a_small_volume_is_overwritten_many_times_without_a_manager_whenever_that_goes() {
+    let mut world = World::with_disks(6, 10_000, 32 * MIB);
+    world.create_on(A, "v", 64 * MIB);
+    for earlier_passes in [0, 3, 7] {
+        (0..earlier_passes).for_each(|_| world.fill(A, "v", 64, 1).unwrap());
+        world.hosts[A].is_cut_off = true;
+        (0..4).for_each(|_| world.fill(A, "v", 64, 2).unwrap());
+        world.hosts[A].is_cut_off = false;
+        world.run(2 * SECOND);
+    }
+}

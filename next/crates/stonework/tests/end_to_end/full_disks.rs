@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use stonework_control::{Health, ServerView, Status};
 use stonework_dev::Shape;
 
-use crate::harness::{Disk, MIB, Region, Run, TestCluster, eventually};
+use crate::harness::{Disk, MIB, Region, Run, TestCluster, eventually, tool};
 
 /// Its gateway refuses at once, so that no wait can hide a refusal.
 fn cluster_with_disks(capacities_mib: &[u64]) -> TestCluster {
@@ -237,17 +237,19 @@ fn a_volume_whose_gateway_died_amid_overwrites_of_full_disks_is_overwritten_agai
     let region = Region::filled(&mut disk, 50_000 * MIB..50_008 * MIB);
     Tenant::default().fill_the_disks(&mut disk);
 
-    // With two servers away, the overwrites can only be prepared. The others park them after five
-    // seconds at most.
+    // With two servers away, the overwrites get no certificate.
+    cluster.wait_ok();
+    let before = servers(&cluster);
     ["server-0", "server-1"]
         .iter()
         .for_each(|server| cluster.kill(server).unwrap());
     std::thread::scope(|scope| {
         let write = scope.spawn(|| disk.write(region.range.start, &vec![2; 8 * MIB as usize]));
-        eventually("four servers hold two MiB of it", || {
+        eventually("four servers hold a MiB of it", || {
             servers(&cluster)
                 .iter()
-                .filter(|server| server.pending_versions >= 512)
+                .zip(&before)
+                .filter(|(now, before)| now.used_bytes >= before.used_bytes + MIB)
                 .count()
                 >= 4
         });
@@ -371,4 +373,34 @@ fn adding_servers_cures_a_full_cluster_whose_members_have_missed_writes() {
     cluster.wait_ok();
     assert!((0..16).all(|_| tenant.write_next(&mut disk)));
     tenant.check(&mut disk);
+}
+
+#[test]
+fn zeros_without_a_hole_are_allocated_and_can_be_overwritten_on_full_disks() {
+    let cluster = cluster_with_disks(&[32; 6]);
+    let qemu_io = |command: &str| {
+        let mut tool = tool("qemu-io");
+        tool.args(["-f", "raw", "-c", command, &cluster.uri()]);
+        tool
+    };
+    // The first is too long for one write.
+    qemu_io("write -z 50G 40M").succeeds();
+    qemu_io("write -z 60G 512").succeeds();
+    qemu_io("write -z -n 70G 1M").fails_with("not supported");
+    let map = tool("nbdinfo")
+        .args(["--map", "--totals", "--json", &cluster.uri()])
+        .json();
+    assert_eq!(
+        (&map[0]["type"], &map[0]["size"]),
+        (&0.into(), &(40 * MIB + 4096).into())
+    );
+
+    Tenant::default().fill_the_disks(&mut cluster.disk());
+    qemu_io("write -z 70G 40M").fails_with("No space left");
+    qemu_io("write -z -u 80G 40M").succeeds();
+    for range in ["50G 40M", "60G 4K"] {
+        for command in ["read -P 0", "write -P 7", "read -P 7"] {
+            qemu_io(&format!("{command} {range}")).succeeds();
+        }
+    }
 }

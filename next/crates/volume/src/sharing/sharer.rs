@@ -74,6 +74,14 @@ impl Drop for Unsettled<'_> {
     }
 }
 
+/// What a log has for a change.
+enum Room {
+    Enough,
+    Lacking,
+    /// The change is a trim of holes, and took effect when they were read.
+    Needless,
+}
+
 impl Sharer {
     pub fn new(manager: &Petitioner, resources: &Resources, key: Arc<NodeKey>) -> Self {
         Self {
@@ -200,10 +208,14 @@ impl Sharer {
         let Some((time, finds_room)) = self.while_open(log, first_round).await else {
             return Ok(vec![change]);
         };
-        if !finds_room? {
-            *has_retired = true;
-            self.retire(log).await;
-            return Ok(vec![change]);
+        match finds_room? {
+            Room::Enough => {}
+            Room::Needless => return Ok(Vec::new()),
+            Room::Lacking => {
+                *has_retired = true;
+                self.retire(log).await;
+                return Ok(vec![change]);
+            }
         }
         let Some(grant) = self.session().credentials().grant.clone() else {
             return Err(Error::Fenced);
@@ -263,7 +275,7 @@ impl Sharer {
         log: &SharedLog,
         change: &Change,
         has_retired: bool,
-    ) -> Result<bool, Error> {
+    ) -> Result<Room, Error> {
         for block in edges(&change.sectors) {
             let found = locate_committed(&self.committer, block..block + 1).await;
             if found.iter().any(|extent| extent.place == Place::Invalid) {
@@ -276,23 +288,29 @@ impl Sharer {
             .sharing
             .as_ref()
             .is_some_and(|it| it.takes_new_blocks);
-        if log.entry_sectors() == 0 || takes_new_blocks || change.data.is_none() {
-            return Ok(log.entry_sectors() > 0);
+        let (has_room, is_trim) = (log.entry_sectors() > 0, change.data.is_none());
+        if has_room && (takes_new_blocks || is_trim) {
+            return Ok(Room::Enough);
         }
+
+        // In a full cluster, an empty volume's log has no room at all.
         while !blocks.is_empty() {
             for extent in self.locate(log, blocks.clone()).await {
-                if extent.place == Place::Zeros {
-                    return if has_retired {
+                match (extent.place == Place::Zeros, is_trim) {
+                    (true, false) if has_retired => {
                         self.counters.borrow_mut().full_writes += 1;
-                        Err(Error::Full)
-                    } else {
-                        Ok(false)
-                    };
+                        return Err(Error::Full);
+                    }
+                    (true, false) | (false, true) => return Ok(Room::Lacking),
+                    _ => blocks.start = extent.blocks.end,
                 }
-                blocks.start = extent.blocks.end;
             }
         }
-        Ok(true)
+        Ok(match (has_room, is_trim) {
+            (true, _) => Room::Enough,
+            (false, true) => Room::Needless,
+            (false, false) => Room::Lacking,
+        })
     }
 
     /// At most [`READ_BLOCKS`] blocks laid end to end, and the round trips. The last commit is read beside

@@ -248,7 +248,7 @@ fn small_quota() -> Setup {
 }
 
 #[test]
-fn a_volume_is_closed_and_written_after_a_liar_has_committed_more_than_its_quota() {
+fn a_volume_is_closed_and_written_after_a_liar_has_tried_to_commit_more_than_its_quota() {
     Story::tell_with(small_quota(), |story| {
         let liar = story.lying_holder();
         story.lie(liar, async |liar| {
@@ -291,7 +291,7 @@ fn a_close_keeps_no_more_of_a_liars_notices_than_its_quota() {
 }
 
 #[test]
-fn a_volume_is_closed_after_a_liar_has_made_one_member_store_twice_its_quota() {
+fn a_volume_is_closed_after_a_liar_has_tried_to_make_one_member_store_twice_its_quota() {
     Story::tell_with(small_quota(), |story| {
         let liar = story.lying_holder();
         story.lie(liar, async |liar| {
@@ -307,6 +307,7 @@ fn a_volume_is_closed_after_a_liar_has_made_one_member_store_twice_its_quota() {
             liar.append(write_of(31, 7), &Spread::all()).await;
         });
         story.heartbeats(Story::ALL);
+        assert!(story.stored_parts(0) <= 24);
         story.corrupt(1, Lie::Silent);
     });
 }
