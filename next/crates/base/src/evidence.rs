@@ -59,10 +59,7 @@ pub enum Misbehaviour {
     /// Certain: a writer's piece failed the server's check.
     #[error("sent a fragment that does not match its seal")]
     InconsistentWrite,
-    /// Certain: reconstructing a fragment showed that its writer had sealed another hash for it.
-    #[error("sealed an invalid hash")]
-    InvalidHash,
-    /// Uncertain, but liars among the servers can have spoiled no more than f of a Commit's tags.
+    /// Uncertain, but liars among the servers can have spoiled no more than f of an entry's tags.
     #[error("showed forged or replayed tags")]
     ForgedTags,
     /// Certain: a correct client checks each call against its grant.
@@ -71,7 +68,7 @@ pub enum Misbehaviour {
     /// Uncertain: the client may not have heard of the revocation yet.
     #[error("wrote under a grant that was revoked")]
     Fenced,
-    /// Uncertain: the client may have crashed many times over.
+    /// Uncertain: an earlier user may have left more at this server than the holder can know.
     #[error("fills its quota with writes that it never commits")]
     OverQuota,
     /// Uncertain: the client may have been paused or cut off. The network layer finds this, and not
@@ -84,20 +81,15 @@ pub enum Misbehaviour {
     /// Uncertain: the server may have missed writes, and be about to rebuild them.
     #[error("keeps lacking data that the other members have")]
     Outvoted,
-    /// Uncertain: the client's writes may have stalled, because it cannot reach a quorum.
-    #[error("holds much of a server's budget with writes that it has not committed")]
-    Crowding,
 }
 
 impl Misbehaviour {
     /// Whether this proves a fault, because no correct node ever does it.
     pub fn is_certain(self) -> bool {
-        use Misbehaviour::{
-            FalseFragment, Forgery, InconsistentWrite, InvalidHash, Malformed, Unauthorized,
-        };
+        use Misbehaviour::{FalseFragment, Forgery, InconsistentWrite, Malformed, Unauthorized};
         matches!(
             self,
-            Malformed | FalseFragment | Forgery | InconsistentWrite | InvalidHash | Unauthorized
+            Malformed | FalseFragment | Forgery | InconsistentWrite | Unauthorized
         )
     }
 
@@ -112,7 +104,6 @@ impl Misbehaviour {
             Self::BadTags => "bad_tags",
             Self::Silent => "silent",
             Self::InconsistentWrite => "inconsistent_write",
-            Self::InvalidHash => "invalid_hash",
             Self::ForgedTags => "forged_tags",
             Self::Unauthorized => "unauthorized",
             Self::Fenced => "fenced",
@@ -120,7 +111,6 @@ impl Misbehaviour {
             Self::Flooding => "flooding",
             Self::Slow => "slow",
             Self::Outvoted => "outvoted",
-            Self::Crowding => "crowding",
         }
     }
 }

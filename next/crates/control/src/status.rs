@@ -194,7 +194,6 @@ impl Confidence {
             Misbehaviour::Silent
             | Misbehaviour::Slow
             | Misbehaviour::Outvoted
-            | Misbehaviour::Crowding
             | Misbehaviour::Flooding => Self::Slow,
             _ if misbehaviour.is_certain() => Self::Certain,
             _ => Self::Likely,

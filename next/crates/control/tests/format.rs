@@ -228,7 +228,6 @@ fn add_enums(fixture: &mut Fixture) {
         Misbehaviour::BadTags,
         Misbehaviour::Silent,
         Misbehaviour::InconsistentWrite,
-        Misbehaviour::InvalidHash,
         Misbehaviour::ForgedTags,
         Misbehaviour::Unauthorized,
         Misbehaviour::Fenced,
@@ -236,7 +235,6 @@ fn add_enums(fixture: &mut Fixture) {
         Misbehaviour::Flooding,
         Misbehaviour::Slow,
         Misbehaviour::Outvoted,
-        Misbehaviour::Crowding,
     ]);
     fixture.add_variants([
         Purpose::Server("b".into()),

@@ -13,7 +13,7 @@ use stonework_mutant::mutant;
 use stonework_seal::Column;
 use stonework_storage::{Damage, Storage};
 use stonework_task::Driver;
-use stonework_wire::{Body, Refusal, Reply, Request, Response, Shown};
+use stonework_wire::{Ask, Body, Refusal, Reply, Request, Response, Shown};
 
 use crate::call::{Call, convict};
 use crate::catalogs::{self, Catalogs};
@@ -223,6 +223,8 @@ impl State {
 
     fn serve(self: &Rc<Self>, caller: PublicKey, request: Request) -> Result<Answer, Refusal> {
         let (host, id, has_shown) = (&*self.host, request.volume, request.shown.is_some());
+        let grant = request.shown.as_ref().and_then(|it| it.grant.as_ref());
+        let attachment = grant.map(|grant| grant.claim().attachment);
         if let Some(shown) = request.shown {
             self.take_shown(caller, id, *shown)?;
         }
@@ -242,6 +244,10 @@ impl State {
                 seal,
                 drop_through,
             } => {
+                let is_replaced = call.volume.user.is_some_and(|user| user.key != caller);
+                if is_replaced && call.revision < call.volume.generation.0 {
+                    call.convict(Misbehaviour::Fenced);
+                }
                 let entry = (header, seal, request.payload);
                 self.with_log(id, |log| log.append(host, &call, entry, drop_through))
             }
@@ -298,6 +304,11 @@ impl State {
             Body::Propose(proposal) => self.propose(&call, *proposal),
             Body::Promise { term } => self.promise(&call, term),
             Body::Shared { log: named, ask } => {
+                let is_detached =
+                    attachment.is_some_and(|it| call.volume.grants.fenced.contains(&it));
+                if is_detached && matches!(ask, Ask::Store { .. }) {
+                    call.convict(Misbehaviour::Fenced);
+                }
                 let is_granted = match host.grants.has(caller, id) {
                     true => Ok(()),
                     false => Err(call.turn_away(has_shown)),

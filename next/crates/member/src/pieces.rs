@@ -115,7 +115,13 @@ impl Pieces {
         let (segment, shape, column) = (*segment, *shape, seated.column(*segment));
         assert!(self.is_claimed(segment));
         let records = host.storage.sync();
-        self.find_room(segment, shape, &tidied).await?;
+        if let Err(refusal) = self.find_room(segment, shape, &tidied).await {
+            // A holder keeps count of its room. A closer cannot, since it does not know what was left behind.
+            if refusal == Refusal::OverQuota && !call.volume.log.is_fenced && !call.is_managers() {
+                call.convict(Misbehaviour::OverQuota);
+            }
+            return Err(refusal);
+        }
 
         let (key, (position, seat)) = (host.key.clone(), seated.seat());
         let since = seat.since;

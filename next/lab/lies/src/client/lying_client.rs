@@ -15,7 +15,7 @@ use stonework_control::load_key;
 use stonework_lab_lying_host::{Accomplices, LyingHost, Patience};
 use stonework_map::{Access, Credentials, Petition, ServerId};
 use stonework_task::Answer;
-use stonework_wire::Body;
+use stonework_wire::{Body, Priority, Request, Shown};
 
 use super::network::Network;
 use super::{Mode, Plan, Report, Target};
@@ -131,6 +131,25 @@ impl<'a> LyingClient<'a> {
     /// The answers from outside the league.
     pub fn ask(&mut self, requests: Vec<(ServerId, Body, Bytes)>) -> Result<Vec<Answer>> {
         self.network.run(self.host.exchange(requests))
+    }
+
+    /// A request that shows all the liar's records, and whose answer nobody waits for.
+    pub fn request(&self, body: Body, payload: Bytes) -> Request {
+        let signed = self.host.credentials().signed();
+        let volume = self.host.volume();
+        Request {
+            id: 0,
+            volume: volume.id,
+            revision: volume.revision,
+            shown: Some(Box::new(Shown {
+                volume: signed.volume,
+                groups: signed.groups,
+                grant: signed.grant,
+            })),
+            priority: Priority::Guest,
+            body,
+            payload,
+        }
     }
 
     /// The members of the log, by their positions.

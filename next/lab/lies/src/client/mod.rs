@@ -65,6 +65,8 @@ pub enum Mode {
     Misdeeds,
     /// As the holder: takes all the room that it can get, and commits nothing
     HoardSegments,
+    /// As the holder: reads and stores segments on many links, as fast as they are served
+    FloodSegments,
     /// As the holder: commits as fast as the manager allows
     CommitLoop,
     /// As the holder: fences and closes its log as fast as the manager allows
@@ -93,13 +95,14 @@ impl Mode {
     ];
 
     /// The modes that take the volume from all other clients.
-    pub const HOLDERS: [Self; 8] = [
+    pub const HOLDERS: [Self; 9] = [
         Self::InconsistentFragments,
         Self::JunkSeals,
         Self::BadCertificates,
         Self::MalformedIndex,
         Self::Misdeeds,
         Self::HoardSegments,
+        Self::FloodSegments,
         Self::CommitLoop,
         Self::CloseLoop,
     ];
@@ -135,7 +138,8 @@ impl Mode {
         self.is_hoarder()
             || matches!(
                 self,
-                Self::Flood
+                Self::FloodSegments
+                    | Self::Flood
                     | Self::NeverRead
                     | Self::RetireLoop
                     | Self::CommitLoop

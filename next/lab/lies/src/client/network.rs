@@ -112,15 +112,11 @@ impl Network {
         while let Some(event) = self.links.poll_event(now) {
             match event {
                 Event::Up { link, .. } => new_links.push(link),
-                Event::Frame {
-                    server: Some(server),
-                    frame,
-                    ..
-                } => {
+                Event::Frame { server, frame, .. } => {
                     if let Ok(response) = Response::decode(frame) {
                         let answers = &mut self.report.borrow_mut().answers;
                         *answers.entry(label(&response.result)).or_default() += 1;
-                        self.driver.handle_response(server, response);
+                        server.inspect(|&server| self.driver.handle_response(server, response));
                     }
                 }
                 _ => {}

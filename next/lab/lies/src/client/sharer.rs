@@ -8,10 +8,7 @@ use bytes::Bytes;
 use stonework_log::replica::{self, TagKey};
 use stonework_map::{Credentials, LogCode, NodeKey, Petition, Position, SECTOR_BYTES, ServerId};
 use stonework_seal::EntrySeal;
-use stonework_wire::{
-    Ask, Body, EntryHeader, EntryKind, EntryName, Priority, Replica, Reply, Request, Sectors,
-    Shown, Tag,
-};
+use stonework_wire::{Ask, Body, EntryHeader, EntryKind, EntryName, Replica, Reply, Sectors, Tag};
 
 use super::lying_client::LyingClient;
 
@@ -266,24 +263,5 @@ impl<'a> Sharer<'a> {
         self.collude(draft, &mut tags);
         self.collect(draft, |sharer, to| sharer.tags_for(&tags, to))?;
         Ok(takers)
-    }
-
-    /// A request that shows all the liar's records, and whose answer nobody waits for.
-    pub fn request(&self, body: Body, payload: Bytes) -> Request {
-        let signed = self.host.credentials().signed();
-        let volume = self.host.volume();
-        Request {
-            id: 0,
-            volume: volume.id,
-            revision: volume.revision,
-            shown: Some(Box::new(Shown {
-                volume: signed.volume,
-                groups: signed.groups,
-                grant: signed.grant,
-            })),
-            priority: Priority::Guest,
-            body,
-            payload,
-        }
     }
 }

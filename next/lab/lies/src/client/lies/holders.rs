@@ -1,22 +1,25 @@
 //! Clients that lie while the volume is theirs alone. They take the same steps as the simulator's.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
+use itertools::iproduct;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use stonework_lab_lying_host::{FalseEntry, Misdeed, Spread, hostile_index};
 use stonework_map::{
-    Afterwards, BLOCK_BYTES, Certified, Commit, Credentials, Incarnation, Petition, SeatSignature,
-    SegmentId, ServerId, Statement,
+    Afterwards, BLOCK_BYTES, Certified, Commit, Credentials, Incarnation, Line, Petition, Seat,
+    SeatSignature, SegmentId, ServerId, Statement,
 };
-use stonework_seal::lies;
+use stonework_seal::{Column, SealedSegment, lies};
 use stonework_volume::{self as volume, Placed};
-use stonework_wire::{Body, EntryHeader};
+use stonework_wire::{Body, EntryHeader, Request};
 
 use super::LyingClient;
+use super::sieges::FLOOD_BACKLOG_BYTES;
 
+const FLOODED_LINKS_PER_SERVER: usize = 8;
 const HOARDED_SEGMENT_BYTES: usize = 1 << 20;
 
 /// The steward closes the log of a volume that nobody opens, which keeps the earlier writers' data.
@@ -134,7 +137,8 @@ pub(super) fn bad_certificates(client: &mut LyingClient) -> Result<()> {
     let (host, [first, second]) = (client.host.clone(), &client.plan.values);
     let others = put(client, 1, first.clone(), &Spread::all())?.certificate.0;
 
-    for (number, forgery) in (2..).zip(forgeries) {
+    // The notices come last, since a commit makes the earlier ones obsolete.
+    for (number, (is_notice, forgery)) in (2..).zip(iproduct!([false, true], forgeries)) {
         let omitted = client.league_and(group_members(client), 2 * host.volume().code.faults() + 1);
         let mut stored = put(
             client,
@@ -151,12 +155,18 @@ pub(super) fn bad_certificates(client: &mut LyingClient) -> Result<()> {
         let forged = lacking.filter_map(|&other| forgery(*good.first()?, other));
         stored.certificate.0.extend(forged);
 
+        if is_notice {
+            announce(client, number, stored)?;
+            continue;
+        }
         let commits = host.volume().view.commit;
-        announce(client, number, stored.clone())?;
         client.network.run(host.commit(number, &[&stored]))?;
         if host.volume().view.commit != commits {
             (client.report().breaches).push("a commit of a segment without a certificate".into());
         }
+
+        // A member that has voted hears no other change until a commit has landed.
+        client.network.run(host.commit(number, &[]))?;
     }
     Ok(())
 }
@@ -261,6 +271,56 @@ pub(super) fn hoard_segments(client: &mut LyingClient) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Fills the queues of the disks and the workers, with requests that claim a guest's priority.
+pub(super) fn flood_segments(client: &mut LyingClient) -> Result<()> {
+    let data = vec![1; HOARDED_SEGMENT_BYTES];
+    let Line { segment, shape, .. } = put(client, 1, data.clone(), &Spread::all())?.line;
+    let sealed = SealedSegment::new(&segment.name(), shape, &[data.into()]);
+    let (group, mut floods) = (client.host.group(segment.group), Vec::new());
+
+    for (position, Seat { endpoint, .. }) in group.sources() {
+        let column = usize::from(segment.column_at(position, group.code));
+        let Column { evidence, leaves } = sealed.columns[column].clone();
+        let put = client.request(
+            Body::Put {
+                segment,
+                epoch: group.epoch,
+                shape,
+                evidence,
+            },
+            leaves,
+        );
+        let get = client.request(Body::GetPart { segment, part: 0 }, Bytes::new());
+        for request in [put, get]
+            .into_iter()
+            .cycle()
+            .take(FLOODED_LINKS_PER_SERVER)
+        {
+            let link = client
+                .network
+                .links
+                .connect(&endpoint.address, &endpoint.key);
+            floods.push((
+                link,
+                Request {
+                    shown: None,
+                    ..request
+                },
+            ));
+        }
+    }
+    repeat(client, |LyingClient { network, .. }| {
+        for (link, request) in &floods {
+            while network.links.queued_bytes(*link) < FLOOD_BACKLOG_BYTES
+                && network.send(*link, request)
+            {}
+        }
+        network
+            .turn(Instant::now() + Duration::from_millis(1))
+            .map(drop)
+    })
 }
 
 /// Commits nothing, again and again, and now and then asks for a new log with it.

@@ -37,6 +37,7 @@ pub(super) fn tell(client: LyingClient) -> Result<Report> {
         Mode::MalformedIndex => as_holder(client, holders::malformed_index),
         Mode::Misdeeds => as_holder(client, holders::misdeeds),
         Mode::HoardSegments => as_holder(client, holders::hoard_segments),
+        Mode::FloodSegments => as_holder(client, holders::flood_segments),
         Mode::CommitLoop => as_holder(client, holders::commit_loop),
         Mode::CloseLoop => as_holder(client, holders::close_loop),
     }

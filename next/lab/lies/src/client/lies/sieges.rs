@@ -12,7 +12,9 @@ use stonework_wire::{Ask, Named, Refusal, Request, Tag};
 use super::Sharer;
 
 /// A flood keeps this much waiting for each server, on top of what the kernel holds.
-const FLOOD_BACKLOG_BYTES: usize = 256 << 10;
+pub(super) const FLOOD_BACKLOG_BYTES: usize = 256 << 10;
+/// A closed log refuses everything cheaply, so a flood looks for the next this often.
+const FLOOD_REOPEN_INTERVAL: Duration = Duration::from_millis(500);
 const HOARDED_PER_ROUND: usize = 16;
 const UNREAD_SOCKETS_PER_SERVER: usize = 16;
 const UNREAD_REQUESTS_PER_BATCH: usize = 64;
@@ -80,10 +82,16 @@ pub(super) fn hoard(sharer: &mut Sharer) -> Result<()> {
 
 /// Sends the requests that cost a server most, as fast as the server takes them.
 pub(super) fn flood(sharer: &mut Sharer) -> Result<()> {
-    let (until, mut draft) = (
-        Instant::now() + sharer.plan.duration,
-        sharer.longest_draft()?,
-    );
+    let until = Instant::now() + sharer.plan.duration;
+    while Instant::now() < until {
+        flood_the_log(sharer, until.min(Instant::now() + FLOOD_REOPEN_INTERVAL))?;
+        sharer.reopen()?;
+    }
+    Ok(())
+}
+
+fn flood_the_log(sharer: &mut Sharer, until: Instant) -> Result<()> {
+    let mut draft = sharer.longest_draft()?;
     let (name, sectors) = (sharer.name_of(&draft), draft.sectors);
     let tags =
         Vec::from_iter((0..sharer.code().width()).map(|from| (from as Position, Tag::default())));
