@@ -144,6 +144,9 @@ pub(crate) struct Quotas {
     /// The spare parts that each of these volumes has lately failed to give back.
     unyielding: BTreeMap<VolumeId, u64>,
     sweep_at: Option<Instant>,
+    /// The holders that have had to give up their room ahead, and when any volume last had to shrink.
+    stripped: BTreeSet<VolumeId>,
+    pressed_at: Option<Instant>,
     /// The most that each volume has needed or stored since its quotas last fell.
     peaks: BTreeMap<VolumeId, u64>,
     /// The volumes that need less than half of that, each with the time of its last commit.
@@ -250,6 +253,20 @@ impl Quotas {
             && !self.surplus_since.contains_key(&next.id)
         {
             self.grant_wish(registry, next, 0, least_parts + ahead_parts);
+        }
+    }
+
+    /// Whether the holder should commit to get its room ahead back. Otherwise another tenant's passing need
+    /// would leave a quiet guest unable to write at all while no manager runs.
+    pub(crate) fn is_owed_room(&self, volume: VolumeId, now: Instant) -> bool {
+        self.stripped.contains(&volume) && self.pressed_at.is_some_and(|at| at + QUIET_TIME <= now)
+    }
+
+    /// Gives that room in a commit's record.
+    pub(crate) fn give_owed_room(&mut self, registry: &Registry, next: &mut Volume, now: Instant) {
+        if self.is_owed_room(next.id, now) && next.user.is_some() && registry.is_current() {
+            self.stripped.remove(&next.id);
+            self.top_up(registry, next);
         }
     }
 
@@ -366,6 +383,12 @@ impl Quotas {
             self.sweep_at = None;
             self.sweep(registry);
         }
+
+        if !self.shrinking.is_empty() {
+            self.pressed_at = Some(now);
+            self.stripped.extend(self.shrinking.keys());
+        }
+        (self.stripped).retain(|&id| registry.volume(id).user.is_some());
 
         let mut cleanings = BTreeSet::new();
         for (&id, round) in &mut self.shrinking {

@@ -635,6 +635,7 @@ impl Parts<'_> {
         } else if self.registry.is_current() {
             self.quotas.top_up(self.registry, &mut next);
         }
+        (self.quotas).give_owed_room(self.registry, &mut next, self.liveness.now());
         Some(next)
     }
 

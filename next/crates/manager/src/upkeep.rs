@@ -236,6 +236,7 @@ impl Upkeep {
             .quotas
             .is_shrinking(placer.registry, placer.liveness, volume)
             || placer.is_too_large(volume)
+            || placer.quotas.is_owed_room(id, now)
             || self.is_old_shared_log(placer, volume)
         {
             return placer.can_be_replaced(volume);
