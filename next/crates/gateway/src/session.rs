@@ -503,13 +503,13 @@ impl Session {
     }
 
     fn handle_nbd_event(&mut self, mut event: Event, now: Instant) {
-        if let (Some(resend_guard), Some(export)) = (&mut self.resend_guard, &self.export) {
+        if let (Some(resend_guard), Some(_)) = (&mut self.resend_guard, &self.export) {
             match &mut event {
                 Event::Disconnect => resend_guard.handle_disconnect(),
                 Event::LongWrite { ticket, .. } => resend_guard.handle_request(ticket.cookie()),
                 Event::Request { ticket, command } => {
                     resend_guard.handle_request(ticket.cookie());
-                    shrink_trim(command, export.block_bytes as u64);
+                    shrink_trim(command);
                 }
                 _ => {}
             }
@@ -996,16 +996,17 @@ fn check_shared_write(
         .or_else(|doubt| refuse(&doubt, Error::Refused))
 }
 
-/// NBD lets a trim leave any of its bytes as they are. A sharer's covers only its whole blocks, which
+/// NBD lets a trim leave any of its bytes as they are. A sharer's covers only its whole sectors, which
 /// may be none.
-fn shrink_trim(command: &mut Command, block_bytes: u64) {
+fn shrink_trim(command: &mut Command) {
+    let sector_bytes = SECTOR_BYTES as u64;
     if let Command::Trim {
         offset,
         length_bytes,
     } = command
     {
-        let end = (*offset + u64::from(*length_bytes)) / block_bytes * block_bytes;
-        *offset = offset.next_multiple_of(block_bytes).min(end);
+        let end = (*offset + u64::from(*length_bytes)) / sector_bytes * sector_bytes;
+        *offset = offset.next_multiple_of(sector_bytes).min(end);
         *length_bytes = (end - *offset) as u32;
     }
 }
