@@ -26,7 +26,7 @@ pub(super) fn faults() -> Vec<Fault> {
     ]
 }
 
-fn some_servers(nemesis: &mut Nemesis) -> Vec<String> {
+pub(super) fn some_servers(nemesis: &mut Nemesis) -> Vec<String> {
     let servers = nemesis.nodes.servers();
     let mut running = nemesis.nodes.running();
     running.retain(|name| servers.contains(name));

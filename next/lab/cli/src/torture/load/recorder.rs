@@ -4,6 +4,7 @@
 //! came from. A write without an acknowledgement is held back until the run ends, because only then
 //! is it known how late it may take effect.
 
+use std::collections::{HashMap, VecDeque};
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
@@ -16,6 +17,7 @@ use stonework_lab_history::file::Writer;
 use stonework_lab_history::{Action, NEVER, Record, SECTOR_BYTES, Value, pattern};
 
 const SECTOR: u64 = SECTOR_BYTES as u64;
+const MAX_RECENT_WRITES: usize = 16;
 
 /// Something that happened to a client's connection, which only its owner can judge.
 #[derive(Clone, Debug)]
@@ -64,6 +66,8 @@ struct State {
     /// The writes without an acknowledgement. Each ends, for now, when its client gave up.
     attempts: Vec<Record>,
     incidents: Vec<Incident>,
+    /// Each volume's latest acknowledged writes.
+    recent_writes: HashMap<u32, VecDeque<Request>>,
 }
 
 impl Recorder {
@@ -208,13 +212,28 @@ impl Caller {
             self.note(IncidentKind::Served);
         }
         match self.written(call) {
-            Some(value) => self.split(call, ended_ns, std::iter::repeat(Action::Write(value))),
+            Some(value) => {
+                self.split(call, ended_ns, std::iter::repeat(Action::Write(value)));
+                let mut state = self.recorder.state();
+                let recent = state.recent_writes.entry(self.volume).or_default();
+                recent.push_front(call.request);
+                recent.truncate(MAX_RECENT_WRITES);
+            }
             None => {
                 let values = pattern::identify(self.volume, call.request.offset / SECTOR, data);
                 self.split(call, ended_ns, values.map(Action::Read));
             }
         }
         self.recorder.append(&self.records)
+    }
+
+    /// The writes that a crash is likeliest to lose are the last ones, and later writes would hide
+    /// the loss. So a new connection first reads them.
+    pub(crate) fn reads_of_recent_writes(&self) -> Vec<Request> {
+        let state = self.recorder.state();
+        let writes = state.recent_writes.get(&self.volume).into_iter().flatten();
+        let command = Command::Read;
+        writes.map(|&write| Request { command, ..write }).collect()
     }
 
     /// Records a call that failed or got no answer.

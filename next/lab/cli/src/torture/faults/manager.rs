@@ -1,0 +1,79 @@
+//! Faults of the manager, and which calls must end without it.
+//!
+//! Attached volumes work while no manager runs, with two exceptions. A close or a change of logs
+//! that has begun waits for a manager, and so do writes once the log or the quota is used up.
+//!
+//! The first is excused only on evidence, and a dead manager gives none. So the manager is cut off
+//! a moment before its fault, and asked then. It cannot begin anything afterwards.
+//!
+//! The second is excused only for the writes of the busy shared volume, which fill its log several
+//! times a second. Reads of that volume must end, and so must a few writes to the calm one.
+
+use anyhow::{Context, Result};
+use stonework_map::LogId;
+
+use super::host::{NODE_FAULTS, NodeFault};
+use super::{Fault, Nemesis, Undo, fault};
+use crate::torture::clients::{CALM, SHARED, VOLUMES};
+use crate::torture::nodes::MANAGER;
+use crate::torture::records::is_retiring;
+
+pub(super) fn faults() -> [Fault; NODE_FAULTS.len()] {
+    NODE_FAULTS.map(|(name, node_fault)| {
+        fault(format!("manager-{name}"), move |nemesis| {
+            do_without_manager(nemesis, node_fault).context("without the manager")
+        })
+    })
+}
+
+fn do_without_manager(nemesis: &mut Nemesis, node_fault: NodeFault) -> Result<Undo> {
+    if nemesis.round.may_stall {
+        return node_fault(nemesis, MANAGER.into());
+    }
+
+    // A client that is served between two looks at one open log has been told of that log.
+    let before = open_logs(nemesis)?;
+    nemesis.clients.wait_progress(&nemesis.nodes, |_| true)?;
+    nemesis.clients.use_calm_volume(&nemesis.nodes)?;
+    let reconnect = nemesis.partition(&[MANAGER.into()], true, true)?;
+    let after = open_logs(nemesis)?;
+    let heal = node_fault(nemesis, MANAGER.into())?;
+    let reconnect = match nemesis.nodes.running().iter().any(|name| name == MANAGER) {
+        // A manager that is only deaf can still fence a log, so it stays cut off for the check.
+        true => Some(reconnect),
+        false => reconnect(nemesis).map(|()| None)?,
+    };
+
+    let Nemesis { clients, nodes, .. } = nemesis;
+    let mut working = 0;
+    for ((volume, before), after) in VOLUMES.into_iter().zip(before).zip(after) {
+        if before.is_none() || before != after {
+            nodes.note(&format!("  {volume} may wait: its log is being replaced"));
+            continue;
+        }
+        match volume {
+            SHARED => clients.read_hot_spot(nodes)?,
+            CALM => clients.use_calm_volume(nodes)?,
+            _ => clients.wait_progress(nodes, |session| session.volume == volume)?,
+        }
+        working += 1;
+    }
+    nemesis.tally("volumes that worked without the manager", working);
+    nemesis.tally(
+        "volumes that might have waited for it",
+        VOLUMES.len() as u32 - working,
+    );
+    nemesis.heal(Vec::from_iter(reconnect))?;
+    Ok(heal)
+}
+
+/// Returns the log of each volume, unless it is being closed or left.
+fn open_logs(nemesis: &mut Nemesis) -> Result<Vec<Option<LogId>>> {
+    let open_log = |volume| {
+        let credentials = nemesis.credentials(volume)?;
+        let log = &credentials.volume.log;
+        let is_open = !log.is_fenced && !credentials.volume.is_idle();
+        Ok((is_open && !is_retiring(&credentials)).then_some(log.id))
+    };
+    VOLUMES.into_iter().map(open_log).collect()
+}
