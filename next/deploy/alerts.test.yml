@@ -44,6 +44,19 @@ tests:
           - exp_labels: { severity: critical, instance: host-1, reason: full }
             exp_annotations: { summary: "Guests get errors (full) at host-1" }
 
+  # No volume has lost anything.
+  - interval: 1m
+    input_series:
+      - series: stonework_cluster_volumes_with_losses
+        values: 0x9 2x10
+    alert_rule_test:
+      - { alertname: StoneworkLostWrites, eval_time: 9m }
+      - alertname: StoneworkLostWrites
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: "2 volumes have lost acknowledged writes" }
+
   # Neither an old lie nor a lie by an unknown peer is enough.
   - interval: 1m
     input_series:
@@ -72,7 +85,7 @@ tests:
         eval_time: 14m
         exp_alerts:
           - exp_labels: { severity: critical }
-            exp_annotations: { summary: "No manager leads, so nothing can be attached or replaced" }
+            exp_annotations: { summary: "No manager leads, so guests' writes will come to wait" }
 
   # Another cluster's manager is no excuse.
   - interval: 1m
@@ -91,7 +104,7 @@ tests:
         eval_time: 20m
         exp_alerts:
           - exp_labels: { severity: critical, cluster: a }
-            exp_annotations: { summary: "No manager leads, so nothing can be attached or replaced" }
+            exp_annotations: { summary: "No manager leads, so guests' writes will come to wait" }
 
   # One accusation is not enough.
   - interval: 1m

@@ -18,10 +18,16 @@ groups:
           summary: "A guest's request has waited for over 10 s at {{ $labels.instance }}"
 
       - alert: StoneworkGuestErrors
-        expr: increase(stonework_gateway_failures_total{reason=~"full|refused"}[5m]) > 0
+        expr: increase(stonework_gateway_failures_total{reason=~"full|refused|corrupt"}[5m]) > 0
         labels: { severity: critical }
         annotations:
           summary: "Guests get errors ({{ $labels.reason }}) at {{ $labels.instance }}"
+
+      - alert: StoneworkLostWrites
+        expr: stonework_cluster_volumes_with_losses > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} volumes have lost acknowledged writes"
 
       - alert: StoneworkLiar
         expr: stonework_suspect_age_seconds{weight="certain", suspect!="(unknown)"} < 3600
@@ -37,7 +43,7 @@ groups:
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "No manager leads, so nothing can be attached or replaced"
+          summary: "No manager leads, so guests' writes will come to wait"
 
       - alert: StoneworkSuspect
         expr: stonework_suspect_age_seconds{weight="likely", suspect!="(unknown)"} < 300

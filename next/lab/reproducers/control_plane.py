@@ -301,24 +301,24 @@ def thirteenth_source(deaths="12"):
     uri = cluster.volume("v")
     cluster.wait_ok()
     cluster.kill("s4")
-    Disk(uri).save(0, block("acknowledged"))
+    # A small write would stay in the gateway's memory.
+    Disk(uri).save(0, block("acknowledged") * 256)
     time.sleep(1)
     cluster.kill("s0", "s5")
     shutil.rmtree(cluster.path("disk-s5"))
     cluster.start("s4", "s5")
     say("s4 missed the write, s5 has lost its disk (the one fault), and s0 is down with its disk intact")
 
-    group = cluster.json("volume", "show", "v")["groups"][0]
     for number in range(int(deaths) + 1):
         spare = cluster.add_server("rack-0")
-        is_joining = lambda: any(it["group"] == group and it["to"] == spare for it in cluster.json("status")["moves"])
         if number < int(deaths):
-            until(f"{spare} joins", is_joining)
-            time.sleep(0.3)
+            # This outlasts the grace of the last one, which the manager may replace or keep.
+            time.sleep(3)
+            until("s0 is being replaced", lambda: any(it["from"] == "s0" for it in cluster.json("status")["moves"]))
             cluster.kill(spare)
         else:
             time.sleep(8)  # a manager that keeps s0 refuses this move
-    say(f"{deaths} servers in turn were given s0's shard and were killed; the next one stays up")
+    say(f"{deaths} servers in turn could have had s0's shard and were killed; the next one stays up")
 
     cluster.start(*[f"s{index}" for index in range(cluster.count) if f"s{index}" not in cluster.processes])
     until("every server is up", lambda: all(it["up"] for it in cluster.json("server", "list")))

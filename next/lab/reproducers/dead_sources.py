@@ -1,8 +1,7 @@
-"""Dead former members must not keep a volume from being opened (H12).
+"""Dead former members must not keep a volume from being opened.
 
 1. Server s0 dies, and stays a member.
-2. Two other servers die in turn. Each is given up, and replaced by a new one that then gets in sync. No move can end
-   while s0 is down, so both stay in the groups' records as sources.
+2. Two other servers die in turn. Each is given up, and replaced by a new one that then gets in sync.
 3. The gateway restarts. Five members are up and in sync, and the guest's block must be read.
 """
 
@@ -15,13 +14,13 @@ BLOCK = b"x" * 4096
 
 
 def has_joined(c, index):
-    """Whether the server has shards in all groups, and lacks nothing in any. Beside s0 it stays unconfirmed."""
+    """Whether the server has shards in all groups, and lacks nothing in any."""
     groups = {it["name"]: it["groups"] for it in json.loads(c.sh("server", "list", "--json"))}["s0"]
     try:
         page = urllib.request.urlopen(f"http://127.0.0.1:{c.port + 30 + index}/metrics").read().decode()
     except OSError:
         return False
-    return re.search(rf'server_groups{{sync_state="unconfirmed"}} {groups}\b', page)
+    return re.search(rf'server_groups{{sync_state="in_sync"}} {groups}\b', page)
 
 
 with Cluster() as c:

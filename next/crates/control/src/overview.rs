@@ -21,6 +21,11 @@ pub struct Overview {
     pub busiest: Vec<GatewayLoad>,
     /// All gateways together, in each of the last seconds. The latest comes last.
     pub history: Vec<Load>,
+    /// How many volumes have lost acknowledged writes. Only the manager's metrics have this number, and
+    /// the status has a note on each.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub volumes_with_losses: u64,
 }
 
 /// One gateway's word on its work.

@@ -499,6 +499,7 @@ fn overview() -> Overview {
         servers: vec![server_view()],
         gateways: 1,
         gateways_up: 2,
+        volumes_with_losses: 0,
         busiest: vec![gateway_load()],
         history: vec![load()],
     }

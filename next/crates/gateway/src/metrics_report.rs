@@ -139,7 +139,19 @@ fn fill_requests(encoder: &mut MetricsEncoder, report: &MetricsReport) {
             &labels,
             requests.bytes,
         );
+        let help = "Guests' requests that succeeded.";
+        encoder.counter(
+            "gateway_calls_total",
+            help,
+            &labels,
+            requests.durations.count(),
+        );
     }
+    let (help, rounds) = (
+        "The round trips that reads took.",
+        report.sum(|it| it.read_rounds),
+    );
+    encoder.counter("gateway_read_rounds_total", help, &[], rounds);
     for reason in ["full", "refused", "corrupt", "detached", "invalid"] {
         let count = report.sum(|stats| stats.failures.get(reason).copied().unwrap_or(0));
         encoder.counter(

@@ -15,8 +15,8 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 use stonework_control::{HeartbeatReport, ScrubProgress, Usage};
 use stonework_map::{
-    Accusation, Group, GroupId, MemberCounters, Misbehaviour, ServerId, ShareStatus, Suspect,
-    Volume, VolumeId, VolumeStatus,
+    Accusation, Group, GroupId, MemberCounters, MemberReport, Misbehaviour, ServerId, ShareStatus,
+    Suspect, Volume, VolumeId, VolumeStatus,
 };
 
 use crate::long_polls::Link;
@@ -48,6 +48,9 @@ const MAX_FLAPS: u32 = 8;
 /// How long the accusations may keep coming that a server has earned while it lacked parts.
 const EXCUSE_TIME: Duration = Duration::from_secs(30);
 
+/// How long an admin has to put former disks back, before blank ones take their places for good.
+const BLANK_DISK_PATIENCE: Duration = Duration::from_secs(10 * 60);
+
 /// The most volumes whose records a server is asked to show in one report.
 const MAX_WANTED: usize = 16;
 
@@ -65,6 +68,8 @@ pub(crate) struct ServerLiveness {
     addresses_paid_until: Instant,
     /// When it last started on a disk that was behind.
     pub(crate) disk_changed_at: Option<Instant>,
+    /// When it came back with a blank disk, unless it has been in sync since.
+    blank_at: Option<Instant>,
     pub(crate) down_since: Instant,
     pub(crate) up_since: Instant,
     /// When it last said that it was starting, or that it lacked or had rebuilt parts.
@@ -92,6 +97,7 @@ impl ServerLiveness {
             changed_at: None,
             addresses_paid_until: now,
             disk_changed_at: None,
+            blank_at: None,
             down_since: now,
             up_since: now,
             lacked_at: None,
@@ -450,8 +456,44 @@ impl Liveness {
         self.server_mut(id).returns = Some((now, (flaps + 1).min(MAX_FLAPS)));
     }
 
-    pub(crate) fn note_disk_change(&mut self, id: ServerId) {
+    pub(crate) fn note_disk_change(&mut self, id: ServerId, report: &MemberReport) {
+        let mut shares = report.volumes.iter().flat_map(|it| &it.shares);
+        let is_blank = report.position == 0 && shares.all(|it| it.stored_parts == 0);
         self.server_mut(id).disk_changed_at = Some(self.now);
+        self.server_mut(id).blank_at = is_blank.then_some(self.now);
+    }
+
+    /// Stops counting the disks as blank that have been rebuilt, or whose former ones have not come back.
+    pub(crate) fn review_blank_disks(&mut self, registry: &Registry) {
+        let is_over = |&server: &ServerId| {
+            self[server].blank_at.is_some_and(|at| {
+                at + BLANK_DISK_PATIENCE <= self.now
+                    || (registry.shards_of(server)).all(|it| self.is_in_sync(registry, server, it))
+            })
+        };
+        for server in Vec::from_iter(self.servers().filter(is_over)) {
+            self.server_mut(server).blank_at = None;
+        }
+    }
+
+    /// Whether the server is one of more than f with blank disks in a group that cannot rebuild them.
+    ///
+    /// Such a server is not admitted. Its former disk is likely to be put back, and a commit that had been
+    /// stored on the blank ones meanwhile would then be lost, with the volume's index.
+    pub(crate) fn awaits_former_disk(&self, registry: &Registry, server: ServerId) -> bool {
+        let is_blank = |server: &ServerId| self[*server].blank_at.is_some();
+        let is_beyond_repair = |group: &Group| {
+            let intact = members(group).filter(|it| self[*it].is_up() && !is_blank(it));
+            let has_data = |&id: &VolumeId| {
+                let mut statuses = members(group).filter_map(|it| self[it].share(id, group.id));
+                registry.volume(id).view.catalog(group.id).parts > 0
+                    || statuses.any(|it| it.stored_parts > 0)
+            };
+            members(group).filter(is_blank).count() > group.code.faults()
+                && intact.count() < group.code.data()
+                && registry.volumes_in(group.id).live.iter().any(has_data)
+        };
+        is_blank(&server) && registry.shards_of(server).any(is_beyond_repair)
     }
 
     /// Keeps what the report says of volumes that exist. `responded_at` is when the previous report on

@@ -996,7 +996,7 @@ impl Manager {
                 server = entry.name,
                 "a server is back with an empty or different disk"
             );
-            self.liveness.note_disk_change(server);
+            self.liveness.note_disk_change(server, &report.member);
         }
         if has_come_up {
             tracing::info!(
@@ -1030,6 +1030,8 @@ impl Manager {
         if self.recovery.awaits(&self.registry, server) || self.liveness[server].is_newly_ahead() {
             self.heartbeats.note_new_commands(server);
         }
+        let admission =
+            admission.filter(|_| !self.liveness.awaits_former_disk(&self.registry, server));
         let until =
             self.heartbeats
                 .handle_report(&self.registry, &self.liveness, server, link, admission);
@@ -1112,6 +1114,7 @@ impl Manager {
         let now = self.liveness.now();
         self.tick_at = now + TICK;
         self.liveness.notice_silence(&self.registry);
+        self.liveness.review_blank_disks(&self.registry);
         self.notice_absent_nodes();
         self.loads.advance(now);
         for server in self.liveness.servers() {

@@ -130,14 +130,7 @@ impl Member {
 
     /// The newest record of a volume, with those of its groups that the server has.
     pub fn records(&self, volume: VolumeId) -> Option<Shown> {
-        let records = &self.0.host.records;
-        let volume = records.volume(volume)?;
-        let groups = (volume.shares.iter()).filter_map(|share| records.group(share.group));
-        Some(Shown {
-            groups: groups.map(|group| group.signed().clone()).collect(),
-            volume: volume.signed().clone(),
-            grant: None,
-        })
+        self.0.records(volume)
     }
 }
 
@@ -302,6 +295,11 @@ impl State {
                 self.amend(call, amend)
             }
             Body::Propose(proposal) => self.propose(&call, *proposal),
+            Body::Records if call.volume.is_used_by(&caller) || host.grants.has(caller, id) => {
+                let records = self.records(id).expect("the call has a record");
+                Ok(Answer::Now(Reply::Records(records.into())))
+            }
+            Body::Records => Err(call.turn_away(has_shown)),
             Body::Promise { term } => self.promise(&call, term),
             Body::Shared { log: named, ask } => {
                 let is_detached =
@@ -317,6 +315,17 @@ impl State {
                 self.with_log(id, |log| log.ask(host, &call, question, is_granted))
             }
         }
+    }
+
+    fn records(&self, volume: VolumeId) -> Option<Shown> {
+        let records = &self.host.records;
+        let volume = records.volume(volume)?;
+        let groups = (volume.shares.iter()).filter_map(|share| records.group(share.group));
+        Some(Shown {
+            groups: groups.map(|group| group.signed().clone()).collect(),
+            volume: volume.signed().clone(),
+            grant: None,
+        })
     }
 
     /// Lets the user, the manager, the group's members and those with a grant read.

@@ -121,7 +121,11 @@ impl Reconciler {
         Some(ShareStatus {
             group: self.place.group,
             epoch: seated.group.epoch,
-            whole_at: if is_for_this_seat { whole_at } else { 0 },
+            whole_at: if is_for_this_seat && !self.place.host.storage.is_in_doubt() {
+                whole_at
+            } else {
+                0
+            },
             lacking_parts: self.rebuilder.lacking_parts(),
             stored_parts: self.place.stored_parts(),
         })

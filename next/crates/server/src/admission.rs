@@ -54,9 +54,11 @@ pub(crate) fn cost_bytes(body: &Body, frame_bytes: usize) -> usize {
             let (first, last) = (rows.iter().next(), rows.iter().last());
             (usize::from(last.unwrap_or(0) - first.unwrap_or(0)) + 2) * BLOCK_BYTES
         }
-        Body::GetPart { .. } | Body::GetNode { .. } | Body::Propose(_) | Body::Promise { .. } => {
-            SLOT_BYTES as usize
-        }
+        Body::GetPart { .. }
+        | Body::GetNode { .. }
+        | Body::Propose(_)
+        | Body::Promise { .. }
+        | Body::Records => SLOT_BYTES as usize,
         Body::Shared { ask, .. } => match ask {
             Ask::Time | Ask::Store { .. } | Ask::Collect(_) => SMALL_BYTES,
             Ask::Highest { sectors, .. } => {

@@ -3,6 +3,7 @@
 //! The loop counts in plain fields, which need no lock. It publishes a snapshot of them with each
 //! report to the manager, and the HTTP thread reads only that snapshot.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
@@ -113,6 +114,7 @@ impl Metrics {
             } = &*snapshot.read();
             fill_work(encoder, stats);
             fill_storage(encoder, report);
+            fill_groups(encoder, report);
             encoder.lies(misbehaviours);
             let help = "Whether the manager answered the last report.";
             encoder.gauge(
@@ -191,6 +193,33 @@ fn fill_work(encoder: &mut MetricsEncoder, stats: &Stats) {
         &[],
         stats.earlier_read_errors + read_errors,
     );
+}
+
+/// A group is in the worst state that any of its volumes is in here.
+fn fill_groups(encoder: &mut MetricsEncoder, report: &HeartbeatReport) {
+    const STATES: [&str; 4] = ["in_sync", "catching_up", "rebuilding", "starting"];
+
+    let mut groups = BTreeMap::new();
+    for share in report.member.volumes.iter().flat_map(|it| &it.shares) {
+        let holds = [
+            true,
+            share.whole_at == 0,
+            share.lacking_parts > 0,
+            !report.member.is_admitted,
+        ];
+        let worst = groups.entry(share.group).or_default();
+        *worst = holds.iter().rposition(|&it| it).max(*worst);
+    }
+    for (index, state) in STATES.into_iter().enumerate() {
+        let count = groups.values().filter(|&&it| it == Some(index)).count();
+        let help = "The server's groups, by its state in them.";
+        encoder.gauge(
+            "server_groups",
+            help,
+            &[("sync_state", state)],
+            count as u64,
+        );
+    }
 }
 
 fn fill_storage(encoder: &mut MetricsEncoder, report: &HeartbeatReport) {

@@ -96,6 +96,11 @@ pub trait Storage {
     /// Whether this start has found that rows which were once durable may be missing.
     fn has_lost_rows(&self) -> bool;
 
+    /// Whether many parts may be damaged that no read has found yet. A scrub is then looking for them.
+    fn is_in_doubt(&self) -> bool {
+        false
+    }
+
     /// The first `limit` rows in the range, in order, each with the length of its value.
     fn keys(&self, range: RangeInclusive<Key>, limit: usize) -> Vec<(Key, u32)>;
 

@@ -1,4 +1,8 @@
 //! Reading everything now and then, so that rot is found while the peers can still mend it.
+//!
+//! Damage seldom comes alone: a whole file may be old, or a region of the disk bad. So a start reads some
+//! parts at random, and damage in those or repeated damage later puts the disk *in doubt*. It is then
+//! scrubbed at full speed, and the server does not count as in sync meanwhile.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -7,6 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use rand::seq::IteratorRandom;
 use stonework_map::SLOT_BYTES;
 use stonework_storage::Damage;
 use stonework_task::Signal;
@@ -21,6 +26,12 @@ use crate::space::Space;
 
 /// A pass at full speed reads about this many parts at once.
 const BATCH_PARTS: usize = 32;
+
+/// A start reads a part of each of so many pieces.
+const SAMPLES: usize = 64;
+
+/// So much damage since the last pass at full speed begins another.
+const ALARMING_DAMAGE: u64 = 10;
 
 /// The damage that reads and scrubs have found.
 #[derive(Default)]
@@ -77,6 +88,9 @@ pub(crate) struct Scrub {
     /// Whether a pass has been asked for and has not begun, and whether such a pass is under way.
     is_asked: Cell<bool>,
     is_hurried: Cell<bool>,
+    is_in_doubt: Cell<bool>,
+    /// The count of damage when the last such pass ended.
+    explained_damage: Cell<u64>,
     /// The bytes that a pass in the background may read now.
     credit_bytes: Cell<f64>,
     read_bytes: Cell<u64>,
@@ -101,6 +115,8 @@ impl Scrub {
             interval,
             is_asked: Cell::default(),
             is_hurried: Cell::default(),
+            is_in_doubt: Cell::default(),
+            explained_damage: Cell::default(),
             credit_bytes: Cell::default(),
             read_bytes: Cell::default(),
             changed: Signal::default(),
@@ -113,6 +129,15 @@ impl Scrub {
         self.changed.notify();
     }
 
+    /// Has the disk in doubt until samples are read. It must be called before the scrub first runs.
+    pub fn ask_for_samples(&self) {
+        self.is_in_doubt.set(true);
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt.get()
+    }
+
     pub fn progress(&self) -> ScrubProgress {
         ScrubProgress {
             running: self.is_asked.get() || self.is_hurried.get(),
@@ -122,6 +147,13 @@ impl Scrub {
     }
 
     pub fn tick(&self, elapsed: Duration) {
+        if self.findings.count.get() >= self.explained_damage.get() + ALARMING_DAMAGE {
+            self.is_in_doubt.set(true);
+            if !self.progress().running {
+                self.ask();
+            }
+        }
+
         // Credit that a busy disk could not use is not saved up.
         let earned = self.total_bytes() as f64 * elapsed.div_duration_f64(self.interval).min(1.0);
         self.credit_bytes.update(|credit| credit.min(0.0) + earned);
@@ -135,6 +167,14 @@ impl Scrub {
     }
 
     pub async fn run(self: Rc<Self>) {
+        if self.is_in_doubt() {
+            self.read_samples().await;
+            match self.findings.count.get() {
+                0 => self.is_in_doubt.set(false),
+                _ => self.ask(),
+            }
+        }
+
         // A server that restarts often would otherwise never reach the last pieces. The journal
         // has just been read.
         let skipped = rand::random_range(0..=self.contents.borrow().pieces().len());
@@ -142,10 +182,25 @@ impl Scrub {
         loop {
             self.is_hurried.set(self.is_asked.replace(false));
             self.read_bytes.set(0);
-            if self.scrub_journal().await.is_ok() {
-                _ = self.scrub_parts(0).await;
+            let is_complete =
+                self.scrub_journal().await.is_ok() && self.scrub_parts(0).await.is_ok();
+            if is_complete && self.is_hurried.get() {
+                self.explained_damage.set(self.findings.count.get());
+                self.is_in_doubt.set(false);
             }
         }
+    }
+
+    async fn read_samples(&self) {
+        let samples: Vec<_> = {
+            let (contents, rng) = (self.contents.borrow(), &mut rand::rng());
+            let pieces = contents.pieces().iter().choose_multiple(rng, SAMPLES);
+            (pieces.into_iter())
+                .filter_map(|(&segment, piece)| Some((segment, piece.parts.iter().choose(rng)?)))
+                .collect()
+        };
+        let read = |(segment, part)| self.parts.read(segment, part, None);
+        join_all(samples.into_iter().map(read)).await;
     }
 
     /// Waits until so many bytes may be read.

@@ -70,6 +70,7 @@ impl Store {
             cause,
         })?;
         store.directory = Some(directory);
+        store.scrub.ask_for_samples();
         Ok(store)
     }
 
@@ -304,6 +305,10 @@ impl Storage for Store {
 
     fn position(&self) -> u64 {
         self.rows.durable_batches()
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        self.scrub.is_in_doubt()
     }
 
     fn has_lost_rows(&self) -> bool {

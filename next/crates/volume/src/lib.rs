@@ -24,6 +24,7 @@ mod counters;
 mod edges;
 mod entry;
 mod extents;
+mod forwarding;
 mod garbage;
 mod handle;
 mod holder;

@@ -8,8 +8,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use stonework_map::Petition;
-use stonework_task::{Context, Signal};
+use stonework_task::{Context, Signal, first};
 
+use crate::forwarding;
 use crate::petitioner::Petitioner;
 
 /// Counts the work in progress by its age, so that no request needs a timer of its own.
@@ -70,13 +71,33 @@ impl Watchdog {
             let context = manager.session().context();
             context.sleep(manager.tuning().patience).await;
             if self.old.get() > 0 {
-                manager.ask(Petition::Refresh).await;
+                refresh(manager).await;
             }
         }
     }
 
     pub fn is_idle(&self) -> bool {
         self.young.get() + self.old.get() == 0
+    }
+}
+
+/// Asks the manager, and the servers too for as long as it does not answer.
+async fn refresh(manager: &Petitioner) {
+    let (session, patience) = (manager.session(), manager.tuning().patience);
+    let ask_servers = async || {
+        session
+            .context()
+            .timeout(patience, forwarding::ask_servers::<()>(session))
+            .await
+    };
+    let meanwhile = async {
+        session.context().sleep(patience).await;
+        loop {
+            ask_servers().await;
+        }
+    };
+    if !first(manager.ask(Petition::Refresh), meanwhile).await {
+        ask_servers().await;
     }
 }
 

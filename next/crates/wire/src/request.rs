@@ -102,13 +102,15 @@ pub enum Body {
     Promise { term: Term },
     /// From a client with a grant, which may also read segments and catalogs.
     Shared { log: LogId, ask: Ask },
+    /// From the user or a client with a grant, while no manager answers. Answered by `Records`.
+    Records,
 }
 
 impl Body {
     /// The name in metrics.
     pub fn label(&self) -> &'static str {
         match self {
-            Self::Show => "show",
+            Self::Show | Self::Records => "show",
             Self::Append { .. } => "append",
             Self::Confirm { .. } => "confirm",
             Self::List { .. } => "list",

@@ -68,6 +68,8 @@ pub enum Reply {
     },
     /// A shared entry, with its fragments as the payload.
     Replica(Box<Replica>),
+    /// The server's newest records of the volume and of its groups.
+    Records(Box<crate::Shown>),
 }
 
 /// Why a server does not do as it is asked. A liar may say any of these, so to every quorum a

@@ -110,6 +110,7 @@ impl Event {
                         Ask::Fetch(_) => Site::Fetch,
                         Ask::Collect(_) => Site::Collect,
                     },
+                    Body::Records => Site::Learn,
                     Body::Show => return None,
                 };
                 Some((site, (*from, request.id)))

@@ -22,6 +22,7 @@ pub(super) const MUTANTS: &[(&str, CaughtBy)] = &[
     ("few_survivors", Test("waits_for_2f_members_ends_once")),
     ("abandoned_receipts_void", Test("waits_for_2f_members_ends_once")),
     ("few_empty_witnesses", Test("the_reader_of_a_log_without_room")),
+    ("blank_disks_sign", Test("no_commit_rests_on_blank_disks")),
     ("stops_reading_early", Test("while_its_commit_for_a_new_log_is_stuck")),
     // The holder.
     ("reads_unacked", Test("a_write_that_a_close_may_pass_over")),

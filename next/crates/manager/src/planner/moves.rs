@@ -77,7 +77,8 @@ pub(super) struct Plan<'a> {
 /// The counts that one plan keeps up to date.
 struct Loads {
     shards: BTreeMap<Code, BTreeMap<ServerId, usize>>,
-    /// In how many groups each server is the joiner.
+    /// In how many groups each server is a joiner with parts to fetch. A move that only waits for a commit
+    /// does not count, since that commit may wait for a move in another group.
     joining: BTreeMap<ServerId, usize>,
     /// The servers that may be given a shard.
     candidates: Vec<ServerId>,
@@ -174,8 +175,11 @@ impl Plan<'_> {
     fn loads(&self) -> Loads {
         let codes = BTreeSet::from_iter(self.registry.all_groups().map(|group| group.code));
         let mut joining = BTreeMap::new();
-        for server in self.registry.all_groups().filter_map(joiner) {
-            *joining.entry(server).or_default() += 1;
+        for group in self.registry.all_groups() {
+            let is_copying = |&it: &ServerId| !self.liveness.is_whole(self.registry, it, group);
+            if let Some(server) = joiner(group).filter(is_copying) {
+                *joining.entry(server).or_default() += 1;
+            }
         }
         let servers = self.registry.servers.keys().copied();
         Loads {
@@ -282,9 +286,9 @@ impl Plan<'_> {
             ));
         }
         if eligible.iter().any(|&it| self.has_room(group, it)) {
-            return Ok(eligible
-                .into_iter()
-                .find(|&it| self.has_room(group, it) && self.is_free(loads, it)));
+            // A joiner takes writes at once, so a group that has no quorum does not wait for its turn.
+            let is_free = |it| self.is_free(loads, it) || !liveness.can_write(group);
+            return Ok((eligible.into_iter()).find(|&it| self.has_room(group, it) && is_free(it)));
         }
 
         // The quotas may have more than their data needs.

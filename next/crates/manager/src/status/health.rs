@@ -61,6 +61,7 @@ impl<'a> HealthReport<'a> {
             servers: self.views.servers(),
             gateways: gateways().count() as u32,
             gateways_up: gateways_up.count() as u32,
+            volumes_with_losses: self.losses().count() as u64,
             busiest: self.loads.busiest(),
             history: self.loads.history(),
         }
@@ -468,6 +469,12 @@ impl<'a> HealthReport<'a> {
         if quotas::is_full(self.registry, server) {
             return Some(
                 "has a full disk and refuses new blocks; trim or delete volumes, or add servers"
+                    .into(),
+            );
+        }
+        if !heard.is_admitted() && self.liveness.awaits_former_disk(self.registry, server) {
+            return Some(
+                "has a blank disk that too few servers can rebuild; put its former disk back"
                     .into(),
             );
         }

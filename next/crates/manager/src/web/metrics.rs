@@ -12,6 +12,13 @@ pub(super) fn fill(encoder: &mut MetricsEncoder, overview: Option<&Overview>) {
     encoder.gauge("manager_leads", help, &[], overview.is_some().into());
     let Some(overview) = overview else { return };
     fill_health(encoder, &overview.status);
+    let help = "Volumes that have lost acknowledged writes.";
+    encoder.gauge(
+        "cluster_volumes_with_losses",
+        help,
+        &[],
+        overview.volumes_with_losses,
+    );
     fill_nodes(encoder, overview);
     fill_suspects(encoder, &overview.status);
 }

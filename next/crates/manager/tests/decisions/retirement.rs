@@ -280,3 +280,26 @@ fn a_volume_is_unavailable_while_too_many_disks_are_missing_and_whole_once_they_
     world.wait_ok();
     assert_eq!(world.read(A, "v", 0), Ok(2));
 }
+
+#[test]
+fn no_commit_is_stored_on_blank_disks_while_the_former_ones_may_come_back() {
+    for blank in [3, 4] {
+        let mut world = World::with_volume(6);
+        world.fill(A, "v", 1, 2).unwrap();
+        world.run(SECOND / 10);
+        let disks =
+            Vec::from_iter((0..blank).map(|index| world.servers[index].disk.after_crash(0)));
+        let commit = world.record("v").view.commit;
+        (0..blank).for_each(|index| world.wipe(index));
+        world.run(2 * HOLDER_GRACE);
+        assert_eq!(world.record("v").view.commit, commit);
+
+        for (index, disk) in disks.into_iter().enumerate() {
+            world.kill(index);
+            world.servers[index].disk = disk.into();
+            world.start(index);
+        }
+        world.wait_ok();
+        assert_eq!(world.read(A, "v", 0), Ok(2));
+    }
+}

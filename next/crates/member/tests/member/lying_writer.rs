@@ -312,6 +312,7 @@ fn junk_columns_read_alike_after_parts_are_freed_and_the_rest_is_rebuilt_again_a
 
             for &lost in &faulty[faults..] {
                 rig.restart_on(lost, Memory::default());
+                rig.admit(lost, 2, 2);
             }
             rig.send_records();
             rig.run_for(A_WHILE);

@@ -109,6 +109,7 @@ fn a_member_with_an_empty_disk_fetches_the_base_and_votes_on_certificates() {
     let new = rig.store(42, 1, &ALL);
 
     rig.restart_on(0, Memory::default());
+    rig.admit(0, 2, 2);
     rig.servers[5].is_cut_off = true;
     rig.commit(43, &[&new], &[dropping(&old[3], [0])]);
     rig.run_for(Duration::from_secs(30));

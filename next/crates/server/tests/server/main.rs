@@ -191,7 +191,9 @@ fn the_oldest_link_of_a_key_and_the_oldest_unknown_peer_make_way() {
 
 #[test]
 fn only_the_servers_own_key_may_speak_for_another() {
-    let rig = Rig::start(|_| {});
+    let mut rig = Rig::start(|_| {});
+    let reports = rig.start_manager(ManagerCommands::default());
+    reports.wait_for(|report| report.member.is_admitted);
     rig.client(1);
     let is_the_holder =
         |caller: &mut Caller| matches!(caller.ask(&put(1)), Ok(Reply::Receipt { .. }));
@@ -214,6 +216,7 @@ fn a_client_that_never_reads_is_cut_off_and_named_while_its_neighbour_is_served(
         (config.limits.link_bytes, config.limits.unread_seconds) = (64 << 10, 1)
     });
     let reports = rig.start_manager(ManagerCommands::default());
+    reports.wait_for(|report| report.member.is_admitted);
     let (mut flooder, mut neighbour) = (rig.client(1), rig.client(2));
     flooder.ask(&put(1)).unwrap();
     let flood = std::thread::spawn(move || while flooder.tell(&get(1)).is_ok() {});

@@ -24,7 +24,7 @@ mod library;
 mod membership;
 mod mistakes;
 mod neighbours;
-// TO PORT: mod outages;
+mod outages;
 mod rot;
 mod seeing;
 mod space;

@@ -233,6 +233,10 @@ fn every_original_server_is_drained_and_removed_and_a_client_with_the_old_map_fi
     assert_eq!(shards(&busy.cluster), [8; 6]);
     sleeper.asks_the_manager_when_no_server_answers();
     sleeper.finds_its_way(&busy.cluster);
+    // Beside another host's reader, the gateway may wait while 2f servers are down.
+    busy.cluster
+        .command("volume detach vol0 --node sleeper")
+        .succeeds();
     busy.finish(&["server-6", "server-9"]);
 }
 
@@ -419,6 +423,12 @@ fn a_new_server_takes_its_share() {
     ] {
         let mut busy = Busy::new(flags);
         let added = busy.cluster.add_server().unwrap().name;
+        // Shares follow capacity, and the servers divide one file system between them.
+        eventually("the others have made room for it", || {
+            let free = Vec::from_iter(servers(&busy.cluster).iter().map(|it| it.free_bytes));
+            free.iter()
+                .all(|bytes| bytes.abs_diff(free[0]) < free[0] / 50)
+        });
         busy.cluster.wait_ok();
         assert!(
             shards(&busy.cluster)
@@ -530,4 +540,42 @@ fn a_drain_ends_without_force_beside_a_member_that_reports_but_serves_nobody_and
 
     cluster.start(&["server-1"]).unwrap();
     busy.finish(&["server-0", "server-2", "server-3"]);
+}
+
+#[test]
+fn nothing_is_lost_when_2f_servers_are_gone_for_good_and_the_gateway_has_died() {
+    for (flags, lost) in [("--servers 6", 2), ("--servers 12 --code 8+4", 4)] {
+        let mut cluster = TestCluster::up(&format!("{flags} --size 64M"));
+        cluster
+            .command("volume attach vol0 --node gateway-0 --force")
+            .succeeds();
+        let mut region = Region::filled(&mut cluster.disk(), 0..DATA_BYTES);
+        cluster.wait_ok();
+        cluster.disk().write(DATA_BYTES, &[7; 4096]).unwrap();
+
+        let names = Vec::from_iter((0..2 * lost).map(|index| format!("server-{index}")));
+        cluster.kill("gateway-0").unwrap();
+        names[..lost]
+            .iter()
+            .for_each(|name| cluster.kill(name).unwrap());
+        cluster.start(&["gateway-0"]).unwrap();
+        for name in &names[..lost] {
+            cluster.add_server().unwrap();
+            let output = cluster
+                .command(&format!("server remove {name} --force"))
+                .succeeds();
+            assert!(
+                output.contains("safe only if none of the others lies"),
+                "{output}"
+            );
+        }
+        cluster.wait_ok();
+        assert_eq!(cluster.disk().read(DATA_BYTES, 4096).unwrap(), [7; 4096]);
+
+        cluster.wait_ok();
+        names[lost..]
+            .iter()
+            .for_each(|name| cluster.kill(name).unwrap());
+        region.check(&mut cluster.disk());
+    }
 }

@@ -175,3 +175,20 @@ fn every_disk_in_turn_is_emptied_or_rolled_back_and_is_rebuilt() {
         });
     }
 }
+
+#[test]
+fn no_commit_rests_on_blank_disks_that_stand_in_for_unmounted_ones() {
+    Story::tell(|story| {
+        let holder = story.takeover();
+        story.write(holder, 0);
+        story.step(Action::Backup);
+        for is_emptied in [true, false] {
+            for server in (0..4).map(ServerId) {
+                story.world.lose_disk(server, is_emptied);
+                story.world.reform(server);
+            }
+            story.commit(holder);
+            story.wait(1);
+        }
+    });
+}

@@ -1,0 +1,57 @@
+//! Finding a volume's new servers while no manager answers.
+//!
+//! A client that has missed some replacements knows only servers that have left. Those keep the last
+//! records that they saw, which name their successors, and which the manager has signed.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use stonework_map::{BadRecord, Credentials, Misbehaviour, Mode, PublicKey};
+use stonework_task::Session;
+use stonework_wire::{Body, Priority, Reply, Shown};
+
+/// Asks each known server once for its records, and takes the newer ones, until it is dropped.
+pub async fn ask_servers<Never>(session: &Session) -> Never {
+    let (context, known) = (session.context(), session.credentials());
+    let seats = known.groups.iter().flat_map(|group| group.sources());
+    let mut round = session.round(Priority::Guest);
+    for server in BTreeSet::from_iter(seats.map(|(_, seat)| seat.endpoint.server)) {
+        round.send(server, Body::Records, Bytes::new());
+    }
+
+    loop {
+        let answer = round.next().await;
+        if let Ok(Reply::Records(shown)) = answer.result {
+            match merge(&session.credentials(), *shown, &context.manager_key()) {
+                Ok(merged) => session.update(merged),
+                Err(_) => context.accuse(answer.server, Misbehaviour::Forgery),
+            }
+        }
+    }
+}
+
+fn merge(own: &Credentials, shown: Shown, manager: &PublicKey) -> Result<Credentials, BadRecord> {
+    let mut merged = own.clone();
+    for group in shown.groups {
+        let claim = group.claim();
+        let mut known = merged.groups.iter_mut();
+        if let Some(older) = known.find(|it| it.id == claim.id && it.revision < claim.revision) {
+            *older = group.verify(manager)?;
+        }
+    }
+
+    // A holder or a closer must learn of its records from the manager, which adds its demands and the
+    // newest records of all groups. A sharer only goes on to the next shared log, under the same grant.
+    if own.demands.mode != Mode::Sole && shown.volume.claim().revision > own.volume.revision {
+        let volume = shown.volume.verify(manager)?;
+        let is_granted = own
+            .grant
+            .as_ref()
+            .is_some_and(|grant| volume.honours(grant));
+        let knows_groups = volume.shares.iter().all(|it| own.group(it.group).is_some());
+        if volume.is_shared() && is_granted && knows_groups {
+            merged.volume = volume;
+        }
+    }
+    Ok(merged)
+}
