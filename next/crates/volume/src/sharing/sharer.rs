@@ -57,7 +57,7 @@ pub struct Sharer {
     committer: Committer,
     key: Arc<NodeKey>,
     log: RefCell<Option<SharedLog>>,
-    /// The changes that have entries of which it is not yet known whether they count.
+    /// The changes that have begun in a log, and of which it is not yet known whether they count.
     unsettled: Cell<usize>,
     counters: RefCell<Counters>,
 }
@@ -204,6 +204,10 @@ impl Sharer {
         change: Change,
         has_retired: &mut bool,
     ) -> Result<Vec<Change>, Error> {
+        // A holder that began during the first round would discard the stamps that the second needs.
+        self.unsettled.update(|count| count + 1);
+        let _unsettled = Unsettled(self);
+
         let first_round = join(log.next_time(), self.finds_room(log, &change, *has_retired));
         let Some((time, finds_room)) = self.while_open(log, first_round).await else {
             return Ok(vec![change]);
@@ -221,8 +225,6 @@ impl Sharer {
             return Err(Error::Fenced);
         };
 
-        self.unsettled.update(|count| count + 1);
-        let _unsettled = Unsettled(self);
         let (pieces, rest) = cut(log, &change);
         self.counters.borrow_mut().shared_entries += pieces.len() as u64;
         let stamp = Stamp {
