@@ -16,6 +16,7 @@ use crate::liveness::Liveness;
 use crate::planner::placement::placement_hash;
 use crate::quotas::{self, Quotas};
 use crate::registry::{Intent, Registry, log_members, members};
+use crate::small_disks::is_undersized;
 
 /// A log's quota is at most this fraction of its volume, but no volume is too small for a mebibyte.
 const VOLUME_FRACTION: u64 = 16;
@@ -239,7 +240,7 @@ impl LogPlacer<'_> {
         let is_up = |&server: &ServerId| self.liveness.get(server).is_some_and(|it| it.is_up());
         let code = volume.code.log();
         log_members(volume).filter(is_up).count() >= code.witnesses()
-            && (volume.is_idle() || self.can_store(volume))
+            && (volume.is_idle() || self.can_store(volume) && self.can_commit(volume))
             && self
                 .choose(volume, !volume.is_idle())
                 .into_iter()
@@ -271,6 +272,18 @@ impl LogPlacer<'_> {
         log_members(volume)
             .filter(|&it| self.liveness.speaks_for(self.registry, it, volume))
             .count()
+    }
+
+    /// A full server that its groups write past keeps the rest of its disk for closers.
+    fn can_commit(&self, volume: &Volume) -> bool {
+        let has_room = |&it: &ServerId| {
+            self.liveness[it].is_up()
+                && !(is_undersized(self.registry, it)
+                    && self.quotas.free_parts(self.registry, it) == 0)
+        };
+        let mut groups = volume.shares.iter().map(|it| self.registry.group(it.group));
+        volume.is_shared()
+            || groups.all(|group| members(group).filter(has_room).count() >= group.code.quorum())
     }
 
     fn can_store(&self, volume: &Volume) -> bool {

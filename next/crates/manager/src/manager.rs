@@ -141,7 +141,7 @@ impl Manager {
             watchers: Watchers::default(),
             heartbeats: Heartbeats::new(now),
             records: Records::new(&registry),
-            quotas: Quotas::default(),
+            quotas: Quotas::new(&registry),
             upkeep: Upkeep::new(settings.holder_grace),
             planner: Planner::new(settings, now),
             recovery: Recovery::default(),
@@ -1249,7 +1249,7 @@ impl Manager {
             }
             Event::KeyRetired(key) => self.suspects.forget_accuser(&key),
             Event::RevocationRelearned => self.heartbeats.resend_revocations(),
-            Event::FoundStale => self.quotas = Quotas::default(),
+            Event::FoundStale => self.quotas = Quotas::new(&self.registry),
         }
     }
 

@@ -16,6 +16,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use stonework_map::{BLOCK_BYTES, MAX_PART_ROWS, ServerId, Share, Volume, VolumeId};
 use stonework_volume::{
     cleanable_parts, committed_parts, excess_garbage_parts, live_parts, working_quota_parts,
@@ -107,8 +108,8 @@ pub(crate) fn quota_parts(volume: &Volume) -> u64 {
 }
 
 /// Some of one server's space.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-struct Space {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Space {
     parts: u64,
     log_bytes: u64,
 }
@@ -176,6 +177,15 @@ fn is_binding(registry: &Registry, server: ServerId, purpose: Purpose) -> bool {
 pub(crate) struct Reclaiming;
 
 impl Quotas {
+    /// A proposal that the last manager has left may yet be signed, so its space stays set aside.
+    pub(crate) fn new(registry: &Registry) -> Self {
+        let mut quotas = Self::default();
+        for entry in registry.volumes.values() {
+            quotas.hold(entry.proposed_space.clone(), &entry.record, None);
+        }
+        quotas
+    }
+
     /// The parts that the server can still promise to holders.
     pub(crate) fn free_parts(&self, registry: &Registry, server: ServerId) -> u64 {
         usable_parts(registry, server).saturating_sub(self.promised(registry, server).parts)
@@ -244,11 +254,11 @@ impl Quotas {
         Ok(())
     }
 
-    /// Restores the room ahead in a commit's record, once data has taken half of it.
+    /// Restores the room ahead in a commit's record, once data has taken some of it.
     pub(crate) fn top_up(&mut self, registry: &Registry, next: &mut Volume) {
         let (least_parts, ahead_parts) =
             (need(next, live_parts(next)), ahead_parts(registry, next));
-        if quota_parts(next) < least_parts + ahead_parts / 2
+        if quota_parts(next) < least_parts + ahead_parts / 16 * 15
             && !next.is_used_by(&registry.meta.manager)
             && !self.surplus_since.contains_key(&next.id)
         {
@@ -522,8 +532,18 @@ impl Quotas {
     }
 
     /// Sets aside what a proposal takes beyond the volume's record.
-    pub(crate) fn handle_proposal(&mut self, registry: &Registry, next: &Volume) {
-        self.hold(excess(registry, next, registry.volume(next.id)), next, None);
+    pub(crate) fn handle_proposal(&mut self, registry: &mut Registry, next: &Volume) {
+        let spaces = excess(registry, next, registry.volume(next.id));
+        let mut most = registry.volumes[&next.id].proposed_space.clone();
+        for (&server, space) in &spaces {
+            let most = most.entry(server).or_default();
+            most.parts = most.parts.max(space.parts);
+            most.log_bytes = most.log_bytes.max(space.log_bytes);
+        }
+        if !spaces.is_empty() {
+            registry.set_proposed_space(next.id, most);
+        }
+        self.hold(spaces, next, None);
     }
 
     /// The registry now has the `new` record, and the servers are yet to give up what only the `old` one
@@ -535,11 +555,10 @@ impl Quotas {
         new: &Volume,
         now: Instant,
     ) {
-        for server in footprint(registry, new).into_keys() {
-            if let Some(holds) = self.holds.get_mut(&server) {
-                holds.retain(|hold| hold.volume != new.id || hold.until.is_some());
-            }
-        }
+        self.holds.retain(|_, holds| {
+            holds.retain(|hold| hold.volume != new.id || hold.until.is_some());
+            !holds.is_empty()
+        });
         self.hold(excess(registry, old, new), new, Some(now + MAX_SILENCE));
         if new.is_idle() || new.is_deleted {
             self.needs.remove(&new.id);
@@ -628,7 +647,8 @@ fn ahead_parts(registry: &Registry, volume: &Volume) -> u64 {
         let is_counted = !present.is_idle() && present.log.seat_of(server).is_some();
         let holders = registry.logs_on(server).in_use + u64::from(!is_counted);
         let parts = usable_parts(registry, server) / AHEAD_FRACTION;
-        parts.max(parts_for(volume, MIN_AHEAD_BYTES)) / holders
+        // The earlier holders keep what they have, so later ones get less than an equal share.
+        parts.max(parts_for(volume, MIN_AHEAD_BYTES)) / (2 * holders - 1)
     };
     servers
         .map(at)

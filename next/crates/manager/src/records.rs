@@ -138,7 +138,7 @@ impl Records {
     pub(crate) fn new(registry: &Registry) -> Self {
         Self {
             work: BTreeMap::new(),
-            due: BTreeSet::new(),
+            due: registry.kept_volumes().clone(),
             answered: Vec::new(),
             spent: BTreeMap::new(),
             deferred: BTreeSet::new(),
@@ -291,7 +291,10 @@ impl Records {
         if !work.queue.is_empty() {
             self.deferred.insert(id);
         }
-        if let Some(next) = parts.idle_change(id) {
+        // Only a record frees the space of a proposal that a crash has left behind.
+        let is_left_over = !parts.registry.volumes[&id].proposed_space.is_empty();
+        let successor = is_left_over.then(|| next::copy(parts.registry.volume(id)));
+        if let Some(next) = parts.idle_change(id).or(successor) {
             work.stage = parts.propose(next, Cause::Other, None);
         }
     }
@@ -448,6 +451,7 @@ impl Parts<'_> {
     fn may_need_record(&self, id: VolumeId, work: &Work) -> bool {
         self.registry.volumes[&id].is_ahead_of_record()
             || self.is_idle_change_due(id)
+            || !self.registry.volumes[&id].proposed_space.is_empty()
             || self.loss_of_members(id).is_some()
             || work
                 .queue

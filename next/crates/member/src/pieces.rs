@@ -183,10 +183,14 @@ impl Pieces {
             let piece = place.host.storage.piece(segment);
             let held = piece.map(|piece| piece.held).unwrap_or_default();
             let lacking = Parts::first(shape.parts()).without(held);
-            let quota = (place.host.records.volume(place.volume))?
-                .share(place.group)?
-                .quota_parts;
-            let fits = place.stored_parts() + lacking.len() as u64 <= quota;
+            let (record, parts) = (
+                place.host.records.volume(place.volume)?,
+                lacking.len() as u64,
+            );
+            // Groups write past a small disk. If another member then dies, no close ends without this one.
+            let is_for_closers = place.host.storage.is_overflowing(parts);
+            let fits = place.stored_parts() + parts <= record.share(place.group)?.quota_parts
+                && (record.log.is_fenced || !is_for_closers);
             (fits || lacking.is_empty()).then_some(lacking)
         };
 

@@ -156,6 +156,9 @@ impl Rebuilder {
     /// A correct holder leaves room for all that it has committed. A liar can fill the quota with other
     /// segments first, and its rebuild must not then take what is promised to other volumes.
     fn has_room_for(&self, parts: u64) -> bool {
+        if self.place.host.storage.is_overflowing(parts) {
+            return false;
+        }
         let Some(Seated { volume, .. }) = self.place.seated() else {
             return false;
         };

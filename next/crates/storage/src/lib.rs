@@ -138,6 +138,10 @@ pub trait Storage {
     /// The number of a volume's parts on a group that are held or arriving.
     fn stored_parts(&self, volume: VolumeId, group: GroupId) -> u64;
 
+    /// Whether the disk has been promised more than it has, and so many more parts would reach into its
+    /// last eighth.
+    fn is_overflowing(&self, parts: u64) -> bool;
+
     /// The next damage that has been found.
     fn poll_damage(&self) -> Option<Damage>;
 }

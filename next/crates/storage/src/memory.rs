@@ -33,6 +33,7 @@ struct State {
     damage: VecDeque<Damage>,
     rotten_rows: BTreeSet<Key>,
     max_parts: Option<u64>,
+    is_overflowing: bool,
 }
 
 /// A [`Storage`] in memory. Nothing becomes durable until [`Memory::finish`].
@@ -40,6 +41,11 @@ struct State {
 pub struct Memory(RefCell<State>);
 
 impl Memory {
+    /// Sets what [`Storage::is_overflowing`] says, until a crash.
+    pub fn set_overflowing(&self, is_overflowing: bool) {
+        self.0.borrow_mut().is_overflowing = is_overflowing;
+    }
+
     /// Makes the disk refuse more than so many parts.
     pub fn limit(&self, parts: u64) {
         self.0.borrow_mut().max_parts = Some(parts);
@@ -326,6 +332,10 @@ impl Storage for Memory {
         let state = self.0.borrow();
         let pieces = state.pieces.range(from..).take(limit);
         pieces.map(|(id, stored)| (*id, stored.piece)).collect()
+    }
+
+    fn is_overflowing(&self, _: u64) -> bool {
+        self.0.borrow().is_overflowing
     }
 
     fn stored_parts(&self, volume: VolumeId, group: GroupId) -> u64 {

@@ -152,6 +152,11 @@ impl Space {
         self.allocator.borrow().used() - self.quarantine.borrow().len() as u64
     }
 
+    pub fn is_overflowing(&self, parts: u64) -> bool {
+        let slots = self.layout().slots.max(self.owned_slots());
+        self.promised.get().0 > slots && self.used_slots() + parts + slots / 8 > slots
+    }
+
     /// Up to `count` slots that have been written, from all over the disk.
     pub fn sample(&self, count: u64) -> Vec<Slot> {
         self.allocator.borrow().sample(count)

@@ -361,6 +361,10 @@ impl Storage for Store {
         self.parts.pieces(from, limit)
     }
 
+    fn is_overflowing(&self, parts: u64) -> bool {
+        self.space.is_overflowing(parts)
+    }
+
     fn stored_parts(&self, volume: VolumeId, group: GroupId) -> u64 {
         self.parts.count(volume, group)
     }

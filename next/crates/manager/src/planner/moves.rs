@@ -20,6 +20,10 @@ use crate::settings::Settings;
 use crate::space::{Permille, SpaceModel};
 use crate::upkeep::Upkeep;
 
+/// A liar could keep data moving by changing the size that it claims. So a server that has lost a shard
+/// for its fill gets none for the sake of balance for this long.
+const RELIEF_TIME: Duration = Duration::from_secs(3600);
+
 /// Why a member is to leave, from the most urgent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Cause {
@@ -39,6 +43,8 @@ pub(super) struct Memory {
     /// For each group that has a former member: the fewest parts that the joiner has said it lacks, and
     /// since when.
     progress: BTreeMap<GroupId, (u64, Instant)>,
+    /// When each server last lost a shard for its fill.
+    relieved_at: BTreeMap<ServerId, Instant>,
     /// Why each server that should leave cannot.
     pub(super) blocked: BTreeMap<ServerId, String>,
 }
@@ -48,6 +54,7 @@ impl Memory {
         Self {
             outage_at: now,
             progress: BTreeMap::new(),
+            relieved_at: BTreeMap::new(),
             blocked: BTreeMap::new(),
         }
     }
@@ -389,6 +396,10 @@ impl Plan<'_> {
                 it == leaver && fill.is_some() || self.liveness.is_whole(self.registry, it, &group)
             };
             let better = loads.candidates.iter().copied().filter(is_better);
+            let better = better.filter(|it| {
+                (self.memory.relieved_at.get(it))
+                    .is_none_or(|&at| at + RELIEF_TIME <= self.liveness.now())
+            });
             let mut eligible = self.eligible(loads, &group, leaver, better).into_iter();
             if let Some(target) =
                 eligible.find(|&it| self.is_free(loads, it) && self.has_room(&group, it))
@@ -426,6 +437,9 @@ impl Plan<'_> {
             "replacing a member"
         );
 
+        if let Cause::Overfull(_) = cause {
+            self.memory.relieved_at.insert(leaver, self.liveness.now());
+        }
         self.registry.replace_member(group.id, position, target);
         if target != leaver {
             self.space.apply_move(group.id, leaver, target);

@@ -29,7 +29,7 @@ fn the_bytes_of_the_rows_are_pinned() {
 
     let rows = Vec::from_iter(rows.into_iter().map(|(key, value)| (key, value.unwrap())));
     assert_eq!(State::load(&rows, key(1)).unwrap().meta, meta());
-    assert_eq!(&hash.to_hex()[..16], "867d088e4b276342");
+    assert_eq!(&hash.to_hex()[..16], "0d03851860d24cdf");
 }
 
 /// A row in each table.
@@ -160,6 +160,7 @@ fn volume_entry() -> VolumeEntry {
         fenced_at: 3,
         exposed_log: Some(LogId(4)),
         retiring_log: Some(LogId(5)),
+        proposed_space: [(ServerId(6), Default::default())].into(),
         needs_relearning: true,
     }
 }

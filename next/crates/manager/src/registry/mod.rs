@@ -975,6 +975,15 @@ impl Registry {
         self.wanted_cleanings.contains(&id)
     }
 
+    /// Notes what a proposal takes, which is stored before any server hears of the proposal.
+    pub(crate) fn set_proposed_space(
+        &mut self,
+        id: VolumeId,
+        spaces: BTreeMap<ServerId, crate::quotas::Space>,
+    ) {
+        self.state.volumes.edit(&id).proposed_space = spaces;
+    }
+
     fn want(&mut self, id: VolumeId) -> &mut VolumeEntry {
         self.events.push(Event::RecordWanted(id));
         self.state.volumes.edit(&id)
@@ -1005,6 +1014,7 @@ impl Registry {
         if !is_fence && entry.ended_attachments.len() < unvoided {
             entry.fenced_at = volume.revision;
         }
+        entry.proposed_space.clear();
         entry.record = Stored(self.sign(volume));
         self.put_volume(entry);
     }

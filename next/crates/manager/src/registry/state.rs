@@ -171,6 +171,8 @@ pub(crate) struct VolumeEntry {
     pub(crate) exposed_log: Option<LogId>,
     /// The log that the holder is told to leave.
     pub(crate) retiring_log: Option<LogId>,
+    /// The most that any proposal of the next record takes beyond this one, at each server.
+    pub(crate) proposed_space: BTreeMap<ServerId, crate::quotas::Space>,
     /// The log may know of later records. None is made until it has been asked.
     pub(crate) needs_relearning: bool,
 }
@@ -189,6 +191,7 @@ impl VolumeEntry {
             fenced_at: 0,
             exposed_log: None,
             retiring_log: None,
+            proposed_space: BTreeMap::new(),
             needs_relearning: false,
             record: Stored(record),
         }

@@ -99,9 +99,7 @@ fn reports_from_before_a_volume_existed_confirm_no_deletion() {
     world.run_until(|world| world.admin(check.clone()).is_ok());
 }
 
-/// An open bug: a new manager learns of the proposal only when that volume next needs a record.
 #[test]
-#[should_panic(expected = "more is promised than there is")]
 fn a_proposal_that_a_crash_has_left_takes_no_space_that_was_promised_since() {
     let mut world = World::with_disks(6, 400, 8 * MIB);
     for name in ["v", "w"] {

@@ -352,3 +352,24 @@ fn a_small_volume_is_overwritten_many_times_without_a_manager_whenever_that_goes
         world.run(2 * SECOND);
     }
 }
+
+#[test]
+fn a_small_disk_that_its_groups_write_past_helps_a_close_when_another_member_is_dead() {
+    let mut world = World::with_disks(6, 400, 8 * MIB);
+    let small = &mut world.servers[0];
+    (small.usage.slots, small.is_faulty) = (40, true);
+    small.disk.limit(5);
+    small.disk.set_overflowing(true);
+    world.run(5 * SECOND);
+    world.create_on(A, "v", 32 * MIB);
+    world.fill(A, "v", 32, 1).unwrap();
+    world.run(5 * SECOND);
+    world.write(A, "v", 0, 4096, 2).unwrap();
+
+    world.kill(5);
+    world.run(30 * SECOND);
+    assert_eq!(world.read(A, "v", MIB), Ok(1));
+    world.attach(B, "v", true).unwrap();
+    world.open(B, "v");
+    assert_eq!(world.read(B, "v", 0), Ok(2));
+}
