@@ -426,7 +426,7 @@ impl Space {
     /// back, and tells the manager how full the servers are.
     pub fn is_much_changed(&self, load: &Load) -> bool {
         let trimmed = load.active.trimmed_blocks.min(self.usage.live_blocks);
-        let changed = load.active.written_blocks + trimmed;
+        let changed = (load.active.written_blocks + trimmed).max(load.active.runs / 2);
         changed >= (self.usage.live_blocks / 64).max(self.tuning.pack_blocks / 4)
     }
 

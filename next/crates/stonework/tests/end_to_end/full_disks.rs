@@ -238,7 +238,9 @@ fn a_volume_whose_gateway_died_amid_overwrites_of_full_disks_is_overwritten_agai
     Tenant::default().fill_the_disks(&mut disk);
 
     // With two servers away, the overwrites get no certificate.
-    cluster.wait_ok();
+    eventually("the manager knows", || {
+        servers(&cluster).iter().all(|server| server.full)
+    });
     let before = servers(&cluster);
     ["server-0", "server-1"]
         .iter()
