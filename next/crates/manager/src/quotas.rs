@@ -421,9 +421,16 @@ impl Quotas {
         registry.want_cleanings(cleanings);
     }
 
-    /// Servers allocate what they promise, so an idle volume gives much garbage back unasked.
+    /// Servers allocate what they promise, so an idle volume gives much garbage back unasked. So does
+    /// every volume on a server whose capacity has been lowered below its promises.
     fn sweep(&mut self, registry: &Registry) {
         self.unyielding.clear();
+        let shrunken = registry.servers.iter().filter(|&(&id, server)| {
+            self.promised(registry, id).parts > server.capacity.slots
+                && is_binding(registry, id, Purpose::Wish)
+        });
+        self.reclaim(registry, &Vec::from_iter(shrunken.map(|(&id, _)| id)), None);
+
         for &id in registry.kept_volumes() {
             let volume = registry.volume(id);
             if volume.is_idle() && cleanable_parts(volume) > quota_parts(volume) / 4 {

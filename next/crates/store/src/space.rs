@@ -91,6 +91,8 @@ pub(crate) struct Space {
     journal: Rc<Journal>,
     cleaner: Rc<Cleaner>,
     limit_bytes: u64,
+    /// The length of the slots' files at the start, which may be from the time of a higher limit.
+    inherited_slots: u64,
     spare_slots: u64,
     allocator: RefCell<Allocator>,
     /// The slots that have been freed, and may not be reused yet. They count as used.
@@ -121,6 +123,7 @@ impl Space {
     ) -> io::Result<Self> {
         let measurement = Measurement::take(&*files, &*journal.file, &slot_files)?;
         let space = Self {
+            inherited_slots: slot_files.extent()?,
             disk,
             files,
             slot_files,
@@ -238,10 +241,11 @@ impl Space {
         wished.min(self.max_slots())
     }
 
-    /// A share of a file system may fall below what was promised when it was larger.
+    /// Holders count on what was promised for the writes that they have acknowledged. So a promise
+    /// outlasts a fall in the share of the file system, and also a lowering of the limit.
     fn max_slots(&self) -> u64 {
         let configured = Layout::new(self.limit_bytes, self.journal.chunk_bytes()).slots;
-        let promised = self.promised.get().0.min(configured);
+        let promised = (self.promised.get().0).min(configured.max(self.inherited_slots));
         self.layout()
             .slots
             .max(promised)

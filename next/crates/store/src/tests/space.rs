@@ -56,6 +56,24 @@ fn promised_space_stays_ours_when_the_file_system_fills() {
 }
 
 #[test]
+fn a_promise_outlasts_a_lowering_of_the_limit() {
+    let mut rig = Rig::with_capacity(32 << 20);
+    rig.promise(160, 1 << 20);
+    rig.settle();
+    rig.options.capacity_bytes = Some(4 << 20);
+    let rig = rig.restart();
+    assert!(rig.usage().slots < 60);
+
+    rig.promise(160, 1 << 20);
+    (0..10).for_each(|number| rig.write(number, 16).unwrap());
+
+    (0..10).for_each(|number| rig.free_parts(segment(number), Parts::first(16)));
+    rig.promise(16, 0);
+    rig.pass(30);
+    assert!(rig.disk.state().used_bytes() <= 4 << 20);
+}
+
+#[test]
 fn space_that_was_promised_and_never_written_goes_back_with_the_promise() {
     let rig = Rig::new();
     rig.settle();
