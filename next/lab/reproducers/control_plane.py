@@ -578,9 +578,9 @@ def late_open():
     cluster.edit("g0/gateway.toml", path.route)
     cluster.start("g0")
     until("g0 watches", lambda: cluster.json("node", "list")[0]["up"])
-    name = "v" * 63  # so that the Open can be told by its length
-    path.is_meant = lambda number, length: number > 2 and 85 < length < 110
-    uri = cluster.volume(name)
+    is_open = iter([False, True])  # The claim has the same length, and comes first.
+    path.is_meant = lambda number, length: number > 2 and length == 62 and next(is_open)
+    uri = cluster.volume(name := "guest")
     assert path.is_holding.is_set()
     disk = Disk(uri)
     disk.save(0, block("before"))

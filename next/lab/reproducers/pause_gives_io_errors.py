@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""H24: a gateway is paused amid its close, with a guest's write in hand, while a backup (`export --live`) starts.
+"""A gateway is paused amid its close, with a guest's write in hand, while a backup (`export --live`) starts.
 
 After 30 s the steward fences the gateway, which later opens the same attachment again. A QEMU with reconnect-delay must
 ride that out, as it does a crash. With the argument `kill` the gateway is killed instead, as a control.
@@ -16,7 +16,7 @@ with Cluster() as c, QemuIo(c.volume("guest", "16M")) as guest:
     c.pause("g0")
     c.resume(*servers)
     c.sh("volume", "export", "guest", f"{c.d}/backup.raw", "--live")
-    assert "the steward fences a holder" in c.log("manager")
+    assert "the steward deposes a holder" in c.log("manager")
     say("the backup is done")
 
     if "kill" in sys.argv:

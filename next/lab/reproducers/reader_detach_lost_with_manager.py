@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N575: `volume detach` of a reader does not succeed if its change is lost while it waits.
+"""`volume detach` of a reader does not succeed if its change is lost while it waits.
 
 The servers are down, and the manager's state is copied. A second gateway then gets a grant to read the volume, and is
 detached. While that command waits, the manager is started on the copy, and the servers come back.

@@ -157,11 +157,11 @@ class Cluster:
 
         Returns the paused servers.
         """
-        paused, openings = ["s0", "s1", "s2"], self.log(name).count("(Exclusive, generation")
+        paused, openings = ["s0", "s1", "s2"], self.log(name).count("(Exclusive)")
         self.pause(*paused)
         self.kill(name)
         self.start(name)
-        self.wait(lambda: self.log(name).count("(Exclusive, generation") > openings)
+        self.wait(lambda: self.log(name).count("(Exclusive)") > openings)
         return paused
 
     def attach(self, name, g=0, *options):

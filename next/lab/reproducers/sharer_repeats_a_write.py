@@ -3,7 +3,8 @@
 
   closed  It has two connections that write, though it is told to use one. It closes the first, and repeats X on the second.
   open    The same, but the gateway has not seen the first one end.
-  werror  It is a QEMU with `werror=stop`, whose connection is cut before the reply. It stops at the error, and is told to continue.
+  werror  It is a QEMU with `werror=stop`, whose connection is cut before the reply. It must stop at the error, with Y
+          in place. Whoever then tells it to continue asks for a new write, which must be made.
 """
 
 from muting_proxy import Proxy
@@ -70,6 +71,7 @@ def continue_after_the_error(c: Cluster, uri: str, other: Nbd) -> None:
         assert other.read(0, 4096) == Y
         ask("cont")
         c.wait(lambda: is_idle() or ask("query-status")["status"] == "io-error")
+        verdict(not is_idle() or other.read(0, 4096) != X, "the guest cannot go on after its error")
     finally:
         qemu.kill()
 

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Two QEMUs share a volume, with no fault, and each writes only its own half of each block.
 
-A QEMU that is told to write whole blocks reads, patches and rewrites them, and so undoes the other's write. A write may
-be refused, but none that is acknowledged may be lost, and none that is refused may change anything. Whole blocks must be
-written, and a discard at the edges of sectors must work, and spare all other bytes. The argument is the size of a block.
+A QEMU that is told to write whole blocks reads, patches and rewrites them, and so undoes the other's write. Every write
+must succeed, and none may be lost.
+A discard at the edges of sectors must work, and spare all other bytes. The argument is the size of a block.
 """
 
 from concurrent.futures import ThreadPoolExecutor
@@ -24,8 +24,8 @@ def write_halves(uri: str, half: int) -> dict[int, bytes]:
     offsets = range(half * BLOCK // 2, BLOCKS * BLOCK, BLOCK)
     output = qemu_io(uri, *(f"write -P {half + 1} {offset} {LENGTH}" for offset in offsets))
     written = {int(offset) for offset in re.findall(r"wrote .* at offset (\d+)", output)}
-    assert len(written) + output.count("write failed") == BLOCKS, output
-    return {offset: bytes([half + 1 if offset in written else 0]) * LENGTH for offset in offsets}
+    assert len(written) == BLOCKS, output
+    return {offset: bytes([half + 1]) * LENGTH for offset in offsets}
 
 
 with Cluster(gateways=2, gateway_toml=f"memory_bytes = {512 * M}") as c:

@@ -768,7 +768,6 @@ mod tests {
         assert!(!newer.may_read(0..512));
     }
 
-    /// N985.
     #[test]
     fn a_waiting_request_goes_on_from_the_write_that_holds_it_up_and_clears_none_for_others() {
         let claims = Claims::default();
@@ -909,7 +908,6 @@ mod tests {
         assert!(matches!(old.write(0..512), Admission::Start(_)));
     }
 
-    /// N1140.
     #[test]
     fn a_write_is_unwanted_while_its_host_leaves_a_probe_unanswered_for_long() {
         let claims = Claims::default();
@@ -938,7 +936,6 @@ mod tests {
         assert!(!is_unwanted_after(&mut old, Duration::ZERO));
     }
 
-    /// N1144.
     #[test]
     fn a_connection_whose_wait_is_over_makes_no_write_unwanted() {
         let claims = Claims::default();
@@ -958,7 +955,7 @@ mod tests {
         assert!(!write.is_unwanted());
     }
 
-    /// N1201. The arrival's only request has passed while the old client could not be probed.
+    /// The arrival's only request has passed while the old client could not be probed.
     #[test]
     fn nor_does_one_that_has_passed_a_client_that_could_not_be_probed() {
         let claims = Claims::default();
@@ -985,7 +982,7 @@ mod tests {
         );
     }
 
-    /// N1201. The first two clients cannot be probed, and the read overlaps only the second's write.
+    /// The first two clients cannot be probed, and the read overlaps only the second's write.
     #[test]
     fn a_request_makes_the_writes_of_all_that_hold_it_up_unwanted_and_of_no_other() {
         let claims = Claims::default();
@@ -1023,7 +1020,6 @@ mod tests {
         assert!(!writes[0].is_unwanted());
     }
 
-    /// N1145.
     #[test]
     fn a_write_is_unwanted_though_its_host_has_died_with_no_byte_left_for_a_probe() {
         let claims = Claims::default();
@@ -1053,7 +1049,7 @@ mod tests {
         assert!(matches!(admission, Admission::Wait));
     }
 
-    /// N1261. The read waits for the second client alone, since the first could not be probed.
+    /// The read waits for the second client alone, since the first could not be probed.
     #[test]
     fn a_connection_that_comes_and_goes_makes_no_other_one_a_waiter() {
         let claims = Claims::default();
@@ -1085,7 +1081,7 @@ mod tests {
         );
     }
 
-    /// N1262. The keep-alives were lost in a cut of the network that is over.
+    /// The keep-alives were lost in a cut of the network that is over.
     #[test]
     fn a_client_that_can_be_probed_is_not_judged_by_its_keepalives() {
         let claims = Claims::default();
@@ -1108,7 +1104,7 @@ mod tests {
         }
     }
 
-    /// N1264. The host is cut off throughout, and no byte is left for a probe.
+    /// The host is cut off throughout, and no byte is left for a probe.
     #[test]
     fn keepalives_are_asked_for_and_count_only_while_an_awaited_write_is_refused() {
         let claims = Claims::default();
@@ -1141,7 +1137,7 @@ mod tests {
         assert_eq!(pass(3, true), (0, true));
     }
 
-    /// A known issue, N1412. The client is cut off throughout, and no wait lasts long enough for it to
+    /// An open bug. The client is cut off throughout, and no wait lasts long enough for it to
     /// be taken for gone. But Linux ends a connection after nine unanswered keep-alives in a row.
     #[test]
     #[should_panic(expected = "short waits have used up the keep-alives")]
@@ -1174,7 +1170,7 @@ mod tests {
         );
     }
 
-    /// N1265. The new write overlaps one of the first client's two, and the second client's.
+    /// The new write overlaps one of the first client's two, and the second client's.
     #[test]
     fn a_write_does_not_count_as_a_waiter_once_the_write_that_it_overlaps_has_ended() {
         let claims = Claims::default();
