@@ -183,7 +183,7 @@ fn shared_writers_see_each_other_and_outlive_the_revocation_of_one() {
         [0, 1].map(|gateway| attach(&cluster, gateway, Access::Shared, false));
     assert_eq!(first.export().minimum_block_bytes, 1);
     assert_eq!(
-        first.write(0, &[1; 512]).unwrap_err().kind(),
+        first.write(0, &[1; 511]).unwrap_err().kind(),
         io::ErrorKind::InvalidInput
     );
     let mut region = Region::filled(&mut first, 0..MIB);

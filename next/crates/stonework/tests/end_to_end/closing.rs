@@ -283,11 +283,12 @@ fn a_reader_waits_for_a_close_that_is_stuck_and_the_status_says_why() {
         });
         eventually("the status shows it", || {
             std::thread::sleep(Duration::from_millis(200));
-            let notes = cluster.admin().unwrap().status().unwrap().notes;
-            notes.iter().any(|note| {
-                note.contains("the close of vol0 has kept reader waiting")
-                    && note.contains("too few")
-            })
+            let status = cluster.admin().unwrap().status().unwrap();
+            let says = |words: [&str; 2]| {
+                let mut lines = status.reasons.iter().chain(&status.notes);
+                lines.any(|line| words.iter().all(|word| line.contains(word)))
+            };
+            says(["reader", "has waited"]) && says(["too few", "the log of vol0"])
         });
         assert!(!opening.is_finished());
 
