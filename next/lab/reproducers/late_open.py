@@ -10,8 +10,8 @@ process claims its attachment.
 from rig import *
 
 NAME, mode = "guest", (sys.argv[1:] or ["late"])[0]
-# The TLS record of a claim, and that of the request to open which follows it. No earlier record has this size.
-PETITION_BYTES = 62
+# Whether the last TLS record is as long as a claim, and as the request to open which follows that.
+is_petition = lambda data: data[-70:-65] == b"\x17\x03\x03\x00\x41"
 spared_claims = threading.Semaphore(mode == "late" and "claim" not in sys.argv)
 armed, caught, release, down = threading.Event(), threading.Event(), threading.Event(), threading.Event()
 
@@ -37,7 +37,7 @@ def relay(gateway, port):
     threading.Thread(target=responses, daemon=True).start()
     try:
         while not down.is_set() and (data := gateway.recv(1 << 16)):
-            if armed.is_set() and len(data) == PETITION_BYTES and not spared_claims.acquire(False):
+            if armed.is_set() and is_petition(data) and not spared_claims.acquire(False):
                 armed.clear()
                 caught.set()
                 if mode == "late":

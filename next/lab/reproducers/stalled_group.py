@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Two servers of a group of twelve are paused, neither of which has the volume's log. So only large writes stall.
+"""Two servers of a group of ten are paused, neither of which has the volume's log. So only large writes stall.
 
 The volume can still be read, and takes small writes. That must stay so while a client has 8 MiB of large writes in flight.
 The control is 7 MiB. With the argument `beside`, the stalled writes fill their volume's share of the gateway's memory.
@@ -21,8 +21,8 @@ def ends(connection, act, seconds=30):
         return False
 
 
-with Cluster(servers=12, gateway_toml="workers = 1") as c:
-    uri = c.volume("guest", "256M", "--code", "10+2")
+with Cluster(servers=10, gateway_toml="workers = 1") as c:
+    uri = c.volume("guest", "256M", "--code", "8+2")
     Nbd(uri).write_many([HEALTHY, STALLED], b"A" * (2 * M + 4096))
     servers = lambda has_log: [
         it["name"] for it in json.loads(c.sh("server", "list", "--json")) if bool(it["pending_versions"]) == has_log

@@ -19,7 +19,7 @@ pub struct Held {
     pub charge: u64,
     pub fragments_bytes: usize,
     /// The client whose share it takes.
-    pub sender: PublicKey,
+    pub author: PublicKey,
     /// Whether it has found other entries on its sectors, and has yet to be shown q tags.
     pub awaits_tags: bool,
 }
@@ -56,8 +56,8 @@ impl Registers {
         self.used_bytes
     }
 
-    pub fn used_by(&self, sender: &PublicKey) -> u64 {
-        self.shares.get(sender).copied().unwrap_or(0)
+    pub fn used_by(&self, author: &PublicKey) -> u64 {
+        self.shares.get(author).copied().unwrap_or(0)
     }
 
     pub fn has_entries_on(&self, sectors: Range<u64>) -> bool {
@@ -82,7 +82,7 @@ impl Registers {
             .insert((keeper.expect("it is not superseded"), name));
         self.highest.raise(sectors.range(), named);
         self.used_bytes += held.charge;
-        *self.shares.entry(held.sender).or_default() += held.charge;
+        *self.shares.entry(held.author).or_default() += held.charge;
         assert!(self.held.insert(name, held).is_none());
     }
 
@@ -116,10 +116,10 @@ impl Registers {
         for name in &dropped {
             let held = self.held.remove(name).expect("it was kept");
             self.used_bytes -= held.charge;
-            let share = self.shares.entry(held.sender).or_default();
+            let share = self.shares.entry(held.author).or_default();
             *share -= held.charge;
             if *share == 0 {
-                self.shares.remove(&held.sender);
+                self.shares.remove(&held.author);
             }
         }
         dropped

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use stonework_log::replica::{self, TagKey, shared_charge};
-use stonework_map::{Misbehaviour, Position, PublicKey, Volume, VolumeId};
+use stonework_map::{Misbehaviour, Position, Volume, VolumeId};
 use stonework_mutant::mutant;
 use stonework_storage::{Change, Key, Storage};
 use stonework_task::Time;
@@ -70,13 +70,13 @@ impl SharedLog {
             .buffered(LOAD_WINDOW);
 
         while let Some((key, row)) = entries.next().await {
-            let held = row.and_then(|(replica, sender, fragments)| {
+            let held = row.and_then(|(replica, fragments)| {
                 let sectors = replica::named(&replica)?.sectors;
                 Some(Held {
                     sectors,
                     charge: shared_charge(code, sectors, replica.positions.len()),
                     fragments_bytes: fragments.len(),
-                    sender,
+                    author: replica.author.grant.claim().key,
                     awaits_tags: true,
                 })
             });
@@ -196,7 +196,7 @@ impl SharedLog {
                 sectors,
                 charge: shared_charge(code, sectors, replica.positions.len()),
                 fragments_bytes: fragments.len(),
-                sender: call.caller,
+                author: replica.author.grant.claim().key,
                 awaits_tags: self.registers.has_entries_on(sectors.range()),
             };
             if !self.has_room(record, &held, is_write_back) {
@@ -208,7 +208,7 @@ impl SharedLog {
                 }
                 check(host, call, position, &replica, name, &fragments)?;
                 self.registers.insert(name, held);
-                let head = rows::encode(&(replica, call.caller));
+                let head = rows::encode(&replica);
                 let row = Change::Put(self.key(Table::Shared, &name), head, fragments);
                 host.storage.apply(vec![row]);
             }
@@ -219,17 +219,21 @@ impl SharedLog {
         Ok(Answer::OnceDurable(Reply::Tags(tags.collect())))
     }
 
-    /// A client may take only as much as it leaves free. So a hoarder gets half of the room at most, and
-    /// nobody needs to know how many clients there are.
+    /// A writer may take only as much as it leaves free. So a hoarder gets half of the room at most, and
+    /// nobody needs to know how many writers there are.
+    ///
+    /// The members may have given their room to different entries, and a read must not wait for a close.
+    /// So a write-back may take any room that is left, up to half of the log for one author.
     fn has_room(&self, record: &Volume, held: &Held, is_write_back: bool) -> bool {
-        let quota = record.log.quota_bytes;
-        let limit = if is_write_back {
-            quota
-        } else {
-            replica::writers_bytes(quota)
-        };
-        let share = self.registers.used_by(&held.sender) * u64::from(!mutant!(no_shares));
-        self.registers.used_bytes() + share + held.charge <= limit
+        let (quota, used) = (
+            record.log.quota_bytes,
+            self.registers.used_bytes() + held.charge,
+        );
+        let share = self.registers.used_by(&held.author) * u64::from(!mutant!(no_shares));
+        match is_write_back && !mutant!(no_room_for_write_backs) {
+            true => used <= quota && share <= quota / 2,
+            false => used + share <= replica::writers_bytes(quota),
+        }
     }
 
     fn highest(
@@ -270,7 +274,7 @@ impl SharedLog {
         Ok(Answer::after(async move {
             let (rows, _) = futures::join!(reads, futures::future::OptionFuture::from(durable));
             let rows = rows.into_iter().flatten();
-            let (enclosed, mut fragments): (_, Vec<_>) = rows.map(|row| (row.0, row.2)).unzip();
+            let (enclosed, mut fragments): (_, Vec<_>) = rows.unzip();
             let payload = match fragments.len() {
                 1 => fragments.remove(0),
                 _ => fragments.concat().into(),
@@ -305,7 +309,7 @@ impl SharedLog {
         let durable = host.storage.sync();
         Answer::after(async move {
             let (row, ()) = futures::join!(row, durable);
-            let (replica, _, fragments) = row.ok_or(Refusal::Missing)?;
+            let (replica, fragments) = row.ok_or(Refusal::Missing)?;
             Ok((Reply::Replica(Box::new(replica)), fragments))
         })
     }
@@ -396,16 +400,16 @@ fn check(
         .map_err(|_| call.convict(Misbehaviour::InconsistentWrite))
 }
 
-/// An entry's replica, its sender, and its fragments.
+/// An entry's replica and its fragments.
 fn read_row(
     storage: &dyn Storage,
     key: Key,
-) -> impl Future<Output = Option<(Replica, PublicKey, Bytes)>> + use<> {
+) -> impl Future<Output = Option<(Replica, Bytes)>> + use<> {
     let row = storage.read_row(key);
     async move {
         let row = row.await.ok()?;
         let mut fragments = &row[..];
-        let (replica, sender) = BorshDeserialize::deserialize(&mut fragments).ok()?;
-        Some((replica, sender, row.slice_ref(fragments)))
+        let replica = BorshDeserialize::deserialize(&mut fragments).ok()?;
+        Some((replica, row.slice_ref(fragments)))
     }
 }

@@ -68,11 +68,14 @@ impl Reader<'_> {
         if self.count_holes(blocks.clone()).await == blocks.end - blocks.start {
             return Ok(Place::Zeros);
         }
-        let (items, rounds) = self.load(blocks).await?;
-        (self.shared).count(|counters| match rounds {
-            0 => counters.cached_partial_writes += 1,
-            _ => counters.merge_reads += 1,
-        });
+        let found = self.locate(blocks.clone()).await;
+        let is_stored = |extent: &Extent| matches!(extent.place, Place::Stored { .. });
+        self.shared
+            .count(|counters| match found.iter().any(is_stored) {
+                true => counters.merge_reads += 1,
+                false => counters.cached_partial_writes += 1,
+            });
+        let (items, _) = self.load(blocks).await?;
         Ok(Place::Memory(Data(items.into()).into_bytes()))
     }
 

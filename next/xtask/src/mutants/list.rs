@@ -135,6 +135,7 @@ pub(super) const MUTANTS: &[(&str, CaughtBy)] = &[
     ("keeps_predecessors_log", Test("a_predecessors_half_stored_entry")),
     ("detaches_without_close", Test("settled_when_it_is_detached")),
     ("keeps_fenced_grants", Test("a_detached_reader_is_turned_away")),
+    ("no_room_for_write_backs", Test("reads_go_on_in_a_full_log")),
     ("no_shares", Test("a_hoarder_leaves_the_others_room")),
     // Admission, which matters only beyond the fault bound.
     ("admit_all", Test("not_admitted_to_its_old_logs")),

@@ -237,7 +237,7 @@ fn a_client_that_always_has_a_backlog_does_not_keep_a_new_one_waiting() {
 
 #[test]
 fn the_stalled_read_of_a_departed_client_holds_up_no_other_block() {
-    let cluster = TestCluster::up("--servers 12 --code 10+2");
+    let cluster = TestCluster::up("--servers 10 --code 8+2");
     let (stalled_at, healthy_at) = (0, 16 * MIB);
     let length_bytes = 4 * MIB as u32;
     cluster

@@ -444,3 +444,24 @@ fn a_hoarder_leaves_the_others_room_in_the_log() {
         story.must_succeed(write);
     });
 }
+
+#[test]
+fn reads_go_on_in_a_full_log_whose_members_have_given_their_room_to_different_writers() {
+    Story::tell(|story| {
+        let [one, other] = story.writers();
+        story.step(Action::Outage);
+        let blocks = story.record().log.quota_bytes / 3000;
+        story.hold_for(one, Site::Append, 3..6);
+        let late = story.hold_for(other, Site::Append, 0..3);
+        for block in 0..blocks {
+            story.write(one, block);
+            story.write(other, blocks + block);
+        }
+
+        story.go(late);
+        for block in 0..2 * blocks {
+            let read = story.read(other, block);
+            story.must_succeed(read);
+        }
+    });
+}
