@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """The steward fences a gateway that has its guest's writes in hand. The guest does not reconnect, and must see only a pause.
 
-The gateway is paused while its writes lack a quorum, and then a reader comes.
+The gateway is paused amid its close while a reader waits, as in pause_gives_io_errors.py. With a last argument `sent`, it has
+the volume open, and the writes have reached half of the servers.
 
   overlap   Two of the writes overlap, so either could be seen twice. Only what both come to may be repeated.
   takeover  Before the gateway goes on, the volume is taken over and written. The old guest's writes must not land.
@@ -31,13 +32,21 @@ def have_steward_fence(c, name, servers):
 
 with Cluster(gateways=2, tcp=True, direct=True) as c:
     uri = c.volume("guest", "16M")
-    guest, idle, servers = Nbd(uri, timeout=120), Nbd(uri, timeout=120), ["s0", "s1", "s2"]
-    assert guest.write(0, bytes(8192)) == 0
-    c.pause(*servers)
+    if is_sent := "sent" in sys.argv:
+        assert Nbd(uri).write(0, bytes(8192)) == 0
+        c.pause(*(servers := ["s0", "s1", "s2"]))
+    else:
+        servers = c.restart_without_quorum("g0")
+    guest, idle = Nbd(uri, timeout=120), Nbd(uri, timeout=120)
     for cookie, offset in enumerate([0, 512 if mode == "overlap" else 4096]):
         guest.s.sendall(Nbd.head(WRITE, offset, 4096, cookie) + (b"B" if offset == 512 else b"A") * 4096)
     metrics = lambda: build_opener(ProxyHandler({})).open(f"http://127.0.0.1:{c.port + 6}/metrics").read()
     c.wait(lambda: b"\nstonework_gateway_requests_in_progress 2" in metrics())
+    if is_sent:
+        c.pause("g0")
+        for name in servers:
+            c.kill(name)
+            c.start(name)
     have_steward_fence(c, "g0", servers)
 
     if mode in ["takeover", "unheard"]:
@@ -75,7 +84,7 @@ with Cluster(gateways=2, tcp=True, direct=True) as c:
         is_served = replies == [(0, 0), (0, 1)] and idle.read(0, 8192) == b"A" * 8192 and guest.write(0, b"B") == 0
         assert not is_served or " is closed" not in c.log("g0"), "the log calls a volume closed that is served"
         verdict(not is_served, "the guest has lost its disk, though its attachment never ended")
-    c.wait(lambda: mode != "twin" or openings(c, "g0") == 2)
+    c.wait(lambda: mode != "twin" or openings(c, "g0") == 3 - is_sent)
     time.sleep(1)
     assert Nbd(uri).read(0, 4096) == b"N" * 4096, "an old write has replaced the next holder's"
     verdict(replies, "a write was repeated after another holder's")

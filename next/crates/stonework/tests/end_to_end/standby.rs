@@ -106,7 +106,10 @@ fn a_standby_slows_the_holder_only_while_it_is_read() {
     let load = Load::start(&cluster, 4 * MIB..20 * MIB);
     let mut standby = stand_by(&cluster, 1);
     load.await_progress();
-    assert_eq!(gateway_metric(&cluster, "gateway_shared_logs_total"), 0.0);
+    assert_eq!(
+        gateway_metric(&cluster, "gateway_shared_entries_total"),
+        0.0
+    );
 
     for byte in 1..=2 {
         holder.write(0, &[byte; 512]).unwrap();
