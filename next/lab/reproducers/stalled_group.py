@@ -1,15 +1,16 @@
 #!/usr/bin/env python3
-"""Two servers of a group of ten are paused, neither of which has the volume's log. So only large writes stall.
+"""Two servers of twelve are paused, which stalls the writes of a volume at 4+2, and not those of one at 8+4.
 
-The volume can still be read, and takes small writes. That must stay so while a client has 8 MiB of large writes in flight.
-The control is 7 MiB. With the argument `beside`, the stalled writes fill their volume's share of the gateway's memory.
+Both volumes can still be read, and the second written, by the same worker. That must stay so while a client has 8 MiB
+of writes in flight to the first. The control is 7 MiB.
 
-With `deep`, the two have the log, and a read comes behind 1,024 stalled writes on their own connection.
+With the argument `deep`, a read comes behind 1,024 stalled writes on their own connection. With `beside`, it comes on
+another connection, while stalled writes fill their volume's share of the gateway's memory.
 """
 
-from rig import *
+import urllib.request
 
-HEALTHY, STALLED = 0, 16 * M
+from rig import *
 
 
 def ends(connection, act, seconds=30):
@@ -21,41 +22,53 @@ def ends(connection, act, seconds=30):
         return False
 
 
-with Cluster(servers=10, gateway_toml="workers = 1") as c:
-    uri = c.volume("guest", "256M", "--code", "8+2")
-    Nbd(uri).write_many([HEALTHY, STALLED], b"A" * (2 * M + 4096))
-    servers = lambda has_log: [
-        it["name"] for it in json.loads(c.sh("server", "list", "--json")) if bool(it["pending_versions"]) == has_log
-    ]
-    c.wait(lambda: Nbd(uri).write(HEALTHY, b"A" * 4096) == 0 and len(servers(True)) == 6)
-    c.pause(*servers("deep" in sys.argv)[:2])
+def stall_the_log(c):
+    """Pauses two members of the log that has taken the most entries."""
+
+    def appends(index):
+        page = urllib.request.urlopen(f"http://127.0.0.1:{c.port + 30 + index}/metrics").read().decode()
+        return int(re.search(r'server_requests_total{op="append"} (\d+)', page)[1])
+
+    members = lambda: [f"s{index}" for index in range(12) if appends(index) >= 100]
+    c.wait(lambda: len(members()) == 6)
+    c.pause(*members()[:2])
+
+
+with Cluster(servers=12, gateway_toml="workers = 1") as c:
+    stalled, healthy = c.volume("guest", "256M", "--code", "4+2"), c.volume("other", "256M", "--code", "8+4")
+    for uri in stalled, healthy:
+        assert not Nbd(uri).write(0, b"A" * M)
+    c.sh("status", "--wait-ok", 120)
+    # The connections stay open, since a new one waits for the writes of a closed one.
+    guest, reader = Nbd(stalled), Nbd(stalled)
+    assert not any(guest.write(M, b"B" * 4096) for _ in range(100))
+    stall_the_log(c)
+    assert not ends(guest, lambda it: it.write(M, b"B" * 4096), 3)
 
     if "deep" in sys.argv:
-        guest = Nbd(uri)
-        guest.s.sendall((Nbd.head(WRITE, STALLED + M, 1) + b"C") * 1024)
-        has_ended = ends(guest, lambda connection: connection.read(HEALTHY, 4096))
-        verdict(not has_ended, "a read waits behind its connection's stalled writes")
+        guest.s.sendall((Nbd.head(WRITE, 2 * M, 1) + b"C") * 1024)
+        verdict(not ends(guest, lambda it: it.read(0, 4096)), "a read waits behind its connection's stalled writes")
+
+    def others_end(length):
+        return [
+            ends(Nbd(healthy), lambda it: it.read(0, length)),
+            ends(Nbd(healthy), lambda it: it.write(0, b"D" * length)),
+            ends(reader, lambda it: it.read(0, length)),
+        ]
 
     if "beside" in sys.argv:
-        floods = [Nbd(uri, timeout=3) for _ in range(3)]
-        write = Nbd.head(WRITE, STALLED + M, 3 * M) + b"C" * 3 * M
+        floods = [Nbd(stalled, timeout=3) for _ in range(3)]
+        write = Nbd.head(WRITE, 2 * M, 3 * M) + b"C" * 3 * M
         assert not any(ends(flood, lambda it: it.s.sendall(write * 40), 3) for flood in floods)
-        acts = [lambda it: it.write(HEALTHY, b"D" * 65536), lambda it: it.read(HEALTHY, M)]
-        results = [ends(Nbd(uri), act) for act in acts]
-        verdict(not all(results), f"a request waits behind another connection's stalled writes: {results}")
+        verdict(not all(others_end(M)), "a request waits behind another connection's stalled writes")
 
-    acts = [
-        lambda connection: connection.read(HEALTHY, 4096),
-        lambda connection: connection.write(HEALTHY, b"D" * 4096),
-        lambda connection: connection.read(STALLED, 4096),
-    ]
-    flood, results = Nbd(uri), []
+    results = []
     for writes in [range(7), range(7, 8)]:
         for index in writes:
-            flood.s.sendall(Nbd.head(WRITE, STALLED + (1 + index) * M, M) + b"C" * M)
-        assert not ends(flood, Nbd.reply, 1), "the large writes did not stall"
-        results.append([ends(Nbd(uri), act) for act in acts])
-        say(f"with {writes.stop} MiB stalled, a read, a small write and a read of the stalled group end:", results[-1])
+            guest.s.sendall(Nbd.head(WRITE, (2 + index) * M, M) + b"C" * M)
+        time.sleep(1)
+        results.append(others_end(4096))
+        say(f"with {writes.stop} MiB stalled, a healthy read, a healthy write and a stalled volume's read end:", results[-1])
 
     assert all(results[0]), "the control failed"
     verdict(not all(results[1]), "requests that have a quorum wait for those that have none")
