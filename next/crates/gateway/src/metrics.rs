@@ -41,7 +41,6 @@ impl RequestStart {
 pub(crate) struct Stats {
     pub requests: [RequestStats; KINDS.len()],
     pub failures: BTreeMap<&'static str, u64>,
-    pub read_rounds: u64,
     pub holders: Counters,
     pub unfinished: u64,
     pub oldest_started_at: Option<Instant>,
@@ -65,9 +64,6 @@ impl Metrics {
     }
 
     pub fn record(&mut self, start: &RequestStart, result: &Result<Reply, Error>, now: Instant) {
-        if let Ok(Reply::Read { rounds, .. }) = result {
-            self.stats.read_rounds += u64::from(*rounds);
-        }
         let Err(error) = result else {
             let stats = &mut self.stats.requests[usize::from(start.kind)];
             stats.bytes += u64::from(start.bytes);

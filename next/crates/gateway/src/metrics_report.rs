@@ -147,11 +147,6 @@ fn fill_requests(encoder: &mut MetricsEncoder, report: &MetricsReport) {
             requests.durations.count(),
         );
     }
-    let (help, rounds) = (
-        "The round trips that reads took.",
-        report.sum(|it| it.read_rounds),
-    );
-    encoder.counter("gateway_read_rounds_total", help, &[], rounds);
     for reason in ["full", "refused", "corrupt", "detached", "invalid"] {
         let count = report.sum(|stats| stats.failures.get(reason).copied().unwrap_or(0));
         encoder.counter(
@@ -262,14 +257,6 @@ fn fill_holders(encoder: &mut MetricsEncoder, report: &MetricsReport) {
         all.shared_entries,
     );
 
-    let help = "Requests, or parts of large ones, that the volumes have served.";
-    for (op, calls) in [
-        ("read", all.reads),
-        ("write", all.writes),
-        ("trim", all.trims),
-    ] {
-        encoder.counter("gateway_calls_total", help, &[("op", op)], calls);
-    }
     let help = "Blocks of 4 KiB that were written, by the way that they took.";
     for (way, blocks) in [
         ("logged", all.logged_blocks),
