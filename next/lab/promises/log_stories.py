@@ -328,13 +328,13 @@ def round_trips(c: Rig) -> None:
         rounds = [count_rounds(c, attachment, command, first, count) for _, _, first, _ in eight(c.pieces([attachment]))]
         c.verdict("P14", mean(rounds) < most + 0.5, f"{claim} take {rounds} rounds")
 
-    # The holder is to have neither data nor index in its memory.
+    # The gateway is to have neither data nor index in its memory.
     with c.dead("g0"):
         pass
     c.must_end("P45", "the gateway has restarted", [(each, WRITE, 1, 1) for each in c.attached])
     c.heal()
-    must_take(2, "reads with a cold index", holder, READ, 1)
     for who, attachment in ("a holder's", holder), ("a sharer's", sharer):
+        must_take(2, f"{who} reads with a cold index", attachment, READ, 1)
         for size, count in ("small", 1), ("large", 64):
             must_take(1, f"{who} {size} reads", attachment, READ, count)
         for size, count in ("small", 1), ("large", 64):
