@@ -300,7 +300,7 @@ def succession(c):
     """One holder fails with writes under way or just acknowledged, servers fail with it, and another takes its place."""
     volume = random.choice(c.exclusive)
     fate = random.choices(["killed", "paused", "cut off", "cut from the manager", "running"], [6, 2, 2, 1, 1])[0]
-    moment = random.choices(MOMENTS, [3, 1, 1])[0]
+    moment = random.choices(MOMENTS, [3, 1, 1, 1])[0]
     harm, lie, victims = random.choice(HARMS), random.choice(LIES), random.sample(c.servers, c.f)
     successors = ["force", "standby"] + ["restart"] * (fate == "killed") + ["sharer"] * 2 * (volume == "plain")
     successor = random.choice(successors)

@@ -238,7 +238,7 @@ def without_manager(c: Rig) -> str:
 
     began = time.monotonic()
     with c.dead("manager"):
-        c.must_end("P43", "no manager runs")
+        c.must_end("P43", "no manager runs", c.pieces(c.attached) + c.some_writes(c.sole_writers()) + c.some_writes(c.sharers(), 4))
         load = c.load(**{**HEAVY, "depth": 8, "most": 256}, reconnects=False)
         recorded = lambda: sum(file.stat().st_size for file in c.history.glob(f"calls-{c.processes[load].pid}-*"))
 

@@ -438,7 +438,7 @@ def sharers(c):
     # That begins an empty log, which the writes without a manager fit. `without_manager` goes on until they do not.
     with held_alone(c, "shared"):
         pass
-    reader = c.give("shared", "g2", "read-only")
+    c.give("shared", "g2", "read-only")
 
     load = c.load(depth=8, pause=0.002, mix="reads")
     time.sleep(1)
@@ -465,14 +465,23 @@ def sharers(c):
     c.start("g0")
     c.must_end("P42", "the dead sharer is back")
 
-    # The fence moves just before the manager dies, and g1 has yet to renew its grant.
-    with c.paused("g1"):
-        c.detach(reader)
-        c.detach(c.attached[0])
-        c.kill("manager")
-    time.sleep(1)
-    c.must_end("P43", "the manager dies just after another sharer was detached")
-    c.start("manager")
+    # Detaching a writer closes the log, which g1 has yet to learn. It may wait for the manager only if that close has not ended.
+    for has_ended in False, True:
+        with c.paused("g1"):
+            for each in [each for each in reversed(c.attached) if gateway_of(each) != "g1"]:
+                c.detach(each)
+            if has_ended:
+                c.verdict("P52", c.soon(lambda: not left()), "the log of a detached sharer is closed")
+            c.kill("manager")
+        time.sleep(1)
+        if has_ended:
+            c.must_end("P43", "the manager dies just after a close")
+        else:
+            c.hung(c.pieces(c.attached), patience=3)
+        c.start("manager")
+        if not has_ended:
+            c.must_end("P43", "the manager died just after another sharer was detached, and is back")
+            c.must_end("P42", "that sharer returns", c.some_writes([c.give("shared", "g0", "shared")]))
     c.detach(c.attached[0])
     c.heal()
 
@@ -1123,14 +1132,9 @@ def control(c):
     with c.dead(*c.servers[c.m - 1 :]):
         c.must_end("P7", "CONTROL: only m-1 servers are left", patience=5)
     c.heal()
-
-    # A manager that remembered the writes would refuse the old disks, so it goes back too, and in the very same files.
-    keepers = [*c.servers, "manager"]
-    c.copy_disks(keepers)
+    c.copy_disks([*c.servers, "manager"])
     c.hung(c.pieces(c.attached, WRITE))
-    with c.dead(*c.nodes()):
-        for name in keepers:
-            c.run("cp", "-aT", c.directory / name / "old", c.disk(name), check=True)
+    c.roll_back_everything()
     c.hung(c.pieces(c.attached))
 
 
