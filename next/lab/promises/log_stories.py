@@ -1,5 +1,8 @@
 """Stories that aim at the steps of the protocol: commits, cleaning, changes of log, closes, admission and fence checks."""
 
+# These scripts find each other through `sys.path`, which mypy does not follow.
+# mypy: disable-error-code="import-not-found, attr-defined"
+
 import asyncio
 import itertools
 import random
