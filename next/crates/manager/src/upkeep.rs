@@ -40,7 +40,7 @@ const STEWARDS_TURN: Duration = Duration::from_secs(30);
 const LONGEST_CLOSE: Duration = Duration::from_secs(120);
 
 /// A shared log is closed once it has had entries for this long, since no holder commits them.
-const MAX_SHARED_LOG_AGE: Duration = Duration::from_secs(60);
+const MAX_SHARED_LOG_AGE: Duration = Duration::from_secs(30);
 
 /// The steward closes so many logs at once, which bounds its memory.
 const MAX_CLOSES: usize = 32;
