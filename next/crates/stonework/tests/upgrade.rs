@@ -2,10 +2,6 @@
 //!
 //! `STONEWORK_OLD_BINARY` names the first engine's command. `cargo xtask next` sets it.
 
-#[allow(dead_code, reason = "the lab uses the rest")]
-#[path = "real_cluster/fixture.rs"]
-mod fixture;
-
 use std::collections::BTreeMap;
 use std::fs::{self, File, Permissions};
 use std::io::{BufRead, BufReader, Write};
@@ -16,9 +12,8 @@ use std::process::{Child, Command, Output, Stdio};
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use stonework_lab_harness::{Fixture, eventually};
 use stonework_nbd::Probe;
-
-use crate::fixture::Fixture;
 
 const NEW_BINARY: &str = env!("CARGO_BIN_EXE_stonework");
 const MIB: u64 = 1 << 20;
@@ -270,7 +265,7 @@ fn a_run_that_is_killed_as_soon_as_its_copy_exists_is_resumed() {
 
     let mut command = upgrade_with(old.0.binary(), &old, &new, "");
     let mut run = command.stdout(Stdio::null()).spawn().unwrap();
-    fixture::eventually("the copy exists", TIMEOUT, || !new.names().is_empty());
+    eventually("the copy exists", TIMEOUT, || !new.names().is_empty());
     run.kill().unwrap();
     run.wait().unwrap();
 
@@ -324,7 +319,7 @@ impl Qemu {
             .spawn()
             .unwrap();
         let mut stream = None;
-        fixture::eventually("QEMU listens", TIMEOUT, || {
+        eventually("QEMU listens", TIMEOUT, || {
             stream = UnixStream::connect(directory.join("qmp")).ok();
             stream.is_some()
         });
@@ -399,7 +394,7 @@ fn a_guest_that_keeps_writing_moves_with_a_mirror() {
     });
     qemu.call("blockdev-mirror", mirror);
     for (status, next_step) in [("ready", "job-complete"), ("concluded", "job-dismiss")] {
-        fixture::eventually(status, TIMEOUT, || {
+        eventually(status, TIMEOUT, || {
             write(4096);
             let job = &qemu.call("query-jobs", json!({}))[0];
             assert!(job.get("error").is_none(), "{job}");

@@ -9,9 +9,9 @@ use std::{fs, thread};
 
 use stonework_client::Access;
 use stonework_dev::{Node, Signal, VOLUME};
+use stonework_lab_harness::Fixture;
 use stonework_nbd::Probe;
 
-use crate::fixture::Fixture;
 use crate::{MIB, TIMEOUT, cluster, create_volume, eventually};
 
 const GATEWAY: &str = "gateway-0";

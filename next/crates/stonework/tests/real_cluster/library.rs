@@ -8,8 +8,8 @@ use stonework_client::{
 };
 use stonework_control::load_key;
 use stonework_dev::VOLUME;
+use stonework_lab_harness::Fixture;
 
-use crate::fixture::Fixture;
 use crate::{MIB, TIMEOUT, cluster, create_volume, eventually};
 
 /// A new node, to which the volume is attached in place of its holder.

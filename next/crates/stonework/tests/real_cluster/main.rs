@@ -1,9 +1,6 @@
-//! The library and the gateway, against real processes. The first engine's black-box tests check the
-//! rest of the command.
+//! The library and the gateway, against real processes.
 
-mod faults;
-#[allow(dead_code, reason = "the lab uses the rest")]
-mod fixture;
+mod blackouts;
 mod gateway;
 mod library;
 mod sharing;
@@ -12,10 +9,7 @@ use std::time::Duration;
 
 use stonework_control::{Size, VolumeSpec};
 use stonework_dev::Shape;
-
-use crate::fixture::Fixture;
-
-const MIB: u64 = 1 << 20;
+use stonework_lab_harness::{Fixture, MIB};
 
 /// How long anything may take. It only turns a hang into a failure, and says nothing of speed.
 const TIMEOUT: Duration = Duration::from_secs(180);
@@ -45,5 +39,5 @@ fn create_volume(cluster: &Fixture, name: &str, size_bytes: u64) {
 
 #[track_caller]
 fn eventually(what: &str, done: impl FnMut() -> bool) {
-    fixture::eventually(what, TIMEOUT, done);
+    stonework_lab_harness::eventually(what, TIMEOUT, done);
 }

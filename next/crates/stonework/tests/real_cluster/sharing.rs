@@ -7,8 +7,8 @@ use rand::{Rng, RngCore, SeedableRng};
 use stonework_client::{Access, Error, Node, Runtime, Volume};
 use stonework_control::load_key;
 use stonework_dev::VOLUME;
+use stonework_lab_harness::Fixture;
 
-use crate::fixture::Fixture;
 use crate::{MIB, cluster, eventually};
 
 const SECTOR: usize = 512;

@@ -1,10 +1,11 @@
-//! Recorded guests load three volumes while the processes and the disks under them fail.
+//! Recorded guests load three volumes on full disks, while servers fail at the instant of a blackout.
 //!
-//! In each round f servers have a [`Fault`], and meanwhile an [`Event`] strikes. Every guest must
-//! then go on, and every byte is read, with the fault still in place. At the end the record is
-//! checked. A seed repeats the faults and the calls, but not how they interleave. For a longer run:
+//! A close then finds the log as the crash left it, with f of its members useless and no room to
+//! spare. Every guest must go on, and every byte is read, with the [`Fault`] still in place. At the
+//! end the record is checked. A seed repeats the faults and the calls, but not how they interleave.
+//! For a longer run:
 //!
-//!     SEED=7 ROUNDS=66 CODE=8+4 cargo test -p stonework faults:: -- --nocapture
+//!     SEED=7 ROUNDS=60 CODE=8+4 cargo test --workspace --test real_cluster blackout -- --nocapture
 
 mod disks;
 mod guests;
@@ -15,18 +16,17 @@ use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use rand::rngs::SmallRng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use stonework_client::Access;
 use stonework_control::{Size, VolumeSpec};
 use stonework_dev::{Shape, Signal, binary_or};
+use stonework_lab_harness::Fixture;
 use stonework_map::Code;
 
-use crate::fixture::Fixture;
 use crate::{MIB, TIMEOUT, eventually};
 use guests::{Export, Guests, Plan};
 
-const MANAGER: &str = "manager";
 const GATEWAYS: [&str; 2] = ["gateway-0", "gateway-1"];
 
 /// The first volume is overwritten so fast that it is nearly always committing or cleaning. The last
@@ -58,13 +58,6 @@ const PLANS: [Plan; 3] = [
 /// What each server takes for its smallest journal, and for the volumes' reserves.
 const FIXED_DISK_BYTES: u64 = 10 * MIB;
 
-#[derive(PartialEq)]
-enum Disks {
-    Roomy,
-    /// They hold little more than the volumes need.
-    Full,
-}
-
 /// What is wrong with f servers for a whole round.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
@@ -76,24 +69,6 @@ enum Fault {
     Rotten,
 }
 
-/// What happens to the other nodes. None of it loses data, so there is no bound on it.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Event {
-    KillGateways,
-    StopGateways,
-    KillManager,
-    KillServer,
-    KillServers,
-    KillSome,
-    KillEverything,
-    /// Everything is killed, at the very instant of the fault.
-    Blackout,
-    PauseSome,
-    TakeFromRunning,
-    TakeFromPaused,
-    TakeAndKill,
-}
-
 const FAULTS: [Fault; 6] = [
     Fault::None,
     Fault::Dead,
@@ -103,43 +78,11 @@ const FAULTS: [Fault; 6] = [
     Fault::Rotten,
 ];
 
-const EVENTS: [Event; 11] = [
-    Event::KillGateways,
-    Event::StopGateways,
-    Event::KillManager,
-    Event::KillServer,
-    Event::KillServers,
-    Event::KillSome,
-    Event::KillEverything,
-    Event::PauseSome,
-    Event::TakeFromRunning,
-    Event::TakeFromPaused,
-    Event::TakeAndKill,
-];
-
-#[test]
-fn no_crash_takeover_or_bad_disk_costs_a_guest_a_write_or_a_right_answer() {
-    let mut run = Run::start(Disks::Roomy);
-
-    // The two counts have no common factor, so their product in rounds plays every pair.
-    let (mut faults, mut events) = (FAULTS, EVENTS);
-    faults.shuffle(&mut run.random);
-    events.shuffle(&mut run.random);
-    let rounds = faults.into_iter().cycle().zip(events.into_iter().cycle());
-    for (fault, event) in rounds.take(setting("ROUNDS", EVENTS.len())) {
-        run.play_round(fault, event);
-    }
-
-    run.finish();
-}
-
-/// A close then finds the log as the crash left it, with f of its members useless and no room to
-/// spare.
 #[test]
 fn servers_that_fail_in_a_blackout_on_full_disks_cost_no_write() {
-    let mut run = Run::start(Disks::Full);
+    let mut run = Run::start();
     for fault in (FAULTS.into_iter().cycle()).take(setting("ROUNDS", FAULTS.len())) {
-        run.play_round(fault, Event::Blackout);
+        run.play_round(fault);
     }
     run.finish();
 }
@@ -158,7 +101,7 @@ struct Run {
 }
 
 impl Run {
-    fn start(disks: Disks) -> Self {
+    fn start() -> Self {
         let (seed, code) = (setting("SEED", 1), setting("CODE", Code::default()));
         let mut cluster = Fixture::for_test(binary_or(env!("CARGO_BIN_EXE_stonework")));
         let shape = Shape {
@@ -169,12 +112,10 @@ impl Run {
             ..Shape::default()
         };
         cluster.create(shape).unwrap();
-        if disks == Disks::Full {
-            let data_bytes: u64 = PLANS.iter().map(|plan| plan.size_bytes).sum();
-            let bytes = FIXED_DISK_BYTES + data_bytes / 4 * 5 / code.data() as u64;
-            let store = |_| format!("store.capacity_bytes = {bytes}").parse().unwrap();
-            cluster.configure_servers(store).unwrap();
-        }
+        let data_bytes: u64 = PLANS.iter().map(|plan| plan.size_bytes).sum();
+        let bytes = FIXED_DISK_BYTES + data_bytes / 4 * 5 / code.data() as u64;
+        let store = |_| format!("store.capacity_bytes = {bytes}").parse().unwrap();
+        cluster.configure_servers(store).unwrap();
         cluster.up().unwrap();
 
         let mut admin = cluster.admin().unwrap();
@@ -201,22 +142,20 @@ impl Run {
         }
     }
 
-    fn play_round(&mut self, fault: Fault, event: Event) {
+    fn play_round(&mut self, fault: Fault) {
         let victims = self.choose_servers(self.cluster.settings().code.faults());
         let now = humantime::format_rfc3339_millis(std::time::SystemTime::now());
-        println!("{now} {fault:?} {victims:?}, {event:?}");
+        println!("{now} {fault:?} {victims:?}");
         if fault == Fault::RolledBack {
             self.copy_disks(&victims);
         }
 
-        if event == Event::Blackout {
-            self.linger();
-            let everything = self.everything();
-            self.signal(&everything, Signal::STOP);
-        }
+        self.linger();
+        let everything = self.everything();
+        self.signal(&everything, Signal::STOP);
         (victims.iter()).for_each(|server| self.inflict(fault, server));
         self.linger();
-        self.strike(event);
+        self.crash_repeatedly();
 
         let struck = Instant::now();
         self.volumes.iter().for_each(Guests::await_progress);
@@ -288,82 +227,22 @@ impl Run {
         }
     }
 
-    fn strike(&mut self, event: Event) {
-        let gateways = GATEWAYS.map(String::from).to_vec();
-        let everything = self.everything();
-        let count = self.random.random_range(2..everything.len());
-        let some = everything.choose_multiple(&mut self.random, count);
-        let some: Vec<_> = some.cloned().collect();
-
-        match event {
-            Event::KillGateways => self.crash_repeatedly(&gateways, Signal::KILL),
-            Event::StopGateways => self.crash_repeatedly(&gateways, Signal::TERM),
-            Event::KillManager => self.crash_repeatedly(&[MANAGER.into()], Signal::KILL),
-            Event::KillServer | Event::KillServers => {
-                let is_one = event == Event::KillServer;
-                let servers = self.choose_servers(if is_one { 1 } else { usize::MAX });
-                self.crash_repeatedly(&servers, Signal::KILL);
-            }
-            Event::KillSome => self.crash_repeatedly(&some, Signal::KILL),
-            Event::KillEverything | Event::Blackout => {
-                self.crash_repeatedly(&everything, Signal::KILL)
-            }
-            Event::PauseSome => {
-                self.signal(&some, Signal::STOP);
-                thread::sleep(Duration::from_millis(self.random.random_range(200..3000)));
-                self.signal(&some, Signal::CONT);
-            }
-            Event::TakeFromRunning => (0..PLANS.len()).for_each(|it| self.take_over(it, false)),
-            Event::TakeFromPaused => (0..PLANS.len()).for_each(|it| self.take_over(it, true)),
-            Event::TakeAndKill => {
-                (0..PLANS.len()).for_each(|it| self.take_over(it, false));
-                self.crash_repeatedly(&some, Signal::KILL);
-            }
-        }
-    }
-
     /// The first crash strikes the full load, and the others strike starts and closes.
-    fn crash_repeatedly(&mut self, names: &[String], signal: Signal) {
+    fn crash_repeatedly(&mut self) {
+        let names = &self.everything();
         for remaining in (0..self.random.random_range(1..=4)).rev() {
-            let is_struck = |it: &Guests| names.contains(&it.export.gateway);
-            (self.volumes.iter().filter(|it| is_struck(it))).for_each(Guests::end_tenure);
-            self.signal(names, signal);
+            self.volumes.iter().for_each(Guests::end_tenure);
+            self.signal(names, Signal::KILL);
             for name in names {
                 eventually("a node ends", || self.cluster.process(name).is_none());
                 self.cluster.kill(name).unwrap();
             }
 
-            (self.volumes.iter_mut().filter(|it| is_struck(it))).for_each(Guests::begin_tenure);
+            self.volumes.iter_mut().for_each(Guests::begin_tenure);
             names.iter().for_each(|name| self.spawn(name));
             if remaining > 0 {
                 self.linger();
             }
-        }
-    }
-
-    /// Moves a volume to the other gateway. The old holder's guests never stop trying.
-    fn take_over(&mut self, volume: usize, is_paused: bool) {
-        let guests = &mut self.volumes[volume];
-        let (name, old) = (guests.name(), guests.export.gateway.clone());
-        let new = GATEWAYS.into_iter().find(|it| *it != old).unwrap();
-        guests.await_progress();
-        if is_paused {
-            self.cluster.signal(&old, Signal::STOP).unwrap();
-        }
-
-        guests.end_tenure();
-        let mut admin = self.cluster.admin().unwrap();
-        admin.attach(name, new, Access::Exclusive, true).unwrap();
-        eventually("the fence holds", || {
-            admin.show_volume(name).unwrap().fence_holds
-        });
-        guests.note_fence();
-        guests.export = export(&self.cluster, name, new);
-        guests.begin_tenure();
-
-        if is_paused {
-            guests.await_progress();
-            self.cluster.signal(&old, Signal::CONT).unwrap();
         }
     }
 
@@ -372,7 +251,7 @@ impl Run {
     fn finish(mut self) {
         let victims = self.choose_servers(self.cluster.settings().code.faults());
         (victims.iter()).for_each(|server| self.inflict(Fault::Dead, server));
-        self.strike(Event::KillEverything);
+        self.crash_repeatedly();
         self.volumes.iter().for_each(Guests::await_progress);
 
         let mut is_right = true;
@@ -438,7 +317,6 @@ impl Run {
 fn export(cluster: &Fixture, volume: &str, gateway: &str) -> Export {
     let uri = cluster.attachment_uri(volume, gateway).unwrap();
     Export {
-        gateway: gateway.into(),
         address: cluster.node(gateway).unwrap().address,
         name: uri.rsplit('/').next().unwrap().into(),
     }

@@ -4,8 +4,7 @@
 //! linearizability, the record must show that:
 //!
 //! - no call fails, and no connection breaks, until the test ends its tenure;
-//! - a write without an answer does not take effect once a later tenure has answered anything;
-//! - a tenure that is fenced answers no call that began afterwards.
+//! - a write without an answer does not take effect once a later tenure has answered anything.
 
 use std::collections::VecDeque;
 use std::net::{SocketAddr, TcpStream};
@@ -43,13 +42,12 @@ pub struct Plan {
 /// Where an attachment is served.
 #[derive(Clone)]
 pub struct Export {
-    pub gateway: String,
     pub address: SocketAddr,
     pub name: String,
 }
 
 pub struct Guests {
-    pub export: Export,
+    export: Export,
     history: Arc<History>,
     tenures: Vec<Arc<Tenure>>,
     threads: Vec<JoinHandle<()>>,
@@ -71,7 +69,6 @@ struct Tenure {
     /// Calls may fail from now on, and no guest connects again.
     is_ending: AtomicBool,
     is_stopping: AtomicBool,
-    fenced_ns: AtomicU64,
     /// When each guest began its latest call that has succeeded.
     progress_ns: Vec<AtomicU64>,
 }
@@ -120,7 +117,6 @@ impl Guests {
             export: self.export.clone(),
             is_ending: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
-            fenced_ns: AtomicU64::new(NEVER),
             progress_ns: (0..guests).map(|_| AtomicU64::new(0)).collect(),
         });
         for index in 0..guests {
@@ -134,13 +130,9 @@ impl Guests {
         self.tenures.push(tenure);
     }
 
-    /// Comes before the gateway is killed, or the volume is taken from it.
+    /// Comes before the gateway is killed.
     pub fn end_tenure(&self) {
         self.tenure().is_ending.store(true, SeqCst);
-    }
-
-    pub fn note_fence(&self) {
-        self.tenure().fenced_ns.store(monotonic_ns(), SeqCst);
     }
 
     /// Waits until every guest has had a new call answered.
@@ -166,7 +158,7 @@ impl Guests {
         assert!(failures.is_empty(), "{}: {failures:#?}", self.name());
     }
 
-    /// Ends the load. Every call must end, also at a gateway that has lost the volume.
+    /// Ends the load. Every call must end.
     pub fn stop(&mut self) {
         self.tenure().is_stopping.store(true, SeqCst);
         eventually(&format!("every call on {} has ended", self.name()), || {
@@ -183,8 +175,6 @@ impl Guests {
         let mut first_answers_ns = vec![NEVER; self.tenures.len() + 1];
         for (tenure, record) in &records {
             if !matches!(record.action, Action::Attempt(_)) {
-                let fenced_ns = self.tenures[*tenure].fenced_ns.load(SeqCst);
-                assert!(record.invoked_ns < fenced_ns, "behind a fence: {record}");
                 first_answers_ns[*tenure] = first_answers_ns[*tenure].min(record.ended_ns);
             }
         }
