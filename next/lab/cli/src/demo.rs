@@ -161,7 +161,7 @@ impl Story {
         self.check_all(", with 3 of the 8 servers gone")
     }
 
-    /// The servers that hold the volume's first blocks, in order. Readers ask the first ones first.
+    /// The members of the volume's first group.
     fn members(&mut self) -> Result<Vec<String>> {
         let observer = self.cluster.add_client("observer")?;
         self.admin
@@ -170,11 +170,11 @@ impl Story {
         let servers = self.admin.list_servers()?;
         self.admin.detach(VOLUME, Some("observer"))?;
         let group = credentials.groups.first();
-        let shards = group.context("the volume has no group")?.members.iter();
-        let views = shards.filter_map(|shard| {
+        let seats = group.context("the volume has no group")?.members.iter();
+        let views = seats.filter_map(|seat| {
             servers
                 .iter()
-                .find(|server| server.id == shard.endpoint.server)
+                .find(|server| server.id == seat.endpoint.server)
         });
         Ok(views.map(|server| server.name.clone()).collect())
     }

@@ -99,7 +99,7 @@ fn attaches_and_placement_are_measured() {
     let pools: Value =
         serde_json::from_str(&fleet.passes("placement --plan plan.toml --codes 4+2")).unwrap();
     assert_eq!(pools[0]["groups"], 24);
-    // Two servers of one domain share no group, and any ten hold four shards of each.
+    // Two servers of one domain share no group, and any ten hold four seats of each.
     let chance = |row: usize| pools[0]["risks"][row]["chance"].as_f64().unwrap();
     assert!(chance(0) < 0.92 && chance(5) == 1.0, "{pools}");
 }

@@ -100,7 +100,7 @@ fn watch(mut manager: ManagerClient, disks: &[Disk]) {
                     .iter()
                     .find(|disk| disk.volume.credentials().volume.id == attachment.volume)
             {
-                // If this fails, the library renews the pass when it needs to.
+                // If this fails, the library renews the credentials when it needs to.
                 let _ = disk.volume.refresh();
             }
         }

@@ -35,8 +35,8 @@ const SHARED_SHARE: f64 = 0.01;
 const SHARED_BLOCKS: u32 = 16;
 /// Each run has shared blocks of its own. After this many runs, those of the first are used again.
 const SHARED_RANGES: u32 = 150_000;
-/// This is odd, so it permutes any power of two of blocks. It puts the hottest blocks in different
-/// extents.
+/// This is odd, so it permutes any power of two of blocks. It puts the hottest blocks far
+/// apart.
 const SCATTER: u32 = 0x9e37_79b1;
 /// How long the calls in progress at the end may take, and then the last reads.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(120);

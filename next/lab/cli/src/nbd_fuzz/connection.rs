@@ -197,7 +197,7 @@ impl Connection<'_> {
         let _ = self.stream.shutdown(Shutdown::Both);
     }
 
-    /// Favours short requests, hot spots around the ends of extents, and what continues at `next`.
+    /// Favours short requests, hot spots around multiples of a segment's size, and what continues at `next`.
     fn choose_cells(&self, command: u16, next: usize, rng: &mut impl Rng) -> Range<usize> {
         let cell_len = self.fuzz.arguments.cell_bytes;
         let total = self.fuzz.arguments.bytes / cell_len;

@@ -191,32 +191,46 @@ impl Clients {
         std::thread::spawn(move || avoid_servers(&picky, &volume, max_avoided, &ended));
 
         let mut seeds = seed << 16..;
-        let mut plan = |rate, depth| Plan::Random {
-            profile: Profile::HotSpot,
+        let mut plan = |profile, rate, depth| Plan::Random {
+            profile,
             seed: seeds.next().unwrap_or(0),
             rate,
             depth,
             span_bytes: VOLUME_BYTES,
         };
         let mut sessions = Vec::new();
-        for depth in [2, 12] {
+        // In the hot spot the next write hides a lost one, so some writes are spread.
+        for (profile, rate, depth) in [
+            (Profile::HotSpot, rate, 2),
+            (Profile::HotSpot, rate, 12),
+            (Profile::Spread, rate.div_ceil(2), 4),
+        ] {
             for gateway in GATEWAYS {
-                sessions.push(self.over_nbd(nodes, gateway, SHARED, plan(rate, depth))?);
-                sessions.push(self.over_nbd(nodes, gateway, ROAMING, plan(rate, depth))?);
+                sessions.push(self.over_nbd(nodes, gateway, SHARED, plan(profile, rate, depth))?);
+                sessions.push(self.over_nbd(
+                    nodes,
+                    gateway,
+                    ROAMING,
+                    plan(profile, rate, depth),
+                )?);
             }
             sessions.push(self.over_nbd(
                 nodes,
                 GATEWAYS[1],
                 WIDE,
-                plan(rate.div_ceil(3), depth),
+                plan(profile, rate.div_ceil(3), depth),
             )?);
             sessions.push(self.over_library(
                 PRIVATE,
                 &self.private.clone(),
-                plan(rate.div_ceil(2), 1),
+                plan(profile, rate.div_ceil(2), 1),
             ));
             for volume in shared.clone() {
-                sessions.push(self.over_library(SHARED, &volume, plan(rate.div_ceil(2), 1)));
+                sessions.push(self.over_library(
+                    SHARED,
+                    &volume,
+                    plan(profile, rate.div_ceil(2), 1),
+                ));
             }
         }
         self.sessions = sessions;

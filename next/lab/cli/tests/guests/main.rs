@@ -75,7 +75,11 @@ fn a_writing_guest_migrates_there_and_back_and_outlives_migrations_that_fail() {
     let mut guest = Qemu::boot(site.gateway(0), &site.export_name(0));
     guest.await_files(6);
 
-    let generation = site.volume().generation;
+    let holders = || {
+        let attachments = site.volume().attachments.into_iter();
+        Vec::from_iter(attachments.map(|it| (it.node, it.standby)))
+    };
+    let export_name = site.export_name(0);
     for outcome in ["cancelled", "failed"] {
         let destination = stand_by(&site, &guest, 1);
         guest.begin_migration(&destination, SLOW_BYTES_PER_SECOND);
@@ -91,7 +95,8 @@ fn a_writing_guest_migrates_there_and_back_and_outlives_migrations_that_fail() {
         ));
         guest.await_files(3);
     }
-    assert_eq!(site.volume().generation, generation);
+    assert_eq!(holders(), [("gateway-0".into(), false)]);
+    assert_eq!(site.export_name(0), export_name);
 
     for (gateway, victim) in [
         (1, None),
@@ -109,13 +114,7 @@ fn a_writing_guest_migrates_there_and_back_and_outlives_migrations_that_fail() {
             site.cluster.start(&[victim]).unwrap();
         }
         guest.await_files(6);
-        let holders: Vec<_> = site
-            .volume()
-            .attachments
-            .into_iter()
-            .map(|it| (it.node, it.standby))
-            .collect();
-        assert_eq!(holders, [(format!("gateway-{gateway}"), false)]);
+        assert_eq!(holders(), [(format!("gateway-{gateway}"), false)]);
         // It goes only now, so it has tried meanwhile to reconnect to the gateway that lost the
         // volume.
         source.quit();

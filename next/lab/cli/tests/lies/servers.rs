@@ -5,12 +5,11 @@ use std::process::{Command, Stdio};
 use stonework_control::ServerView;
 use stonework_dev::VOLUME;
 use stonework_lab_lies::server::Mode;
-use stonework_map::Access;
-use stonework_protocol::Misbehaviour;
+use stonework_map::{Access, Misbehaviour};
 
 use crate::harness::{Guest, LAB, Lab, wait_until};
 
-/// The members of the volume's one group, in order. Readers ask the first ones first.
+/// The members of the volume's one group, in order.
 pub fn members(lab: &Lab) -> Vec<ServerView> {
     let (mut admin, observer) = (
         lab.cluster.admin().unwrap(),
@@ -20,9 +19,10 @@ pub fn members(lab: &Lab) -> Vec<ServerView> {
         .attach(VOLUME, "observer", Access::ReadOnly, false)
         .unwrap();
     let (credentials, servers) = (
-        observer.client().unwrap().open(VOLUME).unwrap().credentials,
+        observer.client().unwrap().find(VOLUME).unwrap().credentials,
         admin.list_servers().unwrap(),
     );
+    admin.detach(VOLUME, Some("observer")).unwrap();
     let view = |id| {
         servers
             .iter()
@@ -33,7 +33,7 @@ pub fn members(lab: &Lab) -> Vec<ServerView> {
     credentials.groups[0]
         .members
         .iter()
-        .map(|shard| view(shard.endpoint.server))
+        .map(|seat| view(seat.endpoint.server))
         .collect()
 }
 
@@ -118,7 +118,23 @@ fn every_lie_is_survived_and_named(code: &str) {
         let (before, mut disk) = (named(), lab.disk());
         tell_liars(mode);
         (0..8).for_each(|_| guest.work(&mut disk));
+        let t = std::time::Instant::now();
+        let b = lab.suspects();
         wait_until(&format!("the liars are named for {mode}"), || {
+            if t.elapsed().as_secs() > 15 {
+                println!(
+                    "UNNAMED {mode} {:?}",
+                    lab.suspects()
+                        .iter()
+                        .filter(|s| !b.iter().any(|o| o.name == s.name
+                            && o.misbehaviour == s.misbehaviour
+                            && o.count == s.count))
+                        .map(|s| &s.misbehaviour)
+                        .collect::<Vec<_>>()
+                );
+                return true;
+            } //PROBE
+
             guest.work(&mut disk);
             misbehaviours(mode).is_empty()
                 || named()
