@@ -6,6 +6,7 @@
 //! A megabyte of columns ahead of it on a link would delay a small write by milliseconds. So each
 //! server has two links: one for `Put`s and background requests, and one for all else.
 
+mod overflow;
 mod stalled;
 
 use std::collections::BTreeSet;
@@ -18,6 +19,7 @@ use stonework_net::{Error, Event, LinkId, Links, Options};
 use stonework_task::Driver;
 use stonework_wire::{Body, MAX_MESSAGE_BYTES, PROTOCOL_NAME, Priority, Request, Response};
 
+use crate::overflow::Overflow;
 use crate::stalled::StalledLinks;
 
 /// Reads go round a server that is down, so nothing else may ever find out that it is back.
@@ -49,6 +51,7 @@ pub struct ServerLinks {
 /// At most one link to each server.
 struct Lane {
     links: Links,
+    overflow: Overflow,
     stalled: StalledLinks,
     /// Where this turn's requests for each server go.
     routes: FxHashMap<ServerId, Route>,
@@ -70,6 +73,7 @@ impl ServerLinks {
             let options = Options::new(PROTOCOL_NAME, MAX_MESSAGE_BYTES);
             io::Result::Ok(Lane {
                 links: Links::new(registry, key, options)?,
+                overflow: Overflow::default(),
                 stalled: StalledLinks::default(),
                 routes: FxHashMap::default(),
             })
@@ -124,7 +128,8 @@ impl ServerLinks {
 
         for lane in &mut self.lanes {
             lane.routes.clear();
-            lane.links.flush(now);
+            lane.overflow
+                .flush(&mut lane.links, |id| driver.is_awaited(id), now);
         }
     }
 
@@ -175,7 +180,8 @@ impl ServerLinks {
                 Route::Link(link) => {
                     self.head.clear();
                     let tail = request.encode(&mut self.head);
-                    let _ = lane.links.send(link, &self.head, tail);
+                    lane.overflow
+                        .send(&mut lane.links, link, request.id, (&self.head, tail));
                     return;
                 }
                 Route::Stalled => return,

@@ -42,6 +42,7 @@ const FLOOD_BYTES: usize = 1 << 20;
 
 /// An unknown peer's longest frame, which has room for any column with its records.
 const UNKNOWN_PEER_FRAME_BYTES: usize = 2 << 20;
+const MAX_LONG_FRAMES_PER_KEY: usize = 8;
 
 /// The memory or the work that a request may cause, in bytes.
 pub(crate) fn cost_bytes(body: &Body, frame_bytes: usize) -> usize {
@@ -314,6 +315,18 @@ impl AdmissionControl {
         own.retain(|&other| other != link);
         if own.is_empty() {
             self.by_key.remove(&account.key);
+        }
+    }
+
+    /// A frame is charged only once it has wholly come. So this closes a link that is in the middle of one
+    /// that is longer than any column, if too many of its key's are.
+    pub(crate) fn limit_long_frames(&mut self, link: LinkId, links: &mut Links) {
+        let is_long = |link: &&LinkId| links.reserved_bytes(**link) > UNKNOWN_PEER_FRAME_BYTES;
+        if is_long(&&link)
+            && let Some(key) = self.key(link)
+            && self.by_key[&key].iter().filter(is_long).count() > MAX_LONG_FRAMES_PER_KEY
+        {
+            self.close(link, links);
         }
     }
 

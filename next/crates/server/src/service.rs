@@ -224,7 +224,10 @@ impl<'a> Service<'a> {
             Event::Up {
                 link, key, address, ..
             } => self.admit(link, key, Some(address.ip())),
-            Event::Partial { link } => self.spend(link, 0),
+            Event::Partial { link } => {
+                self.spend(link, 0);
+                self.admission.limit_long_frames(link, &mut self.node.links);
+            }
             Event::Down {
                 link,
                 error: LinkError::FrameTooLong { .. },

@@ -138,6 +138,10 @@ impl Calls {
         self.waiting.remove(&id);
     }
 
+    pub fn is_waiting(&self, id: u64) -> bool {
+        self.waiting.contains_key(&id)
+    }
+
     pub fn handle_response(&mut self, server: ServerId, response: Response, now: Time) {
         let Some(call) = self
             .waiting

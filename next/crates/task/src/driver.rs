@@ -129,6 +129,11 @@ impl Driver {
         self.context.0.calls.borrow_mut().poll_request()
     }
 
+    /// Whether a task still waits for the answer to the request with this id.
+    pub fn is_awaited(&self, request: u64) -> bool {
+        self.context.0.calls.borrow().is_waiting(request)
+    }
+
     /// How to reach a server that a request is for.
     pub fn endpoint(&self, server: ServerId) -> Option<std::cell::Ref<'_, Endpoint>> {
         std::cell::Ref::filter_map(self.context.0.endpoints.borrow(), |all| all.get(&server)).ok()

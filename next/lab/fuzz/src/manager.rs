@@ -194,6 +194,7 @@ impl Cluster {
         let room = SharedRoom {
             log_bytes: 1 << 20,
             takes_new_blocks: true,
+            quota_parts: u64::MAX >> script.below(64),
         };
         let afterwards = [
             Afterwards::Continue,

@@ -7,7 +7,7 @@ use stonework_dev::{Shape, VOLUME};
 use stonework_lab_lies::client::{Mode, Plan, Target, attack_as};
 use stonework_map::Petition;
 
-use crate::harness::{Disk, MIB, Region, Run, TestCluster};
+use crate::harness::{Disk, MIB, Region, Run, TestCluster, eventually};
 
 /// A holder's grace is 5 s and not 180, so that a test outlasts it.
 fn cluster() -> TestCluster {
@@ -112,7 +112,16 @@ fn a_dozen_hoarding_hosts_do_not_stop_another_hosts_writes() {
     // The hoards are at their largest now, and the guest needs more than they have left.
     Region::filled(&mut disk, 0..256 * MIB).check(&mut disk);
     let_the_attack_stand();
+    let hoarders = || {
+        let suspects = cluster.admin().unwrap().status().unwrap().suspects;
+        Vec::from_iter(suspects.into_iter().filter(|it| it.kind == "over_quota"))
+    };
+    eventually("a hoarder is named", || !hoarders().is_empty());
+    assert!(hoarders().iter().all(|it| it.name.starts_with("host")));
+
+    // A manager that restarts forgets whom it has named, so this comes last.
     assert_a_guest_can_write(&cluster);
+    assert!(hoarders().iter().all(|it| it.name.starts_with("host")));
     let mut admin = cluster.admin().unwrap();
     assert_eq!(admin.show_volume(VOLUME).unwrap().generation, generation);
 }
