@@ -33,7 +33,7 @@ with Cluster() as c:
         c.kill(lost)
         c.wait(lambda: not any(it["up"] for it in json.loads(c.sh("server", "list", "--json")) if it["name"] == lost))
         c._add_server(new, None)
-        c.sh("server", "remove", lost, "--force")
+        c.sh("server", "remove", lost, "--force", "--wait")
         c.wait(lambda: has_joined(c, new), PATIENCE_SECONDS)
 
     c.kill("g0")

@@ -924,6 +924,7 @@ impl Manager {
             }
         }
         servers::remove(&mut self.registry, &self.liveness, name, force)?;
+        self.upkeep.review_soon();
         self.plan();
         Ok(Reply::Done)
     }

@@ -12,6 +12,7 @@ use stonework_segment::Peers;
 use stonework_storage::Storage;
 use stonework_task::Context;
 
+use crate::damaged::DamagedParts;
 use crate::grants::Grants;
 use crate::pace::{Pace, Throttle};
 use crate::records::Records;
@@ -46,6 +47,7 @@ pub struct Host {
     pub start_pace: Pace,
     /// For the work that only looks for what was missed.
     pub idle_pace: Pace,
+    pub damaged: DamagedParts,
     pub rebuilds: Semaphore,
     pub throttle: Throttle,
 }
@@ -67,6 +69,7 @@ impl Host {
             prompt_pace: Pace::new(context, BRISK_STEP),
             start_pace: Pace::new(context, BRISK_STEP),
             idle_pace: Pace::new(context, IDLE_STEP),
+            damaged: DamagedParts::default(),
             rebuilds: Semaphore::new(MAX_REBUILDS),
             throttle: Throttle::new(context),
         }

@@ -19,6 +19,7 @@
 
 mod call;
 mod catalogs;
+mod damaged;
 mod grants;
 mod host;
 mod log;

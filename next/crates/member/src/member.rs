@@ -532,9 +532,9 @@ impl State {
             host.counters.borrow_mut().damaged += 1;
             let key = match damage {
                 Damage::Row(key) => key,
-                Damage::Part(segment, _) => {
+                Damage::Part(segment, part) => {
                     let share = self.share(segment.volume, segment.group);
-                    share.inspect(|share| share.reconciler.handle_damaged_part(segment));
+                    share.inspect(|share| share.reconciler.handle_damaged_part(segment, part));
                     continue;
                 }
             };

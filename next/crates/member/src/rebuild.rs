@@ -52,6 +52,9 @@ impl Rebuilder {
     /// Says what is lacking of a segment, in place of what was said before.
     pub fn set(&self, segment: SegmentId, lack: Option<Lack>) {
         let parts = |lack: Option<Lack>| lack.map_or(0, |lack| lack.line.live.len() as u64);
+        let lacking = lack.map(|lack| lack.line.live).unwrap_or_default();
+        self.place.host.damaged.retain(segment, lacking);
+
         let mut lacks = self.lacks.borrow_mut();
         let before = match lack.filter(|lack| !lack.line.live.is_empty()) {
             Some(lack) => {
@@ -64,7 +67,9 @@ impl Rebuilder {
     }
 
     pub fn clear(&self) {
-        self.lacks.take();
+        for segment in self.lacks.take().into_keys() {
+            self.place.host.damaged.retain(segment, Parts::default());
+        }
         self.lacking_parts.set(0);
     }
 
@@ -100,7 +105,7 @@ impl Rebuilder {
         let Some(Lack { line, .. }) = self.lack(segment) else {
             return Some(());
         };
-        if !self.has_room_for(line.live.len() as u64) {
+        if !self.has_room_for(segment, line.live.len()) {
             return None;
         }
         let rows = line.live.iter().map(|part| line.shape.rows_in(part));
@@ -127,11 +132,11 @@ impl Rebuilder {
         mut images: Vec<(u8, PartImage)>,
     ) -> Option<()> {
         let host = &self.place.host;
-        let Some(mut lack) = self.lack(segment).filter(|lack| lack.column == column) else {
+        let Some(lack) = self.lack(segment).filter(|lack| lack.column == column) else {
             return Some(());
         };
         images.retain(|&(part, _)| lack.line.live.contains(part));
-        if images.is_empty() || !self.has_room_for(images.len() as u64) {
+        if images.is_empty() || !self.has_room_for(segment, images.len()) {
             return None;
         }
         let parts: Parts = images.iter().map(|&(part, _)| part).collect();
@@ -143,7 +148,8 @@ impl Rebuilder {
         let written = (host.storage).write_parts(segment, descriptor, column, images);
         written.await.ok()?;
 
-        if self.lack(segment).is_some() {
+        let whole_lack = self.lacks.borrow().get(&segment).copied();
+        if let Some(mut lack) = whole_lack {
             lack.line.live = lack.line.live.without(parts);
             self.set(segment, Some(lack));
         }
@@ -155,8 +161,11 @@ impl Rebuilder {
 
     /// A correct holder leaves room for all that it has committed. A liar can fill the quota with other
     /// segments first, and its rebuild must not then take what is promised to other volumes.
-    fn has_room_for(&self, parts: u64) -> bool {
-        if self.place.host.storage.is_overflowing(parts) {
+    fn has_room_for(&self, segment: SegmentId, parts: usize) -> bool {
+        let (host, parts) = (&self.place.host, parts as u64);
+        if host.damaged.of(segment).is_empty()
+            && host.storage.is_overflowing(parts + host.damaged.count())
+        {
             return false;
         }
         let Some(Seated { volume, .. }) = self.place.seated() else {
@@ -172,7 +181,13 @@ impl Rebuilder {
             || mutant!(rebuilds_past_quota)
     }
 
+    /// What to rebuild next of a segment: its damaged parts, or else all that it lacks.
     fn lack(&self, segment: SegmentId) -> Option<Lack> {
-        self.lacks.borrow().get(&segment).copied()
+        let mut lack = *self.lacks.borrow().get(&segment)?;
+        let damaged = Parts(self.place.host.damaged.of(segment).0 & lack.line.live.0);
+        if !damaged.is_empty() {
+            lack.line.live = damaged;
+        }
+        Some(lack)
     }
 }

@@ -100,7 +100,8 @@ impl Reconciler {
         tidied.await.is_some()
     }
 
-    pub fn handle_damaged_part(&self, segment: SegmentId) {
+    pub fn handle_damaged_part(&self, segment: SegmentId, part: u8) {
+        self.place.host.damaged.insert(segment, part);
         self.whole_at.take();
         self.pieces.mark_unreconciled(segment);
     }

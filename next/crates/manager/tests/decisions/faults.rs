@@ -209,3 +209,34 @@ fn no_report_or_petition_stops_the_manager_or_another_hosts_writes() {
     world.write(A, "v", 0, 4096, 2).unwrap();
     world.commit(A, "v");
 }
+
+#[test]
+fn a_loss_that_a_closer_reports_stays_in_the_status() {
+    let mut world = World::with_volume(6);
+    world.commit(A, "v");
+    let record = world.record("v");
+    let commit = Commit {
+        after: record.view.commit,
+        mark: Mark {
+            number: record.mark.number + 1,
+            ..record.mark
+        },
+        root: record.view.root.clone(),
+        catalogs: Vec::new(),
+        epochs: Vec::new(),
+        pins: Vec::new(),
+        afterwards: Afterwards::Release,
+        lost_entries: 2,
+    };
+    let attachment = world.find(A, "v").unwrap().attachment;
+    world
+        .petition(A, &attachment, Petition::Commit(commit.into()))
+        .unwrap();
+
+    world.restart_manager();
+    world.attach(B, "v", true).unwrap();
+    world.open(B, "v");
+    world.fill(B, "v", 1, 2).unwrap();
+    world.commit(B, "v");
+    assert!(world.status().notes[0].starts_with("v HAS LOST acknowledged writes"));
+}
