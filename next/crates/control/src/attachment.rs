@@ -7,7 +7,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use stonework_map::{Access, Credentials, SignedCredentials, VolumeId};
 
-use crate::{AttachmentId, Capability};
+use crate::{AttachmentId, Capability, Role};
 
 /// A volume that the admin has attached to this node.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -29,6 +29,21 @@ pub struct Attachment {
     pub news: u64,
     /// No process of this node has the volume open, so opening it deposes none of them.
     pub is_unopened: bool,
+    /// Lets the node claim the attachment from a manager that has forgotten it.
+    pub proof: Proof,
+}
+
+/// The manager's note to itself that it has made an attachment.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proof {
+    /// The node's name.
+    pub node: String,
+    /// The node's role.
+    pub role: Role,
+    /// The [epoch of grants](stonework_map::Grants::epoch) in which the attachment was valid.
+    pub epoch: u64,
+    /// A MAC of these, the attachment and the node's key, under a secret of the manager's.
+    pub tag: [u8; 32],
 }
 
 /// All of a node's attachments.

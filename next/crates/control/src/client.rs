@@ -6,6 +6,7 @@
 //! and says that. The manager refuses it if what it concerns has changed since. A petition names the
 //! state that it follows by itself.
 
+use std::collections::HashMap;
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -20,10 +21,10 @@ use crate::message::{
     self, AdminRequest, BadMessage, MAX_ACCUSATIONS, NodeRequest, Reply, Request, Response, Stamp,
 };
 use crate::{
-    AttachmentId, Attachments, FoundAttachment, Health, HeartbeatReport, Invitation, Joined,
-    ManagerAddress, ManagerCommands, NodeView, Overview, Placement, Purpose, Recovered, Refusal,
-    RefusalKind, Role, ServerView, Serving, Status, Token, TokenSecret, Traffic, VolumeSpec,
-    VolumeView,
+    Attachment, AttachmentId, Attachments, FoundAttachment, Health, HeartbeatReport, Invitation,
+    Joined, ManagerAddress, ManagerCommands, NodeView, Overview, Placement, Purpose, Recovered,
+    Refusal, RefusalKind, Role, ServerView, Serving, Status, Token, TokenSecret, Traffic,
+    VolumeSpec, VolumeView,
 };
 
 /// Why a call failed.
@@ -78,6 +79,9 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// timeouts.
 const MAX_TAKEOVERS: u32 = 8;
 
+/// So many claims fit into the request of a node that the manager does not know.
+const CLAIMS_PER_REQUEST: usize = 128;
+
 /// Takes the one kind of reply that a call can have.
 macro_rules! reply {
     ($reply:expr, $kind:ident) => {
@@ -103,6 +107,8 @@ pub struct ManagerClient {
     preferred: usize,
     /// The idempotency key of the last change that it has sent.
     last_change: u128,
+    /// What its last watch has returned, and the digest of the manager's own part of that.
+    watched: (Attachments, u64),
 }
 
 impl Clone for ManagerClient {
@@ -111,6 +117,7 @@ impl Clone for ManagerClient {
             key: self.key.clone(),
             manager: self.manager.clone(),
             link: None,
+            watched: Default::default(),
             ..*self
         }
     }
@@ -125,6 +132,7 @@ impl ManagerClient {
             timeout: Duration::from_secs(15),
             max_volumes: None,
             link: None,
+            watched: Default::default(),
             preferred: 0,
             last_change: 0,
         }
@@ -343,6 +351,9 @@ impl ManagerClient {
     /// Says which volumes this node serves, and returns its attachments as soon as their digest
     /// differs from `seen`, which is 0 in the first call. Otherwise it returns after `wait`, or
     /// after a minute if that is sooner.
+    ///
+    /// A restored manager may lack an attachment that the last call has returned. That is then claimed,
+    /// and stays on the list until the manager says that it has ended.
     pub fn watch(
         &mut self,
         seen: u64,
@@ -350,16 +361,58 @@ impl ManagerClient {
         wait: Duration,
     ) -> Result<Attachments, Error> {
         let wait_ms = wait.as_millis().try_into().unwrap_or(u32::MAX);
+        let (last, managers_digest) = &self.watched;
         let request = Request::Node(NodeRequest::Watch {
-            seen,
+            seen: if seen == last.digest {
+                *managers_digest
+            } else {
+                seen
+            },
             serving: serving.to_vec(),
             max_volumes: self.max_volumes,
             wait_ms,
         });
-        reply!(
-            self.call(&request, Duration::from_millis(wait_ms.into())),
-            Attachments
-        )
+        let reply = self.call(&request, Duration::from_millis(wait_ms.into()));
+        if reply
+            .as_ref()
+            .is_err_and(|it| it.refusal() == Some(RefusalKind::Forgotten))
+        {
+            self.claim(&self.watched.0.list.clone())?;
+        }
+        let mut listed = reply!(reply, Attachments)?;
+
+        let is_standby: HashMap<_, _> = listed
+            .list
+            .iter()
+            .map(|it| (it.id, it.is_standby))
+            .collect();
+        let is_lost = |it: &&Attachment| {
+            is_standby
+                .get(&it.id)
+                .is_none_or(|&now| now && !it.is_standby)
+        };
+        let lost = Vec::from_iter(self.watched.0.list.iter().filter(is_lost).cloned());
+        let kept = self.claim(&lost)?;
+
+        let managers_digest = listed.digest;
+        for attachment in lost.into_iter().filter(|it| kept.contains(&it.id)) {
+            listed.digest ^= attachment.id.0 << 1;
+            listed.list.retain(|it| it.id != attachment.id);
+            listed.list.push(attachment);
+        }
+        listed.list.sort_by_key(|it| it.id);
+        self.watched = (listed.clone(), managers_digest);
+        Ok(listed)
+    }
+
+    /// Shows the manager attachments that it may have forgotten. Returns those that are valid, or that it
+    /// cannot judge yet.
+    pub fn claim(&mut self, attachments: &[Attachment]) -> Result<Vec<AttachmentId>, Error> {
+        let mut kept = Vec::new();
+        for claims in attachments.chunks(CLAIMS_PER_REQUEST) {
+            kept.extend(reply!(self.node(NodeRequest::Claim(claims.into())), Kept)?);
+        }
+        Ok(kept)
     }
 
     /// This node's attachment of the volume with this name. It changes nothing: to open the volume

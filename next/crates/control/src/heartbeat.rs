@@ -12,7 +12,7 @@ use stonework_map::{
     Volume, VolumeId,
 };
 
-use crate::Revocation;
+use crate::{Enrolment, Revocation};
 
 /// How large a server's disk is, and how full.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -71,6 +71,8 @@ pub struct HeartbeatReport {
     /// The records that the last commands [wanted](ManagerCommands::wanted), and the newest
     /// revocation. From these the manager can tell that its own state is out of date.
     pub shown: Vec<SignedRecord>,
+    /// The last that the manager has sent.
+    pub enrolment: Option<Signed<Enrolment>>,
 }
 
 /// The manager's response to a [`HeartbeatReport`]. Applying it twice does no harm.
@@ -96,6 +98,8 @@ pub struct ManagerCommands {
     pub wanted: Vec<VolumeId>,
     /// The next report also shows a page of the revocations that follow this revision.
     pub wanted_revocations_after: Option<u64>,
+    /// For the server to keep, if its report had none or another.
+    pub enrolment: Option<Box<Signed<Enrolment>>>,
 }
 
 impl ManagerCommands {

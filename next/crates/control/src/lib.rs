@@ -10,6 +10,7 @@ mod attachment;
 mod capability;
 mod client;
 mod config;
+mod enrolment;
 mod file;
 mod handshakes;
 mod heartbeat;
@@ -28,10 +29,11 @@ mod traffic;
 mod view;
 
 pub use address::{ManagerAddress, has_port};
-pub use attachment::{Attachment, Attachments, FoundAttachment, Serving, SignedAttachment};
+pub use attachment::{Attachment, Attachments, FoundAttachment, Proof, Serving, SignedAttachment};
 pub use capability::Capability;
 pub use client::{Error, ManagerClient};
 pub use config::{ConfigError, NodeConfig, beside, read_toml};
+pub use enrolment::Enrolment;
 pub use file::{create_file, rename_file, replace_file};
 pub use heartbeat::{HeartbeatReport, ManagerCommands, ScrubProgress, SignedRecord, Usage};
 pub use key_file::{

@@ -10,9 +10,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use stonework_map::{Access, Accusation, Limits, Petition, PublicKey, SignedCredentials, VolumeId};
 
 use crate::{
-    AttachmentId, Attachments, HeartbeatReport, Invitation, Joined, Kind, ManagerCommands,
-    NodeView, Overview, Placement, Recovered, Refusal, Role, ServerView, Serving, SignedAttachment,
-    Status, TokenSecret, Traffic, VolumeSpec, VolumeView,
+    Attachment, AttachmentId, Attachments, HeartbeatReport, Invitation, Joined, Kind,
+    ManagerCommands, NodeView, Overview, Placement, Recovered, Refusal, Role, ServerView, Serving,
+    SignedAttachment, Status, TokenSecret, Traffic, VolumeSpec, VolumeView,
 };
 
 /// Names the protocol in the handshake.
@@ -96,6 +96,8 @@ pub enum NodeRequest {
         attachment: AttachmentId,
         volume: VolumeId,
     },
+    /// The node has these attachments, which the manager may have forgotten.
+    Claim(Vec<Attachment>),
 }
 
 /// What an admin asks.
@@ -250,6 +252,8 @@ pub enum Reply {
     /// The next page of keys and values: empty after the last.
     Rows(Vec<Row>),
     Credentials(Box<SignedCredentials>),
+    /// Those of the claimed attachments that are valid, or cannot be judged yet.
+    Kept(Vec<AttachmentId>),
 }
 
 /// A key in the manager's database, and its value.

@@ -66,6 +66,7 @@ fn add_enums(fixture: &mut Fixture) {
         Reply::Recovered(recovered()),
         Reply::Rows(vec![(vec![1], vec![2])]),
         Reply::Credentials(Box::new(credentials())),
+        Reply::Kept(vec![AttachmentId(1)]),
     ]);
     fixture.add_variants([
         NodeRequest::Watch {
@@ -89,6 +90,7 @@ fn add_enums(fixture: &mut Fixture) {
             attachment: AttachmentId(1),
             volume: VolumeId(3),
         },
+        NodeRequest::Claim(vec![attachment()]),
     ]);
     fixture.add_variants([
         AdminRequest::CreateVolume(volume_spec()),
@@ -332,6 +334,7 @@ fn report() -> HeartbeatReport {
         scrub: scrub_progress(),
         accusations: vec![accusation()],
         shown: vec![SignedRecord::Revocation(signed(revocation()))],
+        enrolment: Some(enrolment()),
     }
 }
 
@@ -398,7 +401,17 @@ fn commands() -> ManagerCommands {
         scrub: Some(3),
         wanted: vec![VolumeId(5)],
         wanted_revocations_after: Some(6),
+        enrolment: Some(enrolment().into()),
     }
+}
+
+fn enrolment() -> Signed<Enrolment> {
+    signed(Enrolment {
+        server: ServerId(1),
+        key: PublicKey([2; 32]),
+        name: "c".into(),
+        domain: "d".into(),
+    })
 }
 
 fn attachments() -> Attachments {
@@ -669,6 +682,7 @@ fn volume() -> Volume {
         }],
         is_deleted: false,
         grants: Default::default(),
+        name: "v".into(),
     }
 }
 
@@ -682,6 +696,12 @@ fn attachment() -> Attachment {
         is_standby: true,
         news: 5,
         is_unopened: false,
+        proof: Proof {
+            node: "a".into(),
+            role: Role::Gateway,
+            epoch: 1,
+            tag: [2; 32],
+        },
     }
 }
 

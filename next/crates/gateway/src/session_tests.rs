@@ -36,6 +36,12 @@ fn listed(number: u64) -> Attachment {
         is_standby: false,
         news: 1,
         is_unopened: false,
+        proof: stonework_control::Proof {
+            node: "a".into(),
+            role: stonework_control::Role::Gateway,
+            epoch: 1,
+            tag: [2; 32],
+        },
     }
 }
 
@@ -74,6 +80,7 @@ fn attachment() -> stonework_client::Attachment {
         }],
         is_deleted: false,
         grants: Default::default(),
+        name: "v".into(),
     };
     let credentials = Credentials {
         volume: Signed::new(volume, &key).verify(&key.public()).unwrap(),

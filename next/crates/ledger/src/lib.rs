@@ -13,5 +13,5 @@ mod replacement;
 mod sharing;
 
 pub use admission::Standing;
-pub use proposals::{Relearned, check, propose, relearn};
+pub use proposals::{Relearned, propose, relearn};
 pub use replacement::{abandon_member, may_dismiss_former, replace_member};

@@ -5,8 +5,6 @@
 //! have stored it as a proposal. A restored manager asks q members of that log, and one correct member is
 //! in both sets.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use stonework_map::{Proposal, Signed, Term, Verified, Volume};
 use stonework_mutant::mutant;
@@ -44,23 +42,14 @@ pub enum Relearned {
     Record(Verified<Volume>),
     /// This may have been signed. The manager proposes it again in its own term, signs it, and asks its
     /// log.
-    Proposal(Box<Volume>),
+    Proposal(Box<Proposal>),
     /// The session's record is the newest, and no earlier manager can sign another.
     Nothing,
 }
 
 /// Asks q members of the log of the session's record, who from then on refuse lower terms.
-pub async fn relearn(session: &Session, term: Term) -> Relearned {
-    inquire(session, term, None).await
-}
-
-/// The same for a manager that has no reason to doubt its record. It makes do with the 2f+1 members
-/// that a record needs, once no other has answered for this long.
-pub async fn check(session: &Session, term: Term, patience: Duration) -> Relearned {
-    inquire(session, term, Some(patience)).await
-}
-
-async fn inquire(session: &Session, term: Term, patience: Option<Duration>) -> Relearned {
+/// `quorum` is the [`Volume::closing_quorum`] that holds by now.
+pub async fn relearn(session: &Session, term: Term, quorum: usize) -> Relearned {
     let (known, manager) = (session.volume(), session.context().manager_key());
     let mut round = ask_log(session, Body::Promise { term });
     mutant!(relearns_from_group => round = {
@@ -73,26 +62,16 @@ async fn inquire(session: &Session, term: Term, patience: Option<Duration>) -> R
     let mut highest: Option<Verified<Proposal>> = None;
 
     let mut answers = 0;
-    while answers < known.closing_quorum() - usize::from(mutant!(few_relearned)) {
-        let reply = async {
-            loop {
-                if let Ok(Reply::Newest { volume, proposal }) = round.next().await.result {
-                    return (volume, proposal);
-                }
-            }
-        };
-        let reply = match patience.filter(|_| answers >= known.code.log().witnesses()) {
-            Some(patience) => session.context().timeout(patience, reply).await,
-            None => Some(reply.await),
-        };
-        let Some((volume, proposal)) = reply else {
-            break;
+    while answers < quorum - usize::from(mutant!(few_relearned)) {
+        let Ok(Reply::Newest { volume, proposal }) = round.next().await.result else {
+            continue;
         };
         answers += 1;
 
-        let record = volume.verify(&manager).ok();
-        if let Some(newer) =
-            record.filter(|record| record.id == known.id && record.revision > known.revision)
+        let claim = volume.claim();
+        if claim.id == known.id
+            && claim.revision > known.revision
+            && let Ok(newer) = volume.verify(&manager)
         {
             return Relearned::Record(newer);
         }
@@ -109,7 +88,7 @@ async fn inquire(session: &Session, term: Term, patience: Option<Duration>) -> R
     }
     mutant!(ignores_proposals => highest = None);
     highest.map_or(Relearned::Nothing, |found| {
-        Relearned::Proposal(found.volume.clone().into())
+        Relearned::Proposal((*found).clone().into())
     })
 }
 

@@ -121,6 +121,7 @@ fn credentials(key: &NodeKey, address: SocketAddr) -> Credentials {
         }],
         is_deleted: false,
         grants: Default::default(),
+        name: "v".into(),
     };
     Credentials {
         volume: Signed::new(volume, key).verified_before().unwrap(),

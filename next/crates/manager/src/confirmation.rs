@@ -9,7 +9,7 @@
 //! These are pure functions of the registry and of the servers' reports.
 
 use stonework_control::{Refusal, RefusalKind, Revocation};
-use stonework_map::{Code, PublicKey, ServerId, Volume, VolumeId};
+use stonework_map::{Code, PublicKey, ServerId, VolumeId};
 
 use crate::heartbeats::Heartbeats;
 use crate::liveness::{Liveness, ServerLiveness};
@@ -38,23 +38,14 @@ pub(crate) fn fence_holds(registry: &Registry, liveness: &Liveness, id: VolumeId
             .volume(id)
             .is_some_and(|it| it.revision >= entry.fenced_at)
     };
-    is_vouched_for(liveness, volume)
+    // An old copy of the state may lack an attachment, and would find nothing to fence.
+    registry.is_current()
+        && !registry.unchecked().contains(&id)
         && !entry.needs_fence
         && entry.ended_attachments.is_empty()
-        && !entry.needs_relearning
+        && !entry.needs_new_epoch()
         && (volume.log.id.0 > entry.fenced_at
             || has_quorum(liveness, volume.code, log_members(volume), has_it))
-}
-
-/// Whether 2f+1 members of the log have reported, and have no later record. An old copy of the state
-/// may lack an attachment, and would find nothing to fence.
-fn is_vouched_for(liveness: &Liveness, volume: &Volume) -> bool {
-    let members = log_members(volume).filter_map(|it| liveness.get(it));
-    let agreeing = members.filter(|server| {
-        let revision = server.volume(volume.id).map_or(0, |it| it.revision);
-        server.is_up() && revision <= volume.revision
-    });
-    agreeing.count() >= volume.code.log().witnesses()
 }
 
 /// Refuses if the state is from before the change with this idempotency key. Such a state would

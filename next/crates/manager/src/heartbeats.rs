@@ -41,6 +41,7 @@ struct Session {
     link: Link,
     unsent: BTreeSet<RecordRef>,
     admission: Option<Admission>,
+    lacks_enrolment: bool,
     /// Whether anything but its records has changed since its last response.
     has_new_commands: bool,
     /// The revision of the last revocation that it was sent.
@@ -102,6 +103,12 @@ impl Heartbeats {
         }
     }
 
+    pub(crate) fn queue_enrolment(&mut self, server: ServerId) {
+        if let Some(session) = self.sessions.get_mut(&server) {
+            session.lacks_enrolment = true;
+        }
+    }
+
     pub(crate) fn note_new_commands(&mut self, server: ServerId) {
         if let Some(session) = self.sessions.get_mut(&server) {
             session.has_new_commands = true;
@@ -137,6 +144,7 @@ impl Heartbeats {
                     .chain(volumes.map(RecordRef::Volume))
                     .collect(),
                 admission: None,
+                lacks_enrolment: false,
                 has_new_commands: true,
                 revoked_through: 0,
                 responded_at: None,
@@ -193,6 +201,8 @@ impl Heartbeats {
         let mut commands = ManagerCommands {
             server,
             admission: session.admission.take(),
+            enrolment: std::mem::take(&mut session.lacks_enrolment)
+                .then(|| registry.sign_enrolment(server).into()),
             revocations: registry.revocations_after(session.revoked_through),
             scrub: (registry.servers[&server].scrubbed.0 < scrub).then_some(scrub),
             rebuild_bytes_per_second: registry.meta.rebuild_bytes_per_second,

@@ -8,6 +8,7 @@
 
 mod audit;
 mod backup;
+mod claims;
 mod config;
 mod confirmation;
 mod database;
@@ -18,6 +19,7 @@ mod logs;
 mod long_polls;
 mod manager;
 mod names;
+mod origin;
 mod planner;
 mod quotas;
 mod records;
@@ -40,6 +42,6 @@ pub use backup::{BackupError, Contents, back_up, migrate, restore};
 pub use config::{Config, EtcdConfig};
 pub use database::DatabaseError;
 pub use service::{Error, Service, run};
-pub use simulated::{DatabaseCopy, Simulated, SimulatedSettings};
+pub use simulated::{DatabaseCopy, Provenance, Simulated, SimulatedSettings};
 pub use steward::{Steward, StewardCommand, StewardReport};
 pub use web::{Login, WebConfig, WebError};

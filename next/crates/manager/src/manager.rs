@@ -33,6 +33,7 @@ use stonework_control::{
 use stonework_map::{NodeKey, Petition, PublicKey, ServerId, VolumeId};
 
 use crate::audit::audit;
+use crate::claims;
 use crate::confirmation::{self, Revoked};
 use crate::database::Change;
 use crate::heartbeats::{self, Heartbeats};
@@ -62,6 +63,9 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 /// writing, so they get this long to hear of a new log and use it.
 const MIN_SHARED_LOG_LIFE: Duration = Duration::from_millis(50);
 
+/// How long a doubted admin's request waits for the servers, which are usually on their way.
+const DOUBT_WAIT: Duration = Duration::from_secs(3);
+
 const MAX_WATCH_WAIT: Duration = Duration::from_secs(60);
 
 /// No disk has more slots or bytes than this, and sums of such claims cannot overflow.
@@ -75,6 +79,8 @@ enum Held {
     /// One that depends on who is up or on what they hold, before the servers have had time to
     /// report. Or a petition to close a shared log that has only just been made.
     Early(PublicKey, Request),
+    /// One that rests on the right of an admin who may be revoked.
+    Doubted(PublicKey, Request),
     /// One that has a ticket for the volume's next records.
     Record(VolumeId, Awaited),
 }
@@ -140,7 +146,7 @@ impl Manager {
             liveness: Liveness::new(&registry, now),
             watchers: Watchers::default(),
             heartbeats: Heartbeats::new(now),
-            records: Records::new(&registry),
+            records: Records::default(),
             quotas: Quotas::new(&registry),
             upkeep: Upkeep::new(settings.holder_grace),
             planner: Planner::new(settings, now),
@@ -287,7 +293,12 @@ impl Manager {
                 Held::Heartbeat(server) => self.respond_to_report(server, link),
                 Held::Watch(node) => self.respond_to_watch(&node),
                 Held::Record(volume, awaited) => self.respond_after_record(link, volume, awaited),
-                Held::Early(key, request) => {
+                Held::Doubted(key, ref request)
+                    if let Err(refusal) = self.check_undoubted(key, request) =>
+                {
+                    Err(refusal)
+                }
+                Held::Early(key, request) | Held::Doubted(key, request) => {
                     self.handle_request(link, key, request, now);
                     self.make_records();
                     continue;
@@ -382,7 +393,12 @@ impl Manager {
             // This is done for any key, since an old state may not know the server.
             let _ =
                 (self.recovery).handle_shown(&mut self.registry, &mut self.records, &report.shown);
+            recovery::enrol(&mut self.registry, key, report);
             self.dispatch_events();
+        } else if self.check_undoubted(key, &request).is_err() {
+            let until = self.liveness.now() + DOUBT_WAIT;
+            self.polls.hold(link, until, Held::Doubted(key, request));
+            return Ok(None);
         } else if !self.registry.is_current() {
             self.screen_in_recovery(key, &request)?;
         }
@@ -421,8 +437,8 @@ impl Manager {
                     reply => Ok(Some(reply)),
                 }
             }
-            // The admins of the manager's file are always obeyed, so there is nobody to vouch for.
-            (None, Request::Vouch(admin)) if key == self.registry.meta.manager => {
+            (_, Request::Vouch(admin)) if key == self.registry.meta.manager => {
+                self.registry.vouch_for(&admin);
                 audit!(WARN, %admin, "the manager's key has vouched for an admin");
                 Ok(Some(Reply::Done))
             }
@@ -434,34 +450,44 @@ impl Manager {
         }
     }
 
-    /// Refuses what a manager could get wrong while its state is out of date, and takes a node's word on
-    /// the attachments that the records bear out.
+    /// Refuses the request of an admin who may be revoked, and the use of such an admin's token.
+    fn check_undoubted(&self, key: PublicKey, request: &Request) -> Result<(), Refusal> {
+        let admin = match request {
+            Request::Admin(_) | Request::Once(..) => Some(key),
+            Request::Join { name, secret } => {
+                let token = self.registry.tokens.get(name);
+                token
+                    .filter(|it| it.hash == secret.hash())
+                    .map(|it| it.issuer)
+            }
+            _ => None,
+        };
+        admin.map_or(Ok(()), |it| self.registry.check_undoubted(&it))
+    }
+
+    fn review_doubts(&mut self) {
+        if self.registry.doubts_admins() {
+            self.recovery
+                .review_doubts(&mut self.registry, &self.liveness);
+            if !self.registry.doubts_admins() {
+                let is_doubted = |held: &Held| matches!(held, Held::Doubted(..));
+                self.polls.expedite_all(self.liveness.now(), is_doubted);
+            }
+        }
+    }
+
+    /// Refuses what a manager could get wrong while its state is out of date.
     fn screen_in_recovery(&mut self, key: PublicKey, request: &Request) -> Result<(), Refusal> {
         let registry = &mut self.registry;
         match request {
-            Request::Node(NodeRequest::Petition {
-                attachment, volume, ..
-            }) => {
-                recovery::adopt_attachment(registry, key, Role::Client, *attachment, *volume);
-                if registry.is_attached(*attachment, *volume, &key)
-                    || registry.retired_keys.contains_key(&key)
-                {
-                    return Ok(());
+            Request::Node(request) if registry.check_key_is_unused(&key).is_ok() => {
+                if let NodeRequest::Claim(claims) = request {
+                    claims
+                        .iter()
+                        .for_each(|it| _ = claims::judge(registry, key, it));
                 }
-                let message = "the manager is recovering, and does not know this attachment";
+                let message = "the manager is recovering, and does not know this node yet";
                 Err(Refusal::new(RefusalKind::Forgotten, message))
-            }
-            Request::Node(NodeRequest::Watch { serving, .. }) => {
-                for it in serving.iter().take(Attachments::MAX) {
-                    recovery::adopt_attachment(
-                        registry,
-                        key,
-                        Role::Gateway,
-                        it.attachment,
-                        it.volume,
-                    );
-                }
-                registry.check_current()
             }
             Request::Admin(request) | Request::Once(_, request) => {
                 if registry.is_admin(&key) && !registry.is_listed_as_admin(&key) {
@@ -583,6 +609,11 @@ impl Manager {
         }
         // A recovery that has begun meanwhile may yet find the attachment.
         self.registry.check_current()?;
+        if claims::is_awaited(&self.registry, id, volume) {
+            let message =
+                "the manager's state is from a back-up or a copy, and lacks this attachment";
+            return Err(Refusal::new(RefusalKind::Unavailable, message));
+        }
         let message = format!(
             "the volume was detached from {}",
             self.registry.name_of(key)
@@ -657,6 +688,10 @@ impl Manager {
                     .handle_watch(link, node, seen, serving, wait_ms)
                     .map(|()| None);
             }
+            NodeRequest::Claim(mut claims) => {
+                claims.retain(|it| claims::judge(&mut self.registry, key, it));
+                return Ok(Some(Reply::Kept(claims.iter().map(|it| it.id).collect())));
+            }
             NodeRequest::Traffic(traffic) => {
                 let interval =
                     self.loads
@@ -717,7 +752,6 @@ impl Manager {
     }
 
     fn respond_to_watch(&self, node: &str) -> Response {
-        self.registry.check_current()?;
         attachments::list(&self.registry, node).map(Reply::Attachments)
     }
 
@@ -880,7 +914,7 @@ impl Manager {
                     .map(Reply::Recovered);
             }
             ConfirmName { name, id } => {
-                return recovery::confirm_name(registry, &name, id).map(done);
+                return registry.confirm_name(&name, id).map(done);
             }
             Rename { old, new, domain } => {
                 return recovery::rename(registry, &old, new, domain).map(done);
@@ -1023,11 +1057,19 @@ impl Manager {
             self.registry
                 .note_scrubbed(server, report.scrub.number, report.scrub.damaged);
         }
+        let was_awaited = self.recovery.awaits(&self.registry, server);
+        let is_enrolled = (report.enrolment.as_ref())
+            .is_some_and(|it| *it.claim() == self.registry.enrolment(server));
         self.recovery
             .handle_report(server, responded_at.is_none(), &report.shown);
         self.liveness
             .handle_report(&self.registry, server, link, report, responded_at);
 
+        if was_awaited && !self.recovery.awaits(&self.registry, server) {
+            let server = self.registry.server_name(server);
+            tracing::info!(server, "a server has shown all its records");
+            self.review_doubts();
+        }
         if self.recovery.awaits(&self.registry, server) || self.liveness[server].is_newly_ahead() {
             self.heartbeats.note_new_commands(server);
         }
@@ -1037,6 +1079,9 @@ impl Manager {
             self.heartbeats
                 .handle_report(&self.registry, &self.liveness, server, link, admission);
         self.polls.hold(link, until, Held::Heartbeat(server));
+        if !is_enrolled {
+            self.heartbeats.queue_enrolment(server);
+        }
 
         if self.quotas.release(&self.registry, &self.liveness, server) {
             self.records.unpark();
@@ -1117,6 +1162,8 @@ impl Manager {
         self.liveness.notice_silence(&self.registry);
         self.liveness.review_blank_disks(&self.registry);
         self.notice_absent_nodes();
+        self.review_doubts();
+        self.records.check_more(&self.registry);
         self.loads.advance(now);
         for server in self.liveness.servers() {
             self.quotas.release(&self.registry, &self.liveness, server);

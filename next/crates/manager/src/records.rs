@@ -10,13 +10,14 @@
 //! for the next. The steward's closes go before them all.
 //!
 //! A manager cannot tell its database from an old copy, and a record that the copy lacks may have reached
-//! no server yet. So before a term's first record of a volume it *checks* the log for a proposal, and signs
-//! that first. If fewer than q members answer, it makes do with the 2f+1 that a record needs.
+//! no server yet. So each term begins by *checking* every log for a proposal, and signs that first. The
+//! check waits for q members, since only so many are sure to include one that has the proposal.
 //!
 //! **Invariant.** A term has one proposal for each revision, so a proposal is never given up while its
 //! term lasts.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
 use std::time::Instant;
 
 use stonework_control::AttachmentId;
@@ -36,6 +37,8 @@ use crate::upkeep::Upkeep;
 
 /// A host's share of a turn. A petition counts as one, and so does each certificate that it has.
 const MAX_TURN_COST: usize = 16;
+
+const CHECKS_PER_TICK: usize = 1024;
 
 /// Who waits for a volume's record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,7 +81,9 @@ enum Cause {
 enum Stage {
     #[default]
     Free,
-    Relearning,
+    Relearning {
+        quorum: usize,
+    },
     Proposing {
         next: Box<Volume>,
         cause: Cause,
@@ -120,6 +125,7 @@ pub(crate) struct Parts<'a> {
     pub(crate) commands: &'a mut Vec<StewardCommand>,
 }
 
+#[derive(Default)]
 pub(crate) struct Records {
     work: BTreeMap<VolumeId, Work>,
     /// The volumes that may have a next step.
@@ -130,20 +136,17 @@ pub(crate) struct Records {
     deferred: BTreeSet<VolumeId>,
     /// When each shared log that takes writes was made.
     shared_at: BTreeMap<VolumeId, Instant>,
-    /// The volumes that have a record from before this term, and whose logs have not been asked since.
-    unchecked: BTreeSet<VolumeId>,
+    /// The checks have been begun up to this volume.
+    checked_through: VolumeId,
 }
 
 impl Records {
-    pub(crate) fn new(registry: &Registry) -> Self {
-        Self {
-            work: BTreeMap::new(),
-            due: registry.kept_volumes().clone(),
-            answered: Vec::new(),
-            spent: BTreeMap::new(),
-            deferred: BTreeSet::new(),
-            shared_at: BTreeMap::new(),
-            unchecked: registry.kept_volumes().clone(),
+    /// Begins the checks of some more volumes. One that needs a record does not wait for this.
+    pub(crate) fn check_more(&mut self, registry: &Registry) {
+        let rest = (Bound::Excluded(self.checked_through), Bound::Unbounded);
+        for &id in registry.unchecked().range(rest).take(CHECKS_PER_TICK) {
+            self.due.insert(id);
+            self.checked_through = id;
         }
     }
 
@@ -250,23 +253,14 @@ impl Records {
         {
             *closing_quorum = parts.send_proposal(next);
         }
+        if matches!(work.stage, Stage::Relearning { quorum } if parts.closing_quorum(id) < quorum) {
+            work.stage = Stage::Free;
+        }
         if !matches!(work.stage, Stage::Free) {
             return;
         }
-        if parts.registry.volumes[&id].needs_relearning {
-            let (credentials, term) = (parts.registry.credentials(id), parts.registry.meta.term);
-            parts
-                .commands
-                .push(StewardCommand::Relearn(credentials, term));
-            work.stage = Stage::Relearning;
-            return;
-        }
-        if self.unchecked.contains(&id) && parts.may_need_record(id, work) {
-            let (credentials, term) = (parts.registry.credentials(id), parts.registry.meta.term);
-            parts
-                .commands
-                .push(StewardCommand::Check(credentials, term));
-            work.stage = Stage::Relearning;
+        if parts.registry.unchecked().contains(&id) {
+            work.stage = parts.relearn(id);
             return;
         }
         if let Some((next, cause)) = parts.admins_change(id) {
@@ -374,7 +368,7 @@ impl Records {
         let Some(work) = self
             .work
             .get_mut(&id)
-            .filter(|it| matches!(it.stage, Stage::Relearning))
+            .filter(|it| matches!(it.stage, Stage::Relearning { .. }))
         else {
             return Ok(());
         };
@@ -386,18 +380,17 @@ impl Records {
 
         let is_doubted = parts.registry.volumes[&id].needs_relearning;
         match found {
-            Relearned::Nothing => {
-                self.unchecked.remove(&id);
-                if is_doubted {
-                    parts.registry.note_relearned(id);
-                }
+            Relearned::Nothing => parts.registry.note_checked(id),
+            // The admin may have been told that this change failed, and a guest may have written since.
+            Relearned::Proposal(found) if found.term < parts.registry.meta.checked_term => {
+                parts.registry.note_checked(id)
             }
             Relearned::Record(record) if is_doubted => parts.registry.adopt_volume(record),
-            Relearned::Proposal(next) if is_doubted => {
-                work.stage = parts.propose(*next, Cause::Relearned, None)
+            Relearned::Proposal(found) if is_doubted => {
+                work.stage = parts.propose(found.volume, Cause::Relearned, None)
             }
-            Relearned::Proposal(next) if parts.could_have_proposed(&next) => {
-                work.stage = parts.propose(*next, Cause::Other, None)
+            Relearned::Proposal(found) if parts.could_have_proposed(&found.volume) => {
+                work.stage = parts.propose(found.volume, Cause::Other, None)
             }
             _ => return Err(Stale),
         }
@@ -420,6 +413,14 @@ impl Parts<'_> {
             liveness: self.liveness,
             quotas: self.quotas,
         }
+    }
+
+    fn relearn(&mut self, id: VolumeId) -> Stage {
+        let registry = &*self.registry;
+        let quorum = self.closing_quorum(id);
+        let (credentials, term) = (registry.credentials(id), registry.meta.term);
+        (self.commands).push(StewardCommand::Relearn(credentials, term, quorum));
+        Stage::Relearning { quorum }
     }
 
     fn propose(&mut self, next: Volume, cause: Cause, sender: Option<Sender>) -> Stage {
@@ -448,17 +449,6 @@ impl Parts<'_> {
         (due.as_ref().unwrap_or(self.registry.volume(id))).closing_quorum()
     }
 
-    fn may_need_record(&self, id: VolumeId, work: &Work) -> bool {
-        self.registry.volumes[&id].is_ahead_of_record()
-            || self.is_idle_change_due(id)
-            || !self.registry.volumes[&id].proposed_space.is_empty()
-            || self.loss_of_members(id).is_some()
-            || work
-                .queue
-                .iter()
-                .any(|ticket| ticket.petition != Petition::Refresh)
-    }
-
     /// Whether a crash explains the proposal. An admin's change is stored before it is proposed.
     fn could_have_proposed(&self, next: &Volume) -> bool {
         let (registry, entry) = (&*self.registry, &self.registry.volumes[&next.id]);
@@ -477,6 +467,7 @@ impl Parts<'_> {
         let has_ended = |id: &AttachmentId| !registry.attachments.contains_key(id);
         let may_turn_epoch = entry.has_unknown_grants || !entry.ended_attachments.is_empty();
         next.size_bytes <= entry.size_bytes
+            && (next.name == entry.record.name || next.name == entry.name)
             && next.grants.fenced.iter().all(has_ended)
             && (next.grants.epoch == entry.record.grants.epoch || may_turn_epoch)
             && (entry.is_deleted || !next.is_deleted)
@@ -493,7 +484,9 @@ impl Parts<'_> {
         let (mut next, cause) = match (entry.is_deleted, entry.needs_fence) {
             (true, _) => (next::delete(&entry.record), Cause::Fence),
             (false, true) => (next::fence(&entry.record), Cause::Fence),
-            (false, false) if entry.needs_new_epoch() => (next::fence(&entry.record), Cause::Fence),
+            (false, false) if entry.needs_new_epoch() && entry.record.log.sharing.is_some() => {
+                (next::fence(&entry.record), Cause::Fence)
+            }
             (false, false) => (next::copy(&entry.record), Cause::Other),
         };
         if entry.needs_new_epoch() {
@@ -513,6 +506,7 @@ impl Parts<'_> {
             next = next::revoke(&before, ended, false).unwrap_or(next);
         }
         (next.size_bytes, next.limits) = (entry.size_bytes, entry.limits);
+        next.name = entry.claimed_name().into();
         Some((next, cause))
     }
 

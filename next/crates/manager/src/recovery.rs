@@ -5,23 +5,25 @@
 //!
 //! A recovering manager makes no record of a volume until it has [relearned](stonework_ledger::relearn)
 //! that volume from its log. It then serves the holder's commits, so that guests carry on. It relearns
-//! data and never rights: an attachment lasts only if the volume's generation has not moved, or if the
-//! record names its node as the user. All else waits for an admin to resume.
+//! data and never rights: tokens and the admins that joined by one are void, and an attachment lasts only
+//! while the record bears it out (see [`crate::claims`]). All else waits for an admin to resume.
 //!
 //! **Invariant.** All that is shown bears the manager's own signature, so a liar can withhold records
 //! but not invent any.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stonework_control::{
-    AttachmentId, ManagerCommands, Recovered, Refusal, RefusalKind, Revocation, Role, SignedRecord,
+    HeartbeatReport, ManagerCommands, Recovered, Refusal, RefusalKind, Revocation, Role,
+    SignedRecord,
 };
 use stonework_map::{BadRecord, PublicKey, ServerId, Verified, Volume, VolumeId};
 
+use crate::heartbeats::check_address;
 use crate::liveness::Liveness;
 use crate::names::{self, UNNAMED};
 use crate::records::Records;
-use crate::registry::{Intent, Principal, Registry};
+use crate::registry::{Intent, Registry};
 
 /// The longest list in a summary.
 const MAX_LISTED: usize = 1000;
@@ -97,14 +99,14 @@ impl Recovery {
         records: &mut Records,
         volume: Verified<Volume>,
     ) {
-        if registry
-            .volumes
-            .get(&volume.id)
-            .is_some_and(|it| it.record.revision >= volume.revision)
-        {
+        let known = registry.volumes.get(&volume.id);
+        if known.is_some_and(|it| it.record.revision >= volume.revision) {
             return;
         }
-        self.note_stale(registry, records);
+        // A recovery that was ended by force still expects news of the volumes that had not answered.
+        if !known.is_some_and(|it| it.needs_relearning) {
+            self.note_stale(registry, records);
+        }
         if volume
             .shares
             .iter()
@@ -151,7 +153,22 @@ impl Recovery {
     /// Whether the server has more to show.
     pub(crate) fn awaits(&self, registry: &Registry, server: ServerId) -> bool {
         let is_done = |it: &Showing| it.has_shown_volumes && it.has_shown_revocations;
-        !registry.is_current() && !self.showings.get(&server).is_some_and(is_done)
+        (!registry.is_current() || registry.doubts_admins())
+            && !self.showings.get(&server).is_some_and(is_done)
+    }
+
+    /// Whether the server is up, and has nothing left to show.
+    pub(crate) fn has_heard(&self, registry: &Registry, liveness: &Liveness, id: ServerId) -> bool {
+        liveness[id].is_up() && liveness[id].ahead_in.is_empty() && !self.awaits(registry, id)
+    }
+
+    /// Ends the doubt about the admins, if enough servers have been heard.
+    pub(crate) fn review_doubts(&self, registry: &mut Registry, liveness: &Liveness) {
+        let heard = liveness
+            .servers()
+            .filter(|&id| self.has_heard(registry, liveness, id));
+        let heard = BTreeSet::from_iter(heard);
+        registry.review_doubts(|id| heard.contains(&id));
     }
 
     /// Adds to a server's commands what it is to show. A report does not tell of every change to a
@@ -188,9 +205,7 @@ impl Recovery {
 
     /// The servers that a record names, and that have yet to show all of theirs.
     fn unheard(&self, registry: &Registry, liveness: &Liveness) -> Vec<String> {
-        let is_heard = |id| {
-            liveness[id].is_up() && liveness[id].ahead_in.is_empty() && !self.awaits(registry, id)
-        };
+        let is_heard = |id| self.has_heard(registry, liveness, id);
         let unheard = registry
             .servers
             .iter()
@@ -235,11 +250,9 @@ impl Recovery {
 fn check_may_resume(registry: &Registry, unheard: &[String], force: bool) -> Result<(), Refusal> {
     let refuse =
         |message: String, hint| Err(Refusal::new(RefusalKind::Unavailable, message).hint(hint));
-    // Such a manager knows of no revocation, and the caller's own key may be revoked.
     if registry.meta.is_blank {
         return refuse(
-            "the manager's database was empty, and this release cannot recover without a back-up"
-                .into(),
+            "the manager's database was empty, and no server has reported to it".into(),
             "check `data_dir` and [etcd], or restore a back-up; only `stonework init` makes a new cluster",
         );
     }
@@ -313,40 +326,16 @@ fn withdraw_rights(registry: &mut Registry) {
     }
 }
 
-/// Gives a recovering manager back an attachment that its node claims, if the volume's newest record has
-/// that node as its user. It registers a key that it does not know.
-pub(crate) fn adopt_attachment(
-    registry: &mut Registry,
-    key: PublicKey,
-    role: Role,
-    id: AttachmentId,
-    volume: VolumeId,
-) {
-    let is_user = registry.volumes.get(&volume).is_some_and(|it| {
-        !it.needs_relearning && !it.needs_fence && !it.is_deleted && it.record.is_used_by(&key)
-    });
-    // The id must not be one that the manager will give out.
-    let is_free = !registry.attachments.contains_key(&id) && id.0 < registry.meta.first_number;
-    if registry.is_current() || !is_user || !is_free || registry.holder(volume).is_some() {
-        return;
+/// Registers a server that the state lacks, by the enrolment in its own report.
+pub(crate) fn enrol(registry: &mut Registry, key: PublicKey, report: &HeartbeatReport) {
+    if let Some(signed) = &report.enrolment
+        && signed.claim().key == key
+        && registry.lacks(signed.claim())
+        && check_address(&report.address).is_ok()
+        && let Ok(enrolment) = signed.clone().verify(&registry.meta.manager)
+    {
+        registry.adopt_enrolment(&enrolment, &report.address);
     }
-
-    let node = match registry.principal(&key) {
-        Some(Principal::Node(name)) => name.clone(),
-        None if registry.check_key_is_unused(&key).is_ok() => {
-            let name = format!("{UNNAMED}node-{:.16}", key.to_string());
-            registry.add_node(name.clone(), key, role);
-            name
-        }
-        _ => return,
-    };
-    // The user shows that every other writer has left, and that the node has no other attachment.
-    let rivals =
-        (registry.attached(volume)).filter(|(_, it)| it.access.may_write() || it.node == node);
-    for rival in Vec::from_iter(rivals.map(|(rival, _)| rival)) {
-        registry.detach(rival);
-    }
-    registry.adopt_attachment(id, volume, node);
 }
 
 /// Gives a name to a volume, a node or a server that a recovery found without one, and to a server
@@ -390,16 +379,4 @@ pub(crate) fn rename(
         return Err(names::not_found("node", old));
     }
     Ok(())
-}
-
-/// No recovery leaves a name in doubt, since a name is given again only after the deletion of its last
-/// volume is a record, which that volume's log tells. So this only checks.
-pub(crate) fn confirm_name(registry: &Registry, name: &str, id: VolumeId) -> Result<(), Refusal> {
-    let meant = registry.find_volume_to_change(name)?;
-    if meant == id {
-        return Ok(());
-    }
-    let message = format!("{name} is the volume with the id {meant}, and not {id}");
-    Err(Refusal::new(RefusalKind::Invalid, message)
-        .hint("`stonework volume show` gives a volume's id"))
 }

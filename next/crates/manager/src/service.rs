@@ -31,6 +31,7 @@ use crate::config::Config;
 use crate::database::{self, Database, DatabaseError, Row};
 use crate::long_polls::Link;
 use crate::manager::{Manager, Outputs};
+use crate::origin::Origin;
 use crate::registry::State;
 use crate::settings::{SHARDS_PER_SERVER, Settings};
 use crate::steward::StewardThread;
@@ -62,9 +63,9 @@ pub enum Error {
     /// The manager's state cannot be read or written.
     #[error(transparent)]
     Database(#[from] DatabaseError),
-    /// The file that `init` has left cannot be removed.
+    /// The small files beside the database cannot be made or removed.
     #[error(
-        "cannot remove the file new-cluster from `data_dir`: {0}\n\
+        "cannot change the files in `data_dir`: {0}\n\
          hint: let the manager's account write to that directory"
     )]
     Mark(io::Error),
@@ -104,6 +105,8 @@ pub struct Service {
     /// With several managers, how long a leader may be silent before another takes over.
     takeover: Option<Duration>,
     new_cluster: NewClusterMark,
+    /// None if the state is in etcd.
+    origin: Option<Origin>,
     poll: mio::Poll,
     links: Links,
     address: SocketAddr,
@@ -169,6 +172,7 @@ impl Service {
             takeover: (config.etcd.as_ref())
                 .map(|etcd| Duration::from_secs(etcd.takeover_seconds.get().into())),
             new_cluster: NewClusterMark::of(&config.data_dir),
+            origin: (config.etcd.is_none()).then(|| Origin(config.data_dir.clone())),
             poll,
             links,
             address,
@@ -285,11 +289,25 @@ impl Service {
             self.new_cluster.clear().map_err(Error::Mark)?;
         } else if state.meta.is_blank {
             tracing::error!(
-                "the database is empty, so this manager changes nothing; check `data_dir` and \
-                 [etcd], or restore a back-up"
+                "the database is empty, so this manager recovers; check `data_dir` and [etcd], or \
+                 restore a back-up"
             );
         }
+        self.check_origin(&mut state)?;
         Ok(state)
+    }
+
+    fn check_origin(&mut self, state: &mut State) -> Result<(), Error> {
+        let Some(origin) = &self.origin else {
+            return Ok(());
+        };
+        if state.meta.origin.is_some_and(|it| !origin.has(it)) {
+            tracing::warn!("the manager's state is a copy, and may be old; see docs/MANAGER.md");
+            state.doubt(&self.admins);
+        }
+        state.meta.origin = origin.mark().map_err(Error::Mark)?;
+        self.database.commit(&state.take_changes())?;
+        origin.retain(state.meta.origin).map_err(Error::Mark)
     }
 
     /// Forgets the state, with whatever was yet to be said, and sends the callers to look for the
@@ -436,8 +454,11 @@ impl Service {
         self.links.limit_frames(link, MAX_REQUEST_BYTES);
         if !manager.registry().is_registered(&key) && key != self.key.public() {
             tracing::debug!(%address, %key, "an unknown peer has connected");
-            self.links
-                .limit_frames(link, MAX_UNKNOWN_PEER_REQUEST_BYTES);
+            // A recovery may lack a server, whose report is long.
+            if manager.registry().is_current() {
+                self.links
+                    .limit_frames(link, MAX_UNKNOWN_PEER_REQUEST_BYTES);
+            }
             self.lingering.push_back((now + LINGER, link));
         }
 

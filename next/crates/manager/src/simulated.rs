@@ -31,10 +31,22 @@ pub struct SimulatedSettings {
 #[derive(Clone, Debug, Default)]
 pub struct DatabaseCopy(BTreeMap<Vec<u8>, Vec<u8>>);
 
+/// How a database has come to a manager.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Provenance {
+    /// The manager cannot tell it from its own: it is that, or a snapshot of a disk or of etcd.
+    Snapshot,
+    /// Its directory was copied.
+    Copy,
+    /// `manager restore` has made it.
+    Backup,
+}
+
 /// A manager without sockets, a clock or a disk. Its own key is also its admin's.
 pub struct Simulated {
     manager: Manager,
     key: NodeKey,
+    admins: Vec<PublicKey>,
     settings: SimulatedSettings,
     rows: DatabaseCopy,
     /// When the wall clock showed 1970.
@@ -46,10 +58,12 @@ impl Simulated {
     /// Starts a new cluster.
     pub fn new(key: NodeKey, settings: SimulatedSettings, now: Instant) -> Self {
         let state = State::of_new_cluster(key.public());
-        let manager = start(state, &key, settings, Duration::ZERO, now);
+        let admins = vec![key.public()];
+        let manager = start(state, &key, &admins, settings, Duration::ZERO, now);
         let mut simulated = Self {
             manager,
             key,
+            admins,
             settings,
             rows: DatabaseCopy::default(),
             origin: now,
@@ -59,6 +73,11 @@ impl Simulated {
         simulated
     }
 
+    /// Adds an admin to the manager's file, which it reads at its next start.
+    pub fn list_admin(&mut self, key: PublicKey) {
+        self.admins.push(key);
+    }
+
     /// All that has been committed.
     pub fn copy(&self) -> DatabaseCopy {
         self.rows.clone()
@@ -66,18 +85,27 @@ impl Simulated {
 
     /// Forgets all that is not committed, and every link. The caller starts a new steward.
     pub fn restart(&mut self, now: Instant) {
-        self.start_on(self.copy(), false, now);
+        self.start_on(self.copy(), Provenance::Snapshot, now);
     }
 
-    /// The same on another database, of which the manager is told if it `is_restored`.
-    pub fn start_on(&mut self, copy: DatabaseCopy, is_restored: bool, now: Instant) {
+    /// The same on another database.
+    pub fn start_on(&mut self, copy: DatabaseCopy, provenance: Provenance, now: Instant) {
         let rows = Vec::from_iter(copy.0.clone());
         let mut state =
             State::load(&rows, self.key.public()).expect("the rows are this manager's own");
-        if is_restored {
-            state.begin_recovery();
+        match provenance {
+            Provenance::Snapshot => {}
+            Provenance::Copy => state.doubt(&self.admins),
+            Provenance::Backup => state.begin_recovery(),
         }
-        self.manager = start(state, &self.key, self.settings, now - self.origin, now);
+        self.manager = start(
+            state,
+            &self.key,
+            &self.admins,
+            self.settings,
+            now - self.origin,
+            now,
+        );
         self.rows = copy;
         self.commands.clear();
     }
@@ -149,6 +177,7 @@ impl Simulated {
 fn start(
     state: State,
     key: &NodeKey,
+    admins: &[PublicKey],
     given: SimulatedSettings,
     wall_clock: Duration,
     now: Instant,
@@ -162,12 +191,5 @@ fn start(
         max_provisioned_percent: None,
         shards_per_server: given.shards_per_server,
     };
-    Manager::new(
-        state,
-        key.clone(),
-        &[key.public()],
-        settings,
-        wall_clock,
-        now,
-    )
+    Manager::new(state, key.clone(), admins, settings, wall_clock, now)
 }

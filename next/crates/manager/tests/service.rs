@@ -203,7 +203,8 @@ fn a_new_cluster_keeps_no_row_of_a_manager_that_found_the_database_empty() {
     load_or_create_key(&directory.path().join("manager.key")).unwrap();
     let manager = Running::start(directory.path());
     // The response follows the commit of the start.
-    manager.client(ADMIN).list_servers().unwrap();
+    let refused = manager.client(ADMIN).list_servers().unwrap_err();
+    assert_eq!(refused.refusal(), Some(RefusalKind::Unavailable));
     manager.stop();
 
     mark.set().unwrap();

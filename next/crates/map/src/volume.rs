@@ -55,6 +55,8 @@ pub struct Volume {
     pub is_deleted: bool,
     /// Who may use a shared log.
     pub grants: Grants,
+    /// What the admin calls the volume, for a restored manager to relearn.
+    pub name: String,
 }
 
 /// A process that holds or closes a volume.

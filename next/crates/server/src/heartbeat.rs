@@ -19,6 +19,7 @@ use mio::Waker;
 use stonework_control::{Error, HeartbeatReport, ManagerClient, ManagerCommands, RefusalKind};
 use stonework_map::{Incarnation, NodeKey, Orders, PublicKey};
 
+use crate::enrolment::EnrolmentFile;
 use crate::revocations::RevocationFile;
 
 /// The manager sets the pace of the calls by delaying its response. This pause only keeps a manager
@@ -56,6 +57,7 @@ impl Heartbeat {
     pub(crate) fn start(
         manager: ManagerClient,
         revocations: RevocationFile,
+        enrolment: EnrolmentFile,
         own_key: (PathBuf, NodeKey),
         waker: Arc<Waker>,
     ) -> io::Result<Self> {
@@ -65,6 +67,7 @@ impl Heartbeat {
             manager: manager.with_timeout(CALL_TIMEOUT),
             own_key: Some(own_key),
             revocations,
+            enrolment,
             wanted_revocations_after: None,
             incarnation: Incarnation::default(),
             last_error: None,
@@ -127,6 +130,7 @@ struct ManagerCaller {
     /// The server's key and its file, until the key has been destroyed there.
     own_key: Option<(PathBuf, NodeKey)>,
     revocations: RevocationFile,
+    enrolment: EnrolmentFile,
     wanted_revocations_after: Option<u64>,
     /// That of the last report.
     incarnation: Incarnation,
@@ -144,6 +148,7 @@ impl ManagerCaller {
         }
         self.revocations
             .show_in(&mut report, self.wanted_revocations_after);
+        report.enrolment = self.enrolment.get();
 
         let commands = self.manager.heartbeat(report);
         match commands.and_then(|commands| self.verify(commands)) {
@@ -199,6 +204,9 @@ impl ManagerCaller {
             .map(|revocation| revocation.key)
             .collect();
         self.revocations.keep(revocations);
+        if let Some(enrolment) = commands.enrolment.take() {
+            self.enrolment.keep(*enrolment);
+        }
         self.wanted_revocations_after = commands.wanted_revocations_after;
         Ok(Answer {
             incarnation: self.incarnation,

@@ -11,6 +11,7 @@ mod accusations;
 mod admission;
 mod backlog;
 mod config;
+mod enrolment;
 mod error;
 mod heartbeat;
 mod metrics;
@@ -37,6 +38,7 @@ use stonework_store::Store;
 use stonework_wire as wire;
 
 use crate::accusations::AccusationLog;
+use crate::enrolment::EnrolmentFile;
 use crate::heartbeat::Heartbeat;
 use crate::metrics::Metrics;
 use crate::node::{Node, WAKER};
@@ -105,7 +107,13 @@ impl Server {
         let revocations = RevocationFile::load(&config.data_dir, &config.manager.key);
         let revoked = revocations.keys().collect();
         let own_key = (config.key_file.clone(), key.clone());
-        let heartbeat = Heartbeat::start(manager, revocations, own_key, waker)?;
+        let heartbeat = Heartbeat::start(
+            manager,
+            revocations,
+            EnrolmentFile::load(&config.data_dir, &config.manager.key),
+            own_key,
+            waker,
+        )?;
         tracing::info!(
             %address,
             key = %key.public(),

@@ -46,9 +46,9 @@ enum Command {
         /// Resume even if some servers have not sent their records by the end of the wait
         #[arg(long)]
         force: bool,
-        /// The manager's private key. Without it, --force needs most servers, since only they can
-        /// tell whether this admin is revoked. Other admins then wait for those servers
-        #[arg(long, value_name = "FILE", requires = "force")]
+        /// The manager's private key, which vouches for this admin. Without it, most servers must
+        /// have reported, since only they can tell whether an admin is revoked
+        #[arg(long, value_name = "FILE")]
         manager_key: Option<PathBuf>,
         /// How long to wait for the servers' records
         #[arg(long, default_value_t = 60, value_name = "SECONDS")]

@@ -25,12 +25,13 @@ const FORMAT_PREFIX: &str = "format-";
 /// store's bytes to it.
 pub(crate) const FORMAT: &str = "parts-1";
 /// The names that may be in a directory whose format file is missing.
-const OWN_PREFIXES: [&str; 6] = [
+const OWN_PREFIXES: [&str; 7] = [
     FORMAT_PREFIX,
     journal::FILE_NAME,
     slots::FILE_PREFIX,
     "owner-",
     "revocations",
+    "enrolment",
     "lost+found",
 ];
 

@@ -113,6 +113,7 @@ impl Rows {
             shares: facts.groups.iter().map(share).collect(),
             is_deleted: false,
             grants: Default::default(),
+            name: "v".into(),
         };
         Self {
             volume: sign(volume),
@@ -404,19 +405,19 @@ impl Manager {
     async fn relearn(self: Rc<Self>) {
         while !self.is_ready() {
             let session = Session::new(&self.context, self.credentials());
-            match relearn(&session, self.term).await {
+            match relearn(&session, self.term, session.volume().closing_quorum()).await {
                 Relearned::Record(volume) => self.adopt(volume),
-                Relearned::Proposal(volume) if mutant!(trusts_proposal) => {
-                    self.adopt(sign(*volume))
+                Relearned::Proposal(found) if mutant!(trusts_proposal) => {
+                    self.adopt(sign(found.volume))
                 }
                 // The members refuse the proposal if they have got later records since they answered.
-                Relearned::Proposal(volume) => {
+                Relearned::Proposal(found) => {
                     let is_outdated = || session.newest().revision > session.volume().revision;
                     let outdated = async {
                         session.changed().until(is_outdated).await;
                         self.adopt(session.newest());
                     };
-                    stonework_task::first(outdated, self.make(&session, *volume)).await;
+                    stonework_task::first(outdated, self.make(&session, found.volume)).await;
                 }
                 Relearned::Nothing => self.rows.borrow_mut().must_relearn = false,
             }

@@ -423,6 +423,7 @@ fn first_record(setup: Setup) -> Volume {
         shares: (0..setup.groups as u32).map(share).collect(),
         is_deleted: false,
         grants: Default::default(),
+        name: "v".into(),
     }
 }
 

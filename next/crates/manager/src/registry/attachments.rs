@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use stonework_control::{AttachmentId, Capability};
+use stonework_control::{Attachment, AttachmentId, Capability};
 use stonework_ledger::next::{claim, grant};
 use stonework_map::{Access, Credentials, Incarnation, Mode, PublicKey, Volume, VolumeId};
 
@@ -71,6 +71,33 @@ impl Registry {
 
     pub(crate) fn capability(&self, id: AttachmentId) -> Capability {
         Capability::derive(&self.key, self.state.attachments[&id].volume, id)
+    }
+
+    /// The [`Proof::tag`](stonework_control::Proof::tag) of an attachment of the node with this key.
+    pub(crate) fn tag(&self, attachment: &Attachment, node: &PublicKey) -> blake3::Hash {
+        let Attachment {
+            id,
+            volume,
+            access,
+            is_standby,
+            proof,
+            ..
+        } = attachment;
+        let facts = (
+            id,
+            volume,
+            access,
+            is_standby,
+            &proof.node,
+            proof.role,
+            proof.epoch,
+            node,
+        );
+        let secret = blake3::derive_key("stonework 1 attachment proof", &self.key.seed());
+        blake3::keyed_hash(
+            &secret,
+            &borsh::to_vec(&facts).expect("writing to memory cannot fail"),
+        )
     }
 
     /// The credentials of the attachment's volume, with its grant if it may need one.
@@ -142,29 +169,54 @@ impl Registry {
         self.want_fence(volume);
     }
 
-    /// The volume's record names the node as its user, which shows that the node has an attachment.
-    pub(crate) fn adopt_attachment(&mut self, id: AttachmentId, volume: VolumeId, node: String) {
-        tracing::info!(%volume, node, "relearned an attachment");
-        let entry = AttachmentEntry::new(volume, node, Access::Exclusive);
+    /// The node has proved that a lost manager gave it this attachment.
+    pub(crate) fn adopt_attachment(&mut self, id: AttachmentId, mut entry: AttachmentEntry) {
+        // It may have had a process.
+        entry.claim.number = 1;
+        tracing::info!(volume = %entry.volume, node = entry.node, "relearned an attachment");
         self.set_attachment(id, Some(entry));
     }
 
+    /// A standby that the volume's record names as its user has taken over.
+    pub(super) fn relearn_takeover(&mut self, volume: VolumeId) {
+        let is_user = |node: &String| self.volume(volume).is_used_by(&self.nodes[node].key);
+        let promoted = self
+            .attached(volume)
+            .find(|(_, it)| it.is_standby && is_user(&it.node));
+        if let Some((id, standby)) = promoted {
+            let entry = AttachmentEntry::new(volume, standby.node.clone(), Access::Exclusive);
+            self.adopt_attachment(id, entry);
+        }
+    }
+
     /// Forgets the attachments that may have ended between the state's record and this later one. Within
-    /// an epoch the record lists those. A holder or a standby must also prove that it is still the user,
-    /// if the volume has one.
-    pub(super) fn forget_doubtful_attachments(&mut self, later: &Volume) {
-        let is_doubtful = |&(id, entry): &(AttachmentId, &AttachmentEntry)| {
-            let known = self.state.volume(later.id);
-            let may_hold = entry.access == Access::Exclusive || entry.is_standby;
-            later.grants.epoch != known.grants.epoch
-                || later.grants.fenced.contains(&id)
+    /// an epoch the record lists those.
+    pub(super) fn forget_ended_attachments(&mut self, later: &Volume) {
+        let may_have_ended = |id: &AttachmentId| {
+            later.grants.epoch != self.state.volume(later.id).grants.epoch
+                || later.grants.fenced.contains(id)
                 || later.is_deleted
-                || may_hold && later.generation != known.generation && later.log.sharing.is_none()
         };
-        let doubtful = self.attached(later.id).filter(is_doubtful);
-        for id in Vec::from_iter(doubtful.map(|(id, _)| id)) {
+        let ended = self
+            .attached(later.id)
+            .map(|(id, _)| id)
+            .filter(may_have_ended);
+        for id in Vec::from_iter(ended) {
             self.forget_attachment(id);
         }
+    }
+
+    /// An admin decides who has the volume, so whatever a lost manager has given out must end.
+    pub(crate) fn end_unknown_attachments(&mut self, volume: VolumeId) {
+        if !self.volumes[&volume].has_unknown_grants {
+            return;
+        }
+        let user = self.volume(volume).user;
+        let has_unknown_user =
+            user.is_some_and(|it| it.key != self.meta.manager) && self.holder(volume).is_none();
+        let entry = self.want(volume);
+        entry.must_void_unknown_grants = true;
+        entry.needs_fence |= has_unknown_user;
     }
 
     pub(super) fn index_attachment(&mut self, id: AttachmentId) {

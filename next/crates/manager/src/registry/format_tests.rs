@@ -29,7 +29,7 @@ fn the_bytes_of_the_rows_are_pinned() {
 
     let rows = Vec::from_iter(rows.into_iter().map(|(key, value)| (key, value.unwrap())));
     assert_eq!(State::load(&rows, key(1)).unwrap().meta, meta());
-    assert_eq!(&hash.to_hex()[..16], "0d03851860d24cdf");
+    assert_eq!(&hash.to_hex()[..16], "2c8b591cef3956de");
 }
 
 /// A row in each table.
@@ -94,6 +94,12 @@ fn meta() -> Meta {
         is_recovering: true,
         is_blank: false,
         resumed_at: 9,
+        checked_term: Term(10),
+        origin: Some(11),
+        doubts: Doubts {
+            admins: [key(12)].into(),
+            later_groups: [GroupId(13)].into(),
+        },
     }
 }
 
@@ -156,6 +162,8 @@ fn volume_entry() -> VolumeEntry {
         is_deleted: false,
         ended_attachments: vec![AttachmentId(2)],
         has_unknown_grants: true,
+        must_void_unknown_grants: false,
+        has_doubtful_name: true,
         needs_fence: false,
         fenced_at: 3,
         exposed_log: Some(LogId(4)),
@@ -228,6 +236,7 @@ fn volume() -> Volume {
             quota_parts: 21,
         }],
         is_deleted: false,
+        name: "v".into(),
         grants: Grants {
             epoch: 22,
             fenced: vec![AttachmentId(23)],

@@ -12,10 +12,12 @@
 
 mod attachments;
 mod checksum;
+mod doubts;
 mod events;
 #[cfg(test)]
 mod format_tests;
 mod group_volumes;
+mod relearning;
 mod state;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -39,7 +41,7 @@ pub(crate) use self::state::{
 use self::state::{IdempotencyKey, RetiredKey, Stored};
 use crate::audit::audit;
 use crate::database::Change;
-use crate::names::{self, UNNAMED, UNNAMED_VOLUME};
+use crate::names;
 
 /// Far more requests than can be applied while one caller looks for the leader.
 const MAX_IDEMPOTENCY_KEYS: u64 = 32_768;
@@ -50,9 +52,6 @@ const NO_REQUEST: u128 = u128::MAX;
 /// A term is a time in milliseconds, and its numbers begin at this multiple of it. That is more than a
 /// manager can use in the time, and stays within the integers that JSON keeps exact.
 const NUMBERS_PER_TERM: u64 = 1024;
-
-/// A recovery leaves out so many ids of groups and servers, which nobody may have shown.
-const IDS_PER_RECOVERY: u32 = 1 << 16;
 
 /// Whose a key is. This decides which requests the key may make.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -84,6 +83,8 @@ pub(crate) struct Registry {
     volume_names: BTreeMap<String, VolumeId>,
     /// The volumes whose records are not deletions.
     kept_volumes: BTreeSet<VolumeId>,
+    /// The volumes that have a record from before this term, and whose logs have not been asked since.
+    unchecked: BTreeSet<VolumeId>,
     group_volumes: BTreeMap<GroupId, GroupVolumes>,
     server_logs: BTreeMap<ServerId, ServerLogs>,
     volume_attachments: BTreeMap<VolumeId, VolumeAttachments>,
@@ -110,6 +111,7 @@ impl Registry {
         // Another manager may have signed records since this one last asked the logs.
         if state.meta.is_recovering {
             state.begin_recovery();
+            state.doubt_admins(admins);
         }
 
         let servers =
@@ -128,6 +130,7 @@ impl Registry {
             listed_admins: admins.to_vec(),
             volume_names: BTreeMap::new(),
             kept_volumes: BTreeSet::new(),
+            unchecked: BTreeSet::new(),
             group_volumes: (state.groups.keys())
                 .map(|&id| (id, GroupVolumes::default()))
                 .collect(),
@@ -150,8 +153,6 @@ impl Registry {
         for id in Vec::from_iter(registry.state.attachments.keys().copied()) {
             registry.index_attachment(id);
         }
-        let kept = registry.kept_volumes.iter().copied();
-        registry.events.extend(kept.map(Event::RecordWanted));
         registry
     }
 
@@ -190,6 +191,7 @@ impl Registry {
             meta.first_number = meta.last_number;
         }
         self.state.meta.term = term;
+        self.unchecked.clone_from(&self.kept_volumes);
     }
 
     /// Whether the state is not known to be out of date.
@@ -504,6 +506,7 @@ impl Registry {
         let entry = self.state.servers.edit(&id);
         entry.name = name;
         entry.domain = domain;
+        self.events.push(Event::CommandsChanged);
     }
 
     pub(crate) fn set_intent(&mut self, id: ServerId, intent: Intent) {
@@ -719,6 +722,9 @@ impl Registry {
             since: epoch,
         };
         let members = servers.iter().map(seat).collect();
+        if self.doubts_admins() {
+            self.state.meta.doubts.later_groups.insert(id);
+        }
         self.sign_group(Group {
             id,
             revision: 1,
@@ -832,8 +838,19 @@ impl Registry {
     /// The same, for a change. What is wanted of an old record could undo a later one.
     pub(crate) fn find_volume_to_change(&self, name: &str) -> Result<VolumeId, Refusal> {
         let id = self.find_volume(name)?;
-        if !self.state.volumes[&id].needs_relearning {
-            return Ok(id);
+        self.check_relearned(id)?;
+        self.check_name_is_confirmed(id)?;
+        Ok(id)
+    }
+
+    pub(crate) fn check_relearned(&self, id: VolumeId) -> Result<(), Refusal> {
+        let VolumeEntry {
+            name,
+            needs_relearning,
+            ..
+        } = &self.state.volumes[&id];
+        if !needs_relearning {
+            return Ok(());
         }
         let message =
             format!("since the restore, too few servers have told what they know of {name}");
@@ -1011,7 +1028,10 @@ impl Registry {
         }
         let unvoided = entry.ended_attachments.len();
         entry.note_grants(&volume);
-        if !is_fence && entry.ended_attachments.len() < unvoided {
+        if !is_fence
+            && (entry.ended_attachments.len() < unvoided
+                || volume.grants.epoch != entry.record.grants.epoch)
+        {
             entry.fenced_at = volume.revision;
         }
         entry.proposed_space.clear();
@@ -1021,7 +1041,12 @@ impl Registry {
 
     pub(crate) fn rename_volume(&mut self, id: VolumeId, name: String) {
         let entry = self.state.volumes[&id].clone();
-        self.put_volume(VolumeEntry { name, ..entry });
+        self.put_volume(VolumeEntry {
+            name,
+            has_doubtful_name: false,
+            ..entry
+        });
+        self.events.push(Event::RecordWanted(id));
         self.tell_attached(id);
     }
 
@@ -1092,108 +1117,6 @@ impl Registry {
                 self.server_logs.entry(server).or_default().remove(volume);
             }
         }
-    }
-
-    // Recovery. The callers have checked that each record is newer than the state's.
-
-    /// A record has shown that the state is an old copy. The proposals of this term followed old
-    /// records, so another term begins.
-    pub(crate) fn note_stale(&mut self, wall_clock_ms: u64) {
-        tracing::error!("the manager's state is an old copy, so it recovers; see docs/MANAGER.md");
-        self.state.begin_recovery();
-        self.begin_term(wall_clock_ms);
-        self.events.push(Event::FoundStale);
-        self.events.push(Event::CommandsChanged);
-        self.events
-            .extend(self.kept_volumes.iter().copied().map(Event::RecordWanted));
-    }
-
-    /// The key is refused at once. What the key held is taken from it when the recovery ends.
-    pub(crate) fn adopt_revocation(&mut self, revocation: &Verified<Revocation>) {
-        tracing::warn!(name = revocation.name, key = %revocation.key, "relearned that a key was revoked or changed");
-        self.keep_revocation(revocation);
-        self.events.push(Event::RevocationRelearned);
-    }
-
-    pub(crate) fn adopt_group(&mut self, record: Verified<Group>) {
-        for (_, seat) in record.sources() {
-            self.adopt_server(&seat.endpoint);
-        }
-        self.state.meta.last_group = self.state.meta.last_group.max(record.id.0);
-        self.put_group(record);
-    }
-
-    /// Registers a server that is unknown, or gives it this key in place of one that is retired.
-    fn adopt_server(&mut self, endpoint: &Endpoint) {
-        let Endpoint {
-            server: id, key, ..
-        } = *endpoint;
-        let is_free = !self.is_registered(&key) && !self.state.retired_keys.contains_key(&key);
-        match self.state.servers.get(&id) {
-            Some(known) if is_free && !self.is_registered(&known.key) => {
-                self.state.servers.edit(&id).key = key;
-            }
-            Some(_) => return,
-            None => {
-                let (name, domain) = (
-                    format!("{UNNAMED}server-{id}"),
-                    format!("{UNNAMED}domain-{id}"),
-                );
-                let mut entry = ServerEntry::new(name, key, domain, self.state.meta.scrub);
-                entry.address = Some(endpoint.address.clone());
-                self.state.servers.insert(id, entry);
-                self.state.meta.last_server = self.state.meta.last_server.max(id.0);
-            }
-        }
-        if is_free {
-            self.principals.insert(key, Principal::Server(id));
-        }
-        self.events.push(Event::ServerRegistered(id));
-    }
-
-    /// Takes a record whose groups are known, in place of the state's and of all that was wanted.
-    pub(crate) fn adopt_volume(&mut self, record: Verified<Volume>) {
-        let id = record.id;
-        let old = self.state.volumes.get(&id);
-        let name = match old {
-            Some(old) if !old.is_deleted || record.is_deleted => old.name.clone(),
-            _ => format!("{UNNAMED_VOLUME}{id}"),
-        };
-        let is_same_generation = old.is_some_and(|old| old.record.generation == record.generation);
-        let mut entry = VolumeEntry::new(name, record.clone());
-        entry.needs_relearning = !entry.is_deleted;
-        entry.needs_fence = is_same_generation && old.is_some_and(|old| old.needs_fence);
-
-        self.forget_doubtful_attachments(&record);
-        self.put_volume(entry);
-        self.events.push(Event::RecordWanted(id));
-    }
-
-    /// A proposal that a lost manager may have signed has been stored again in this term.
-    pub(crate) fn adopt_proposal(&mut self, volume: Volume) {
-        self.adopt_volume(self.sign(volume));
-    }
-
-    /// The volume's log knows of no later record, and will take none from an earlier term.
-    pub(crate) fn note_relearned(&mut self, id: VolumeId) {
-        self.want(id).needs_relearning = false;
-    }
-
-    pub(crate) fn end_recovery(&mut self) {
-        assert!(self.state.meta.is_recovering);
-        let meta = &mut self.state.meta;
-        // Two restores of one back-up must not give out the same ids either.
-        let leap = IDS_PER_RECOVERY + (meta.term.0 % u64::from(IDS_PER_RECOVERY)) as u32;
-        meta.last_group += leap;
-        meta.last_server += leap;
-        meta.resumed_at = meta.first_number;
-        meta.is_recovering = false;
-        for id in &self.kept_volumes {
-            self.state.volumes.edit(id).has_unknown_grants = true;
-        }
-        self.doubt_claims();
-        self.events
-            .extend(self.kept_volumes.iter().copied().map(Event::RecordWanted));
     }
 }
 

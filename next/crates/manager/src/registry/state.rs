@@ -22,6 +22,7 @@ use stonework_map::{
 use super::checksum::Checksum;
 use crate::database::{Change, DatabaseError, Row};
 use crate::domains;
+use crate::names::UNNAMED;
 
 /// The key of the row of [`Meta`]. Each format of the rows has its own, so that a release refuses
 /// the others.
@@ -46,10 +47,25 @@ pub(crate) struct Meta {
     pub(crate) first_number: u64,
     /// The state is known to be out of date.
     pub(crate) is_recovering: bool,
-    /// The database was empty, and not that of a new cluster.
+    /// The database was empty, and not that of a new cluster, and no server has been found since.
     pub(crate) is_blank: bool,
     /// Where `last_number` leapt to when the last recovery ended.
     pub(crate) resumed_at: u64,
+    /// The last term that has checked every log. No proposal of an earlier term has been signed, unless
+    /// the state has its record.
+    pub(crate) checked_term: Term,
+    /// See [`crate::origin`].
+    pub(crate) origin: Option<u128>,
+    pub(crate) doubts: Doubts,
+}
+
+/// The rights that a copy of the state may have outlived. See [`super::doubts`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Doubts {
+    /// The admins whose revocations the state may lack.
+    pub(crate) admins: BTreeSet<PublicKey>,
+    /// The groups that were founded since, whose members need not have those revocations either.
+    pub(crate) later_groups: BTreeSet<GroupId>,
 }
 
 /// A record that this manager has signed or verified. The database's checksum stands in for the
@@ -162,6 +178,10 @@ pub(crate) struct VolumeEntry {
     pub(crate) ended_attachments: Vec<AttachmentId>,
     /// A lost manager may have given out grants of the record's epoch.
     pub(crate) has_unknown_grants: bool,
+    /// An admin has attached or detached the volume since, without knowing of those.
+    pub(crate) must_void_unknown_grants: bool,
+    /// A lost manager may have given the name to another volume, and no admin has confirmed it since.
+    pub(crate) has_doubtful_name: bool,
     /// A writer's attachment has ended, and no record has deposed it yet.
     pub(crate) needs_fence: bool,
     /// The revision of the last such record that fenced a log, or of one that voided a grant, or 0.
@@ -187,6 +207,8 @@ impl VolumeEntry {
             is_deleted: record.is_deleted,
             ended_attachments: Vec::new(),
             has_unknown_grants: false,
+            must_void_unknown_grants: false,
+            has_doubtful_name: false,
             needs_fence: false,
             fenced_at: 0,
             exposed_log: None,
@@ -205,18 +227,29 @@ impl VolumeEntry {
                 || self.needs_fence
                 || !self.ended_attachments.is_empty()
                 || self.needs_new_epoch()
+                || self.claimed_name() != record.name
                 || (self.size_bytes, self.limits) != (record.size_bytes, record.limits))
+    }
+
+    /// The volume's name, even if a recovery has withheld it because another volume has it too.
+    pub(crate) fn claimed_name(&self) -> &str {
+        match self.name.starts_with(UNNAMED) {
+            true => &self.record.name,
+            false => &self.name,
+        }
     }
 
     /// Whether a grant that nobody knows of could be used.
     pub(crate) fn needs_new_epoch(&self) -> bool {
-        self.has_unknown_grants && self.record.log.sharing.is_some()
+        self.has_unknown_grants
+            && (self.must_void_unknown_grants || self.record.log.sharing.is_some())
     }
 
     /// Forgets the grants that the next record voids.
     pub(super) fn note_grants(&mut self, next: &Volume) {
         let is_same_epoch = next.grants.epoch == self.record.grants.epoch && !next.is_deleted;
         self.has_unknown_grants &= is_same_epoch;
+        self.must_void_unknown_grants &= is_same_epoch;
         (self.ended_attachments).retain(|id| is_same_epoch && !next.grants.fenced.contains(id));
     }
 
@@ -427,6 +460,9 @@ impl State {
             is_recovering: true,
             is_blank: true,
             resumed_at: 0,
+            checked_term: Term(0),
+            origin: None,
+            doubts: Doubts::default(),
         });
         if meta.manager != manager {
             return Err(DatabaseError::OtherKey(meta.manager));
@@ -477,7 +513,33 @@ impl State {
         }
         let kept = self.volumes.iter().filter(|(_, it)| !it.record.is_deleted);
         for id in kept.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.volumes.edit(&id).needs_relearning = true;
+            let entry = self.volumes.edit(&id);
+            entry.needs_relearning = true;
+            // The unknown attachments have until the recovery's end to be claimed.
+            entry.has_unknown_grants &= entry.must_void_unknown_grants;
+        }
+    }
+
+    /// The state is a copy, which may or may not be the newest. `listed` are the admins of the manager's file.
+    pub(crate) fn doubt(&mut self, listed: &[PublicKey]) {
+        self.doubt_admins(listed);
+        if !self.meta.is_recovering {
+            self.doubt_volumes();
+        }
+    }
+
+    pub(super) fn doubt_admins(&mut self, listed: &[PublicKey]) {
+        let joined = self.nodes.values().filter(|it| it.role == Role::Admin);
+        let admins = joined.map(|it| &it.key).chain(listed);
+        self.meta.doubts.admins.extend(admins);
+    }
+
+    pub(super) fn doubt_volumes(&mut self) {
+        let kept = self.volumes.iter().filter(|(_, it)| !it.record.is_deleted);
+        for id in Vec::from_iter(kept.map(|(&id, _)| id)) {
+            let entry = self.volumes.edit(&id);
+            entry.has_unknown_grants = true;
+            entry.has_doubtful_name = true;
         }
     }
 

@@ -6,7 +6,7 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use stonework_control::{Attachment, AttachmentId, Attachments, Refusal, RefusalKind, Role};
+use stonework_control::{Attachment, AttachmentId, Attachments, Proof, Refusal, RefusalKind, Role};
 use stonework_map::{Access, Mode, Petition, VolumeId};
 
 use crate::audit::audit;
@@ -119,12 +119,18 @@ pub(crate) fn attach(
     }
 
     ended.into_iter().for_each(|id| registry.detach(id));
+    registry.end_unknown_attachments(volume);
     audit!(INFO, volume = name, node, mode = ?kind, "attached a volume");
     registry.attach(match kind {
         Kind::Plain(access) => AttachmentEntry::new(volume, node, access),
         Kind::Standby => AttachmentEntry::standby(volume, node),
     });
     Ok(volume)
+}
+
+/// Whether the later of two attachments of a volume could not have been made beside the earlier.
+pub(crate) fn conflict(earlier: &AttachmentEntry, later: &AttachmentEntry) -> bool {
+    earlier.node == later.node || !Kind::of(later).may_join(Kind::of(earlier))
 }
 
 /// The other nodes' attachments that cannot stay beside a new one of this kind.
@@ -145,7 +151,7 @@ pub(crate) fn take_over(registry: &mut Registry, id: AttachmentId) -> Result<(),
     match Kind::of(entry) {
         Kind::Plain(Access::Exclusive) => {}
         Kind::Standby => {
-            registry.find_volume_to_change(&registry.volumes[&entry.volume].name)?;
+            registry.check_relearned(entry.volume)?;
             registry.promote_standby(id);
         }
         Kind::Plain(_) => {
@@ -226,6 +232,7 @@ pub(crate) fn detach(
     for id in Vec::from_iter(meant.map(|(id, _)| id)) {
         registry.detach(id);
     }
+    registry.end_unknown_attachments(volume);
     Ok(volume)
 }
 
@@ -243,6 +250,9 @@ pub(crate) fn find(
             volume,
         ))
     });
+    if let Some((_, volume)) = own {
+        registry.check_name_is_confirmed(volume)?;
+    }
     own.ok_or_else(|| {
         let message = format!(
             "no volume named {} is attached to {node}",
@@ -281,7 +291,7 @@ pub(crate) fn describe(registry: &Registry, id: AttachmentId) -> Attachment {
         ..
     } = registry.attachments[&id];
     let entry = &registry.volumes[&volume];
-    Attachment {
+    let mut attachment = Attachment {
         id,
         volume,
         name: entry.name.clone(),
@@ -290,5 +300,13 @@ pub(crate) fn describe(registry: &Registry, id: AttachmentId) -> Attachment {
         is_standby,
         news: registry.news(volume),
         is_unopened: entry.needs_fence || !entry.record.is_used_by(&registry.nodes[node].key),
-    }
+        proof: Proof {
+            node: node.clone(),
+            role: registry.nodes[node].role,
+            epoch: entry.record.grants.epoch,
+            tag: [0; 32],
+        },
+    };
+    attachment.proof.tag = registry.tag(&attachment, &registry.nodes[node].key).into();
+    attachment
 }

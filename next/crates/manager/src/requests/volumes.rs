@@ -95,6 +95,7 @@ pub(crate) fn create(
         shares: groups.into_iter().map(share).collect(),
         is_deleted: false,
         grants: Default::default(),
+        name: name.clone(),
     };
     volume.log = LogPlacer {
         registry,

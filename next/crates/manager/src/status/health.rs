@@ -169,6 +169,14 @@ impl<'a> HealthReport<'a> {
         notes.extend(entries.filter(|it| it.is_deleted).take(MAX_LISTED).map(|it| {
             format!("the deletion of {} waits for its servers, and its hosts are not fenced yet", it.name)
         }));
+        let names = self.registry.volume_names().iter();
+        let doubtful = names.filter(|&(_, &id)| self.registry.doubts_name(id));
+        let doubtful = names::list(doubtful.map(|(name, _)| name.as_str()));
+        if !doubtful.is_empty() {
+            notes.push(format!(
+                "these names wait for `stonework manager confirm`: {doubtful}"
+            ));
+        }
 
         Status {
             health: healths

@@ -9,7 +9,6 @@ mod thread;
 use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
-use std::time::Duration;
 
 use stonework_ledger::{self as ledger, Relearned};
 use stonework_map::{
@@ -24,9 +23,6 @@ pub(crate) use self::thread::StewardThread;
 /// What all the closes together may take.
 const MEMORY_BYTES: usize = 256 << 20;
 
-/// A record needs only 2f+1 members, so it must not wait long for the q that a check needs.
-const CHECK_PATIENCE: Duration = Duration::from_millis(500);
-
 /// What the manager wants of its steward. It must not be passed on before the manager's changes of the
 /// same turn are durable.
 #[derive(Clone, Debug)]
@@ -35,9 +31,8 @@ pub enum StewardCommand {
     /// volume's log. The number is that of the members that the end of a close needs.
     Propose(Credentials, Box<Signed<Proposal>>, usize),
     /// Ask the log of these credentials what it knows, in place of any earlier request.
-    Relearn(Credentials, Term),
-    /// The same for a manager that has no reason to doubt its record, and so does not wait long.
-    Check(Credentials, Term),
+    /// So many members must answer.
+    Relearn(Credentials, Term, usize),
     /// Open the volume, close its log and release it.
     Settle(Credentials),
     /// Give that up.
@@ -108,14 +103,9 @@ impl Steward {
                 );
                 self.rounds.insert(id, self.spawn(driver, work));
             }
-            StewardCommand::Relearn(credentials, term) => {
+            StewardCommand::Relearn(credentials, term, quorum) => {
                 let id = credentials.volume.id;
-                let work = relearn(Session::new(context, credentials), term);
-                self.rounds.insert(id, self.spawn(driver, work));
-            }
-            StewardCommand::Check(credentials, term) => {
-                let id = credentials.volume.id;
-                let work = check(Session::new(context, credentials), term);
+                let work = relearn(Session::new(context, credentials), term, quorum);
                 self.rounds.insert(id, self.spawn(driver, work));
             }
             StewardCommand::Settle(credentials) => {
@@ -167,18 +157,8 @@ impl Steward {
     }
 }
 
-async fn relearn(session: Session, term: Term) -> StewardReport {
-    relearned(&session, term, ledger::relearn(&session, term).await)
-}
-
-async fn check(session: Session, term: Term) -> StewardReport {
-    match ledger::check(&session, term, CHECK_PATIENCE).await {
-        Relearned::Record(newer) => StewardReport::Outdated(newer),
-        found => relearned(&session, term, found),
-    }
-}
-
-fn relearned(session: &Session, term: Term, found: Relearned) -> StewardReport {
+async fn relearn(session: Session, term: Term, quorum: usize) -> StewardReport {
+    let found = ledger::relearn(&session, term, quorum).await;
     let (volume, revision) = (session.volume().id, session.volume().revision);
     StewardReport::Relearned {
         volume,

@@ -115,7 +115,7 @@ fn a_late_delete_is_refused_though_an_old_copy_has_set_the_count_back() {
         })
         .unwrap();
     let late = world.stamped(delete());
-    world.start_manager_on(copy, false);
+    world.start_manager_on(copy, Provenance::Snapshot);
     assert_eq!(world.call("manager", late), Err(RefusalKind::Overtaken));
 }
 
@@ -123,9 +123,9 @@ fn a_late_delete_is_refused_though_an_old_copy_has_set_the_count_back() {
 fn a_late_resume_does_not_end_a_later_recovery() {
     let mut world = World::with_volume(6);
     let backup = world.manager.copy();
-    world.start_manager_on(backup.clone(), true);
+    world.start_manager_on(backup.clone(), Provenance::Backup);
     let late = world.stamped(AdminRequest::Resume { force: true });
-    world.start_manager_on(backup, true);
+    world.start_manager_on(backup, Provenance::Backup);
     assert!(world.call("manager", late).is_err());
 }
 
@@ -148,7 +148,7 @@ fn a_restore_voids_tokens_and_the_admins_that_have_joined() {
     let join = invite(&mut world, "second", Role::Admin);
     world.call("second", join).unwrap();
     let join = invite(&mut world, "c", Role::Client);
-    world.start_manager_on(world.manager.copy(), true);
+    world.start_manager_on(world.manager.copy(), Provenance::Backup);
 
     let list = Request::Admin(AdminRequest::ListServers);
     assert_eq!(

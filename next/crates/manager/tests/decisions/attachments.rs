@@ -146,7 +146,6 @@ fn a_fence_holds_only_when_too_few_members_are_left_for_a_write() {
     world.detach("v");
     assert!(!world.record("v").log.is_fenced && !world.view("v").fence_holds);
 
-    world.restart_manager();
     world.start(0);
     world.run(10 * SECOND);
     assert!(world.record("v").log.is_fenced && !world.view("v").fence_holds);
@@ -155,6 +154,21 @@ fn a_fence_holds_only_when_too_few_members_are_left_for_a_write() {
     world.run(SECOND);
     assert!(world.view("v").fence_holds);
     world.start(2);
+    world.run_until(|world| world.record("v").is_idle());
+}
+
+#[test]
+fn a_detach_outlasts_a_restart_and_then_waits_for_q_members() {
+    let mut world = World::with_volume(6);
+    (0..4).for_each(|index| world.kill(index));
+    world.detach("v");
+    world.restart_manager();
+    for index in 0..3 {
+        assert!(world.record("v").user.is_some() && !world.view("v").fence_holds);
+        world.start(index);
+        world.run(10 * SECOND);
+    }
+    assert!(world.view("v").fence_holds);
     world.run_until(|world| world.record("v").is_idle());
 }
 

@@ -28,7 +28,7 @@ fn resize_on_an_old_copy(late: std::ops::Range<usize>) {
     let copy = world.manager.copy();
     world.commit(A, "v");
     let lost = world.record("v");
-    world.start_manager_on(copy, false);
+    world.start_manager_on(copy, Provenance::Snapshot);
     world.hold_heartbeats(60 * SECOND);
 
     deafen(&mut world, late);
@@ -48,9 +48,7 @@ fn an_old_copy_heeds_a_proposal_that_fewer_than_q_members_have_shown() {
     resize_on_an_old_copy(0..2);
 }
 
-/// An open bug: a record needs only 2f+1 members, so a check does not wait for q.
 #[test]
-#[should_panic(expected = "two records under one revision")]
 fn an_old_copy_signs_no_second_record_while_all_who_have_the_proposal_are_late() {
     let mut world = World::with_volume(6);
     let copy = world.manager.copy();
@@ -58,11 +56,13 @@ fn an_old_copy_signs_no_second_record_while_all_who_have_the_proposal_are_late()
     world.hold_heartbeats(60 * SECOND);
     deafen(&mut world, 0..3);
     resize(&mut world, 8 * MIB);
-    world.start_manager_on(copy, false);
+    world.start_manager_on(copy, Provenance::Snapshot);
     world.hold_heartbeats(60 * SECOND);
 
     deafen(&mut world, 3..6);
     resize(&mut world, 12 * MIB);
+    deafen(&mut world, 0..0);
+    world.run_until(|world| world.record("v").size_bytes == 12 * MIB);
 }
 
 #[test]
@@ -74,11 +74,17 @@ fn an_old_copy_confirms_no_detach_of_an_attachment_that_it_lacks() {
     world.open(A, "v");
     world.write(A, "v", 0, 4096, 1).unwrap();
     world.hosts[A].is_cut_off = true;
-    world.start_manager_on(copy, false);
+    world.start_manager_on(copy, Provenance::Snapshot);
     world.hold_heartbeats(10 * SECOND);
 
+    deafen(&mut world, 0..6);
     world.detach("v");
+    assert!(!world.view("v").fence_holds);
+    deafen(&mut world, 0..0);
     world.write(A, "v", 0, 4096, 2).unwrap();
+    assert!(!world.view("v").fence_holds);
+    world.run(20 * SECOND);
+    world.write(A, "v", 0, 4096, 3).unwrap();
     assert!(!world.view("v").fence_holds);
 }
 
@@ -139,7 +145,7 @@ fn a_former_member_stays_for_a_commit_that_an_old_copy_has_relearned() {
     world.run(5 * SECOND);
     assert!(has_former(&mut world));
 
-    world.start_manager_on(copy, false);
+    world.start_manager_on(copy, Provenance::Snapshot);
     world.hold_heartbeats(SECOND);
     world.run(5 * SECOND);
     world.admin(AdminRequest::Resume { force: false }).unwrap();

@@ -56,13 +56,9 @@ fn play(seed: u64) {
             3 => world.restart_manager(),
             4 => backup = world.manager.copy(),
             5 => {
-                world.start_manager_on(backup.clone(), true);
+                world.start_manager_on(backup.clone(), Provenance::Backup);
                 world.run(5 * SECOND);
-                world
-                    .admin(AdminRequest::Resume {
-                        force: down.is_some(),
-                    })
-                    .unwrap();
+                world.resume(down.is_some()).unwrap();
             }
             6 => {
                 let (name, drain) = (format!("s{server}"), rng.random());

@@ -7,11 +7,8 @@ use stonework_volume::Error;
 
 use crate::world::*;
 
-fn resume(world: &mut World, force: bool) -> Result<Reply, RefusalKind> {
-    world.admin(AdminRequest::Resume { force })
-}
-
 fn is_recovering(world: &mut World) -> bool {
+    world.vouch_for("manager");
     world
         .status()
         .reasons
@@ -25,14 +22,14 @@ fn a_restored_manager_serves_commits_and_changes_nothing_else_until_it_resumes()
     let backup = world.manager.copy();
     world.fill(A, "v", 1, 2).unwrap();
     world.commit(A, "v");
-    world.start_manager_on(backup, true);
+    world.start_manager_on(backup, Provenance::Backup);
 
     world.write(A, "v", MIB, 4096, 3).unwrap();
     world.commit(A, "v");
     assert_eq!(world.create("w", MIB), Err(RefusalKind::Unavailable));
     assert_eq!(world.attach(B, "v", true), Err(RefusalKind::Unavailable));
 
-    world.run_until(|world| resume(world, false).is_ok());
+    world.run_until(|world| world.resume(false).is_ok());
     world.attach(B, "v", true).unwrap();
     world.open(B, "v");
     assert_eq!(
@@ -44,7 +41,7 @@ fn a_restored_manager_serves_commits_and_changes_nothing_else_until_it_resumes()
 
 #[test]
 fn a_restore_gives_no_volume_back_to_a_host_that_has_lost_it() {
-    for is_restored in [true, false] {
+    for provenance in [Provenance::Backup, Provenance::Copy, Provenance::Snapshot] {
         let mut world = World::with_volume(6);
         let (backup, lost) = (world.manager.copy(), world.find(A, "v").unwrap().attachment);
         world.attach(B, "v", true).unwrap();
@@ -54,7 +51,7 @@ fn a_restore_gives_no_volume_back_to_a_host_that_has_lost_it() {
             world.record("v").generation,
         );
         let old_generation = stonework_map::Generation(2);
-        world.start_manager_on(backup, is_restored);
+        world.start_manager_on(backup, provenance);
 
         for after in [old_generation, generation] {
             assert!(
@@ -72,7 +69,7 @@ fn a_restore_gives_no_volume_back_to_a_host_that_has_lost_it() {
         }
         world.run(5 * SECOND);
         assert!(is_recovering(&mut world));
-        resume(&mut world, false).unwrap();
+        world.resume(false).unwrap();
         assert_eq!(
             world.find(B, "v").unwrap().attachment.capability,
             present.capability
@@ -90,16 +87,18 @@ fn an_old_copy_that_no_heartbeat_reaches_is_told_by_the_log() {
     world.commit(A, "v");
     world.run(SECOND);
     let revision = world.record("v").revision;
-    world.start_manager_on(copy, false);
+    world.start_manager_on(copy, Provenance::Snapshot);
     world.hold_heartbeats(10 * SECOND);
 
-    world
-        .admin(AdminRequest::ResizeVolume {
-            name: "v".into(),
-            size_bytes: 8 * MIB,
-            force: false,
-        })
-        .unwrap();
+    world.run(SECOND);
+    world.vouch_for("manager");
+    let (name, size_bytes, force) = ("v".into(), 8 * MIB, false);
+    let resize = AdminRequest::ResizeVolume {
+        name,
+        size_bytes,
+        force,
+    };
+    assert_eq!(world.admin(resize), Err(RefusalKind::Unavailable));
     assert_eq!(
         (world.record("v").revision, world.record("v").size_bytes),
         (revision, 4 * MIB)
@@ -113,7 +112,7 @@ fn an_old_copy_does_not_replace_a_record_of_which_the_log_has_only_the_proposal(
     let copy = world.manager.copy();
     world.commit(A, "v");
     let lost = world.record("v");
-    world.start_manager_on(copy, false);
+    world.start_manager_on(copy, Provenance::Snapshot);
     world.hold_heartbeats(10 * SECOND);
 
     world
@@ -138,7 +137,7 @@ fn an_old_copy_recovers_when_it_finds_the_proposal_of_a_fence_that_it_lacks() {
     world.hosts[A].is_cut_off = true;
     world.hold_heartbeats(10 * SECOND);
     world.attach(B, "v", true).unwrap();
-    world.start_manager_on(copy, false);
+    world.start_manager_on(copy, Provenance::Snapshot);
     world.hold_heartbeats(10 * SECOND);
 
     assert!(
@@ -180,9 +179,9 @@ fn a_proposal_that_the_lost_manager_may_have_signed_is_signed_again() {
             force: false,
         })
         .unwrap();
-    world.start_manager_on(backup, true);
+    world.start_manager_on(backup, Provenance::Backup);
 
-    world.run_until(|world| resume(world, false).is_ok());
+    world.run_until(|world| world.resume(false).is_ok());
     assert_eq!(
         (world.record("v").revision, world.view("v").size_bytes),
         (revision + 1, 8 * MIB)
@@ -204,26 +203,16 @@ fn a_name_does_not_go_back_to_a_deleted_volume_and_later_volumes_are_found() {
     world.create_on(B, "v", MIB);
     world.write(B, "v", 0, 4096, 2).unwrap();
     let id = world.view("v").id;
-    world.start_manager_on(backup, true);
+    world.start_manager_on(backup, Provenance::Backup);
 
     world.run(5 * SECOND);
-    let Ok(Reply::Recovered(found)) = resume(&mut world, false) else {
+    let Ok(Reply::Recovered(found)) = world.resume(false) else {
         panic!()
     };
-    let old = format!("recovered-volume-{id}");
-    assert_eq!(
-        (&found.unnamed_volumes, found.unnamed_servers.len()),
-        (&vec![old.clone()], 1)
-    );
-    assert_eq!(world.attach(A, "v", false), Err(RefusalKind::NotFound));
-
-    world
-        .admin(AdminRequest::Rename {
-            old,
-            new: "v".into(),
-            domain: None,
-        })
-        .unwrap();
+    assert_eq!(found, Default::default());
+    assert_eq!(world.view("v").id, id);
+    assert_eq!(world.server_views()[6].domain, "rack-6");
+    assert_eq!(world.attach(A, "v", false), Err(RefusalKind::InUse));
     assert_eq!(world.read(B, "v", 0), Ok(2));
     world.create("w", MIB).unwrap();
     assert!(world.view("w").id > id);
@@ -231,7 +220,7 @@ fn a_name_does_not_go_back_to_a_deleted_volume_and_later_volumes_are_found() {
 
 #[test]
 fn a_revocation_outlasts_a_restore() {
-    for is_restored in [true, false] {
+    for provenance in [Provenance::Backup, Provenance::Copy, Provenance::Snapshot] {
         let mut world = World::with_volume(6);
         let backup = world.manager.copy();
         for who in ["b".to_owned(), key("stranger").public().to_string()] {
@@ -240,9 +229,9 @@ fn a_revocation_outlasts_a_restore() {
                 .unwrap();
         }
         world.run(SECOND);
-        world.start_manager_on(backup, is_restored);
+        world.start_manager_on(backup, provenance);
         world.run(5 * SECOND);
-        resume(&mut world, false).unwrap();
+        world.resume(false).unwrap();
         assert_eq!(world.attach(B, "v", true), Err(RefusalKind::NotFound));
         assert_eq!(world.find(B, "v").unwrap_err(), RefusalKind::Unauthorized);
     }
@@ -254,10 +243,10 @@ fn not_even_force_signs_for_a_volume_whose_log_has_not_answered() {
     let backup = world.manager.copy();
     world.commit(A, "v");
     (0..2).for_each(|index| world.kill(index));
-    world.start_manager_on(backup, true);
+    world.start_manager_on(backup, Provenance::Backup);
     world.run(10 * SECOND);
-    assert_eq!(resume(&mut world, false), Err(RefusalKind::Unavailable));
-    resume(&mut world, true).unwrap();
+    assert_eq!(world.resume(false), Err(RefusalKind::Unavailable));
+    world.resume(true).unwrap();
     assert_eq!(world.attach(B, "v", true), Err(RefusalKind::Unavailable));
 
     world.start(0);
@@ -265,18 +254,29 @@ fn not_even_force_signs_for_a_volume_whose_log_has_not_answered() {
 }
 
 #[test]
-fn an_empty_database_never_resumes() {
+fn an_empty_database_resumes_only_once_the_servers_have_told_of_the_cluster() {
     let mut world = World::with_volume(6);
-    world.start_manager_on(Default::default(), false);
+    let attachment = world.find(A, "v").unwrap().attachment;
+    world.run(SECOND);
+    world.start_manager_on(Default::default(), Provenance::Snapshot);
+    world.hold_heartbeats(20 * SECOND);
     world.run(10 * SECOND);
+    world.vouch_for("manager");
     for force in [false, true] {
-        assert_eq!(resume(&mut world, force), Err(RefusalKind::Unavailable));
+        assert_eq!(world.resume(force), Err(RefusalKind::Unavailable));
     }
     assert_eq!(world.create("w", MIB), Err(RefusalKind::Unavailable));
 
     world.restart_manager();
     world.run(10 * SECOND);
-    assert_eq!(resume(&mut world, true), Err(RefusalKind::Unavailable));
+    assert_eq!(
+        world.resume(false),
+        Ok(Reply::Recovered(Default::default()))
+    );
+    assert_eq!(world.find(A, "v").unwrap().attachment, attachment);
+    world.commit(A, "v");
+    assert_eq!(world.read(A, "v", 0), Ok(1));
+    world.wait_ok();
 }
 
 #[test]

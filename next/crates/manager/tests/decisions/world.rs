@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request, Response, Stamp};
 use stonework_control::*;
+pub use stonework_manager::Provenance;
 use stonework_manager::{DatabaseCopy, Simulated, SimulatedSettings, Steward};
 use stonework_map::*;
 use stonework_member::Member;
@@ -46,6 +47,8 @@ enum Caller {
 enum Waiter {
     Heartbeat(usize),
     Watch(usize),
+    /// With the list that has lacked the claimed attachments, if there was one.
+    Claim(usize, Option<Attachments>),
     Petition(usize, PetitionId),
     Refresh(usize, VolumeId),
     Test,
@@ -66,6 +69,7 @@ pub struct Server {
     pub disk_delay: Duration,
     pub revocations: Revocations,
     durable_at: Option<Instant>,
+    enrolment: Option<Signed<Enrolment>>,
     id: ServerId,
     domain: String,
     run: Option<(Driver, Member)>,
@@ -87,6 +91,8 @@ pub struct Host {
     link: Option<u64>,
     watch_at: Option<Instant>,
     seen: u64,
+    /// What it claims from each new manager.
+    attachments: Vec<Attachment>,
 }
 
 pub struct World {
@@ -187,6 +193,7 @@ impl World {
             link: None,
             watch_at: Some(self.now),
             seen: 0,
+            attachments: Vec::new(),
         }
     }
 
@@ -214,6 +221,7 @@ impl World {
             disk_delay: Duration::ZERO,
             revocations: Revocations::default(),
             durable_at: None,
+            enrolment: None,
             id: view.id,
             domain: view.domain,
             run: None,
@@ -397,12 +405,12 @@ impl World {
     // The manager.
 
     pub fn restart_manager(&mut self) {
-        self.start_manager_on(self.manager.copy(), false);
+        self.start_manager_on(self.manager.copy(), Provenance::Snapshot);
     }
 
-    pub fn start_manager_on(&mut self, copy: DatabaseCopy, is_restored: bool) {
+    pub fn start_manager_on(&mut self, copy: DatabaseCopy, provenance: Provenance) {
         self.now += SECOND;
-        self.manager.start_on(copy, is_restored, self.now);
+        self.manager.start_on(copy, provenance, self.now);
         self.steward = (self.new_driver(), Steward::default());
         for waiter in std::mem::take(&mut self.waiters).into_values() {
             if let Waiter::Petition(host, id) = waiter {
@@ -455,6 +463,24 @@ impl World {
             Request::Admin(request)
         };
         self.call("manager", request)
+    }
+
+    /// Ends a recovery, and confirms every name.
+    pub fn resume(&mut self, force: bool) -> Result<Reply, RefusalKind> {
+        let recovered = self.admin(AdminRequest::Resume { force })?;
+        let Reply::Volumes(views) = self.admin(AdminRequest::ListVolumes { after: None })? else {
+            panic!()
+        };
+        for VolumeView { name, id, .. } in views {
+            self.admin(AdminRequest::ConfirmName { name, id })?;
+        }
+        Ok(recovered)
+    }
+
+    /// Has the manager's key vouch for an admin.
+    pub fn vouch_for(&mut self, admin: &str) {
+        self.call("manager", Request::Vouch(key(admin).public()))
+            .unwrap();
     }
 
     pub fn status(&mut self) -> Status {
@@ -917,6 +943,7 @@ impl World {
         shares.for_each(|it| it.whole_at = it.whole_at.min(server.whole_at_most));
         let mut report = HeartbeatReport {
             address: server.address.clone(),
+            enrolment: server.enrolment.clone(),
             member: own,
             usage: server.usage,
             scrub: ScrubProgress {
@@ -1019,7 +1046,17 @@ impl World {
         for (link, response) in responses {
             match self.waiters.remove(&link) {
                 Some(Waiter::Heartbeat(index)) => self.handle_commands(index, response),
-                Some(Waiter::Watch(index)) => self.handle_attachments(index, response),
+                Some(Waiter::Watch(index)) => self.handle_watch(index, response),
+                Some(Waiter::Claim(index, Some(mut listed)))
+                    if let Ok(Reply::Kept(kept)) = &response =>
+                {
+                    let own = self.hosts[index].attachments.iter();
+                    listed
+                        .list
+                        .extend(own.filter(|it| kept.contains(&it.id)).cloned());
+                    self.handle_attachments(index, Ok(Reply::Attachments(listed)));
+                }
+                Some(Waiter::Claim(index, _)) => self.handle_attachments(index, response),
                 Some(Waiter::Petition(index, id)) => {
                     let verdict = match response {
                         Ok(Reply::Credentials(signed)) => {
@@ -1056,7 +1093,35 @@ impl World {
                 .revocations
                 .insert(revocation.verified_before().unwrap());
         }
+        if let Some(enrolment) = commands.enrolment.take() {
+            server.enrolment = Some(*enrolment);
+        }
         (server.last, server.report_at) = (commands, Some(self.now));
+    }
+
+    /// Claims what the manager's list lacks, as `ManagerClient::watch` does.
+    fn handle_watch(&mut self, index: usize, response: Response) {
+        let listed = match &response {
+            Ok(Reply::Attachments(listed)) => Some(listed.clone()),
+            _ => None,
+        };
+        let mut lost = self.hosts[index].attachments.clone();
+        lost.retain(|own| {
+            listed
+                .iter()
+                .flat_map(|it| &it.list)
+                .all(|it| it.id != own.id)
+        });
+        if lost.is_empty() || self.hosts[index].is_cut_off {
+            return self.handle_attachments(index, response);
+        }
+        let (key, claim) = (key(HOST_NAMES[index]).public(), NodeRequest::Claim(lost));
+        self.send(
+            None,
+            key,
+            Request::Node(claim),
+            Waiter::Claim(index, listed),
+        );
     }
 
     fn handle_attachments(&mut self, index: usize, response: Response) {
@@ -1067,6 +1132,7 @@ impl World {
             return;
         };
         host.watch_at = Some(self.now);
+        host.attachments.clone_from(&attachments.list);
         if std::mem::replace(&mut host.seen, attachments.digest) == attachments.digest
             || host.is_deaf
             || host.is_cut_off

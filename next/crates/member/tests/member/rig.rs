@@ -614,5 +614,6 @@ fn first_record(code: Code) -> Volume {
         }],
         is_deleted: false,
         grants: Default::default(),
+        name: "v".into(),
     }
 }

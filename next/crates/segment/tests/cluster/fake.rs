@@ -145,6 +145,7 @@ impl Cluster {
             }],
             is_deleted: false,
             grants: Default::default(),
+            name: "v".into(),
         };
 
         let driver = Driver::new(manager().public(), [1; 32]);

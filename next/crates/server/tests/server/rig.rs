@@ -218,6 +218,7 @@ impl Rig {
             }],
             is_deleted: false,
             grants: Default::default(),
+            name: "v".into(),
         };
         Shown {
             volume: Signed::new(volume, &manager_key()),

@@ -3,7 +3,7 @@
 
 mod appends;
 mod attachments;
-// TO PORT: mod backups;
+mod backups;
 mod capabilities;
 mod closing;
 mod dead_links;
@@ -20,7 +20,7 @@ mod joining;
 mod key_updates;
 mod keys;
 mod library;
-// TO PORT: mod managers;
+mod managers;
 mod membership;
 mod mistakes;
 mod neighbours;

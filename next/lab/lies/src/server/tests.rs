@@ -71,6 +71,7 @@ fn record(revision: u64) -> Signed<Volume> {
             quota_parts: 100,
         }],
         grants: Default::default(),
+        name: "v".into(),
         is_deleted: false,
     };
     Signed::new(volume, &key(MANAGER))

@@ -1,0 +1,103 @@
+//! Gives a node back the attachments that a lost manager has made, so that its guests carry on.
+//!
+//! Each attachment that a node is told of bears a [`Proof`](stonework_control::Proof). A node claims the
+//! attachments that vanish from its list. A proof shows that the attachment existed, and the volume's
+//! record shows whether it has ended since: within an epoch of grants it lists every one that has.
+//!
+//! **Invariant.** No claim undoes a confirmed detach, or anything that an admin has done to the volume's
+//! attachments since the restore.
+
+use stonework_control::{Attachment, AttachmentId};
+use stonework_map::{Access, PublicKey, VolumeId};
+
+use crate::names::UNNAMED;
+use crate::registry::{AttachmentEntry, Principal, Registry, VolumeEntry};
+use crate::requests::attachments::conflict;
+
+/// Returns whether the node is to keep the attachment: it is valid, or cannot be judged yet.
+pub(crate) fn judge(registry: &mut Registry, key: PublicKey, claim: &Attachment) -> bool {
+    let (id, volume) = (claim.id, claim.volume);
+    if registry.tag(claim, &key) != claim.proof.tag {
+        return false;
+    }
+    let Some(entry) = registry
+        .volumes
+        .get(&volume)
+        .filter(|_| !registry.unchecked().contains(&volume))
+    else {
+        return is_awaited(registry, id, volume);
+    };
+
+    let is_user = entry.record.is_used_by(&key);
+    let is_standby = claim.is_standby && !is_user;
+    let is_attached = registry.is_attached(id, volume, &key);
+    let may_have_ended = entry.record.grants.epoch != claim.proof.epoch && !is_user;
+    let is_known = is_attached && (is_standby || !registry.attachments[&id].is_standby);
+    if is_known || may_have_ended || !is_awaited(registry, id, volume) {
+        return is_attached;
+    }
+    // Its node has changed its key, and no server has shown the revocation of the old one yet.
+    let owner = registry
+        .attachments
+        .get(&id)
+        .map(|it| registry.nodes[&it.node].key);
+    if owner.is_some_and(|it| it != key && registry.is_registered(&it)) {
+        return true;
+    }
+    let Some(node) = register(registry, key, claim) else {
+        return false;
+    };
+
+    let entry = match (is_standby, claim.is_standby) {
+        (true, _) => AttachmentEntry::standby(volume, node),
+        (false, true) => AttachmentEntry::new(volume, node, Access::Exclusive),
+        (false, false) => AttachmentEntry::new(volume, node, claim.access),
+    };
+    // A takeover that no record tells of is lost, unless the claimant has since become the user.
+    let rivals = rivals(registry, id, &entry);
+    if !rivals.is_empty() && !is_user {
+        return is_attached;
+    }
+    rivals.into_iter().for_each(|rival| registry.detach(rival));
+    registry.adopt_attachment(id, entry);
+    true
+}
+
+/// Whether a claim of this attachment might succeed, now or later.
+pub(crate) fn is_awaited(registry: &Registry, id: AttachmentId, volume: VolumeId) -> bool {
+    let may_be_lacking = |entry: &VolumeEntry| {
+        (!registry.is_current()
+            || entry.has_unknown_grants
+            || registry.unchecked().contains(&volume))
+            && !entry.must_void_unknown_grants
+            && !entry.is_deleted
+            && !entry.record.grants.fenced.contains(&id)
+            && !entry.ended_attachments.contains(&id)
+    };
+    // The id must not be one that this term gives out.
+    id.0 < registry.meta.first_number && registry.volumes.get(&volume).is_none_or(may_be_lacking)
+}
+
+fn rivals(registry: &Registry, id: AttachmentId, entry: &AttachmentEntry) -> Vec<AttachmentId> {
+    let rivals = registry.attached(entry.volume).filter(|&(other, it)| {
+        other < id && conflict(it, entry) || other > id && conflict(entry, it)
+    });
+    rivals.map(|(other, _)| other).collect()
+}
+
+/// The claimant's name. A recovery registers a node that it lacks, or that has changed its key.
+fn register(registry: &mut Registry, key: PublicKey, claim: &Attachment) -> Option<String> {
+    if let Some(Principal::Node(name)) = registry.principal(&key) {
+        return Some(name.clone());
+    }
+    registry.check_key_is_unused(&key).ok()?;
+
+    let mut name = claim.proof.node.clone();
+    let has_retired_key =
+        (registry.nodes.get(&name)).is_some_and(|it| !registry.is_registered(&it.key));
+    if registry.kind_of(&name).is_some() && !has_retired_key {
+        name = format!("{UNNAMED}node-{:.16}", key.to_string());
+    }
+    registry.add_node(name.clone(), key, claim.proof.role);
+    Some(name)
+}
