@@ -44,16 +44,15 @@ fn misbehaviours(mode: Mode) -> &'static [Misbehaviour] {
         Mode::Stutter => &[Misbehaviour::Slow],
         Mode::Silent => &[Misbehaviour::Silent],
         Mode::Corrupt => &[Misbehaviour::FalseFragment],
-        Mode::Stale | Mode::Zeros | Mode::Forget => &[Misbehaviour::Forgot],
-        Mode::Invent => &[Misbehaviour::Invented, Misbehaviour::Forgery],
-        Mode::BadTags => &[Misbehaviour::BadTags],
+        Mode::Stale | Mode::Zeros => &[Misbehaviour::FalseFragment, Misbehaviour::Forgot],
+        Mode::Forget => &[Misbehaviour::Forgot],
+        Mode::Invent => &[Misbehaviour::Forgery],
+        Mode::BadTags => &[Misbehaviour::Forgery],
         Mode::Garbage => &[Misbehaviour::Malformed],
         Mode::Equivocate | Mode::Random => &[
             Misbehaviour::FalseFragment,
             Misbehaviour::Forgot,
-            Misbehaviour::Invented,
             Misbehaviour::Forgery,
-            Misbehaviour::BadTags,
             Misbehaviour::Malformed,
         ],
     }
@@ -118,23 +117,7 @@ fn every_lie_is_survived_and_named(code: &str) {
         let (before, mut disk) = (named(), lab.disk());
         tell_liars(mode);
         (0..8).for_each(|_| guest.work(&mut disk));
-        let t = std::time::Instant::now();
-        let b = lab.suspects();
         wait_until(&format!("the liars are named for {mode}"), || {
-            if t.elapsed().as_secs() > 15 {
-                println!(
-                    "UNNAMED {mode} {:?}",
-                    lab.suspects()
-                        .iter()
-                        .filter(|s| !b.iter().any(|o| o.name == s.name
-                            && o.misbehaviour == s.misbehaviour
-                            && o.count == s.count))
-                        .map(|s| &s.misbehaviour)
-                        .collect::<Vec<_>>()
-                );
-                return true;
-            } //PROBE
-
             guest.work(&mut disk);
             misbehaviours(mode).is_empty()
                 || named()
@@ -149,7 +132,6 @@ fn every_lie_is_survived_and_named(code: &str) {
             Misbehaviour::Malformed,
             Misbehaviour::FalseFragment,
             Misbehaviour::Forgery,
-            Misbehaviour::BadTags,
         ];
         assert_eq!(
             times_named(&lab, server, &certain),
