@@ -187,6 +187,8 @@ pub struct Report {
     pub requests: u64,
     /// How many times a server outside the league stored one of its shared entries.
     pub commits_acknowledged: usize,
+    /// Whether its malformed index was committed. It may not be while a server is away.
+    pub has_committed_index: bool,
     /// The servers that told it that it was over its quota.
     pub over_quota: usize,
     /// The petitions that the manager answered.

@@ -187,6 +187,10 @@ fn prove_on(
         "no server answered the liar, so nothing was tested"
     );
     ensure!(
+        mode != Mode::MalformedIndex || report.has_committed_index,
+        "the index was not committed, so nothing was tested"
+    );
+    ensure!(
         !mode.is_hoarder() || report.over_quota > 2 * target.code.faults(),
         "only {} servers stopped the hoarder in {HOARD_TIMEOUT:?}; it heard {:?}",
         report.over_quota,
