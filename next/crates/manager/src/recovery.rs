@@ -82,13 +82,33 @@ impl Recovery {
                 SignedRecord::Revocation(signed) => {
                     if !registry.revocations.contains_key(&signed.claim().revision) {
                         let revocation = signed.clone().verify(&manager)?;
-                        self.note_stale(registry, records);
-                        registry.adopt_revocation(&revocation);
+                        self.handle_revocation(registry, records, &revocation);
                     }
                 }
             }
         }
         Ok(())
+    }
+
+    fn handle_revocation(
+        &mut self,
+        registry: &mut Registry,
+        records: &mut Records,
+        revocation: &Verified<Revocation>,
+    ) {
+        // A server that has missed the last recovery may bring a host's or an admin's.
+        let is_late = revocation.revision < registry.meta.resumed_at && revocation.server.is_none();
+        if !is_late {
+            self.note_stale(registry, records);
+        }
+        registry.adopt_revocation(revocation);
+        let owner = registry
+            .nodes
+            .iter()
+            .find(|(_, it)| it.key == revocation.key);
+        if let Some((name, _)) = owner.filter(|_| registry.is_current()) {
+            registry.remove_node(&name.clone());
+        }
     }
 
     /// Takes a record if it is newer than the state's. While one of its groups is unknown it is left with

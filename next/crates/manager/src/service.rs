@@ -429,6 +429,8 @@ impl Service {
 
         if changes.is_empty() {
             self.database.confirm(!responses.is_empty())?;
+        } else if State::are_only_records(&changes) {
+            self.database.commit_records(&changes)?;
         } else {
             self.database.commit(&changes)?;
         }

@@ -40,6 +40,9 @@ fn documented(heading: &str) -> Vec<(&'static str, &'static str)> {
 /// Returns the dotted names of all settings of `Config` that begin with `prefix`.
 fn settings<Config: DeserializeOwned + Debug>(prefix: &str) -> BTreeSet<String> {
     let error = toml::from_str::<Config>(&format!("{prefix}no_such_key = 0")).unwrap_err();
+    if error.message().contains("is obsolete") {
+        return BTreeSet::new();
+    }
     let Some(keys) = error
         .message()
         .strip_prefix("unknown field `no_such_key`, expected")
@@ -109,4 +112,19 @@ fn a_gateways_settings_are_documented() {
 #[test]
 fn the_settings_of_an_admin_or_a_library_client_are_documented() {
     check::<stonework_control::NodeConfig>("An admin or a library client", NODE);
+}
+
+#[test]
+fn a_setting_that_has_lost_its_meaning_says_so() {
+    for name in [
+        "protocol.quota_bytes",
+        "protocol.total_pending_bytes",
+        "protocol.recent_bytes",
+        "protocol.abandoned_after_seconds",
+        "protocol.compare_every_seconds",
+        "limits.max_queue_delay_microseconds",
+    ] {
+        let error = toml::from_str::<stonework_server::Config>(&format!("{name} = 1")).unwrap_err();
+        assert!(error.message().contains("is obsolete"), "{name}: {error}");
+    }
 }

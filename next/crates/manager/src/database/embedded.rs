@@ -26,7 +26,7 @@ impl Embedded {
     }
 
     pub(crate) fn open(directory: &Path) -> Result<Self, DatabaseError> {
-        if fs::read(Self::file(directory)).is_ok_and(|bytes| is_of_first_engine(&bytes)) {
+        if fs::read(Self::file(directory)).is_ok_and(|bytes| is_of_earlier_release(&bytes)) {
             return Err(DatabaseError::Format);
         }
         match Self::create(directory) {
@@ -88,10 +88,10 @@ impl Embedded {
     }
 }
 
-/// redb writes to a file that it opens, and cannot open read-only one whose manager was killed. The
-/// first engine's database must stay as it is, so it is recognised by its bytes: the key of one row
+/// redb writes to a file that it opens, and cannot open read-only one whose manager was killed. An
+/// earlier release's database must stay as it is, so it is recognised by its bytes: the key of one row
 /// names the format, and is `meta 7` there.
-fn is_of_first_engine(file: &[u8]) -> bool {
+fn is_of_earlier_release(file: &[u8]) -> bool {
     let formats = file.windows(6).filter_map(|it| it.strip_prefix(b"meta "));
     let mut formats = formats.peekable();
     formats.peek().is_some() && formats.all(|format| format == b"7")
@@ -112,6 +112,14 @@ impl Database for Embedded {
     }
 
     fn commit(&mut self, changes: &[Change]) -> Result<(), DatabaseError> {
+        self.commit_records(changes)?;
+
+        // redb keeps its last two commits, and after a crash it silently takes the older one if the
+        // newer is damaged. An empty commit makes both the same.
+        self.transact(|_| Ok(()))
+    }
+
+    fn commit_records(&mut self, changes: &[Change]) -> Result<(), DatabaseError> {
         self.transact(|table| {
             for (key, value) in changes {
                 match value {
@@ -120,11 +128,7 @@ impl Database for Embedded {
                 };
             }
             Ok(())
-        })?;
-
-        // redb keeps its last two commits, and after a crash it silently takes the older one if the
-        // newer is damaged. An empty commit makes both the same.
-        self.transact(|_| Ok(()))
+        })
     }
 
     fn confirm(&mut self, _is_responding: bool) -> Result<(), DatabaseError> {

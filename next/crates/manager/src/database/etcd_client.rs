@@ -227,6 +227,12 @@ impl Client {
             .map_err(|error| self.fail(error))?;
         match serde_json::from_slice::<Response>(&body) {
             Ok(response) if status.is_success() => Ok(response),
+            Ok(response) if response.message.contains("database space exceeded") => {
+                Err(DatabaseError::EtcdFull)
+            }
+            Ok(response) if response.message.contains("has been compacted") => {
+                Err(DatabaseError::Compacted)
+            }
             Ok(response) => Err(self.fail(response.message)),
             Err(_) => Err(self.fail(format!(
                 "{status}: {:.200}",

@@ -10,7 +10,7 @@ use std::collections::HashMap;
 use crate::database::{Change, DatabaseError, Row};
 
 /// No table's tag begins this key.
-const KEY: &[u8] = b"# checksum";
+pub(super) const KEY: &[u8] = b"# checksum";
 
 #[derive(Default)]
 pub(super) struct Checksum {

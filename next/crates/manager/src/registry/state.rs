@@ -19,7 +19,7 @@ use stonework_map::{
     Verified, Volume, VolumeId,
 };
 
-use super::checksum::Checksum;
+use super::checksum::{self, Checksum};
 use crate::database::{Change, DatabaseError, Row};
 use crate::domains;
 use crate::names::UNNAMED;
@@ -27,6 +27,8 @@ use crate::names::UNNAMED;
 /// The key of the row of [`Meta`]. Each format of the rows has its own, so that a release refuses
 /// the others.
 const META_KEY: &[u8] = b"meta 8";
+
+const VOLUMES: u8 = b'v';
 
 const DEFAULT_REBUILD_BYTES_PER_SECOND: u64 = 64 << 20;
 
@@ -474,7 +476,7 @@ impl State {
             servers: Table::load(b's', rows)?,
             nodes: Table::load(b'n', rows)?,
             groups: Table::load(b'g', rows)?,
-            volumes: Table::load(b'v', rows)?,
+            volumes: Table::load(VOLUMES, rows)?,
             attachments: Table::load(b'a', rows)?,
             idempotency_keys: Table::load(b'o', rows)?,
             tokens: Table::load(b't', rows)?,
@@ -502,6 +504,13 @@ impl State {
         }
         self.checksum.cover(&mut changes);
         changes
+    }
+
+    /// Whether the changes are to volumes' entries alone. Those of an admin include an idempotency key.
+    pub(crate) fn are_only_records(changes: &[Change]) -> bool {
+        changes
+            .iter()
+            .all(|(key, _)| key[0] == VOLUMES || key == checksum::KEY)
     }
 
     /// The state is from a back-up or an old copy.

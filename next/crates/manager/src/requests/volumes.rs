@@ -113,7 +113,8 @@ pub(crate) fn create(
 }
 
 /// A volume's first record is proposed to no log, which would tell a manager on an old copy that the name
-/// or the groups are taken. So the servers' reports must tell that.
+/// or the groups are taken. So the servers' reports must tell that, unless the admin has just resumed
+/// without them.
 fn check_most_servers_agree(registry: &Registry, liveness: &Liveness) -> Result<(), Refusal> {
     let known = registry
         .servers
@@ -121,7 +122,8 @@ fn check_most_servers_agree(registry: &Registry, liveness: &Liveness) -> Result<
         .filter(|(_, it)| it.address.is_some() && it.intent != Intent::Abandon);
     let (agreeing, others): (Vec<_>, Vec<_>) = known
         .partition(|&(&id, _)| liveness[id].has_reported() && liveness[id].ahead_in.is_empty());
-    if others.is_empty() || agreeing.len() > others.len() {
+    let has_resumed = registry.meta.resumed_at >= registry.meta.first_number.max(1);
+    if has_resumed || others.is_empty() || agreeing.len() > others.len() {
         return Ok(());
     }
     let message =

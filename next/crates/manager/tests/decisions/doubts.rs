@@ -152,3 +152,23 @@ fn a_former_member_stays_for_a_commit_that_an_old_copy_has_relearned() {
     world.run(5 * SECOND);
     assert!(has_former(&mut world));
 }
+
+#[test]
+fn a_lost_deletion_that_one_member_has_stored_takes_no_effect_in_a_later_term() {
+    let mut world = World::with_volume(6);
+    let copy = world.manager.copy();
+    world.hosts[A].is_cut_off = true;
+    deafen(&mut world, 1..6);
+    let (name, force) = ("v".into(), true);
+    world
+        .admin(AdminRequest::DeleteVolume { name, force })
+        .unwrap();
+    world.start_manager_on(copy, Provenance::Snapshot);
+    deafen(&mut world, 0..1);
+    world.run(SECOND);
+
+    world.start_manager_on(world.manager.copy(), Provenance::Backup);
+    deafen(&mut world, 0..0);
+    world.run_until(|world| world.resume(false).is_ok());
+    assert_eq!(world.read(A, "v", 0), Ok(1));
+}

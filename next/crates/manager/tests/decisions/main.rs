@@ -9,6 +9,7 @@ mod full_clusters;
 mod membership;
 mod restores;
 mod retirement;
+mod rights;
 mod space;
 mod turns;
 mod world;

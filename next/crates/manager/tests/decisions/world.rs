@@ -98,6 +98,8 @@ pub struct Host {
 pub struct World {
     pub now: Instant,
     pub manager: Simulated,
+    /// The database from before the cluster's first change.
+    pub first_copy: DatabaseCopy,
     pub servers: Vec<Server>,
     pub hosts: Vec<Host>,
     /// Each record that any manager has signed.
@@ -124,9 +126,11 @@ impl World {
             holder_grace: HOLDER_GRACE,
             shards_per_server: 12,
         };
+        let manager = Simulated::new(key("manager"), settings, now);
         let mut world = Self {
             now,
-            manager: Simulated::new(key("manager"), settings, now),
+            first_copy: manager.copy(),
+            manager,
             servers: Vec::new(),
             hosts: Vec::new(),
             records: BTreeMap::new(),

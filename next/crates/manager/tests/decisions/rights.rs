@@ -1,0 +1,364 @@
+//! A manager on a copy of its state relearns data, and never a right that has ended since.
+
+use std::ops::Range;
+
+use stonework_control::message::{AdminRequest, NodeRequest, Reply, Request};
+use stonework_control::{
+    Attachment, HeartbeatReport, Invitation, Purpose, RefusalKind, Role, SignedRecord, TokenSecret,
+};
+use stonework_manager::DatabaseCopy;
+use stonework_map::{Access, Signed};
+
+use crate::world::*;
+
+const COPIES: [Provenance; 2] = [Provenance::Copy, Provenance::Backup];
+const SECRET: TokenSecret = TokenSecret([1; 16]);
+
+/// Adds an admin who is also in the manager's file, and has made a token.
+fn add_thief(world: &mut World) {
+    let (name, key, role) = ("thief".into(), key("thief").public(), Role::Admin);
+    world
+        .admin(AdminRequest::AddNode { name, key, role })
+        .unwrap();
+    world.manager.list_admin(key);
+    let invitation = Invitation {
+        name: "friend".into(),
+        purpose: Purpose::Node(Role::Admin),
+        hash: SECRET.hash(),
+        lifetime_seconds: 3600,
+    };
+    world
+        .call("thief", Request::Admin(AdminRequest::Invite(invitation)))
+        .unwrap();
+}
+
+fn revoke(world: &mut World, name: &str) {
+    let (who, force) = (name.into(), false);
+    world.admin(AdminRequest::Revoke { who, force }).unwrap();
+    world.run_until(|world| {
+        world
+            .admin(AdminRequest::CheckRevocation(key(name).public()))
+            .is_ok()
+    });
+}
+
+fn add_servers(world: &mut World, indexes: Range<usize>) {
+    indexes.for_each(|index| world.add_server(&format!("rack-{index}")));
+    world.run(5 * SECOND);
+}
+
+/// The manager starts on a copy from before an admin was revoked, while every server is down.
+fn forget_a_thief(mut world: World, provenance: Provenance) -> World {
+    add_thief(&mut world);
+    let copy = world.manager.copy();
+    revoke(&mut world, "thief");
+    // A server's first report shows only its newest revocation.
+    revoke(&mut world, "b");
+    (0..6).for_each(|index| world.kill(index));
+    world.start_manager_on(copy, provenance);
+    world
+}
+
+#[track_caller]
+fn assert_thief_is_refused(world: &mut World) {
+    let (name, key, domain) = ("own".into(), key("own").public(), "own".into());
+    for request in [
+        AdminRequest::AddServer { name, key, domain },
+        AdminRequest::Resume { force: true },
+        AdminRequest::ListVolumes { after: None },
+        AdminRequest::Status { sync_check: 0 },
+        AdminRequest::StartScrub,
+    ] {
+        world.call("thief", Request::Admin(request)).unwrap_err();
+    }
+    let (name, secret) = ("friend".into(), SECRET);
+    world
+        .call("friend", Request::Join { name, secret })
+        .unwrap_err();
+}
+
+fn force_on(world: &mut World) {
+    world.vouch_for("manager");
+    world.resume(true).unwrap();
+}
+
+/// The true admin goes on without the servers that know of the revocation.
+fn make_a_first_volume_on_new_servers(provenance: Provenance) -> World {
+    let mut world = forget_a_thief(World::new(6), provenance);
+    force_on(&mut world);
+    add_servers(&mut world, 6..13);
+    world.create("v", MIB).unwrap();
+    world.run(5 * SECOND);
+    assert_thief_is_refused(&mut world);
+    world
+}
+
+/// The copy knows only `untold` servers, which were away during a revocation.
+fn forget_the_told_servers(untold: usize, provenance: Provenance) -> World {
+    let mut world = World::new(untold);
+    add_thief(&mut world);
+    (0..untold).for_each(|index| world.kill(index));
+    let copy = world.manager.copy();
+    add_servers(&mut world, untold..4 * untold);
+    revoke(&mut world, "thief");
+
+    (untold..4 * untold).for_each(|index| world.kill(index));
+    world.start_manager_on(copy, provenance);
+    (0..untold).for_each(|index| world.start(index));
+    world.run(5 * SECOND);
+    world
+}
+
+#[test]
+fn a_revoked_admin_adds_no_server_to_a_copy_from_before_the_first_change() {
+    for provenance in COPIES {
+        let mut world = World::new(6);
+        add_thief(&mut world);
+        revoke(&mut world, "thief");
+        (0..6).for_each(|index| world.kill(index));
+        world.start_manager_on(world.first_copy.clone(), provenance);
+        assert_thief_is_refused(&mut world);
+    }
+}
+
+#[test]
+fn a_revoked_admin_lists_no_volumes_on_an_old_copy() {
+    for provenance in COPIES {
+        let mut world = forget_a_thief(World::with_volume(6), provenance);
+        assert_thief_is_refused(&mut world);
+        world
+            .call("thief", Request::Vouch(key("thief").public()))
+            .unwrap_err();
+        force_on(&mut world);
+        world.restart_manager();
+        assert_thief_is_refused(&mut world);
+    }
+}
+
+#[test]
+fn a_first_volume_and_a_further_recovery_do_not_help_a_revoked_admin() {
+    for provenance in COPIES {
+        let mut world = make_a_first_volume_on_new_servers(provenance);
+        world.start_manager_on(world.manager.copy(), Provenance::Backup);
+        world.run(5 * SECOND);
+        force_on(&mut world);
+        assert_thief_is_refused(&mut world);
+    }
+}
+
+#[test]
+fn servers_that_return_do_not_help_a_revoked_admin_before_they_show_their_records() {
+    for provenance in COPIES {
+        let mut world = make_a_first_volume_on_new_servers(provenance);
+        (0..6).for_each(|index| world.start(index));
+        assert_thief_is_refused(&mut world);
+
+        let mut world = forget_a_thief(World::with_volume(6), provenance);
+        (0..6).for_each(|index| world.start(index));
+        assert_thief_is_refused(&mut world);
+        world.run_until(|world| world.resume(false).is_ok());
+    }
+}
+
+#[test]
+fn untold_servers_do_not_help_a_revoked_admin_that_is_in_the_managers_file() {
+    for provenance in COPIES {
+        assert_thief_is_refused(&mut forget_the_told_servers(2, provenance));
+    }
+}
+
+#[test]
+fn a_first_volume_on_untold_servers_does_not_help_a_revoked_admin() {
+    for provenance in COPIES {
+        let mut world = forget_the_told_servers(6, provenance);
+        force_on(&mut world);
+        world.create("v", MIB).unwrap();
+        world.run(5 * SECOND);
+        assert_thief_is_refused(&mut world);
+    }
+}
+
+#[test]
+fn two_untold_servers_and_a_liar_do_not_help_a_revoked_admin() {
+    let mut world = World::with_volume(6);
+    add_thief(&mut world);
+    (0..2).for_each(|index| world.kill(index));
+    let copy = world.manager.copy();
+    revoke(&mut world, "thief");
+
+    (3..6).for_each(|index| world.kill(index));
+    world.start_manager_on(copy, Provenance::Copy);
+    world.servers[2].revocations = Default::default();
+    (0..2).for_each(|index| world.start(index));
+    assert_thief_is_refused(&mut world);
+}
+
+#[test]
+fn a_change_of_key_that_is_found_in_one_group_is_completed() {
+    for does_server_return in [false, true] {
+        let mut world = World::new(6);
+        world.create_on(A, "v", 1024 * MIB);
+        world.write(A, "v", 0, 4096, 1).unwrap();
+        world.run(SECOND);
+        let copy = world.manager.copy();
+        (1..6).for_each(|index| world.kill(index));
+        let now = world.now;
+        world
+            .manager
+            .change_key("s5", key("new").public(), now)
+            .unwrap();
+        world.run(SECOND);
+
+        // The one server that has heard of the change shows the revocation, and the first group's record.
+        let group = world.manager.groups().next().unwrap().clone();
+        let position = group.position_of(&key("s5").public());
+        let changed = position.map_or((*group).clone(), |position| {
+            let mut endpoint = group.members[usize::from(position)].endpoint.clone();
+            endpoint.key = key("new").public();
+            stonework_ledger::replace_member(&group, position, endpoint).unwrap()
+        });
+        world.start_manager_on(copy, Provenance::Snapshot);
+        let shown = vec![SignedRecord::Group(Signed::new(changed, &key("manager")))];
+        let report = HeartbeatReport {
+            shown,
+            ..Default::default()
+        };
+        world
+            .call("stranger", Request::Heartbeat(report.into()))
+            .unwrap_err();
+
+        world.servers[5].key = key("new");
+        (1..5 + usize::from(does_server_return)).for_each(|index| world.start(index));
+        world.run(5 * SECOND);
+        world.resume(true).unwrap();
+        assert!(world.manager.groups().count() > 1);
+        world.run_until(|world| {
+            world
+                .manager
+                .groups()
+                .all(|it| it.position_of(&key("s5").public()).is_none())
+        });
+        world.run_until(|world| {
+            world
+                .admin(AdminRequest::CheckRevocation(key("s5").public()))
+                .is_ok()
+        });
+        assert_eq!(world.read(A, "v", 0), Ok(1));
+    }
+}
+
+/// Two managers, which share no server, each make a volume `v`. Returns the first one's state.
+fn give_one_name_twice(world: &mut World) -> DatabaseCopy {
+    let early = world.manager.copy();
+    (7..13).for_each(|index| world.kill(index));
+    world.create("v", MIB).unwrap();
+    world.run(SECOND);
+    let first = world.manager.copy();
+
+    (0..7).for_each(|index| world.kill(index));
+    world.start_manager_on(early, Provenance::Backup);
+    (7..13).for_each(|index| world.start(index));
+    world.run(5 * SECOND);
+    force_on(world);
+    add_servers(world, 13..15);
+    world.create("v", 2 * MIB).unwrap();
+    world.run(SECOND);
+    first
+}
+
+#[test]
+fn a_name_waits_for_its_id_though_two_copies_share_no_server() {
+    for provenance in COPIES {
+        let mut world = World::new(13);
+        let first = give_one_name_twice(&mut world);
+        (7..15).for_each(|index| world.kill(index));
+        world.start_manager_on(first, provenance);
+        (0..7).for_each(|index| world.start(index));
+        world.run(5 * SECOND);
+        world.vouch_for("manager");
+        world.admin(AdminRequest::Resume { force: false }).unwrap();
+        world.restart_manager();
+        assert_eq!(world.attach(A, "v", false), Err(RefusalKind::Invalid));
+
+        let (name, id) = ("v".into(), world.view("v").id);
+        world.admin(AdminRequest::ConfirmName { name, id }).unwrap();
+        world.attach(A, "v", false).unwrap();
+    }
+}
+
+#[test]
+fn a_name_that_two_volumes_bear_means_neither() {
+    let mut world = World::new(13);
+    let first = give_one_name_twice(&mut world);
+    world.start_manager_on(first, Provenance::Backup);
+    (0..7).for_each(|index| world.start(index));
+    world.run(5 * SECOND);
+    let Ok(Reply::Recovered(found)) = world.resume(false) else {
+        panic!()
+    };
+    assert_eq!(found.unnamed_volumes.len(), 2);
+    assert_eq!(world.attach(A, "v", false), Err(RefusalKind::NotFound));
+}
+
+fn share(world: &mut World, host: usize) -> Attachment {
+    let (volume, node, access, force) =
+        ("v".into(), ["a", "b"][host].into(), Access::Shared, false);
+    world
+        .admin(AdminRequest::Attach {
+            volume,
+            node,
+            access,
+            force,
+        })
+        .unwrap();
+    world.find(host, "v").unwrap().attachment
+}
+
+fn is_kept(world: &mut World, host: &str, attachment: &Attachment) -> bool {
+    let claim = Request::Node(NodeRequest::Claim(vec![attachment.clone()]));
+    world.call(host, claim) == Ok(Reply::Kept(vec![attachment.id]))
+}
+
+#[test]
+fn a_restore_gives_back_the_attachments_that_have_not_ended_and_no_others() {
+    let mut world = World::new(6);
+    world.create("v", MIB).unwrap();
+    let backup = world.manager.copy();
+    let [kept, ended] = [A, B].map(|host| share(&mut world, host));
+    let (volume, node) = ("v".into(), Some("b".into()));
+    world.admin(AdminRequest::Detach { volume, node }).unwrap();
+    world.hosts[A].is_cut_off = true;
+    world.start_manager_on(backup, Provenance::Backup);
+    world.run_until(|world| world.resume(false).is_ok());
+
+    let raised = Attachment {
+        access: Access::Exclusive,
+        ..kept.clone()
+    };
+    for (host, claim) in [("b", &ended), ("b", &kept), ("a", &raised)] {
+        assert!(!is_kept(&mut world, host, claim));
+    }
+    assert!(is_kept(&mut world, "a", &kept));
+    assert_eq!(
+        world.find(A, "v").unwrap().attachment.access,
+        Access::Shared
+    );
+    assert_eq!(world.view("v").attachments.len(), 1);
+}
+
+#[test]
+fn a_detach_also_ends_an_attachment_that_has_yet_to_be_claimed() {
+    let mut world = World::new(6);
+    world.create("v", MIB).unwrap();
+    let backup = world.manager.copy();
+    let forgotten = share(&mut world, A);
+    world.hosts[A].is_cut_off = true;
+    world.start_manager_on(backup.clone(), Provenance::Backup);
+    world.run_until(|world| world.resume(false).is_ok());
+    world.detach("v");
+    assert!(!is_kept(&mut world, "a", &forgotten));
+
+    world.start_manager_on(backup, Provenance::Backup);
+    world.run(5 * SECOND);
+    assert!(!is_kept(&mut world, "a", &forgotten));
+}
