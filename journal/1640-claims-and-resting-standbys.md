@@ -12,10 +12,20 @@ A dead sharer's half-stored entry could also surface later, over the same guest'
 | A grant for each process | The record's list of voided grants also tells a restored manager which attachments have ended. Each restart would look like a detach. |
 | Every writer begins by opening the volume, as in sole mode | Its close would discard the other sharers' stamps. It would do for an exclusive writer alone, so there would be two mechanisms. |
 | Every writer has the log closed when it starts | 5,000 writers that are attached one by one would cause 5,000 closes, and the earlier process would follow onto the next log. |
-| Each process claims its attachment at the manager | Chosen. Credentials carry the newest claim, and a process stops when it sees a later one. One with a predecessor has the log closed, and nobody reaches the next log without new credentials. |
+| Each process claims its attachment at the manager | Chosen. Credentials carry the newest claim, and a process stops when it sees a later one. One with a predecessor has the log closed. |
 
 The servers know nothing of claims. That suffices, since a process that ignores one is a lying client with a valid key. A claim names the one that it follows, so a late one does nothing. Its number is at least the record's revision, which a restored manager relearns.
-It costs each opening one more call on the manager, and one row.
+It costs each opening one more call on the manager and one row, and each restart a record.
+
+At first only credentials showed a claim, since nobody reached the next log without new ones. But a sharer must be able to follow the servers' records there while no manager runs. So the record also lists the replaced process, among the attachments that have ended.
+
+## The last sharer
+
+When all others had left, the steward made the volume idle. A sharer that had missed this then needed the manager to open it. Now the steward keeps a log shared for as long as it has a writer, and that writer returns to sole mode by itself.
+
+## Room for write-backs
+
+A write-back took its sender's share, so a sharer whose writes had filled that could not read. It now takes its author's, and may use all the room that is left. Members that have given their room to very different entries can still lack it, and the read then waits for a close.
 
 ## A holder that is deposed for a reader
 

@@ -84,7 +84,7 @@ with Cluster(gateways=2) as c:
         if mode == "unlisted":
             os.rename(f"{c.d}/copy", f"{c.d}/mgr")
         c.start("manager")
-        c.wait(lambda: "recovered-volume" in c.sh("volume", "list", check=False))
+        c.wait(lambda: "guest" in c.sh("volume", "list", check=False))
         c.wait(lambda: "makes changes again" in c.sh("manager", "resume", check=False))
         c.sh("status", "--wait-ok", 60)
     if mode == "forgotten":

@@ -615,7 +615,7 @@ impl Parts<'_> {
     fn commit(&mut self, volume: &Volume, sender: &PublicKey, commit: &Commit) -> Option<Volume> {
         let plan = || match commit.afterwards {
             Afterwards::Release => self.placer().idle_plan(volume),
-            Afterwards::Share(_) if !self.registry.mode(volume.id).has_shared_writes() => {
+            Afterwards::Share(_) if !self.registry.stewards_mode(volume.id).has_shared_writes() => {
                 self.placer().idle_plan(volume)
             }
             _ => self.placer().successor(volume),

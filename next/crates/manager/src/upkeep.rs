@@ -312,7 +312,7 @@ impl Upkeep {
             return;
         }
 
-        let is_sole = registry.mode(id) == Mode::Sole;
+        let is_sole = registry.stewards_mode(id) == Mode::Sole;
         let is_outdated = registry.volumes[&id].is_retiring() || registry.has_old_epoch(volume);
         if volume.is_shared() && !is_sole && !is_outdated {
             return;

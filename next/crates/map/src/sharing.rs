@@ -35,14 +35,21 @@ impl Mode {
 /// Which process uses a writer's or a standby's attachment.
 ///
 /// Two processes with one key have one grant, so the servers cannot tell them apart. Instead each claims
-/// the attachment when it starts, and stops when its credentials show a later claim. The later process has
-/// the log closed, and nobody gets onto the next log without new credentials.
+/// the attachment when it starts, and stops when its credentials show a later claim, or a record voids its
+/// [id](Self::id). The later process has the log closed, so the earlier one cannot go on without either.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Claim {
     /// Rises with each claim. It is 0 if no process has ever used the attachment.
     pub number: u64,
     /// What the process drew when it started.
     pub incarnation: Incarnation,
+}
+
+impl Claim {
+    /// Stands for the process in [`Grants::fenced`], once another has replaced it.
+    pub fn id(&self) -> AttachmentId {
+        AttachmentId(self.incarnation.0 as u64)
+    }
 }
 
 /// What a shared log has beside what every log has.
@@ -94,7 +101,7 @@ pub struct Grants {
     /// Only grants of this epoch are. It rises when `fenced` is full, and the clients that are still
     /// attached then get new grants with their next credentials.
     pub epoch: u64,
-    /// The attachments that have ended in this epoch.
+    /// The attachments that have ended in this epoch, and the [processes](Claim::id) that were replaced.
     pub fenced: Vec<AttachmentId>,
 }
 

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use stonework_map::{Declined, Generation, Incarnation, Petition, PublicKey, User};
+use stonework_map::{Claim, Declined, Generation, Incarnation, Petition, PublicKey, User};
 use stonework_mutant::mutant;
 use stonework_task::{Context, Session, Sleep};
 
@@ -31,8 +31,8 @@ pub struct Petitioner {
     session: Session,
     tuning: Tuning,
     is_detached: Rc<Cell<bool>>,
-    /// The number of this process's claim, if it has made one.
-    claim: Rc<Cell<Option<u64>>>,
+    /// This process's claim, if it has made one.
+    claim: Rc<Cell<Option<Claim>>>,
 }
 
 impl Petitioner {
@@ -82,7 +82,11 @@ impl Petitioner {
     /// Whether the attachment has ended, or a later process has claimed it.
     pub fn is_detached(&self) -> bool {
         let newest = self.session.credentials().demands.claim.number;
-        let is_replaced = self.claim.get().is_some_and(|own| own < newest);
+        let is_replaced = self.claim.get().is_some_and(|own| {
+            own.number < newest
+                || self.session.newest().grants.fenced.contains(&own.id())
+                    && !mutant!(keeps_voided_claims)
+        });
         (self.is_detached).update(|known| known || is_replaced && !mutant!(ignores_claims));
         self.is_detached.get() || self.session.is_revoked()
     }
@@ -100,7 +104,7 @@ impl Petitioner {
             let after = newest().number;
             self.insist(Petition::Claim { incarnation, after }).await;
             if newest().incarnation == incarnation {
-                self.claim.set(Some(newest().number));
+                self.claim.set(Some(newest()));
                 return after > 0;
             }
         }

@@ -283,7 +283,8 @@ impl Manager {
     ) -> Option<Volume> {
         let volume = &*present.volume;
         match *petition {
-            Petition::Refresh | Petition::Claim { .. } | Petition::Rest => None,
+            Petition::Refresh | Petition::Rest => None,
+            Petition::Claim { .. } => self.facts.borrow().sharers.replacement(&key, volume),
             Petition::Share if present.demands.mode == Mode::Sole => None,
             Petition::Share if volume.is_used_by(&key) => {
                 self.settle();

@@ -51,15 +51,26 @@ impl Registry {
 
     pub(crate) fn mode(&self, volume: VolumeId) -> Mode {
         let index = self.volume_attachments.get(&volume);
-        let writer = index.and_then(|it| it.writers.first());
-        let is_exclusive =
-            writer.is_some_and(|id| self.attachments[id].access == Access::Exclusive);
         match index.map_or((0, 0), |it| (it.in_use.len(), it.writers.len())) {
             (0, _) | (1, 1) => Mode::Sole,
-            (_, 0) => Mode::SharedReads,
-            _ if is_exclusive => Mode::Watched,
-            _ => Mode::Shared,
+            _ => self.writers_mode(volume).unwrap_or(Mode::SharedReads),
         }
+    }
+
+    /// The mode in which the steward leaves the volume. A writer that is left alone on a shared log
+    /// returns to sole mode by itself. Until it has heard of that, it must be able to go on without a manager.
+    pub(crate) fn stewards_mode(&self, volume: VolumeId) -> Mode {
+        let is_shared = self.state.volume(volume).log.sharing.is_some();
+        (self.writers_mode(volume).filter(|_| is_shared)).unwrap_or_else(|| self.mode(volume))
+    }
+
+    /// The shared mode that the volume's writers need, if it has any.
+    fn writers_mode(&self, volume: VolumeId) -> Option<Mode> {
+        let writer = self.volume_attachments.get(&volume)?.writers.first()?;
+        Some(match self.attachments[writer].access {
+            Access::Exclusive => Mode::Watched,
+            _ => Mode::Shared,
+        })
     }
 
     /// Whether the attachment is one of this volume, and of the node that has this key now.
@@ -106,6 +117,7 @@ impl Registry {
         let (key, may_write) = (self.nodes[&entry.node].key, entry.access.may_write());
         let mut credentials = self.credentials(entry.volume);
         credentials.demands.claim = entry.claim;
+        credentials.demands.mode = self.mode(entry.volume);
         if credentials.demands.mode != Mode::Sole || credentials.volume.log.sharing.is_some() {
             credentials.grant = Some(self.sign(grant(&credentials.volume, id, key, may_write)));
         }
@@ -136,7 +148,11 @@ impl Registry {
         let entry = &self.state.attachments[&id];
         let volume = self.state.volume(entry.volume);
         if let Some(claim) = claim(volume, entry.claim, incarnation, after) {
-            self.state.attachments.edit(&id).claim = claim;
+            let volume = volume.id;
+            let last = std::mem::replace(&mut self.state.attachments.edit(&id).claim, claim);
+            if last.incarnation != Incarnation(0) {
+                self.want(volume).ended_attachments.push(last.id());
+            }
         }
     }
 

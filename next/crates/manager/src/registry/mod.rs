@@ -893,7 +893,7 @@ impl Registry {
                 clean: self.is_cleaning_wanted(id),
                 retire: entry.retiring_log.filter(|_| entry.is_retiring()),
                 pins: Vec::new(),
-                mode: self.mode(id),
+                mode: self.stewards_mode(id),
             },
             grant: None,
         }

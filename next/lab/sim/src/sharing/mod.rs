@@ -38,6 +38,8 @@ struct Attachment {
     role: Role,
     is_in_use: bool,
     claim: Claim,
+    /// The claim before that.
+    replaced: Claim,
 }
 
 /// The manager's list of the attachments that have handles or lie. No restore takes it back.
@@ -74,10 +76,18 @@ impl Attachments {
             Petition::Share => own.is_in_use = true,
             Petition::Rest => own.is_in_use = own.role != Role::Standby,
             Petition::Claim { incarnation, after } => {
-                own.claim = next::claim(volume, own.claim, incarnation, after).unwrap_or(own.claim)
+                if let Some(claim) = next::claim(volume, own.claim, incarnation, after) {
+                    own.replaced = std::mem::replace(&mut own.claim, claim);
+                }
             }
             _ => {}
         }
+    }
+
+    /// The record that voids the process which the node's last claim has replaced.
+    pub fn replacement(&self, key: &PublicKey, volume: &Volume) -> Option<Volume> {
+        let replaced = self.present.get(key)?.replaced;
+        next::revoke(volume, replaced.id(), false).filter(|_| replaced.number > 0)
     }
 
     pub fn mode(&self) -> Mode {
@@ -311,6 +321,7 @@ impl World {
             role,
             is_in_use: role != Role::Standby,
             claim: Claim::default(),
+            replaced: Claim::default(),
         };
         sharers
             .present

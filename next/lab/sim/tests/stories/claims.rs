@@ -19,6 +19,22 @@ fn a_second_process_stops_the_first_while_the_volume_is_shared() {
 }
 
 #[test]
+fn a_second_process_stops_the_first_while_no_manager_runs() {
+    Story::tell(|story| {
+        let [first, other] = story.writers();
+        let second = story.world.start_twin(first).expect("a manager is up");
+        story.ready(second);
+        story.write(second, 0);
+        story.step(Action::Outage);
+
+        let (late, write) = (story.write(first, 0), story.write(other, 1));
+        story.wait(5);
+        story.must_not_succeed(late);
+        story.must_succeed(write);
+    });
+}
+
+#[test]
 fn a_dead_processs_late_claim_does_not_stop_its_successor() {
     Story::tell(|story| {
         let [mut node, _] = story.writers();
