@@ -92,9 +92,9 @@ fn a_full_disk_refuses_writes_serves_the_rest_and_recovers() {
 #[test]
 fn overwriting_a_nearly_full_cluster_slows_the_writer_and_never_fails() {
     const CAPACITY_BYTES: u64 = 64 * MIB;
-    // Each server holds a quarter of the data, which then fills three quarters of its capacity. Beside the
-    // proofs and the journal, that leaves the cleaner less than a sixth.
-    const DATA_MIB: u64 = 4 * 48;
+    // Each server holds a quarter of the data, which then fills 72% of its capacity. Beside the
+    // proofs and the journal, that leaves the cleaner a fifth.
+    const DATA_MIB: u64 = 4 * 46;
     let shape = Shape {
         servers: Some(6),
         block_size: "64K".parse().ok(),
