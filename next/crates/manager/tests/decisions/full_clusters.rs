@@ -1,6 +1,6 @@
 //! A random search of full clusters, with the real manager, steward, members and holders.
 //!
-//! Several tenants fill small disks, and go on writing and trimming while hosts crash, volumes come, go
+//! Several tenants fill small disks, and go on writing and trimming while hosts crash or ignore demands, volumes come, go
 //! and are shared, the manager restarts, and one server at a time is dead or lies. The judge demands that only writes
 //! to holes are refused, that everything else ends, that no block is lost, and that in the end most of
 //! the disks can be filled with data.
@@ -362,6 +362,7 @@ impl Search {
             2 => deposed.extend(guests.choose(&mut self.rng)),
             3 => self.world.restart_manager(),
             4 => self.break_a_server(),
+            5 => self.world.hosts[host].is_deaf = true,
             _ => {}
         }
         for &index in &deposed {
@@ -371,6 +372,7 @@ impl Search {
             self.take_over(index, 1 - host);
         }
         self.judge(changes, &deposed);
+        self.world.hosts[host].is_deaf = false;
     }
 
     fn rearrange(&mut self) {

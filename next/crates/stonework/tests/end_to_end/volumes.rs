@@ -236,7 +236,8 @@ fn trimming_all_of_an_empty_16_tib_volume_stores_nothing() {
             .unwrap();
     }
     // As little as one byte for each extent would come to more than this.
-    assert!(bytes_on_disk(&cluster) < before + 4 * MIB);
+    let after = bytes_on_disk(&cluster);
+    assert!(after < before + 4 * MIB, "from {before} to {after} bytes");
     eventually("the log has dropped the trims", || {
         used_bytes() < used_before + 4 * MIB
     });
