@@ -59,9 +59,9 @@ fn the_benchmark_measures_its_rows_on_an_aged_cluster_and_leaves_nothing_behind(
 
 #[test]
 fn overwriting_a_nearly_full_cluster_flat_out_never_fails_and_keeps_within_its_capacity() {
-    let (table, results) = bench("--data 256M --fill 80 --age 0 --rows overwrite --duration 5");
+    let (table, results) = bench("--data 1G --fill 80 --age 0 --rows overwrite --duration 5");
 
     assert_eq!(results["write_errors"], 0, "{table}");
-    // The capacity is just under twice the data.
-    assert!(results["peak_space"].as_f64().unwrap() < 2.0, "{table}");
+    // The capacity is 2.11 times the data.
+    assert!(results["peak_space"].as_f64().unwrap() < 2.12, "{table}");
 }
