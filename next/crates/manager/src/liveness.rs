@@ -46,7 +46,7 @@ const FLAPPING_TIME: Duration = Duration::from_secs(10);
 const MAX_FLAPS: u32 = 8;
 
 /// How long the accusations may keep coming that a server has earned while it lacked parts.
-const EXCUSE_TIME: Duration = Duration::from_secs(30);
+const EXCUSE_TIME: Duration = Duration::from_secs(10);
 
 /// How long an admin has to put former disks back, before blank ones take their places for good.
 const BLANK_DISK_PATIENCE: Duration = Duration::from_secs(10 * 60);
@@ -532,7 +532,8 @@ impl Liveness {
         server.is_newly_ahead = !server.ahead_in.is_empty() && server.ahead_in != was_ahead_in;
         let is_lacking =
             (server.volumes().flat_map(|it| &it.shares)).any(|it| it.lacking_parts > 0);
-        if is_lacking || !report.member.is_admitted || report.member.counters != server.counters {
+        let has_rebuilt = server.has_reported() && report.member.counters != server.counters;
+        if is_lacking || has_rebuilt || !report.member.is_admitted {
             server.lacked_at = Some(now);
         }
         if server.link.replace(link).is_none() {

@@ -143,8 +143,8 @@ pub(crate) struct Gather<'a> {
     asked: [Rows; MAX_WIDTH + 1],
     /// A bit for each source that has refused, or whose answer was of no use.
     failed: u32,
-    /// The requests that members have refused, though they are up.
-    refused: Vec<usize>,
+    /// The requests that members have refused, though they are up, and whether they denied having the part.
+    refused: Vec<(usize, bool)>,
     /// The volume's commit when the first request was sent.
     commit: u64,
     /// A bit for each column of which a server has a substitute.
@@ -269,13 +269,18 @@ impl<'a> Gather<'a> {
     /// Ends with this answer, which has beaten the late requests that were sent before its own.
     pub fn finish(self, last: &Served) -> u32 {
         let sent = self.requests[last.request].sent;
-        for request in &self.requests {
+        let mut beaten = Vec::new();
+        for (index, request) in self.requests.iter().enumerate() {
             if request.state == State::Late && request.sent < sent {
                 (self.reader.peers).note_beaten(request.source.server, request.sent);
+                beaten.push((index, request.source.server));
             }
         }
         if !self.refused.is_empty() {
             self.blame_refusers();
+        }
+        if !beaten.is_empty() && self.reader.class != Class::Background {
+            self.reader.peers.watch_for_stalls(self.round, beaten);
         }
         self.rounds
     }
@@ -292,11 +297,24 @@ impl<'a> Gather<'a> {
         if newest.view.commit != self.commit || newest.revision > session.volume().revision {
             return;
         }
-        for &index in &self.refused {
+        for &(index, is_denial) in &self.refused {
             let Request { source, sent, .. } = self.requests[index];
-            let is_owed =
-                line.segment.mark <= newest.view.mark && self.reader.group.former.is_none();
-            peers.note_refusal(source.server, line, is_owed, sent);
+            if !peers.note_refusal(source.server, sent) {
+                continue;
+            }
+            // No part is freed before its commit. Afterwards the read may have been overtaken by the next
+            // one, or a correct member may be about to rebuild what it has missed.
+            if !newest.is_settled(line.segment.mark) {
+                if is_denial && peers.has_signed(source.server, line.descriptor) {
+                    session
+                        .context()
+                        .accuse(source.server, Misbehaviour::Forgot);
+                }
+            } else if self.reader.group.former.is_none() {
+                session
+                    .context()
+                    .accuse(source.server, Misbehaviour::Outvoted);
+            }
         }
     }
 
@@ -308,7 +326,9 @@ impl<'a> Gather<'a> {
             Err(Refusal::Busy) if !is_down => return None,
             Err(_) if request.state == State::Ended => return None,
             Err(_) if is_down || request.source.index == MAX_WIDTH => {}
-            Err(_) => self.refused.push(answer.index),
+            Err(refusal) => self
+                .refused
+                .push((answer.index, refusal == Refusal::Missing)),
             Ok(Reply::Leaves { proof }) => {
                 request.state = State::Ended;
                 self.rounds = self.rounds.max(request.rounds);

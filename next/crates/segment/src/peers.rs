@@ -22,8 +22,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use stonework_map::{Digest, Line, Misbehaviour, ServerId};
-use stonework_task::{Context, Session, Time};
+use stonework_map::{Digest, Misbehaviour, ServerId};
+use stonework_task::{Context, Round, Session, Time};
 use stonework_wire::{Body, Priority, Refusal};
 
 /// The patience until a server has answered, and its bounds.
@@ -60,6 +60,12 @@ const REFUSER_DISTRUST: Duration = Duration::from_secs(1);
 
 /// The signers of so many of the latest segments are remembered.
 const MAX_RECEIPTS: usize = 4096;
+
+/// A request has stalled if it has no answer this long after a hedge has ended its read. A server is accused
+/// after so many stalls, each within so long of the last.
+const STALL: Duration = Duration::from_millis(200);
+const ACCUSATION_STALLS: u64 = 4;
+const MAX_STALL_GAP: Duration = Duration::from_secs(20);
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A server is accused once every probe has been late for this long, and so many have.
@@ -141,6 +147,8 @@ struct Peer {
     /// Rises with each refusal of what others had, and falls with each true answer.
     refusals: u32,
     refused_at: Time,
+    stalls: u64,
+    stalled_at: Time,
     distrusted_until: Time,
     next_probe: Time,
     /// Since when every probe has been late, and how many have.
@@ -174,6 +182,14 @@ impl RoundTrip {
 }
 
 impl Peer {
+    fn recent_stalls(&self, now: Time) -> u64 {
+        if now < self.stalled_at + MAX_STALL_GAP {
+            self.stalls
+        } else {
+            0
+        }
+    }
+
     fn count(&mut self, is_late: bool) {
         self.late_share += (f32::from(is_late) - self.late_share) / LATE_SHARE_WINDOW;
     }
@@ -306,13 +322,17 @@ impl Peers {
         receipts.push_front((descriptor, signers));
     }
 
+    pub(crate) fn has_signed(&self, server: ServerId, descriptor: Digest) -> bool {
+        let receipts = &self.state.borrow().receipts;
+        (receipts.iter())
+            .any(|(signed, signers)| *signed == descriptor && signers.contains(&server))
+    }
+
     /// Others have supplied a part that this member refused, in answer to a request that was sent then.
-    ///
-    /// A correct member may miss a Put, and owes the segment only once it has signed for it, or has had
-    /// time to rebuild it after a commit.
-    pub(crate) fn note_refusal(&self, server: ServerId, line: &Line, is_owed: bool, sent: Time) {
+    /// Returns whether that has it avoided.
+    pub(crate) fn note_refusal(&self, server: ServerId, sent: Time) -> bool {
         let now = self.context.now();
-        let has_become_avoided = self.with_peer(server, |peer| {
+        self.with_peer(server, |peer| {
             // One large read meets one missing segment many times, and counts once.
             if sent >= peer.refused_at {
                 (peer.refusals, peer.refused_at) = (peer.refusals + REFUSAL_WEIGHT, now);
@@ -323,17 +343,45 @@ impl Peers {
             peer.refusals = 0;
             peer.distrusted_until = peer.distrusted_until.max(now + REFUSER_DISTRUST);
             true
-        });
-        if !has_become_avoided {
-            return;
-        }
+        })
+    }
 
-        let has_signed = (self.state.borrow().receipts.iter())
-            .any(|(signed, signers)| *signed == line.descriptor && signers.contains(&server));
-        if has_signed {
-            self.context.accuse(server, Misbehaviour::Forgot);
-        } else if is_owed {
-            self.context.accuse(server, Misbehaviour::Outvoted);
+    /// Goes on waiting for these requests of the round, which hedges have beaten. A server that stalls only
+    /// a few requests is not worth avoiding, so no probe would ever name it.
+    pub(crate) fn watch_for_stalls(&self, mut round: Round, mut beaten: Vec<(usize, ServerId)>) {
+        let (peers, beaten_at) = (self.clone(), self.context.now());
+        let watch = async move {
+            let answers = async {
+                while !beaten.is_empty() {
+                    let answer = round.next().await;
+                    beaten.retain(|&(index, _)| index != answer.index);
+                }
+            };
+            peers.context.timeout(STALL, answers).await;
+            (beaten.into_iter()).for_each(|(_, server)| peers.note_stall(server, beaten_at));
+        };
+        self.context.spawn(watch).detach();
+    }
+
+    fn note_stall(&self, server: ServerId, since: Time) {
+        let now = self.context.now();
+        let stalls = self.with_peer(server, |peer| {
+            // One pause stalls many requests, and counts once.
+            if since >= peer.stalled_at {
+                (peer.stalls, peer.stalled_at) = (peer.recent_stalls(now) + 1, now);
+            }
+            peer.stalls
+        });
+        let usual = median(
+            self.state
+                .borrow()
+                .servers
+                .values()
+                .map(|it| it.recent_stalls(now)),
+            u64::cmp,
+        );
+        if stalls >= ACCUSATION_STALLS + OUTLIER_FACTOR as u64 * usual {
+            self.context.accuse(server, Misbehaviour::Slow);
         }
     }
 

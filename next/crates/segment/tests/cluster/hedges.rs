@@ -135,3 +135,19 @@ fn a_late_server_is_accused_and_is_asked_again_once_it_is_well() {
         assert!(load(&mut cluster, &lines, 4000).requests_per_read < 1.01);
     }
 }
+
+#[test]
+fn a_server_that_stalls_a_few_requests_for_long_is_accused() {
+    let (mut cluster, lines) = warm(Code::default());
+    cluster.servers[2].delay = Box::new(|_, random| match random.random_ratio(1, 100) {
+        true => Duration::from_secs(1),
+        false => ROUND_TRIP,
+    });
+    for _ in 0..6 {
+        load(&mut cluster, &lines, 4000);
+        cluster.wait(Duration::from_secs(1));
+    }
+    let mut accusations = cluster.accusations();
+    accusations.dedup();
+    assert_eq!(accusations, [(2, Misbehaviour::Slow)]);
+}
