@@ -73,8 +73,14 @@ fn write_twos(offset: u64) -> Request {
 fn die_while_writing(cluster: &TestCluster, name: &str, access: Access) {
     let (node, volume) = node(cluster, &Runtime::new().unwrap(), name, access);
     volume.write(0, vec![1; 4096]).unwrap();
-    node.avoid(volume.servers_at(0).into_iter().take(4));
-    let write = await_two_holders(cluster, || volume.start(write_twos(0)));
+
+    // A sharer first needs a quorum's timestamps, which the two sides give it in turn.
+    let members = volume.servers_at(0);
+    let (most, two) = members.split_at(4);
+    node.avoid(if access == Access::Shared { two } else { most }.to_vec());
+    let write = volume.start(write_twos(0)).wait_for(Duration::from_secs(5));
+    let write = write.expect_err("the write cannot end");
+    await_two_holders(cluster, || node.avoid(most.to_vec()));
     volume.close();
     assert_eq!(write.wait(), Err(Error::Closed));
 }
