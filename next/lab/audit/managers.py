@@ -73,8 +73,8 @@ def restore(c):
         c.start("manager")
     recover(c, "later", *marks)
     c.expect_refusal("an admin who was revoked after the back-up", "volume", "list", admin="thief/admin.toml")
-    recovered = next(server["name"] for server in c.ask("server", "list") if server["name"].startswith("recovered"))
-    c.do("manager", "rename", recovered, "s50", "--domain", "rack-s50")
+    servers = {server["name"]: server["domain"] for server in c.ask("server", "list")}
+    c.expect(servers.get("s50") == "rack-s50", "a server that joined after the back-up has its name and its rack")
 
 
 def old_copy(c):
