@@ -864,8 +864,9 @@ impl Registry {
         if !entries.any(|it| it.is_deleted && it.name == name) {
             return Ok(());
         }
-        let message =
-            format!("too few servers have confirmed the deletion of the last volume named {name}");
+        let message = format!(
+            "the name {name} is not free yet: too few servers have confirmed the deletion of its last volume"
+        );
         Err(Refusal::new(RefusalKind::Unconfirmed, message)
             .hint("start the servers that are down, or choose another name"))
     }

@@ -59,15 +59,11 @@ impl Registry {
         Signed::new(self.enrolment(server), &self.key)
     }
 
-    /// Whether the enrolment tells of a server, a key or a name that the state lacks. Outside a recovery,
-    /// a server that no record needs must join again.
+    /// Whether the enrolment tells of a server, a key or a name that the state lacks.
     pub(crate) fn lacks(&self, enrolment: &Enrolment) -> bool {
         let is_unused = self.check_key_is_unused(&enrolment.key).is_ok();
         match self.servers.get(&enrolment.server) {
-            None => {
-                is_unused
-                    && (!self.is_current() || !self.logs_on(enrolment.server).volumes.is_empty())
-            }
+            None => is_unused,
             Some(known) if known.key == enrolment.key => {
                 known.domain.starts_with(UNNAMED) && !enrolment.domain.starts_with(UNNAMED)
             }

@@ -225,7 +225,7 @@ fn no_two_managers_let_out_different_records_under_one_number() {
             // The paused leader will wake to find requests waiting, which its successor has long
             // overtaken.
             let old = cluster.manager_that_leads();
-            let found = client.client().unwrap().find("v").unwrap();
+            let found = cluster.client_of(old, &client).find("v").unwrap();
             let mut links = [dial(&cluster, old, &client), dial(&cluster, old, &client)];
             cluster.signal(old, Signal::STOP).unwrap();
             let watch = NodeRequest::Watch {
