@@ -362,3 +362,13 @@ fn a_detach_also_ends_an_attachment_that_has_yet_to_be_claimed() {
     world.run(5 * SECOND);
     assert!(!is_kept(&mut world, "a", &forgotten));
 }
+
+/// An open bug: an ordinary start trusts the database.
+#[test]
+#[should_panic(expected = "a revoked admin has listed the volumes")]
+fn a_revoked_admin_lists_no_volumes_on_a_snapshot() {
+    let mut world = forget_a_thief(World::with_volume(6), Provenance::Snapshot);
+    let list = Request::Admin(AdminRequest::ListVolumes { after: None });
+    let response = world.call("thief", list);
+    assert!(response.is_err(), "a revoked admin has listed the volumes");
+}
