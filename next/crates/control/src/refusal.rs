@@ -31,8 +31,6 @@ pub enum RefusalKind {
     /// This manager has done nothing, but it reaches the database: another leads, or one of them
     /// soon will.
     Standby,
-    /// The volume's log must first be closed. Ask again.
-    Closing,
     /// What the request concerns has changed since its sender looked, so nothing was done.
     Overtaken,
     /// The caller is a server that has been removed, and must destroy its key.

@@ -57,8 +57,8 @@ pub struct VolumeView {
     pub block_bytes: u32,
     /// The volume's code.
     pub code: Code,
-    /// The generation of its writers, or the highest number if that does not fit.
-    pub generation: u32,
+    /// The generation of its writers.
+    pub generation: u64,
     /// No writer of an earlier generation can finish a write any more: its log is closed, or enough
     /// of the log's members have said that they hold the fence.
     pub fence_holds: bool,
@@ -186,6 +186,7 @@ pub struct ServerView {
     /// The blocks' worth of entries that it holds in logs.
     pub pending_versions: u64,
     /// Always 0, since no server keeps old versions of a block.
+    #[borsh(skip)]
     pub recent_versions: u64,
     /// Bytes rebuilt from its peers, since its start.
     pub rebuilt_bytes: u64,

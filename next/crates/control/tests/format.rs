@@ -199,7 +199,6 @@ fn add_enums(fixture: &mut Fixture) {
         RefusalKind::NotLeader,
         RefusalKind::Forgotten,
         RefusalKind::Standby,
-        RefusalKind::Closing,
         RefusalKind::Overtaken,
         RefusalKind::Removed,
         RefusalKind::OldRecords,
@@ -309,7 +308,7 @@ fn histogram() -> Histogram {
 
 fn refusal() -> Refusal {
     Refusal {
-        kind: RefusalKind::Closing,
+        kind: RefusalKind::Overtaken,
         message: "b".into(),
         hint: Some("c".into()),
     }

@@ -84,7 +84,7 @@ enum Command {
     Server(server::Arguments),
     /// Run a gateway, which serves volumes over NBD
     Gateway(roles::GatewayArguments),
-    /// Copy the volumes of a cluster of the first engine into this one
+    /// Copy the volumes of a cluster of release 0.1 into this one
     Upgrade(upgrade::Arguments),
     /// Print a script that completes this command in a shell
     Completions {

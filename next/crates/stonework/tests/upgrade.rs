@@ -1,6 +1,6 @@
 //! `stonework upgrade`, between real clusters of both engines.
 //!
-//! `STONEWORK_OLD_BINARY` names the first engine's command. `cargo xtask next` sets it.
+//! `STONEWORK_OLD_BINARY` names release 0.1's command. `cargo xtask test` sets it.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, Permissions};
@@ -27,7 +27,7 @@ struct Cluster(Fixture);
 impl Cluster {
     fn old(servers: usize) -> Self {
         let binary = std::env::var_os("STONEWORK_OLD_BINARY");
-        let binary = binary.expect("STONEWORK_OLD_BINARY names the first engine's command");
+        let binary = binary.expect("STONEWORK_OLD_BINARY names release 0.1's command");
         Self::up(binary, servers)
     }
 

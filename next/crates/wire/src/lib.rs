@@ -15,8 +15,8 @@ pub use request::{Body, Priority, Request, Shown};
 pub use response::{Refusal, Reply, Response};
 pub use shared::{Ask, Author, Named, Replica, Sectors, Tag};
 
-/// Names the protocol in the handshake.
-pub const PROTOCOL_NAME: &str = "stonework-data";
+/// Names the protocol and its [`VERSION`] in the handshake, so that another release is refused by name.
+pub const PROTOCOL_NAME: &str = "stonework-data/9";
 
 /// The format of the frames.
 pub const VERSION: u8 = 9;

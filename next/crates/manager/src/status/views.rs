@@ -50,7 +50,7 @@ impl Views<'_> {
             size_bytes: entry.size_bytes,
             block_bytes: volume.block_bytes,
             code: volume.code,
-            generation: volume.generation.0.try_into().unwrap_or(u32::MAX),
+            generation: volume.generation.0,
             fence_holds: confirmation::fence_holds(self.registry, self.liveness, id),
             limits: entry.limits,
             groups: volume.shares.iter().map(|share| share.group).collect(),

@@ -1,4 +1,4 @@
-//! `stonework upgrade`: copies the volumes of a cluster of the first engine into this one.
+//! `stonework upgrade`: copies the volumes of a cluster of release 0.1 into this one.
 //!
 //! The engines share no format, so each volume travels as a sparse raw image, which the old release's
 //! command exports and this one imports. `mover` has the rules, `program` runs the two commands,

@@ -198,7 +198,7 @@ fn a_restore_loses_no_data_reuses_no_number_and_costs_a_guest_nothing() {
         .command("volume attach grown --node fenced --force")
         .succeeds();
     let again = fenced.client().unwrap().find("grown").unwrap();
-    assert!(again.credentials.volume.generation.0 > u64::from(last_generation));
+    assert!(again.credentials.volume.generation.0 > last_generation);
     assert!(again.attachment.id > reading.attachment.id);
 
     // Members can be replaced again, and the data follows them through the leap in the epochs.

@@ -212,7 +212,7 @@ fn a_standbys_read_waits_for_a_dead_holders_write_until_the_steward_has_settled_
     let generation = holder.credentials().volume.generation;
     let is_holder_fenced = || {
         let volume = cluster.admin().unwrap().show_volume(VOLUME).unwrap();
-        u64::from(volume.generation) > generation.0
+        volume.generation > generation.0
     };
     node.avoid(holder.servers_at(0).into_iter().take(4));
     let _write = await_two_holders(&cluster, || holder.start(write_twos(0)));

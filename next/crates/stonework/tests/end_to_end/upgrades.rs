@@ -96,7 +96,7 @@ fn a_format_from_another_release_is_refused_by_name_and_left_as_it_is() {
             TIMEOUT,
         )
     };
-    let next = format!("{PROTOCOL_NAME}9");
+    let next = format!("{}/99", PROTOCOL_NAME.split_once('/').unwrap().0);
     assert!(
         dial(PROTOCOL_NAME).is_ok()
             && dial(&next).is_err_and(|error| error.to_string().contains("or version"))
