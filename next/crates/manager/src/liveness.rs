@@ -141,6 +141,10 @@ impl ServerLiveness {
         self.is_newly_ahead
     }
 
+    pub(crate) fn returned_at(&self) -> Option<Instant> {
+        self.returns.map(|(at, _)| at)
+    }
+
     /// How many times in a row it has restarted or come back, each soon after the last.
     pub(crate) fn flaps(&self, now: Instant) -> u32 {
         self.returns.map_or(0, |(at, count)| {

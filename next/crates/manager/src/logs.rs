@@ -7,7 +7,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use stonework_ledger::next::{self, LogPlan};
 use stonework_map::{Log, LogSeat, PublicKey, ServerId, Volume};
@@ -202,14 +202,15 @@ impl LogPlacer<'_> {
                 .any(|it| self.liveness[it].is_mute_in(volume))
     }
 
-    /// How often the least steady of the volume's servers has lately come back.
-    pub(crate) fn flaps(&self, volume: &Volume) -> u32 {
+    /// The flaps of the least steady of the volume's servers that have come back since this moment.
+    pub(crate) fn flaps(&self, volume: &Volume, since: Option<Instant>) -> u32 {
         let stores = volume
             .shares
             .iter()
             .flat_map(|it| members(self.registry.group(it.group)));
         let servers = stores.chain(self.registered_members(volume));
         servers
+            .filter(|&it| self.liveness[it].returned_at() >= since)
             .map(|it| self.liveness[it].flaps(self.liveness.now()))
             .max()
             .unwrap_or(0)

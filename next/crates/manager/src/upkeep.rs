@@ -261,7 +261,7 @@ impl Upkeep {
             watch.mute_logs = 0;
         }
         let doublings = if is_troubled {
-            placer.flaps(volume).saturating_sub(1)
+            placer.flaps(volume, watch.retired_at).saturating_sub(1)
         } else {
             watch.mute_logs
         };
