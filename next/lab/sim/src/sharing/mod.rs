@@ -52,6 +52,7 @@ pub(crate) struct Attachments {
     last_id: u64,
     /// Whether the volume will have only one writer.
     is_exclusive: bool,
+    hides_claims: bool,
 }
 
 impl Attachments {
@@ -75,6 +76,9 @@ impl Attachments {
         match *petition {
             Petition::Share => own.is_in_use = true,
             Petition::Rest => own.is_in_use = own.role != Role::Standby,
+            Petition::Claim { incarnation, .. } if self.hides_claims => {
+                own.claim.incarnation = incarnation
+            }
             Petition::Claim { incarnation, after } => {
                 if let Some(claim) = next::claim(volume, own.claim, incarnation, after) {
                     own.replaced = std::mem::replace(&mut own.claim, claim);
@@ -170,6 +174,11 @@ impl World {
         let twin = self.start_handle(self.attachment_of(node)?)?;
         self.facts.borrow_mut().sharers.stale.push(node);
         Some(twin)
+    }
+
+    /// From now on no process learns of a later one's claim, which a liar with its key need not make.
+    pub fn hide_claims(&mut self) {
+        self.facts.borrow_mut().sharers.hides_claims = true;
     }
 
     /// Kills a host's handle, and starts another for its attachment.

@@ -368,6 +368,7 @@ fn an_interrupted_write_fails_once_a_holder_has_discarded_its_stamp() {
         story.read(other, 0);
         story.write(other, 0);
 
+        story.world.hide_claims();
         let twin = story.world.start_twin(stale).expect("a manager is up");
         story.detach(other);
         assert!(story.read(twin, 0).is_done() && story.record().user.is_some());
