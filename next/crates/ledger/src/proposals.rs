@@ -64,6 +64,7 @@ pub async fn relearn(session: &Session, term: Term, quorum: usize) -> Relearned 
     let mut answers = 0;
     while answers < quorum - usize::from(mutant!(few_relearned)) {
         let Ok(Reply::Newest { volume, proposal }) = round.next().await.result else {
+            round.reject();
             continue;
         };
         answers += 1;

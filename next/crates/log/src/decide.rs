@@ -124,7 +124,7 @@ impl Inquiry<'_> {
             match taken {
                 Ok(None) => poll.answers += 1,
                 Ok(counted) => return Ok(counted),
-                Err(misbehaviour) => self.accuse(answer.server, misbehaviour),
+                Err(misbehaviour) => self.reject(&mut poll, answer.server, misbehaviour),
             }
         }
     }
@@ -240,6 +240,14 @@ impl Inquiry<'_> {
             Err(_) => {}
         }
         Ok(Some(answer))
+    }
+
+    /// Accuses the giver of the poll's last answer, and asks it again.
+    pub fn reject(&self, poll: &mut Poll, server: ServerId, misbehaviour: Misbehaviour) {
+        self.accuse(server, misbehaviour);
+        if !mutant!(asks_a_liar_once) {
+            poll.round.reject();
+        }
     }
 
     pub fn accuse(&self, server: ServerId, misbehaviour: Misbehaviour) {

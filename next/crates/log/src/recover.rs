@@ -91,7 +91,7 @@ async fn list(closer: &Inquiry<'_>, mark: u64) -> BTreeMap<EntryName, usize> {
                     *listers.entry(name).or_default() += 1;
                 }
             }
-            Ok(_) => closer.accuse(answer.server, Misbehaviour::Malformed),
+            Ok(_) => closer.reject(&mut poll, answer.server, Misbehaviour::Malformed),
             Err(_) => {}
         }
     }

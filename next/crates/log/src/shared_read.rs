@@ -158,7 +158,7 @@ impl Attempt<'_> {
                     });
                     poll.answers += 1;
                 }
-                Ok(_) => inquiry.accuse(answer.server, Misbehaviour::Malformed),
+                Ok(_) => inquiry.reject(&mut poll, answer.server, Misbehaviour::Malformed),
                 Err(_) => {}
             }
         }

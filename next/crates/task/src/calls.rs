@@ -20,17 +20,21 @@ const LONGEST_RESEND: Duration = Duration::from_secs(4);
 const FIRST_RETRY: Duration = Duration::from_millis(5);
 const LONGEST_RETRY: Duration = Duration::from_millis(500);
 
+/// A request's body and payload.
+pub(crate) type Question = (Body, Bytes);
+
 /// The answers that one round has not yet taken.
 pub(crate) struct Inbox {
     pub session: Session,
     pub priority: Priority,
-    pub answers: RefCell<VecDeque<Answer>>,
+    /// A reply comes with its question, in case the round rejects it.
+    pub answers: RefCell<VecDeque<(Answer, Option<Question>)>>,
     pub waker: RefCell<Option<Waker>>,
 }
 
 impl Inbox {
-    fn deliver(&self, answer: Answer) {
-        self.answers.borrow_mut().push_back(answer);
+    fn deliver(&self, answer: Answer, question: Option<Question>) {
+        self.answers.borrow_mut().push_back((answer, question));
         if let Some(waker) = self.waker.take() {
             waker.wake();
         }
@@ -53,6 +57,27 @@ struct Call {
 }
 
 impl Call {
+    fn new(
+        inbox: &Rc<Inbox>,
+        index: usize,
+        server: ServerId,
+        (body, payload): Question,
+        due: Time,
+    ) -> Self {
+        Self {
+            inbox: inbox.clone(),
+            index,
+            server,
+            body,
+            payload,
+            due,
+            silences: 0,
+            refusals: 0,
+            is_refused: false,
+            has_shown: false,
+        }
+    }
+
     fn transmit(&mut self, id: u64, now: Time) -> (ServerId, Request) {
         let (volume, revision, shown) = self.inbox.session.envelope(self.server);
         self.due = now + doubled(FIRST_RESEND, self.silences, LONGEST_RESEND);
@@ -74,13 +99,17 @@ impl Call {
         )
     }
 
-    fn answer(&self, result: Result<Reply, Refusal>, payload: Bytes) {
-        self.inbox.deliver(Answer {
+    fn answer(&self, result: Result<Reply, Refusal>, payload: Bytes) -> Answer {
+        Answer {
             index: self.index,
             server: self.server,
             result,
             payload,
-        });
+        }
+    }
+
+    fn refuse(&self, refusal: Refusal) {
+        (self.inbox).deliver(self.answer(Err(refusal), Bytes::new()), None);
     }
 }
 
@@ -111,23 +140,34 @@ impl Calls {
         inbox: &Rc<Inbox>,
         index: usize,
         server: ServerId,
-        (body, payload): (Body, Bytes),
+        question: Question,
         now: Time,
     ) -> u64 {
-        self.last_id += 1;
-        let mut call = Call {
-            inbox: inbox.clone(),
+        let mut call = Call::new(inbox, index, server, question, now);
+        self.unsent.push_back(call.transmit(self.last_id + 1, now));
+        self.add(call)
+    }
+
+    /// Like [`Calls::start`], but the request is first sent after a pause.
+    pub fn start_later(
+        &mut self,
+        inbox: &Rc<Inbox>,
+        index: usize,
+        server: ServerId,
+        question: Question,
+        now: Time,
+    ) -> u64 {
+        self.add(Call::new(
+            inbox,
             index,
             server,
-            body,
-            payload,
-            due: now,
-            silences: 0,
-            refusals: 0,
-            is_refused: false,
-            has_shown: false,
-        };
-        self.unsent.push_back(call.transmit(self.last_id, now));
+            question,
+            now + FIRST_RESEND,
+        ))
+    }
+
+    fn add(&mut self, call: Call) -> u64 {
+        self.last_id += 1;
         self.wake_by(call.due);
         self.waiting.insert(self.last_id, call);
         self.last_id
@@ -150,16 +190,16 @@ impl Calls {
         else {
             return;
         };
-        let Err(refusal) = &response.result else {
-            call.answer(response.result, response.payload);
-            self.waiting.remove(&response.id);
-            return;
+        let Err(refusal) = response.result else {
+            let call = self.waiting.remove(&response.id).expect("it waits");
+            let answer = call.answer(response.result, response.payload);
+            return call.inbox.deliver(answer, Some((call.body, call.payload)));
         };
         if std::mem::replace(&mut call.is_refused, true) {
             return;
         }
 
-        if *refusal == Refusal::Behind {
+        if refusal == Refusal::Behind {
             call.inbox.session.show_again(server);
             if !call.has_shown && call.refusals == 0 {
                 call.refusals = 1;
@@ -170,7 +210,7 @@ impl Calls {
 
         call.due = now + doubled(FIRST_RETRY, call.refusals, LONGEST_RETRY);
         call.refusals = call.refusals.saturating_add(1);
-        call.answer(response.result, Bytes::new());
+        call.refuse(refusal);
         let due = call.due;
         self.wake_by(due);
     }
@@ -183,7 +223,7 @@ impl Calls {
             .filter(|call| call.server == server)
         {
             if !std::mem::replace(&mut call.is_refused, true) {
-                call.answer(Err(Refusal::Busy), Bytes::new());
+                call.refuse(Refusal::Busy);
             }
         }
     }

@@ -9,7 +9,7 @@ use stonework_map::ServerId;
 use stonework_wire::{Body, Priority, Refusal, Reply};
 
 use crate::Session;
-use crate::calls::Inbox;
+use crate::calls::{Inbox, Question};
 
 /// What one server has said to one request.
 #[derive(Debug)]
@@ -18,8 +18,8 @@ pub struct Answer {
     pub index: usize,
     /// The server.
     pub server: ServerId,
-    /// A request gets at most one reply, and before that any number of refusals. A link that goes
-    /// down counts as [`Refusal::Busy`].
+    /// A request gets at most one reply that is not rejected, and before that any number of refusals.
+    /// A link that goes down counts as [`Refusal::Busy`].
     pub result: Result<Reply, Refusal>,
     /// The reply's payload.
     pub payload: Bytes,
@@ -29,6 +29,8 @@ pub struct Answer {
 pub struct Round {
     inbox: Rc<Inbox>,
     ids: Vec<u64>,
+    /// The request of the last answer, if that was a reply.
+    replied: Option<(usize, ServerId, Question)>,
 }
 
 impl Round {
@@ -42,6 +44,7 @@ impl Round {
         Self {
             inbox: Rc::new(inbox),
             ids: Vec::new(),
+            replied: None,
         }
     }
 
@@ -57,14 +60,16 @@ impl Round {
     /// The next answer. It never comes if every request has had its reply. No answer is lost if this
     /// future is dropped.
     pub async fn next(&mut self) -> Answer {
-        let answer = poll_fn(|task| match self.inbox.answers.borrow_mut().pop_front() {
-            Some(answer) => Poll::Ready(answer),
-            None => {
-                self.inbox.waker.replace(Some(task.waker().clone()));
-                Poll::Pending
-            }
-        })
-        .await;
+        let (answer, question) =
+            poll_fn(|task| match self.inbox.answers.borrow_mut().pop_front() {
+                Some(answer) => Poll::Ready(answer),
+                None => {
+                    self.inbox.waker.replace(Some(task.waker().clone()));
+                    Poll::Pending
+                }
+            })
+            .await;
+        self.replied = question.map(|question| (answer.index, answer.server, question));
 
         match &answer.result {
             Err(Refusal::Superseded(record)) => self.inbox.session.hear_of(answer.server, record),
@@ -74,11 +79,25 @@ impl Round {
         answer
     }
 
+    /// Takes the last answer for silence, so that its server is asked again. A liar may become correct,
+    /// and by then the round may be unable to end without it.
+    pub fn reject(&mut self) {
+        if let Some((index, server, question)) = self.replied.take() {
+            let context = self.inbox.session.context();
+            let mut calls = context.0.calls.borrow_mut();
+            self.ids[index] =
+                calls.start_later(&self.inbox, index, server, question, context.now());
+        }
+    }
+
     /// Waits until this many more requests have been answered with [`Reply::Done`].
     pub async fn count_done(&mut self, needed: usize) {
         let mut done = 0;
         while done < needed {
-            done += usize::from(self.next().await.result == Ok(Reply::Done));
+            match self.next().await.result {
+                Ok(Reply::Done) => done += 1,
+                _ => self.reject(),
+            }
         }
     }
 }

@@ -25,6 +25,25 @@ fn a_holder_reads_beside_2f_dead_servers_while_its_commit_for_a_new_log_is_stuck
     });
 }
 
+#[test]
+fn a_closer_that_cannot_do_without_it_asks_a_reformed_liar_again() {
+    for lie in [Lie::Corrupt, Lie::Invent] {
+        Story::tell(|story| {
+            let holder = story.takeover();
+            story.write(holder, 0);
+            story.hold_for(holder, Site::Append, 3..6);
+            story.write(holder, 1);
+
+            story.corrupt(0, lie);
+            story.cut_off([5]);
+            let closer = story.takeover();
+            story.wait(BEYOND_THE_SLACK);
+            story.world.reform(ServerId(0));
+            must_read(story, closer, 0);
+        });
+    }
+}
+
 fn write_and_release(story: &mut Story) {
     let holder = story.takeover();
     story.write_large(holder);
