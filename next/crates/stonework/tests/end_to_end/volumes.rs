@@ -215,7 +215,15 @@ fn several_gateways_share_a_volume_in_whole_sectors() {
 #[test]
 fn trimming_all_of_an_empty_16_tib_volume_stores_nothing() {
     const SIZE_BYTES: u64 = 16 << 40;
-    let cluster = TestCluster::up("--size 16T");
+    // Without a capacity, the journals grow and shrink with the file system's free space.
+    let shape = stonework_dev::Shape {
+        size: "16T".parse().ok(),
+        ..Default::default()
+    };
+    let cluster = TestCluster::with_servers_configured(
+        shape,
+        &format!("store.capacity_bytes = {}", 512 * MIB),
+    );
     let mut disk = cluster.disk();
     let mut last = Region::filled(&mut disk, SIZE_BYTES - MIB..SIZE_BYTES);
     // The servers allocate the volume's quota in the background, and that could hide what they store.
