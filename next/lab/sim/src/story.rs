@@ -148,6 +148,17 @@ impl Story {
         }
     }
 
+    /// Demands that so many parts fit this quota.
+    pub fn must_fit(&mut self, parts: u64, quota_parts: u64) {
+        if parts > quota_parts {
+            let evidence = format!("{parts} parts are kept in a quota of {quota_parts}");
+            self.world
+                .judge
+                .borrow_mut()
+                .convict(Verdict::Leak, evidence);
+        }
+    }
+
     /// Has a lying host do something, and returns the result.
     pub fn lie<T: 'static>(
         &mut self,

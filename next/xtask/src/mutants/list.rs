@@ -60,7 +60,7 @@ pub(super) const MUTANTS: &[(&str, CaughtBy)] = &[
     ("any_notice", Test("a_notice_of_a_segment_that_was_passed_over")),
     ("uncertified_notices", Test("a_notice_without_a_certificate")),
     ("waits_for_any_seat", Test("also_claims_a_future_seat")),
-    ("borrows_only_its_own", Test("one_member_store_twice_its_quota")),
+    ("borrows_only_its_own", Test("its_quota_has_fallen_below_what_a_liar")),
     // Segments.
     ("few_receipts", Test("a_segment_that_three_correct_members_have")),
     ("receipts_unsynced", Test("a_receipt_is_given_only_from_the_disk")),

@@ -7,13 +7,23 @@ use crate::volumes::bytes_on_disk;
 
 fn space_comes_back(release: impl FnOnce(&TestCluster, &mut Region)) {
     const DATA_BYTES: u64 = 512 * MIB;
-    let cluster = TestCluster::up("--servers 6 --size 1G --block-size 64K");
-    let empty = bytes_on_disk(&cluster);
+    // An empty volume's servers allocate its quota ahead, which must not count as the baseline.
+    const JOURNALS_BYTES: u64 = 6 * 24 * MIB;
+    let shape = Shape {
+        servers: Some(6),
+        size: "1G".parse().ok(),
+        block_size: "64K".parse().ok(),
+        ..Shape::default()
+    };
+    let cluster = TestCluster::with_servers_configured(
+        shape,
+        &format!("store.capacity_bytes = {}", 512 * MIB),
+    );
     let mut region = Region::filled(&mut cluster.disk(), 0..DATA_BYTES);
     assert!(bytes_on_disk(&cluster) > DATA_BYTES * 5 / 4);
     release(&cluster, &mut region);
     eventually("the space is free again", || {
-        bytes_on_disk(&cluster) < empty + DATA_BYTES / 2
+        bytes_on_disk(&cluster) < JOURNALS_BYTES + DATA_BYTES / 2
     });
 }
 

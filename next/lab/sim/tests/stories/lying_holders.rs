@@ -256,8 +256,8 @@ fn a_volume_is_closed_and_written_after_a_liar_has_tried_to_commit_more_than_its
             assert!(hoard.len() > 24);
             liar.append(write_of(4, 7), &Spread::all()).await;
             liar.commit(3, &hoard.iter().collect::<Vec<_>>()).await;
-            assert!(stonework_volume::committed_parts(&liar.volume()) <= 24);
         });
+        story.must_fit(stonework_volume::committed_parts(&story.record()), 24);
         let holder = story.takeover();
         story.write(holder, 1);
     });
@@ -286,7 +286,10 @@ fn a_close_keeps_no_more_of_a_liars_notices_than_its_quota() {
             let notice = FalseEntry::new(2, &Body::Pack(placed.collect()));
             liar.append(notice, &Spread::all()).await;
         });
-        assert_eq!(first_byte(story), Some(0));
+        let holder = story.takeover();
+        let read = story.read(holder, 0);
+        story.must_succeed(read);
+        story.must_fit(stonework_volume::committed_parts(&story.record()), 24);
     });
 }
 
@@ -307,7 +310,7 @@ fn a_volume_is_closed_after_a_liar_has_tried_to_make_one_member_store_twice_its_
             liar.append(write_of(31, 7), &Spread::all()).await;
         });
         story.heartbeats(Story::ALL);
-        assert!(story.stored_parts(0) <= 24);
+        story.must_fit(story.stored_parts(0), 24);
         story.corrupt(1, Lie::Silent);
     });
 }

@@ -219,7 +219,7 @@ fn a_thin_volume_is_trimmed_after(hint: u64) {
         let holder = story.takeover();
         let trim = story.trim(holder, 1);
         story.wait(10);
-        assert!(trim.is_done(), "the trim waits");
+        story.must_succeed(trim);
     });
 }
 
