@@ -32,6 +32,8 @@ A write-back took its sender's share, so a sharer whose writes had filled that c
 `export --live` beside a paused gateway had the steward share the volume, and the gateway then failed its writes in flight, since any shared log could have had other writers. The mode `Watched` says that it has had none. The record then keeps its last writer,
 and the holder opens the volume again and repeats its writes, with the code of sole mode. Repeating the *requests* in shared mode was rejected: a reader could see one of two overlapping writes twice.
 
+At first it opened the volume at once. A holder that reached the manager but not the servers thus fenced the readers' log again and again. It now waits until a quorum of that log has answered it.
+
 Reading that rule showed that a sharer could open a *fenced* shared log, and so discard the others' stamps. It no longer can.
 
 ## A live migration

@@ -4,9 +4,11 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use stonework_map::{Claim, Declined, Generation, Incarnation, Petition, PublicKey, User};
+use futures::FutureExt;
+use stonework_log::SharedLog;
+use stonework_map::{Claim, Declined, Generation, Incarnation, Mode, Petition, PublicKey, User};
 use stonework_mutant::mutant;
-use stonework_task::{Context, Session, Sleep};
+use stonework_task::{Context, Session, Sleep, first};
 
 use crate::{Error, Tuning};
 
@@ -131,6 +133,9 @@ impl Petitioner {
         mut previous: Option<Incarnation>,
     ) -> Result<Incarnation, Error> {
         loop {
+            if previous.is_some() && !mutant!(reopens_when_cut_off) {
+                self.reach_readers_log().await;
+            }
             let seen = self.session.newest();
             let has_another_written = previous.is_some_and(|own| own != seen.last_writer);
             if seen.is_deleted || has_another_written && !mutant!(holder_retries) {
@@ -144,6 +149,35 @@ impl Petitioner {
             // The petition may have taken effect, and the steward may have deposed it since.
             if self.session.newest().last_writer == user.incarnation {
                 previous = Some(user.incarnation);
+            }
+        }
+    }
+
+    /// Waits until a quorum of the log that readers use has answered, if there is such a log. An opening
+    /// fences it, so a holder that is cut off from the servers would keep the readers waiting.
+    async fn reach_readers_log(&self) {
+        let session = &self.session;
+        let is_watched = || {
+            session.credentials().demands.mode == Mode::Watched
+                && session.newest().log.sharing.is_some()
+        };
+        while is_watched() {
+            let volume = session.volume();
+            let answered = async {
+                if !volume.is_shared() {
+                    return std::future::pending().await;
+                }
+                SharedLog::new(session).next_time().await;
+                true
+            };
+            let is_outdated = || !is_watched() || session.volume().log.id != volume.log.id;
+            if first(
+                answered,
+                session.changed().until(is_outdated).map(|()| false),
+            )
+            .await
+            {
+                return;
             }
         }
     }

@@ -95,3 +95,25 @@ fn an_exclusive_holder_that_is_deposed_for_a_reader_only_pauses() {
         });
     }
 }
+
+#[test]
+fn a_deposed_holder_that_is_cut_off_keeps_no_reader_waiting() {
+    Story::tell(|story| {
+        let holder = story.world.join_exclusively().expect("a manager is up");
+        story.ready(holder);
+        let cuts = [Site::Append, Site::Name, Site::List, Site::Put]
+            .map(|site| story.hold_for(holder, site, 0..6));
+        let write = story.write(holder, 0);
+
+        let reader = story.join(Role::Reader);
+        story.step(Action::Reclose);
+        story.wait(3);
+        let read = story.read(reader, 0);
+        story.wait(3);
+        story.must_succeed(read);
+
+        cuts.into_iter().for_each(|cut| story.go(cut));
+        story.wait(3);
+        story.must_succeed(write);
+    });
+}
