@@ -30,7 +30,7 @@ A second shared volume gets two writes a round, and must take two more without a
 - **A trim of one sector of a shared volume was acknowledged, and did nothing.** The gateway still shrank a sharer's trims to whole blocks.
 - **The gateway hung up on a guest when the volume's last reader left.** A write in its first round did not count as unsettled, so its own handle opened the volume and discarded the stamps that the write then needed.
 - **A close stalled with every server up and correct.** A liar had answered it falsely, and was never asked again. Another member had come back on an old disk, and could not speak for that log.
-  A round to a log's members can now reject a reply, which then counts as silence. Puts and votes still ask a liar once, since no member of a group is ever mute.
+  A round can now reject a reply, which then counts as silence. Puts and votes were left out at first, since no member of a group is ever mute, but the story then stalled in them beside a dead server.
 - A shared log was closed after 60 s, which left no time for the close within the minute that `hot` allows. It is now 30 s.
 
 Two alarms were the lab's own. Both came from lying clients that had been written for a quiet, healthy cluster.

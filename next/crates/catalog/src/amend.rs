@@ -92,6 +92,7 @@ impl Ballot<'_> {
                 (Reply::Vote { catalog, signature }, _) => {
                     // A member may know a later epoch, in which it has another seat or another key.
                     if !self.is_genuine(position, catalog, &signature) {
+                        self.round.reject();
                         continue;
                     }
                     votes.push((catalog, signature));
@@ -105,7 +106,10 @@ impl Ballot<'_> {
                         };
                     }
                 }
-                _ => context.accuse(answer.server, Misbehaviour::Malformed),
+                _ => {
+                    context.accuse(answer.server, Misbehaviour::Malformed);
+                    self.round.reject();
+                }
             }
         }
     }

@@ -112,6 +112,7 @@ impl Put<'_> {
             volume.log.is_fenced && volume.shares.len() > 1,
             BTreeSet::new(),
         );
+        let mut liars = BTreeSet::new();
         while self.receipts.len() < group.code.quorum() - usize::from(mutant!(few_receipts)) {
             let answer = round.next().await;
             let position = asked[answer.index];
@@ -121,8 +122,16 @@ impl Put<'_> {
                 }
                 // The server may have taken a seat anew, in a record that is still on its way here.
                 Ok(Reply::Receipt { signature, .. }) if signature.since > group.epoch => {}
-                Ok(Reply::Receipt { .. }) => context.accuse(answer.server, Misbehaviour::Forgery),
-                Ok(_) => context.accuse(answer.server, Misbehaviour::Malformed),
+                Ok(reply) => {
+                    let misbehaviour = match reply {
+                        Reply::Receipt { .. } => Misbehaviour::Forgery,
+                        _ => Misbehaviour::Malformed,
+                    };
+                    if liars.insert(position) {
+                        context.accuse(answer.server, misbehaviour);
+                    }
+                    round.reject();
+                }
                 Err(Refusal::OverQuota) => {
                     self.space.is_refused.set(true);
                     full.extend(may_move.then_some(position));

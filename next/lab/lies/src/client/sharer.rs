@@ -8,7 +8,9 @@ use bytes::Bytes;
 use stonework_log::replica::{self, TagKey};
 use stonework_map::{Credentials, LogCode, NodeKey, Petition, Position, SECTOR_BYTES, ServerId};
 use stonework_seal::EntrySeal;
-use stonework_wire::{Ask, Body, EntryHeader, EntryKind, EntryName, Replica, Reply, Sectors, Tag};
+use stonework_wire::{
+    Ask, Body, EntryHeader, EntryKind, EntryName, Named, Refusal, Replica, Reply, Sectors, Tag,
+};
 
 use super::lying_client::LyingClient;
 
@@ -263,5 +265,22 @@ impl<'a> Sharer<'a> {
         self.collude(draft, &mut tags);
         self.collect(draft, |sharer, to| sharer.tags_for(&tags, to))?;
         Ok(takers)
+    }
+
+    /// Like [`Sharer::write`], but leaves out the takers that may have been right not to check the
+    /// entry. Beside correct clients, a higher one may have superseded it, or a reader written it back.
+    pub fn write_falsely(&mut self, draft: &Draft) -> Result<Vec<ServerId>> {
+        let takers = self.write(draft)?;
+        let (name, sectors) = (self.name_of(draft), draft.sectors);
+        let body = self.body(Ask::Fetch(Named { name, sectors }));
+        let fetch = |&server| (server, body.clone(), Bytes::new());
+
+        let mut answers = self.ask(takers.iter().map(fetch).collect())?;
+        answers.retain(|answer| match &answer.result {
+            Ok(Reply::Replica(replica)) => replica.positions.len() == 1,
+            Err(Refusal::Collected | Refusal::Superseded(_) | Refusal::Busy) => false,
+            _ => true,
+        });
+        Ok(answers.iter().map(|answer| answer.server).collect())
     }
 }

@@ -6,12 +6,10 @@
 use anyhow::Result;
 use bytes::Bytes;
 use rand::Rng;
-use stonework_map::{Position, ServerId};
+use stonework_map::Position;
 use stonework_seal::{EntrySeal, lies};
-use stonework_wire::{Ask, Named, Reply};
 
 use super::Sharer;
-use crate::client::sharer::Draft;
 
 pub(super) fn mixed_blocks(sharer: &mut Sharer) -> Result<()> {
     let code = sharer.code();
@@ -43,7 +41,7 @@ fn write_twice(
         ([&first[..], second], few),
     ] {
         let draft = sharer.draft(seal(values, &sharer.positions(&wronged)))?;
-        let takers = write(sharer, &draft)?.into_iter();
+        let takers = sharer.write_falsely(&draft)?.into_iter();
         sharer.breach(what, takers.filter(|taker| wronged.contains(taker)));
     }
     Ok(())
@@ -58,28 +56,11 @@ pub(super) fn wrong_fingerprints(sharer: &mut Sharer) -> Result<()> {
         let mut draft = sharer.sound_draft(&plan.values[1])?;
         (wrong.iter()).for_each(|&at| lies::spoil_fingerprint(&mut draft.seal, at));
 
-        let takers = write(sharer, &draft)?;
+        let takers = sharer.write_falsely(&draft)?;
         let is_wronged = (sharer.positions(&takers).iter()).any(|at| wrong.contains(at));
         if is_wronged || takers.len() >= data.into() {
             sharer.breach("a fragment under a wrong fingerprint", takers);
         }
     }
     Ok(())
-}
-
-/// Returns the members that took the entry on the strength of their own fragment. Beside correct
-/// clients, a member also acknowledges an entry without looking at it, if a higher one has already
-/// superseded it, or a reader has written it back.
-fn write(sharer: &mut Sharer, draft: &Draft) -> Result<Vec<ServerId>> {
-    let takers = sharer.write(draft)?;
-    let (name, sectors) = (sharer.name_of(draft), draft.sectors);
-    let body = sharer.body(Ask::Fetch(Named { name, sectors }));
-    let fetch = |&server| (server, body.clone(), Bytes::new());
-
-    let mut answers = sharer.ask(takers.iter().map(fetch).collect())?;
-    answers.retain(|answer| match &answer.result {
-        Ok(Reply::Replica(replica)) => replica.positions.len() == 1,
-        other => other.is_ok(),
-    });
-    Ok(answers.iter().map(|answer| answer.server).collect())
 }

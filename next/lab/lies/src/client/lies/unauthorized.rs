@@ -90,7 +90,7 @@ pub(super) fn no_grant(sharer: &mut Sharer) -> Result<()> {
 fn write_unauthorized(sharer: &mut Sharer, under: &str) -> Result<()> {
     for data in [&sharer.plan.values[1][..], &[]] {
         let draft = sharer.sound_draft(data)?;
-        let takers = sharer.write(&draft)?;
+        let takers = sharer.write_falsely(&draft)?;
         sharer.breach(&format!("an entry under {under}"), takers);
 
         let header = EntryHeader {
