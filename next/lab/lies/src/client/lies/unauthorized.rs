@@ -4,7 +4,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use stonework_control::{RefusalKind, VolumeSpec};
 use stonework_lab_lying_host::Spread;
-use stonework_map::{Access, Credentials, NodeKey, SECTOR_BYTES, ServerId};
+use stonework_map::{Access, Credentials, NodeKey, SECTOR_BYTES, ServerId, Statement};
 use stonework_wire::{Ask, Body, EntryHeader, EntryKind};
 
 use super::Sharer;
@@ -110,9 +110,13 @@ fn write_unauthorized(sharer: &mut Sharer, under: &str) -> Result<()> {
     let host = sharer.host.clone();
     let stored = sharer.network.run(host.store(1, 1, &Spread::all()))?;
     let group = host.group(stored.line.segment.group);
-    let seats = (stored.certificate.0.iter())
-        .filter_map(|receipt| group.members.get(usize::from(receipt.position)));
-    let signers = seats.map(|seat| seat.endpoint.server);
+
+    // A lying server's receipt may claim another's position.
+    let statement = Statement::receipt(&stored.line);
+    let seats = group.sources().filter(|&(position, seat)| {
+        (stored.certificate.0.iter()).any(|receipt| statement.is_signed_by(position, seat, receipt))
+    });
+    let signers = seats.map(|(_, seat)| seat.endpoint.server);
     let signers = signers.filter(|server| !sharer.league.contains_key(server));
     sharer.breach(&format!("a segment under {under}"), signers);
     Ok(())
