@@ -33,10 +33,11 @@ A second shared volume gets two writes a round, and must take two more without a
   A round can now reject a reply, which then counts as silence. Puts and votes were left out at first, since no member of a group is ever mute, but the story then stalled in them beside a dead server.
 - A shared log was closed after 60 s, which left no time for the close within the minute that `hot` allows. It is now 30 s.
 
-Two alarms were the lab's own. Both came from lying clients that had been written for a quiet, healthy cluster.
+Three alarms came from lying clients that had been written for a quiet, healthy cluster.
 
 - "Correct servers agreed to a fragment of junk." The first guess was that the log had moved between sealing and sending, but the liar does not follow a log there.
   A member acknowledges an entry unchecked when a higher one has superseded it, and keeps nothing. The liar now asks what was kept.
+- "A segment under a grant to read." Receipts were attributed by the position that they claim, which a lying server chooses, and which changes hands in a move. That is the likely cause; the run was not kept. The liar now checks the signature, so a true breach would show again.
 - "The index was not committed." The liar gives junk to f members, so beside a dead server it gets no certificate.
 
 ## What went
