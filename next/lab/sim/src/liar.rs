@@ -21,6 +21,8 @@ pub enum Lie {
     Corrupt,
     /// It makes up entries, catalogs and records, and gives answers that belong to other questions.
     Invent,
+    /// It tells every caller that its key is revoked.
+    Disown,
 }
 
 /// What a liar knows beside the request.
@@ -31,7 +33,7 @@ pub(crate) struct Knowledge<'a> {
 }
 
 impl Lie {
-    /// Every lie.
+    /// The lies that seeds draw. To a quorum, [`Lie::Disown`] is silence.
     pub const ALL: [Self; 5] = [
         Self::Silent,
         Self::Deny,
@@ -44,6 +46,7 @@ impl Lie {
     pub(crate) fn answer(self, request: &Request, knowledge: &Knowledge) -> Option<Response> {
         let result = match (&request.body, self) {
             (_, Self::Silent) => return None,
+            (_, Self::Disown) => Err(Refusal::Revoked),
             (_, Self::Invent) if !request.id.is_multiple_of(3) => knowledge.invention(request),
             (Body::Shared { ask, .. }, _) => self.answer_sharer(ask, request.id, knowledge)?,
             (Body::Append { .. } | Body::Confirm { .. } | Body::Propose(_), _) => Ok(Reply::Done),
@@ -69,7 +72,7 @@ impl Lie {
         first_record: &Signed<Volume>,
     ) -> Option<Response> {
         match (&mut response.result, self) {
-            (_, Self::Silent) => return None,
+            (_, Self::Silent | Self::Disown) => return None,
             (Ok(Reply::Newest { volume, proposal }), _) => {
                 (**volume, *proposal) = (first_record.clone(), None)
             }

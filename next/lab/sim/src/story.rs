@@ -309,8 +309,9 @@ impl Story {
         manager.abandon(position, ServerId(joiner));
     }
 
-    /// An admin gives up so many members of the log.
-    pub fn give_up(&mut self, members: usize) {
+    /// An admin gives up these members of the log.
+    pub fn give_up(&mut self, servers: impl Servers) {
+        let members = servers.ids().len();
         let give_up = move |present: &Credentials| {
             stonework_ledger::next::give_up_members(&present.volume, members)
         };

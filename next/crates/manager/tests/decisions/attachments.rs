@@ -315,3 +315,20 @@ fn a_deletion_frees_the_name_only_once_it_is_a_record_and_reaches_a_server_that_
     world.create("v", MIB).unwrap();
     assert!(world.view("v").id > id);
 }
+
+#[test]
+fn no_claim_voids_the_grant_of_another_attachment() {
+    let mut world = World::new(6);
+    world.create("v", MIB).unwrap();
+    [A, B].into_iter().for_each(|host| world.share(host, "v"));
+    world.run(SECOND);
+
+    let victim = world.find(A, "v").unwrap().attachment.id;
+    for incarnation in [victim.0.into(), 7].map(Incarnation) {
+        let own = world.find(B, "v").unwrap();
+        let after = own.credentials.demands.claim.number;
+        (world.petition(B, &own.attachment, Petition::Claim { incarnation, after })).unwrap();
+    }
+    let grant = world.find(A, "v").unwrap().credentials.grant.unwrap();
+    assert!(world.record("v").honours(grant.claim()));
+}

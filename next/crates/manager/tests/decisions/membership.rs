@@ -269,3 +269,16 @@ fn a_move_that_two_deaths_have_stranded_ends_once_they_are_given_up() {
     world.wait_ok();
     check_data(&mut world);
 }
+
+#[test]
+fn an_idle_volume_outlives_two_members_of_its_log_and_a_restart_of_the_manager() {
+    let mut world = with_data(6);
+    (0..2).for_each(|dead| world.kill(dead));
+    world.restart_manager();
+    for dead in 0..2 {
+        world.add_server(&format!("rack-{dead}"));
+        world.admin(remove(dead, true)).unwrap();
+    }
+    world.wait_ok();
+    check_data(&mut world);
+}

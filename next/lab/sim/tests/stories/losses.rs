@@ -123,7 +123,7 @@ fn a_close_that_waits_for_2f_members_ends_once_they_are_given_up() {
 
                 // Every survivor that has the entries is needed, however slow.
                 let slow = story.hold(Site::List, [2 * faults]);
-                story.give_up(2 * faults as usize);
+                story.give_up(0..2 * faults);
                 story.wait(3 * BEYOND_THE_SLACK);
                 story.go(slow);
                 (0..2).for_each(|block| must_read(story, closer, block));
@@ -209,6 +209,43 @@ fn no_commit_rests_on_blank_disks_that_stand_in_for_unmounted_ones() {
             }
             story.commit(holder);
             story.wait(1);
+        }
+    });
+}
+
+#[test]
+fn a_liar_that_is_given_up_does_not_stand_in_for_a_slow_survivor() {
+    for site in [Site::List, Site::Fetch] {
+        Story::tell(|story| {
+            let holder = story.takeover();
+            story.corrupt(0, Lie::Deny);
+            story.hold_for(holder, Site::Append, [5]);
+            assert!(story.write(holder, 0).is_done());
+            story.world.kill(holder);
+
+            story.hold(site, [1]);
+            story.give_up([0, 1]);
+            let slow = story.hold(site, [2]);
+            let closer = story.takeover();
+            story.wait(3 * BEYOND_THE_SLACK);
+            story.go(slow);
+            must_read(story, closer, 0);
+        });
+    }
+}
+
+#[test]
+fn servers_that_lie_in_turn_do_not_convince_a_holder_that_it_is_revoked() {
+    Story::tell(|story| {
+        let holder = story.takeover();
+        for server in 0..6 {
+            story.corrupt(server, Lie::Disown);
+            let write = story.write(holder, 0);
+            story.must_succeed(write);
+
+            story.world.reform(ServerId(server));
+            story.step(Action::Move);
+            story.heartbeats(Story::ALL);
         }
     });
 }

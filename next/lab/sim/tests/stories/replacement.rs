@@ -96,3 +96,24 @@ fn the_former_members_receipt_is_void_once_it_is_free_to_leave() {
         story.heartbeats(Story::ALL);
     });
 }
+
+#[test]
+fn a_closer_keeps_a_write_that_a_member_unknown_to_it_has_signed_for() {
+    Story::tell(|story| {
+        let holder = story.takeover();
+        story.corrupt(0, Lie::Boast);
+        story.hold_for(holder, Site::Learn, []);
+        let lists = story.hold(Site::List, Story::ALL);
+        let closer = story.reopen();
+        story.hold_for(closer, Site::Learn, Story::ALL);
+
+        // The liar tells the holder of the replacement, and not of the fence.
+        story.replace(5, 6);
+        story.heartbeats([0]);
+        story.hold_for(holder, Site::Put, [4, 5]);
+        let write = story.write_large(holder);
+        story.wait(10);
+        assert!(write.is_done());
+        story.go(lists);
+    });
+}

@@ -4,6 +4,7 @@
 //! with a takeover, which would use that record's revision again.
 
 use stonework_lab_sim::{Action, Lie, Site, Story};
+use stonework_map::ServerId;
 
 fn hold_and_back_up(story: &mut Story) {
     let holder = story.takeover();
@@ -162,5 +163,19 @@ fn a_manager_from_before_the_servers_starts_makes_a_log_that_they_speak_for() {
         let holder = story.takeover();
         let write = story.write(holder, 0);
         story.must_succeed(write);
+    });
+}
+
+#[test]
+fn a_member_that_has_lost_its_disk_does_not_stand_in_for_the_survivor_with_the_proposal() {
+    Story::tell(|story| {
+        story.takeover();
+        story.give_up([0, 1]);
+        story.step(Action::Backup);
+        story.delay(Site::Propose, 3..6, |story| story.step(Action::Grow));
+
+        story.world.lose_disk(ServerId(1), true);
+        restore_without(story, [0, 2]);
+        story.step(Action::Takeover);
     });
 }
