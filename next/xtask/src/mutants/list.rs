@@ -78,6 +78,7 @@ pub(super) const MUTANTS: &[(&str, CaughtBy)] = &[
     // Replacing a member.
     ("present_members_only", Test("a_write_outlives_the_replacement")),
     ("any_commit_drains", Test("does_not_void_the_former_members_receipts")),
+    ("closes_with_old_group", Test("a_member_unknown_to_it_has_signed")),
     ("former_signs_on", Test("void_once_it_is_free_to_leave")),
     ("counts_signers", Test("a_member_and_its_successor_count_once")),
     ("few_reports", Test("the_former_member_stays")),
