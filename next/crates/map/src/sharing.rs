@@ -46,9 +46,10 @@ pub struct Claim {
 }
 
 impl Claim {
-    /// Stands for the process in [`Grants::fenced`], once another has replaced it.
+    /// Stands for the process in [`Grants::fenced`], once another has replaced it. A liar chooses its
+    /// incarnation, so the highest bit keeps this apart from the id of every attachment.
     pub fn id(&self) -> AttachmentId {
-        AttachmentId(self.incarnation.0 as u64)
+        AttachmentId(self.incarnation.0 as u64 | 1 << 63)
     }
 }
 
