@@ -31,6 +31,8 @@ pub struct Round {
     ids: Vec<u64>,
     /// The request of the last answer, if that was a reply.
     replied: Option<(usize, ServerId, Question)>,
+    /// The servers that have said that this node's key is revoked.
+    revoked_at: Vec<ServerId>,
 }
 
 impl Round {
@@ -45,6 +47,7 @@ impl Round {
             inbox: Rc::new(inbox),
             ids: Vec::new(),
             replied: None,
+            revoked_at: Vec::new(),
         }
     }
 
@@ -73,7 +76,10 @@ impl Round {
 
         match &answer.result {
             Err(Refusal::Superseded(record)) => self.inbox.session.hear_of(answer.server, record),
-            Err(Refusal::Revoked) => self.inbox.session.hear_of_revocation(answer.server),
+            Err(Refusal::Revoked) if !self.revoked_at.contains(&answer.server) => {
+                self.revoked_at.push(answer.server);
+                self.inbox.session.hear_of_revocation(&self.revoked_at);
+            }
             _ => {}
         }
         answer

@@ -1,6 +1,6 @@
 //! One process's view of one volume.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use rustc_hash::FxHashSet;
@@ -17,8 +17,7 @@ struct State {
     newest: RefCell<Verified<Volume>>,
     /// The servers that have been sent the present records.
     shown_to: RefCell<FxHashSet<ServerId>>,
-    /// The servers that have said that this node's key is revoked.
-    revoked_at: RefCell<FxHashSet<ServerId>>,
+    is_revoked: Cell<bool>,
     changed: Signal,
 }
 
@@ -38,7 +37,7 @@ impl Session {
             newest: credentials.volume.clone().into(),
             credentials: Rc::new(credentials).into(),
             shown_to: Default::default(),
-            revoked_at: Default::default(),
+            is_revoked: Cell::new(false),
             changed: Signal::default(),
         }))
     }
@@ -67,11 +66,7 @@ impl Session {
     /// Whether so many of the log's members call this node's key revoked that it must be. A node that is
     /// cut off from the manager has no other way to know.
     pub fn is_revoked(&self) -> bool {
-        let (servers, volume) = (self.0.revoked_at.borrow(), self.0.newest.borrow());
-        let members = volume.log.members.iter();
-        !servers.is_empty()
-            && members.filter(|it| servers.contains(&it.server)).count()
-                >= volume.code.log().witnesses()
+        self.0.is_revoked.get()
     }
 
     /// Is notified whenever the credentials or the newest record may have changed.
@@ -147,8 +142,13 @@ impl Session {
         self.0.shown_to.borrow_mut().remove(&server);
     }
 
-    pub(crate) fn hear_of_revocation(&self, server: ServerId) {
-        if self.0.revoked_at.borrow_mut().insert(server) {
+    /// These servers have called the key revoked, all in one round. Servers that lie in turn would add up
+    /// over a longer time.
+    pub(crate) fn hear_of_revocation(&self, servers: &[ServerId]) {
+        let volume = self.newest();
+        let members = servers.iter().filter_map(|&it| volume.log.seat_of(it));
+        if members.count() >= volume.code.log().witnesses() {
+            self.0.is_revoked.set(true);
             self.0.changed.notify();
         }
     }
