@@ -665,7 +665,7 @@ fn volume() -> Volume {
             }],
             quota_bytes: 18,
             is_fenced: true,
-            lost_members: 0,
+            lost_members: Default::default(),
             sharing: None,
         },
         mark,

@@ -67,7 +67,7 @@ fn attachment() -> stonework_client::Attachment {
             members: vec![seat; 6],
             quota_bytes: 0,
             is_fenced: false,
-            lost_members: 0,
+            lost_members: Default::default(),
             sharing: None,
         },
         mark: Mark::default(),

@@ -1,8 +1,8 @@
 //! A volume's next record, for each kind of change. `None` means that the change does nothing.
 
 use stonework_map::{
-    Afterwards, Commit, Credentials, Generation, Log, LogId, LogSeat, Mark, Mode, Pin, PinId,
-    PublicKey, Statement, User, View, Volume,
+    Afterwards, Commit, Credentials, Generation, Log, LogId, LogSeat, LostMembers, Mark, Mode, Pin,
+    PinId, PublicKey, Statement, User, View, Volume,
 };
 use stonework_mutant::mutant;
 
@@ -27,7 +27,7 @@ impl LogPlan {
             members: self.members,
             quota_bytes: self.quota_bytes,
             is_fenced: false,
-            lost_members: 0,
+            lost_members: LostMembers::default(),
             sharing: None,
         }
     }
@@ -88,15 +88,14 @@ pub fn fence(volume: &Volume) -> Volume {
     next
 }
 
-/// Lets a close do without so many members of the log, if that is more than a quorum can spare and
-/// leaves enough to decode every acknowledged entry.
-pub fn give_up_members(volume: &Volume, lost_members: usize) -> Option<Volume> {
+/// Lets a close do without these members of the log, if they are more than a quorum can spare and
+/// leave enough to decode every acknowledged entry. With no members, it calls that off.
+pub fn give_up_members(volume: &Volume, lost: LostMembers) -> Option<Volume> {
     let faults = volume.code.faults();
-    let spared = faults.max(volume.log.lost_members.into());
-    let is_useful = (spared + 1..=2 * faults).contains(&lost_members);
-    (is_useful && !volume.is_idle() && !volume.is_deleted).then(|| {
+    let is_valid = lost.count() == 0 || (faults + 1..=2 * faults).contains(&lost.count());
+    (is_valid && lost != volume.log.lost_members && !volume.is_deleted).then(|| {
         let mut next = copy(volume);
-        next.log.lost_members = lost_members as u8;
+        next.log.lost_members = lost;
         next
     })
 }

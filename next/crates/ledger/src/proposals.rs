@@ -6,7 +6,7 @@
 //! in both sets.
 
 use bytes::Bytes;
-use stonework_map::{Proposal, Signed, Term, Verified, Volume};
+use stonework_map::{LostMembers, Position, Proposal, Signed, Term, Verified, Volume};
 use stonework_mutant::mutant;
 use stonework_task::{Round, Session};
 use stonework_wire::{Body, Priority, Reply};
@@ -48,8 +48,8 @@ pub enum Relearned {
 }
 
 /// Asks q members of the log of the session's record, who from then on refuse lower terms.
-/// `quorum` is the [`Volume::closing_quorum`] that holds by now.
-pub async fn relearn(session: &Session, term: Term, quorum: usize) -> Relearned {
+/// `lost` are the members that are lost by now, which no record may have been able to say.
+pub async fn relearn(session: &Session, term: Term, lost: LostMembers) -> Relearned {
     let (known, manager) = (session.volume(), session.context().manager_key());
     let mut round = ask_log(session, Body::Promise { term });
     mutant!(relearns_from_group => round = {
@@ -62,12 +62,13 @@ pub async fn relearn(session: &Session, term: Term, quorum: usize) -> Relearned 
     let mut highest: Option<Verified<Proposal>> = None;
 
     let mut answers = 0;
-    while answers < quorum - usize::from(mutant!(few_relearned)) {
-        let Ok(Reply::Newest { volume, proposal }) = round.next().await.result else {
+    while answers < lost.quorum(known.code.log()) - usize::from(mutant!(few_relearned)) {
+        let answer = round.next().await;
+        let Ok(Reply::Newest { volume, proposal }) = answer.result else {
             round.reject();
             continue;
         };
-        answers += 1;
+        answers += usize::from(!lost.contains(answer.index as Position));
 
         let claim = volume.claim();
         if claim.id == known.id

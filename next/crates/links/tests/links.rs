@@ -108,7 +108,7 @@ fn credentials(key: &NodeKey, address: SocketAddr) -> Credentials {
             members: vec![seat; 6],
             quota_bytes: 0,
             is_fenced: false,
-            lost_members: 0,
+            lost_members: Default::default(),
             sharing: None,
         },
         mark: Mark::default(),

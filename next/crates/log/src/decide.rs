@@ -122,7 +122,7 @@ impl Inquiry<'_> {
                 Err(_) => continue,
             };
             match taken {
-                Ok(None) => poll.answers += 1,
+                Ok(None) => poll.answers += self.weight(answer.index),
                 Ok(counted) => return Ok(counted),
                 Err(misbehaviour) => self.reject(&mut poll, answer.server, misbehaviour),
             }
@@ -173,6 +173,12 @@ impl Inquiry<'_> {
             fragments: std::mem::take(&mut tally.fragments),
             author: tally.author.take(),
         }))
+    }
+
+    /// What the answer of the member at this position adds to a quorum.
+    pub fn weight(&self, position: usize) -> usize {
+        let is_lost = self.volume.log.lost_members.contains(position as Position);
+        usize::from(!is_lost || matches!(self.asker, Asker::Reader(_)))
     }
 
     /// Whether so many members have an entry that it is no liar's invention, and yet too few to count.

@@ -32,12 +32,12 @@ pub async fn recover(session: &Session, volume: &Volume) -> Vec<Recovered> {
     let mut volume = volume.clone();
     loop {
         // An admin may give up the members that the close is waiting for.
-        let has_lost_more = || {
+        let has_other_losses = || {
             let log = &session.volume().log;
-            log.id == volume.log.id && log.lost_members > volume.log.lost_members
+            log.id == volume.log.id && log.lost_members != volume.log.lost_members
         };
-        let lost_more = session.changed().until(has_lost_more).map(|()| None);
-        if let Some(entries) = first(lost_more, decide_all(session, &volume).map(Some)).await {
+        let other_losses = session.changed().until(has_other_losses).map(|()| None);
+        if let Some(entries) = first(other_losses, decide_all(session, &volume).map(Some)).await {
             return entries;
         }
         volume.log = session.volume().log.clone();
@@ -86,7 +86,7 @@ async fn list(closer: &Inquiry<'_>, mark: u64) -> BTreeMap<EntryName, usize> {
             Ok(Reply::Entries(names))
                 if names.len() <= max_entries && names.is_sorted_by(|a, b| a < b) =>
             {
-                poll.answers += 1;
+                poll.answers += closer.weight(answer.index);
                 for name in names.into_iter().filter(|name| name.number > mark) {
                     *listers.entry(name).or_default() += 1;
                 }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use stonework_ledger::next::{self, LogPlan};
-use stonework_map::{Log, LogSeat, PublicKey, ServerId, Volume};
+use stonework_map::{Log, LogSeat, LostMembers, PublicKey, ServerId, Volume};
 
 use crate::liveness::Liveness;
 use crate::planner::placement::placement_hash;
@@ -256,16 +256,28 @@ impl LogPlacer<'_> {
     }
 
     /// The record that lets a close do without the members that are lost for good, if one is due. Those
-    /// that have only lost their disks may get them back, so it takes an admin to give one up.
+    /// that have only lost their disks may get them back, so it takes an admin to give one up. If the
+    /// admin calls that off and a quorum is back, the record names none again.
     pub(crate) fn without_lost_members(&self, volume: &Volume) -> Option<Volume> {
         let entry = |seat: &LogSeat| self.registry.servers.get(&seat.server);
         let is_given_up = |seat| entry(seat).is_some_and(|it| it.intent == Intent::Abandon);
-        let lost = volume.log.members.iter().filter(|&seat| {
-            is_given_up(seat) && !self.liveness.is_probably_up(seat.server)
+        let lost = (0..).zip(&volume.log.members).filter(|&(position, seat)| {
+            let is_gone = || {
+                volume.log.lost_members.contains(position)
+                    || !self.liveness.is_probably_up(seat.server)
+            };
+            is_given_up(seat) && is_gone()
                 || entry(seat).is_some_and(|it| it.standing.has_forgotten(*seat))
         });
-        let has_consent = lost.clone().any(is_given_up);
-        next::give_up_members(volume, lost.count()).filter(|_| has_consent)
+        let has_consent = lost.clone().any(|(_, seat)| is_given_up(seat));
+        let lost = LostMembers::from_iter(lost.map(|(position, _)| position));
+
+        let code = volume.code.log();
+        match has_consent && lost.count() > code.faults() {
+            true => next::give_up_members(volume, lost),
+            false => next::give_up_members(volume, LostMembers::default())
+                .filter(|_| self.speakers(volume) >= code.quorum()),
+        }
     }
 
     /// How many members are up and speak for the log.

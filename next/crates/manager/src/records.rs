@@ -23,7 +23,8 @@ use std::time::Instant;
 use stonework_control::AttachmentId;
 use stonework_ledger::{Relearned, next};
 use stonework_map::{
-    Afterwards, Commit, Generation, Grants, Mode, Petition, PublicKey, User, Volume, VolumeId,
+    Afterwards, Commit, Generation, Grants, LostMembers, Mode, Petition, PublicKey, User, Volume,
+    VolumeId,
 };
 use stonework_task::PetitionId;
 
@@ -82,7 +83,7 @@ enum Stage {
     #[default]
     Free,
     Relearning {
-        quorum: usize,
+        lost: LostMembers,
     },
     Proposing {
         next: Box<Volume>,
@@ -253,7 +254,7 @@ impl Records {
         {
             *closing_quorum = parts.send_proposal(next);
         }
-        if matches!(work.stage, Stage::Relearning { quorum } if parts.closing_quorum(id) < quorum) {
+        if matches!(work.stage, Stage::Relearning { lost } if parts.lost_members(id) != lost) {
             work.stage = Stage::Free;
         }
         if !matches!(work.stage, Stage::Free) {
@@ -417,10 +418,10 @@ impl Parts<'_> {
 
     fn relearn(&mut self, id: VolumeId) -> Stage {
         let registry = &*self.registry;
-        let quorum = self.closing_quorum(id);
+        let lost = self.lost_members(id);
         let (credentials, term) = (registry.credentials(id), registry.meta.term);
-        (self.commands).push(StewardCommand::Relearn(credentials, term, quorum));
-        Stage::Relearning { quorum }
+        (self.commands).push(StewardCommand::Relearn(credentials, term, lost));
+        Stage::Relearning { lost }
     }
 
     fn propose(&mut self, next: Volume, cause: Cause, sender: Option<Sender>) -> Stage {
@@ -445,8 +446,13 @@ impl Parts<'_> {
     }
 
     fn closing_quorum(&self, id: VolumeId) -> usize {
+        (self.lost_members(id)).quorum(self.registry.volume(id).code.log())
+    }
+
+    fn lost_members(&self, id: VolumeId) -> LostMembers {
         let due = self.loss_of_members(id);
-        (due.as_ref().unwrap_or(self.registry.volume(id))).closing_quorum()
+        let volume = due.as_ref().unwrap_or(self.registry.volume(id));
+        volume.log.lost_members
     }
 
     /// Whether a crash explains the proposal. An admin's change is stored before it is proposed.

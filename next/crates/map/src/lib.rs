@@ -37,7 +37,9 @@ pub use stonework_seal::{
     BLOCK_BYTES, Code, Digest, LogCode, MAX_PART_ROWS, MAX_SEGMENT_BLOCKS, Parts, Position, Rows,
     Shape,
 };
-pub use volume::{Access, Limits, Log, LogSeat, Pin, Proposal, Share, User, View, Volume};
+pub use volume::{
+    Access, Limits, Log, LogSeat, LostMembers, Pin, Proposal, Share, User, View, Volume,
+};
 
 /// What one part takes on each member's disk, however few rows it has. Quotas count parts.
 pub const SLOT_BYTES: u64 = ((MAX_PART_ROWS + 1) * BLOCK_BYTES) as u64;

@@ -6,8 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use stonework_mutant::mutant;
 
 use crate::{
-    BLOCK_BYTES, CatalogRoot, Code, Epoch, Generation, Grant, Grants, GroupId, Incarnation, LogId,
-    Mark, PinId, Position, PublicKey, Record, ServerId, Sharing, Start, Term, VolumeId,
+    BLOCK_BYTES, CatalogRoot, Code, Epoch, Generation, Grant, Grants, GroupId, Incarnation,
+    LogCode, LogId, Mark, PinId, Position, PublicKey, Record, ServerId, Sharing, Start, Term,
+    VolumeId,
 };
 
 /// All that is decided about a volume.
@@ -79,9 +80,8 @@ pub struct Log {
     pub quota_bytes: u64,
     /// Whether the log takes no more entries.
     pub is_fenced: bool,
-    /// How many members will never speak for the log again, if that is more than f and an admin has given
-    /// some of them up. Otherwise 0. See [`Volume::closing_quorum`].
-    pub lost_members: u8,
+    /// The members that a close and a restarted manager do without.
+    pub lost_members: LostMembers,
     /// Set if the log belongs to no holder, but to all that have a grant. That never changes.
     pub sharing: Option<Sharing>,
 }
@@ -101,6 +101,38 @@ impl Log {
         (0..)
             .zip(self.members.iter().copied())
             .find(|(_, seat)| seat.server == server)
+    }
+}
+
+/// The positions of the members that will never speak for a log again, if they are more than f and at most
+/// 2f, and an admin has given one of them up. Otherwise there are none.
+///
+/// All the other members then make a quorum. An acknowledged entry is on k of them, and a signed proposal on
+/// one. That leaves no room for a liar, nor for the answer of a lost member that has come back blank.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LostMembers(u32);
+
+impl LostMembers {
+    /// How many there are.
+    pub fn count(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    /// Whether the member at this position is one.
+    pub fn contains(self, position: Position) -> bool {
+        self.0 >> position & 1 == 1 && !mutant!(lost_members_count)
+    }
+
+    /// How many of the other members make a quorum: q, or all.
+    pub fn quorum(self, code: LogCode) -> usize {
+        let remaining = code.width() - self.count();
+        (code.quorum()).min(remaining - usize::from(mutant!(few_survivors)))
+    }
+}
+
+impl FromIterator<Position> for LostMembers {
+    fn from_iter<T: IntoIterator<Item = Position>>(positions: T) -> Self {
+        Self(positions.into_iter().fold(0, |bits, at| bits | 1 << at))
     }
 }
 
@@ -193,13 +225,9 @@ impl Volume {
         self.log.sharing.is_some() && !self.log.is_fenced
     }
 
-    /// The answers that a close needs: q, or those of all the remaining members if up to 2f are lost.
-    ///
-    /// An acknowledged entry is on q members, so k of any t − 2f have it. That leaves no room for a liar.
+    /// The answers that a close needs, from members that are not [lost](LostMembers).
     pub fn closing_quorum(&self) -> usize {
-        let code = self.code.log();
-        let remaining = code.width() - usize::from(self.log.lost_members);
-        (code.quorum()).min(remaining - usize::from(mutant!(few_survivors)))
+        self.log.lost_members.quorum(self.code.log())
     }
 
     /// Whether a grant, which the manager has signed, is valid.
@@ -245,7 +273,7 @@ impl Record for Volume {
             && self.size_bytes.is_multiple_of(self.block_bytes.into())
             && self.size_bytes <= Self::MAX_BYTES
             && self.log.members.len() == self.code.log().width()
-            && usize::from(self.log.lost_members) <= 2 * self.code.faults()
+            && self.log.lost_members.count() <= 2 * self.code.faults()
             && self.log.quota_bytes <= Log::MAX_QUOTA_BYTES
             && (self.log.sharing.iter()).all(|sharing| sharing.keys.len() == self.log.members.len())
             && !self.shares.is_empty()

@@ -406,7 +406,7 @@ impl Manager {
     async fn relearn(self: Rc<Self>) {
         while !self.is_ready() {
             let session = Session::new(&self.context, self.credentials());
-            match relearn(&session, self.term, session.volume().closing_quorum()).await {
+            match relearn(&session, self.term, session.volume().log.lost_members).await {
                 Relearned::Record(volume) => self.adopt(volume),
                 Relearned::Proposal(found) if mutant!(trusts_proposal) => {
                     self.adopt(sign(found.volume))

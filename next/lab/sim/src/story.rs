@@ -311,7 +311,7 @@ impl Story {
 
     /// An admin gives up these members of the log.
     pub fn give_up(&mut self, servers: impl Servers) {
-        let members = servers.ids().len();
+        let members = self.positions(servers).into_iter().collect();
         let give_up = move |present: &Credentials| {
             stonework_ledger::next::give_up_members(&present.volume, members)
         };

@@ -21,6 +21,7 @@ pub(super) const MUTANTS: &[(&str, CaughtBy)] = &[
     ("anybody_is_the_user", Test("cannot_write_to_the_next_holders_log")),
     // Beyond f faults.
     ("few_survivors", Test("waits_for_2f_members_ends_once")),
+    ("lost_members_count", Test("does_not_stand_in_for_a_slow_survivor")),
     ("abandoned_receipts_void", Test("waits_for_2f_members_ends_once")),
     ("few_empty_witnesses", Test("the_reader_of_a_log_without_room")),
     ("blank_disks_sign", Test("no_commit_rests_on_blank_disks")),

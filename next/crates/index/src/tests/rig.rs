@@ -411,7 +411,7 @@ fn first_record(setup: Setup) -> Volume {
             members: vec![seat; setup.code.log().width()],
             quota_bytes: 0,
             is_fenced: false,
-            lost_members: 0,
+            lost_members: Default::default(),
             sharing: None,
         },
         mark: Mark {

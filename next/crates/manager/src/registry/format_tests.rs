@@ -29,7 +29,7 @@ fn the_bytes_of_the_rows_are_pinned() {
 
     let rows = Vec::from_iter(rows.into_iter().map(|(key, value)| (key, value.unwrap())));
     assert_eq!(State::load(&rows, key(1)).unwrap().meta, meta());
-    assert_eq!(&hash.to_hex()[..16], "2c8b591cef3956de");
+    assert_eq!(&hash.to_hex()[..16], "ae1b62f6868264b7");
 }
 
 /// A row in each table.
@@ -218,7 +218,7 @@ fn volume() -> Volume {
             members: (1..=6).map(seat).collect(),
             quota_bytes: 17,
             is_fenced: true,
-            lost_members: 0,
+            lost_members: Default::default(),
             sharing: Some(Sharing {
                 keys: (1..=6).map(key).collect(),
                 takes_new_blocks: false,

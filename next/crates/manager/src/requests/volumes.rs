@@ -83,7 +83,7 @@ pub(crate) fn create(
             members: Vec::new(),
             quota_bytes: 0,
             is_fenced: false,
-            lost_members: 0,
+            lost_members: Default::default(),
             sharing: None,
         },
         mark: Mark {

@@ -12,8 +12,8 @@ use std::rc::Rc;
 
 use stonework_ledger::{self as ledger, Relearned};
 use stonework_map::{
-    Accusation, Credentials, Generation, Petition, Proposal, Signed, Term, Verified, Volume,
-    VolumeId,
+    Accusation, Credentials, Generation, LostMembers, Petition, Proposal, Signed, Term, Verified,
+    Volume, VolumeId,
 };
 use stonework_task::{Driver, PetitionId, Session, Task, first};
 use stonework_volume::{Resources, Tuning};
@@ -31,8 +31,7 @@ pub enum StewardCommand {
     /// volume's log. The number is that of the members that the end of a close needs.
     Propose(Credentials, Box<Signed<Proposal>>, usize),
     /// Ask the log of these credentials what it knows, in place of any earlier request.
-    /// So many members must answer.
-    Relearn(Credentials, Term, usize),
+    Relearn(Credentials, Term, LostMembers),
     /// Open the volume, close its log and release it.
     Settle(Credentials),
     /// Give that up.
@@ -103,9 +102,9 @@ impl Steward {
                 );
                 self.rounds.insert(id, self.spawn(driver, work));
             }
-            StewardCommand::Relearn(credentials, term, quorum) => {
+            StewardCommand::Relearn(credentials, term, lost) => {
                 let id = credentials.volume.id;
-                let work = relearn(Session::new(context, credentials), term, quorum);
+                let work = relearn(Session::new(context, credentials), term, lost);
                 self.rounds.insert(id, self.spawn(driver, work));
             }
             StewardCommand::Settle(credentials) => {
@@ -157,8 +156,8 @@ impl Steward {
     }
 }
 
-async fn relearn(session: Session, term: Term, quorum: usize) -> StewardReport {
-    let found = ledger::relearn(&session, term, quorum).await;
+async fn relearn(session: Session, term: Term, lost: LostMembers) -> StewardReport {
+    let found = ledger::relearn(&session, term, lost).await;
     let (volume, revision) = (session.volume().id, session.volume().revision);
     StewardReport::Relearned {
         volume,

@@ -282,3 +282,25 @@ fn an_idle_volume_outlives_two_members_of_its_log_and_a_restart_of_the_manager()
     world.wait_ok();
     check_data(&mut world);
 }
+
+#[test]
+fn members_that_were_given_up_count_again_once_the_admin_has_called_that_off() {
+    let mut world = with_data(6);
+    world.kill_host(A);
+    world.servers[2].is_deaf = true;
+    for dead in 0..2 {
+        world.kill(dead);
+        world.add_server(&format!("rack-{dead}"));
+        world.kill(6 + dead);
+        world.admin(remove(dead, true)).unwrap();
+    }
+    world.run_until(|world| world.record("v").log.lost_members.count() == 2);
+
+    world.kill(2);
+    for index in 0..2 {
+        world.start(index);
+        let (name, drain) = (format!("s{index}"), false);
+        (world.admin(AdminRequest::DrainServer { name, drain })).unwrap();
+    }
+    check_data(&mut world);
+}

@@ -598,7 +598,7 @@ fn first_record(code: Code) -> Volume {
             members: seats.collect(),
             quota_bytes: 1 << 20,
             is_fenced: false,
-            lost_members: 0,
+            lost_members: Default::default(),
             sharing: None,
         },
         mark: Mark {

@@ -132,7 +132,7 @@ impl Cluster {
                 members: (0..code.log().width()).map(log_seat).collect(),
                 quota_bytes: 0,
                 is_fenced: false,
-                lost_members: 0,
+                lost_members: Default::default(),
                 sharing: None,
             },
             mark: mark(0),

@@ -202,7 +202,7 @@ impl Rig {
                 members: (0..6).map(log_seat).collect(),
                 quota_bytes: 4 << 20,
                 is_fenced: false,
-                lost_members: 0,
+                lost_members: Default::default(),
                 sharing: None,
             },
             mark: Mark {

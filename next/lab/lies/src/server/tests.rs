@@ -59,7 +59,7 @@ fn record(revision: u64) -> Signed<Volume> {
             members: (0..6).map(log_seat).collect(),
             quota_bytes: 100 * EntryHeader::OVERHEAD_BYTES,
             is_fenced: false,
-            lost_members: 0,
+            lost_members: Default::default(),
             sharing: None,
         },
         mark: mark(0),
