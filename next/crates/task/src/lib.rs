@@ -36,8 +36,13 @@ pub type Time = std::time::Duration;
 pub struct Unavailable;
 
 /// The output of whichever future ends first, and the first one's if both have.
-pub async fn first<T>(preferred: impl Future<Output = T>, other: impl Future<Output = T>) -> T {
-    let (preferred, other) = (std::pin::pin!(preferred), std::pin::pin!(other));
-    let both = futures::future::select(preferred, other).await;
-    both.factor_first().0
+pub fn first<T>(
+    preferred: impl Future<Output = T>,
+    other: impl Future<Output = T>,
+) -> impl Future<Output = T> {
+    use futures::FutureExt;
+
+    // An `async fn` would keep each future twice, so that nested calls would double their size each time.
+    let end = Err::<std::convert::Infallible, T>;
+    futures::future::try_join(preferred.map(end), other.map(end)).map(|Err(output)| output)
 }
