@@ -4,7 +4,6 @@ mod bench;
 mod deb;
 mod docs;
 mod mutants;
-mod next;
 mod packages;
 mod python;
 
@@ -24,7 +23,7 @@ enum Task {
         /// Run only the tests whose names contain this
         filter: Option<String>,
     },
-    /// Lint and test the second engine, and run the black-box tests that it passes; `test` does too
+    /// Run `cargo xtask test` in next/, the second engine's tree; `test` does too
     Next,
     /// Check formatting, the lints of clippy, ruff and mypy, and the documentation's links
     Lint,
@@ -50,9 +49,6 @@ enum Task {
     Mutants {
         /// Only these mutants
         names: Vec<String>,
-        /// Those of the second engine, in next/
-        #[arg(long)]
-        next: bool,
         /// Count how many of this many seeds catch each
         #[arg(long, value_name = "SEEDS")]
         sample: Option<u64>,
@@ -162,8 +158,15 @@ fn test(filter: Option<String>) -> Result<()> {
         return Ok(());
     }
     test_python()?;
-    mutants::run(&mutants::FIRST, &[], None)?;
-    next::check()
+    mutants::run(&[], None)?;
+    test_next()
+}
+
+/// Both trees make a `stonework`, so they must not share a target directory.
+fn test_next() -> Result<()> {
+    run(cargo("xtask test")
+        .current_dir(root().join("next"))
+        .env_remove("CARGO_TARGET_DIR"))
 }
 
 /// Short runs of the model and of the audit, which no compiler keeps from decaying.
@@ -191,24 +194,13 @@ fn test_python() -> Result<()> {
 fn main() -> ExitCode {
     let done = match Task::parse() {
         Task::Test { filter } => test(filter),
-        Task::Next => next::check(),
+        Task::Next => test_next(),
         Task::Lint => lint(),
         Task::Docs => docs::check(),
         Task::Deny { checks } => deny(&checks),
         Task::Deb => deb::run(),
         Task::Bench { arguments } => bench::run(&arguments),
-        Task::Mutants {
-            names,
-            next,
-            sample,
-        } => {
-            let engine = if next {
-                &mutants::NEXT
-            } else {
-                &mutants::FIRST
-            };
-            mutants::run(engine, &names, sample)
-        }
+        Task::Mutants { names, sample } => mutants::run(&names, sample),
     };
     done.inspect_err(|error| eprintln!("error: {error:#}"))
         .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)

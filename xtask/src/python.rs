@@ -22,7 +22,7 @@ pub fn lint() -> Result<()> {
             .args(LINTERS))?;
     }
 
-    let files = output(Command::new("git").args(["ls-files", "*.py"]))?;
+    let files = output(Command::new("git").args(["ls-files", "*.py", ":!next"]))?;
     let is_linted = |file: &&str| !UNLINTED.lines().any(|unlinted| unlinted == *file);
     for linter in [
         "ruff check --no-cache",

@@ -5,44 +5,14 @@
 //! build with `--cfg mutants` has them all, and the environment variable `MUTANT` switches one on.
 
 mod list;
-mod next_list;
 
 use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
 
+use self::list::MUTANTS;
 use crate::{root, target};
-
-/// One engine's simulator, and the rules that it must notice.
-pub struct Engine {
-    /// Its workspace, within the repository.
-    workspace: &'static str,
-    mutants: &'static [(&'static str, CaughtBy)],
-    /// The file that lists them.
-    list: &'static str,
-    /// Builds the simulator's stories.
-    build_tests: &'static str,
-    /// What a story must print for its failure to count. A failed assertion about the story's own course
-    /// would not show that the rule is needed.
-    objection: Option<&'static str>,
-}
-
-pub const FIRST: Engine = Engine {
-    workspace: "",
-    mutants: list::MUTANTS,
-    list: "xtask/src/mutants/list.rs",
-    build_tests: "test --no-run --test stories --test attacks",
-    objection: None,
-};
-
-pub const NEXT: Engine = Engine {
-    workspace: "next",
-    mutants: next_list::MUTANTS,
-    list: "xtask/src/mutants/next_list.rs",
-    build_tests: "test --no-run --test stories",
-    objection: Some("a promise is broken: "),
-};
 
 enum CaughtBy {
     /// One of the first [`MAX_SEEDS`] random seeds. Which one changes with every change to the
@@ -61,36 +31,36 @@ const NO_MUTANT: &str = "";
 
 /// The simulator's programs, built with the hooks.
 struct Simulator {
-    engine: &'static Engine,
-    /// Runs seeds: its `examples/hunt.rs`.
+    /// Runs seeds: `lab/sim/examples/hunt.rs`.
     hunt: PathBuf,
     /// The stories and the attacks.
     tests: Vec<PathBuf>,
 }
 
 impl Simulator {
-    fn build(engine: &'static Engine) -> Result<Self> {
+    fn build() -> Result<Self> {
         Ok(Self {
-            engine,
-            hunt: build_programs(engine, "build --example hunt")?
+            hunt: build_programs("build --example hunt")?
                 .pop()
                 .context("cargo built no program")?,
-            tests: build_programs(engine, engine.build_tests)?,
+            tests: build_programs("test --no-run --test stories --test attacks")?,
         })
     }
 
-    /// What the stories and attacks whose names contain `test` print, unless they all pass.
-    fn failure(&self, mutant: &str, test: &str) -> Result<Option<String>> {
+    /// Whether the stories and attacks whose names contain `test` all pass.
+    fn passes(&self, mutant: &str, test: &str) -> Result<bool> {
         for program in &self.tests {
-            let output = Command::new(program)
+            if !Command::new(program)
                 .arg(test)
                 .env("MUTANT", mutant)
-                .output()?;
-            if !output.status.success() {
-                return Ok(Some(String::from_utf8_lossy(&output.stdout).into()));
+                .output()?
+                .status
+                .success()
+            {
+                return Ok(false);
             }
         }
-        Ok(None)
+        Ok(true)
     }
 
     /// What the first seed that fails says, if any does.
@@ -102,20 +72,8 @@ impl Simulator {
         keep_going: bool,
     ) -> Result<Option<String>> {
         let numbers = [first, count, keep_going.into()].map(|number| number.to_string());
-        let output = Command::new(&self.hunt)
-            .args(numbers)
-            .env("MUTANT", mutant)
-            .output()?;
-        let failure = String::from_utf8(output.stdout)?
-            .lines()
-            .next()
-            .map(str::to_owned);
-        ensure!(
-            output.status.success() || failure.is_some(),
-            "the search has crashed: {}",
-            String::from_utf8_lossy(&output.stderr)
-        );
-        Ok(failure)
+        let output = crate::output(Command::new(&self.hunt).args(numbers).env("MUTANT", mutant))?;
+        Ok(output.lines().next().map(str::to_owned))
     }
 
     /// What catches the mutant, if anything does. A failure only counts if it goes away with the
@@ -128,17 +86,10 @@ impl Simulator {
     ) -> Result<Option<String>> {
         if let (CaughtBy::Test(test), None) = (caught_by, sample) {
             ensure!(
-                self.failure(NO_MUTANT, test)?.is_none(),
+                self.passes(NO_MUTANT, test)?,
                 "{test} fails with no mutant, too"
             );
-            let failure = self.failure(mutant, test)?;
-            return Ok(failure.and_then(|failure| match self.engine.objection {
-                None => Some(test.to_string()),
-                Some(objection) => {
-                    let verdict = failure.split_once(objection)?.1.split(':').next()?;
-                    Some(format!("{verdict:<8} {test}"))
-                }
-            }));
+            return Ok((!self.passes(mutant, test)?).then(|| test.to_string()));
         }
 
         let Some(failure) = self.hunt(mutant, 0, sample.unwrap_or(MAX_SEEDS), sample.is_some())?
@@ -166,15 +117,12 @@ fn seed_of(failure: &str) -> Option<u64> {
 
 /// Runs a cargo command on the simulator with the hooks built in, and returns the programs that it
 /// made.
-fn build_programs(engine: &Engine, command: &str) -> Result<Vec<PathBuf>> {
+fn build_programs(command: &str) -> Result<Vec<PathBuf>> {
     let mut cargo = crate::cargo(&format!(
         "{command} --quiet --release --package stonework-lab-sim"
     ));
     // A directory of its own, so that nobody takes what is in it for the product.
-    let directory = target().join("mutants").join(engine.workspace);
-    cargo.arg("--target-dir").arg(directory);
-    let manifest = root().join(engine.workspace).join("Cargo.toml");
-    cargo.arg("--manifest-path").arg(manifest);
+    cargo.arg("--target-dir").arg(target().join("mutants"));
     cargo
         .env("RUSTFLAGS", "--cfg mutants")
         .env_remove("CARGO_ENCODED_RUSTFLAGS");
@@ -193,20 +141,17 @@ fn build_programs(engine: &Engine, command: &str) -> Result<Vec<PathBuf>> {
 
 /// Hunts the mutants with these names, or all. With `sample`, counts how many of that many seeds
 /// catch each.
-pub fn run(engine: &'static Engine, names: &[String], sample: Option<u64>) -> Result<()> {
+pub fn run(names: &[String], sample: Option<u64>) -> Result<()> {
     if let Some(unknown) = names
         .iter()
-        .find(|name| engine.mutants.iter().all(|(known, _)| known != name))
+        .find(|name| MUTANTS.iter().all(|(known, _)| known != name))
     {
-        bail!(
-            "there is no mutant {unknown}\nhint: they are listed in {}",
-            engine.list
-        );
+        bail!("there is no mutant {unknown}\nhint: they are listed in xtask/src/mutants/list.rs");
     }
-    let simulator = Simulator::build(engine)?;
+    let simulator = Simulator::build()?;
 
     let mut survivors = Vec::new();
-    for (name, caught_by) in engine.mutants {
+    for (name, caught_by) in MUTANTS {
         if !names.is_empty() && !names.iter().any(|wanted| wanted == name) {
             continue;
         }
@@ -251,18 +196,14 @@ mod tests {
 
     #[test]
     fn every_hook_is_listed_and_every_listed_mutant_has_a_hook() {
-        for engine in [&FIRST, &NEXT] {
-            let mut hooks = BTreeSet::new();
-            gather_hooks(&root().join(engine.workspace).join("crates"), &mut hooks);
-            let listed = engine.mutants.iter().map(|(name, _)| name.to_string());
-            let listed: BTreeSet<String> = listed.collect();
+        let mut hooks = BTreeSet::new();
+        gather_hooks(&root().join("crates"), &mut hooks);
+        let listed: BTreeSet<String> = MUTANTS.iter().map(|(name, _)| name.to_string()).collect();
 
-            let unmatched: Vec<_> = hooks.symmetric_difference(&listed).collect();
-            assert!(
-                unmatched.is_empty(),
-                "either in the source or in {}, but not in both: {unmatched:?}",
-                engine.list
-            );
-        }
+        let unmatched: Vec<_> = hooks.symmetric_difference(&listed).collect();
+        assert!(
+            unmatched.is_empty(),
+            "either in the source or in list.rs, but not in both: {unmatched:?}"
+        );
     }
 }
