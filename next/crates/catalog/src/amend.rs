@@ -73,6 +73,7 @@ impl Ballot<'_> {
 
         let all = 0..self.certificates.len() as u32;
         let mut votes: Vec<(CatalogRoot, SeatSignature)> = Vec::new();
+        let mut true_catalog = None;
         loop {
             let answer = self.round.next().await;
             let (position, enclosed) = self.asked[answer.index];
@@ -89,9 +90,14 @@ impl Ballot<'_> {
                 (Reply::Lacks(_), Enclosed::Lacking) => {
                     self.ask(position, Enclosed::All, all.clone());
                 }
+                (Reply::Lacks(_), Enclosed::All) => {
+                    context.accuse(answer.server, Misbehaviour::Malformed);
+                }
                 (Reply::Vote { catalog, signature }, _) => {
                     // A member may know a later epoch, in which it has another seat or another key.
-                    if !self.is_genuine(position, catalog, &signature) {
+                    if !self.is_genuine(position, catalog, &signature)
+                        || true_catalog.is_some_and(|known| known != catalog)
+                    {
                         self.round.reject();
                         continue;
                     }
@@ -104,6 +110,16 @@ impl Ballot<'_> {
                             catalog,
                             votes: Certificate(alike),
                         };
+                    }
+
+                    // More than f equal votes show the others to be false, and those may yet be needed.
+                    if alike.len() > self.group.code.faults()
+                        && !stonework_mutant::mutant!(keeps_false_votes)
+                    {
+                        true_catalog = Some(catalog);
+                        for (_, false_vote) in votes.extract_if(.., |vote| vote.0 != catalog) {
+                            self.ask(false_vote.position, Enclosed::None, 0..0);
+                        }
                     }
                 }
                 _ => {

@@ -107,8 +107,9 @@ impl SharedLog {
         }
         let mut times = Vec::with_capacity(code.quorum());
         while times.len() < code.quorum() - usize::from(mutant!(few_times)) {
-            if let Ok(Reply::Time(time)) = round.next().await.result {
-                times.push(time);
+            match round.next().await.result {
+                Ok(Reply::Time(time)) => times.push(time),
+                _ => round.reject(),
             }
         }
 
@@ -211,7 +212,7 @@ impl SharedLog {
                         self.note_lack_of_room();
                     }
                 }
-                _ => {}
+                _ => round.reject(),
             }
         }
 

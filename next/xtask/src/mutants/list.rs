@@ -11,6 +11,7 @@ pub(super) const MUTANTS: &[(&str, CaughtBy)] = &[
     ("few_lists", Test("does_not_make_do_with_four_lists")),
     ("few_verdicts", Test("pass_over_an_entry_on_four_answers")),
     ("asks_a_liar_once", Test("asks_a_reformed_liar_again")),
+    ("keeps_false_votes", Test("voted_for_a_false_catalog")),
     ("no_order", Test("applies_the_entries_in_order")),
     ("no_slack", Test("a_false_acknowledger_and_then_another_liar")),
     ("few_confirmations", Test("on_the_word_of_a_liar_and_a_straggler")),

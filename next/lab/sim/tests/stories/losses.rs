@@ -44,6 +44,38 @@ fn a_closer_that_cannot_do_without_it_asks_a_reformed_liar_again() {
     }
 }
 
+#[test]
+fn a_sharer_that_cannot_do_without_it_asks_a_reformed_liar_again() {
+    Story::tell(|story| {
+        let [writer, _] = story.writers();
+        story.corrupt(0, Lie::Invent);
+        story.cut_off([5]);
+        let writes = Vec::from_iter((0..16).map(|block| story.write(writer, block)));
+        story.world.reform(ServerId(0));
+        story.wait(3);
+        for write in writes {
+            story.must_succeed(write);
+        }
+    });
+}
+
+#[test]
+fn a_reformed_liar_that_has_voted_for_a_false_catalog_is_asked_again() {
+    Story::tell(|story| {
+        let holder = story.takeover();
+        story.write(holder, 0);
+        let ballot = story.delay(Site::Amend, 0..6, |story| story.step(Action::Move));
+        story.world.stop_server(ServerId(5));
+        story.corrupt(0, Lie::Invent);
+        story.go(ballot);
+
+        story.world.reform(ServerId(0));
+        story.wait(3);
+        let write = story.write(holder, 0);
+        story.must_succeed(write);
+    });
+}
+
 fn write_and_release(story: &mut Story) {
     let holder = story.takeover();
     story.write_large(holder);
