@@ -14,6 +14,9 @@ use std::process::{Command, ExitCode};
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 
+/// Each test on real processes has a cluster that allocates about a gigabyte, and all share one disk.
+const MAX_CLUSTERS: usize = 12;
+
 /// The project's development tasks.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
@@ -147,8 +150,10 @@ fn test(filter: Option<String>) -> Result<()> {
     run(&mut cargo(
         "build --workspace --bins --tests --test end_to_end --test cross_check",
     ))?;
+    let cores = std::thread::available_parallelism()?.get();
     run(cargo("test --workspace --no-fail-fast")
         .args(&filter)
+        .env("RUST_TEST_THREADS", cores.min(MAX_CLUSTERS).to_string())
         .env("STONEWORK_OLD_BINARY", release_0_1::build()?)
         .env("PATH", packages::path()))?;
     if filter.is_some() {
