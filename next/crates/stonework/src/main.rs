@@ -43,7 +43,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 ///
 /// To try it on this machine: stonework dev up
 #[derive(Parser)]
-#[command(name = "stonework", version = format!("{}{}", env!("CARGO_PKG_VERSION"), stonework_map::VARIANT).leak() as &str)]
+#[command(name = "stonework", version)]
 struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -127,6 +127,19 @@ fn main() -> ExitCode {
         Err(error) => {
             output::error(&error);
             ExitCode::FAILURE
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_script_may_say_gateway_for_node() {
+        for verb in ["attach", "detach"] {
+            let line = ["stonework", "volume", verb, "web1", "--gateway", "host-42"];
+            assert!(Arguments::try_parse_from(line).is_ok(), "{verb}");
         }
     }
 }

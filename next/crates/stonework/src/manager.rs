@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use serde_json::json;
-use stonework_control::{ManagerClient, NodeConfig, Recovered, RefusalKind, load_key};
+use stonework_control::{Error, ManagerClient, NodeConfig, Recovered, RefusalKind, load_key};
 use stonework_manager::{Config, Contents};
 use stonework_map::VolumeId;
 
@@ -168,6 +168,8 @@ fn resume(manager: &mut ManagerClient, force: bool, wait_seconds: u64) -> Result
         let is_last = started.elapsed().as_secs() >= wait_seconds;
         match manager.resume(force && is_last) {
             Err(error) if error.refusal() == Some(RefusalKind::Unavailable) && !is_last => {}
+            // The manager has usually been started just before.
+            Err(Error::Unreachable { .. }) if !is_last => {}
             outcome => return Ok(outcome?),
         }
         std::thread::sleep(Duration::from_millis(200));

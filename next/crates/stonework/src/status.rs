@@ -16,8 +16,7 @@ const MAX_LISTED: usize = 20;
 
 #[derive(Args)]
 pub struct Arguments {
-    /// Have every server compare its data with its peers' now, and fail unless the health is ok
-    /// within this time
+    /// Have every server check what it lacks now, and fail unless the health is ok within this time
     #[arg(long, value_name = "SECONDS")]
     wait_ok: Option<u64>,
     #[command(flatten)]

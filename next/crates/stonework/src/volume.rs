@@ -39,7 +39,7 @@ enum Command {
         /// it and up to f may lie
         #[arg(long, default_value = "4+2")]
         code: Code,
-        /// From 4K to 64K. Larger blocks take less space, but make small writes slower
+        /// From 4K to 64K. A write is atomic for each block. Larger blocks save no space
         #[arg(long, value_name = "SIZE", default_value = "4K")]
         block_size: Size,
         /// The gateway or library client that will use the volume. In a large cluster, the volume
@@ -104,7 +104,7 @@ enum Command {
         /// The volume
         name: String,
         /// The gateway or library client [default: all of them]
-        #[arg(long)]
+        #[arg(long, alias = "gateway")]
         node: Option<String>,
         /// How long to wait for the servers to confirm that; 0 does not wait
         #[arg(long, default_value_t = 60, value_name = "SECONDS")]
@@ -117,7 +117,7 @@ struct Attach {
     /// The volume
     name: String,
     /// The gateway or library client [default: the only gateway]
-    #[arg(long)]
+    #[arg(long, alias = "gateway")]
     node: Option<String>,
     /// What the node may do with the volume
     #[arg(long, value_enum, default_value_t = Mode::Exclusive)]
@@ -139,7 +139,7 @@ struct Attach {
 enum Mode {
     /// Be the only writer
     Exclusive,
-    /// Be one of several writers, of whole blocks
+    /// Be one of several writers, of whole sectors
     Shared,
     /// Only read
     ReadOnly,
