@@ -47,12 +47,6 @@ pub enum Misbehaviour {
     /// Uncertain: the server's disk may have lost the data, with no lie.
     #[error("withholds or has lost data that it signed for")]
     Forgot,
-    /// Uncertain: the version's holders may have lost their disks one after another.
-    #[error("reported a committed version of which the other members have no trace")]
-    Invented,
-    /// Uncertain: the writer that carried the tags may have spoiled them.
-    #[error("gave tags that other members reject")]
-    BadTags,
     /// Uncertain: the server may merely be down.
     #[error("does not answer")]
     Silent,
@@ -100,8 +94,6 @@ impl Misbehaviour {
             Self::FalseFragment => "false_fragment",
             Self::Forgery => "forgery",
             Self::Forgot => "forgot",
-            Self::Invented => "invented",
-            Self::BadTags => "bad_tags",
             Self::Silent => "silent",
             Self::InconsistentWrite => "inconsistent_write",
             Self::ForgedTags => "forged_tags",

@@ -225,8 +225,6 @@ fn add_enums(fixture: &mut Fixture) {
         Misbehaviour::FalseFragment,
         Misbehaviour::Forgery,
         Misbehaviour::Forgot,
-        Misbehaviour::Invented,
-        Misbehaviour::BadTags,
         Misbehaviour::Silent,
         Misbehaviour::InconsistentWrite,
         Misbehaviour::ForgedTags,

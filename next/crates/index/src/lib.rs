@@ -44,9 +44,6 @@ pub use index::{Index, rewrite_parts, rewrite_stamp_parts};
 pub use root::Hints;
 pub use stamps::Stamp;
 
-/// The most segments in one commit's [`Changes`]. The rest of a catalog's additions are the index's.
-pub const MAX_CHANGED_SEGMENTS: usize = CatalogChange::MAX_ADDS - 900;
-
 /// What a run of the volume's blocks holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Found {

@@ -31,7 +31,7 @@ pub use petition::{Afterwards, Commit, Declined, Petition, VotedCatalog};
 pub use sharing::{Claim, Grant, Grants, Mode, SECTOR_BYTES, SharedRoom, Sharing};
 pub use stonework_base::{
     Accusation, BadKey, BadRecord, Endpoint, Misbehaviour, NodeKey, PublicKey, Record, ServerId,
-    Signed, Suspect, VARIANT, Verified,
+    Signed, Suspect, Verified,
 };
 pub use stonework_seal::{
     BLOCK_BYTES, Code, Digest, LogCode, MAX_PART_ROWS, MAX_SEGMENT_BLOCKS, Parts, Position, Rows,

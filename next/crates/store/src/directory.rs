@@ -58,21 +58,20 @@ impl Directory {
             TryLockError::Error(cause) => failed(cause),
         })?;
 
-        let expected = format!("{FORMAT}{}", stonework_map::VARIANT);
         let names = list(path).map_err(failed)?;
         let formats: Vec<_> = names
             .iter()
             .filter_map(|name| name.strip_prefix(FORMAT_PREFIX))
             .collect();
-        if let Some(&found) = formats.iter().find(|&&format| format != expected) {
+        if let Some(&found) = formats.iter().find(|&&format| format != FORMAT) {
             return Err(OpenError::Format {
                 path: path.into(),
                 found: found.into(),
-                expected,
+                expected: FORMAT.into(),
             });
         }
 
-        let marker_path = path.join(format!("{FORMAT_PREFIX}{expected}"));
+        let marker_path = path.join(format!("{FORMAT_PREFIX}{FORMAT}"));
         if formats.is_empty() {
             if let Some(file) = names
                 .iter()
@@ -148,7 +147,7 @@ fn list(path: &Path) -> io::Result<Vec<String>> {
 /// The stores that lie in the same directory as the one in `path`, and on the same file system. That
 /// one is included.
 pub(crate) fn count_stores_beside(path: &Path) -> u64 {
-    let marker = format!("{FORMAT_PREFIX}{FORMAT}{}", stonework_map::VARIANT);
+    let marker = format!("{FORMAT_PREFIX}{FORMAT}");
     let device = |path: &Path| Some(fs::metadata(path.join(&marker)).ok()?.dev());
     let Some(own) = device(path) else {
         return 1;

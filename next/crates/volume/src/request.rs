@@ -49,7 +49,6 @@ impl Request {
     }
 
     /// Whether it is a write or a trim.
-    /// Whether it is a write or a trim.
     pub fn is_change(&self) -> bool {
         matches!(self, Self::Write { .. } | Self::Trim { .. })
     }

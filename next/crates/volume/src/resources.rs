@@ -32,9 +32,4 @@ impl Resources {
             budget: Budget::new(8 * sixteenth),
         }
     }
-
-    /// The memory that the volumes' unpacked and uncommitted writes take.
-    pub fn buffered_bytes(&self) -> usize {
-        self.budget.used_bytes()
-    }
 }

@@ -22,7 +22,7 @@ pub(crate) struct Embedded {
 
 impl Embedded {
     pub(crate) fn file(directory: &Path) -> PathBuf {
-        directory.join(format!("manager{}.redb", stonework_map::VARIANT))
+        directory.join("manager.redb")
     }
 
     pub(crate) fn open(directory: &Path) -> Result<Self, DatabaseError> {

@@ -153,7 +153,7 @@ fn trim_and_status_touch_only_what_was_written() {
         }]
     );
 
-    // More extents than one status looks into, or one page of a scan names.
+    // More runs than one status reports.
     const STRIDE: u64 = SIZE / 4096 + 4 * MIB;
     let write = |index| {
         volume.start(Request::Write {

@@ -15,7 +15,6 @@ use stonework_map::ServerId;
 
 use crate::harness::{Load, MIB, Region, Run, TIMEOUT, TestCluster, eventually};
 
-/// One extent in each of the volume's eight groups.
 const DATA_BYTES: u64 = 32 * MIB;
 
 /// A cluster with data at rest, and a guest at work beside it.

@@ -2,10 +2,7 @@
 
 use std::time::Duration;
 
-use rand::{Rng, RngCore, SeedableRng};
-use stonework_client::{
-    Access, Error, Node, Pending, Reply, Request, Runtime, ServerId, Span, Volume,
-};
+use stonework_client::{Access, Error, Node, Pending, Reply, Request, Runtime, ServerId, Volume};
 use stonework_control::load_key;
 use stonework_dev::VOLUME;
 use stonework_lab_harness::Fixture;
@@ -29,112 +26,6 @@ fn holder(cluster: &Fixture, name: &str) -> (Node, Volume) {
 fn log_members(volume: &Volume) -> Vec<ServerId> {
     let record = volume.credentials().volume;
     record.log.members.iter().map(|seat| seat.server).collect()
-}
-
-/// The spans of a whole range, with neighbours merged.
-fn map(volume: &Volume, mut offset: u64, end: u64) -> Vec<Span> {
-    let mut spans: Vec<Span> = Vec::new();
-    while offset < end {
-        for span in volume.status(offset, end - offset).unwrap() {
-            offset += span.length;
-            match spans.last_mut() {
-                Some(last) if last.hole == span.hole => last.length += span.length,
-                _ => spans.push(span),
-            }
-        }
-    }
-    assert_eq!(offset, end);
-    spans
-}
-
-#[test]
-fn any_bytes_read_back_as_a_plain_file_would_give_them() {
-    const SIZE: u64 = 13 * MIB;
-    let cluster = cluster(SIZE);
-    let (_, volume) = holder(&cluster, "model");
-    let mut model = vec![0; SIZE as usize];
-    let mut random = rand::rngs::SmallRng::seed_from_u64(1);
-    for _ in 0..400 {
-        let near = [4096, 65536, MIB, 4 * MIB][random.random_range(0..4)];
-        let nudge = [0, 1, 512, random.random_range(0..near)][random.random_range(0..4)];
-        let offset = (random.random_range(0..=SIZE) / near * near).saturating_sub(nudge);
-        let most = [0, 700, 9000, 9000, 200_000, 200_000, 6 * MIB][random.random_range(0..7)];
-        let length = random.random_range(0..=most).min(SIZE - offset);
-        let bytes = &mut model[offset as usize..][..length as usize];
-        match random.random_range(0..5) {
-            0 | 1 => {
-                random.fill_bytes(bytes);
-                volume.write(offset, bytes.to_vec()).unwrap();
-            }
-            2 => {
-                bytes.fill(0);
-                volume.trim(offset, length).unwrap();
-            }
-            3 => assert!(volume.read(offset, bytes.len()).unwrap() == *bytes),
-            _ => {
-                let mut rest = &*bytes;
-                for span in map(&volume, offset, offset + length) {
-                    let part = rest.split_off(..span.length as usize).unwrap();
-                    assert!(!span.hole || part.iter().all(|&byte| byte == 0));
-                }
-            }
-        }
-    }
-    assert!(volume.read(0, model.len()).unwrap() == model);
-    assert_eq!(
-        volume.read(SIZE, 1),
-        Err(Error::OutOfRange { size_bytes: SIZE })
-    );
-    assert_eq!(
-        volume.trim(u64::MAX, 2),
-        Err(Error::OutOfRange { size_bytes: SIZE })
-    );
-}
-
-#[test]
-fn trim_and_status_touch_only_what_was_written() {
-    const SIZE: u64 = 16 << 40;
-    let cluster = cluster(SIZE);
-    let (_, volume) = holder(&cluster, "thin");
-    volume.trim(1, SIZE - 2).unwrap();
-    assert_eq!(
-        map(&volume, 0, SIZE),
-        [Span {
-            length: SIZE,
-            hole: true
-        }]
-    );
-
-    const STRIDE: u64 = SIZE / 4096 + 4 * MIB;
-    let write = |index| {
-        volume.start(Request::Write {
-            offset: index * STRIDE,
-            data: vec![1; 8192].into(),
-        })
-    };
-    (0..3000)
-        .map(write)
-        .collect::<Vec<_>>()
-        .into_iter()
-        .try_for_each(|write| write.wait().map(drop))
-        .unwrap();
-    let pair = [
-        Span {
-            length: 8192,
-            hole: false,
-        },
-        Span {
-            length: STRIDE - 8192,
-            hole: true,
-        },
-    ];
-    assert_eq!(map(&volume, 0, 100 * STRIDE), pair.repeat(100));
-
-    volume.trim(0, SIZE).unwrap();
-    assert!((0..3000).all(|index| volume.read(index * STRIDE, 8192).unwrap() == [0; 8192][..]));
-    eventually("it is all one hole", || {
-        map(&volume, 0, 100 * STRIDE).len() == 1
-    });
 }
 
 #[test]
