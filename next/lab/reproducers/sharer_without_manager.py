@@ -1,4 +1,4 @@
-"""H25: a sharer must go on while no manager runs, also if the manager has died just after it detached another sharer.
+"""A sharer must go on while no manager runs, also if the manager has died just after it detached another sharer.
 
 Two servers are paused only so that the manager dies before its steward has closed the new generation. They are back at once.
 """

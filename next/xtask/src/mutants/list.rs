@@ -1,5 +1,5 @@
-//! Every mutant of the second engine, and what catches it. The hook of each is in the source, as
-//! `mutant!(name)`, and the stories are in `next/crates/sim/tests/stories`.
+//! Every mutant, and what catches it. The hook of each is in the source, as
+//! `mutant!(name)`, and the stories are in `lab/sim/tests`.
 
 use super::CaughtBy::{self, Seeds, Test};
 

@@ -40,8 +40,8 @@ const VOLUME: &str = "hot";
 const BLOCK_BYTES: u32 = 4096;
 const SETTLE_LIMIT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// A server allows one volume this many pending versions, whoever its writers are.
-const MAX_PENDING_VERSIONS: u64 = 131_072;
+/// The most blocks that a server may hold in its logs, whoever their writers are.
+const MAX_LOGGED_BLOCKS: u64 = 131_072;
 const LYING_SERVER: &str = "server-0";
 /// The volume's size with `--faults`.
 const HOT_AND_COLD_BLOCKS: u64 = 1024;
@@ -342,8 +342,8 @@ fn watch_versions(
     };
     println!("versions in the log of one server, at their peak: {peak_pending}");
     ensure!(
-        peak_pending <= MAX_PENDING_VERSIONS,
-        "a server held more than {MAX_PENDING_VERSIONS} pending versions"
+        peak_pending <= MAX_LOGGED_BLOCKS,
+        "a server held more than {MAX_LOGGED_BLOCKS} blocks in logs"
     );
     ensure!(
         held == 0,
