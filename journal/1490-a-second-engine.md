@@ -18,7 +18,7 @@
 ## The design
 
 **Mutable state is small and short-lived, and is never repaired, only retired. All else is immutable, and checks itself. No host deletes anything.** Writes go to a quorum log, are packed into
-immutable segments, and are committed by a record that the manager signs. [ENGINE.md](../next/ENGINE.md) has the rules. They were first written as an executable model, with symbolic cryptography,
+immutable segments, and are committed by a record that the manager signs. [PROTOCOL](../docs/PROTOCOL.md) has the rules. They were first written as an executable model, with symbolic cryptography,
 and two throw-away prototypes measured the steady state. Neither is in this repository. The figures below are theirs.
 
 ## What the prototypes measured
