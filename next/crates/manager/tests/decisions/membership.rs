@@ -284,6 +284,29 @@ fn an_idle_volume_outlives_two_members_of_its_log_and_a_restart_of_the_manager()
 }
 
 #[test]
+fn a_check_that_waits_for_two_members_ends_once_they_are_given_up() {
+    for is_restored in [false, true] {
+        let mut world = with_data(6);
+        world.kill_host(A);
+        (0..2).for_each(|dead| world.kill(dead));
+        if is_restored {
+            world.start_manager_on(world.manager.copy(), Provenance::Backup);
+            world.run_until(|world| world.resume(true).is_ok());
+        } else {
+            world.restart_manager();
+            world.detach("v");
+        }
+
+        for dead in 0..2 {
+            world.add_server(&format!("rack-{dead}"));
+            world.admin(remove(dead, true)).unwrap();
+        }
+        world.wait_ok();
+        check_data(&mut world);
+    }
+}
+
+#[test]
 fn members_that_were_given_up_count_again_once_the_admin_has_called_that_off() {
     let mut world = with_data(6);
     world.kill_host(A);
