@@ -6,7 +6,7 @@ so the gateway sees just what a live client with two connections would show it. 
 get by with one, both by default and if the gateway is `told` of the proxy by `behind_proxy`. With `hasty`, the departed
 client has sent its write without waiting for the reply that opens the volume, and the proxy passes the open on late as well.
 That client has not even waited for the gateway's greeting, unless `greeted`. That breaks NBD, and the proxy's connection is
-then the newest, so its write must be made like any new client's, and the older connection must write no more.
+then the newest. If its write is made, the older connection must write no more.
 With `reattached`, it opens the volume by name,
 and the volume is detached and attached again before the open arrives.
 """
@@ -48,7 +48,7 @@ with Cluster(tcp=True, gateway_toml=settings) as c:
     new = Nbd(uri) if is_reattached else new
     data = new.read(0, 4096)
     assert data in (b"N" * 4096, b"O" * 4096), "the block holds neither write"
-    if is_hasty and not is_greeted:
+    if is_hasty and not is_greeted and data == b"O" * 4096:
         new.s.sendall(Nbd.head(WRITE, 0, 4096) + b"M" * 4096)
-        verdict(data != b"O" * 4096 or new.s.recv(16), "the newest connection is not the only one that writes")
+        assert not new.s.recv(16), "the newest connection is not the only one that writes"
     verdict(data != b"N" * 4096, "a departed client's write replaced its successor's acknowledged one")

@@ -78,7 +78,7 @@ with Cluster(gateways=2, servers=SERVERS) as cluster:
     early.s.close()
 
     cluster.sh("volume", "detach", "shared", "--node", "g1", "--wait", "120")
-    for _ in range(10):
+    for _ in range(120):
         if not ends(uri, 30, lambda disk: disk.read(0, 4096)):
             print(cluster.sh("status", check=False))
             verdict(True, DEFECT)

@@ -332,3 +332,36 @@ fn no_claim_voids_the_grant_of_another_attachment() {
     let grant = world.find(A, "v").unwrap().credentials.grant.unwrap();
     assert!(world.record("v").honours(grant.claim()));
 }
+
+#[test]
+fn a_holder_that_keeps_opening_does_not_hold_up_a_detach_beside_slow_disks() {
+    let mut world = World::with_volume(6);
+    let (volume, node, access, force) = ("v".into(), "b".into(), Access::ReadOnly, false);
+    world
+        .admin(AdminRequest::Attach {
+            volume,
+            node,
+            access,
+            force,
+        })
+        .unwrap();
+    let reader = world.find(B, "v").unwrap().attachment;
+    world.petition(B, &reader, Petition::Share).unwrap();
+    world.kill_host(A);
+    world.run_until(|world| world.record("v").is_shared());
+    let own = world.find(A, "v").unwrap().attachment;
+    (world.servers.iter_mut()).for_each(|server| server.disk_delay = 3 * SECOND / 2);
+    let (volume, node) = ("v".into(), Some("b".into()));
+    world.admin(AdminRequest::Detach { volume, node }).unwrap();
+
+    let end = world.now + 60 * SECOND;
+    loop {
+        let (incarnation, after) = (Incarnation(rand::random()), world.record("v").generation);
+        let _ = world.petition(A, &own, Petition::Open { incarnation, after });
+        world.run(SECOND / 10);
+        if world.view("v").fence_holds {
+            break;
+        }
+        assert!(world.now < end, "the command has waited for a minute");
+    }
+}

@@ -327,3 +327,17 @@ fn members_that_were_given_up_count_again_once_the_admin_has_called_that_off() {
     }
     check_data(&mut world);
 }
+
+#[test]
+fn all_members_are_drained_at_once_beside_a_joiner_that_is_never_whole() {
+    let mut world = with_data(6);
+    (0..7).for_each(|index| world.add_server(&format!("new-{index}")));
+    world.servers[6].whole_at_most = 0;
+    (0..6).for_each(|index| drop(world.admin(drain(index)).unwrap()));
+    world.run_until(|world| {
+        world.server_views()[..6]
+            .iter()
+            .all(|it| it.state == ServerState::Drained)
+    });
+    check_data(&mut world);
+}

@@ -297,3 +297,14 @@ fn a_forged_record_begins_no_recovery() {
     );
     assert!(!is_recovering(&mut world));
 }
+
+#[test]
+fn an_empty_disk_is_rebuilt_while_the_manager_recovers() {
+    let mut world = World::with_volume(6);
+    let backup = world.manager.copy();
+    world.fill(A, "v", 2, 2).unwrap();
+    world.commit(A, "v");
+    world.start_manager_on(backup, Provenance::Backup);
+    world.wipe(0);
+    world.run_until(|world| world.stored_parts(0) > 0 && world.is_whole(0));
+}

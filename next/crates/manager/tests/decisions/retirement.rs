@@ -303,3 +303,27 @@ fn no_commit_is_stored_on_blank_disks_while_the_former_ones_may_come_back() {
         assert_eq!(world.read(A, "v", 0), Ok(2));
     }
 }
+
+/// An open bug: it stops using its log before it knows that a manager will give it another.
+#[test]
+#[should_panic(expected = "the read waits for a manager")]
+fn a_holder_reads_on_if_the_manager_goes_just_after_telling_it_to_leave_its_log() {
+    let mut world = World::with_volume(7);
+    let (log, member) = (
+        world.record("v").log.id,
+        world.log_of("v").pop_first().unwrap(),
+    );
+    (world.servers.iter_mut()).for_each(|server| server.disk_delay = SECOND / 100);
+    world.write(A, "v", 0, 4096, 2).unwrap();
+    world.kill(member);
+    world.run_until(|world| world.credentials("v").demands.retire == Some(log));
+    world.hosts[A].is_cut_off = true;
+    world.run(SECOND);
+
+    let (offset, length) = (0, 4096);
+    let read = world.request(A, "v", stonework_volume::Request::Read { offset, length });
+    world.run(2 * SECOND);
+    let record = world.record("v");
+    assert!(record.log.id == log && !record.log.is_fenced);
+    assert!(read.is_finished(), "the read waits for a manager");
+}

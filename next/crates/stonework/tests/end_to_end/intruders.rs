@@ -10,7 +10,7 @@ use stonework_map::{
     SegmentId, ServerId, Signed, Suspect,
 };
 use stonework_net::Connection;
-use stonework_wire::{Body, MAX_MESSAGE_BYTES, PROTOCOL_NAME};
+use stonework_wire::{Body, MAX_MESSAGE_BYTES, PROTOCOL_NAME, Refusal};
 
 use crate::harness::caller::{Caller, first_group, grant_of, open, rights_at};
 use crate::harness::{MIB, Region, Run, TIMEOUT, TestCluster, eventually, stonework};
@@ -156,8 +156,13 @@ fn use_a_grant_from_a_forced_manager(access: Access) {
     let servers = cluster.servers();
     let names: Vec<_> = servers.iter().map(|it| it.name.as_str()).collect();
     cluster.start(&names).unwrap();
-    let is_refused =
-        |&member: &usize| [&old, &renewed].map(|it| rights(member, it)) == [(false, false); 2];
+    let is_refused = |&member: &usize| {
+        // The fence alone would void these grants, but not one that another manager might sign.
+        let to = &first_group(&old).members[member].endpoint;
+        let mut thief = Caller::new(&key, to, &renewed, grant_of(&renewed));
+        thief.ask(Body::Show, Default::default()) == Some(Err(Refusal::Revoked))
+            && [&old, &renewed].map(|it| rights(member, it)) == [(false, false); 2]
+    };
     // A revocation is confirmed once 3f+1 members have it.
     assert!((0..6).filter(is_refused).count() >= 4);
 }

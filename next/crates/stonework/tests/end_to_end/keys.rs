@@ -89,6 +89,12 @@ fn a_revoked_server_loses_its_shards_at_once_and_is_replaced_when_there_is_an_he
     });
     let is_member = |group: &Verified<Group>| group.position_of(&stolen.public()).is_some();
     assert!(!after.groups.iter().any(is_member));
+    let revoked = first_group(&after).members[0].endpoint.key;
+    let mut peers = first_group(&after)
+        .members
+        .iter()
+        .filter(|shard| shard.endpoint.key != revoked);
+    assert!(peers.all(|shard| rights_at(&stolen, None, &after, &shard.endpoint) == (false, false)));
     eventually("no record names the old key", || {
         let groups = site
             .client(&reader)
@@ -99,12 +105,6 @@ fn a_revoked_server_loses_its_shards_at_once_and_is_replaced_when_there_is_an_he
         let mut sources = groups.iter().flat_map(|group| group.sources());
         sources.all(|(_, seat)| seat.endpoint.key != stolen.public())
     });
-    let revoked = first_group(&after).members[0].endpoint.key;
-    let mut peers = first_group(&after)
-        .members
-        .iter()
-        .filter(|shard| shard.endpoint.key != revoked);
-    assert!(peers.all(|shard| rights_at(&stolen, None, &after, &shard.endpoint) == (false, false)));
     assert!(
         site.command("status")
             .succeeds()

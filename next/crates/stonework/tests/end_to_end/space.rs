@@ -3,27 +3,42 @@
 use stonework_dev::Shape;
 
 use crate::harness::{MIB, Region, Run, TestCluster, eventually};
-use crate::volumes::bytes_on_disk;
+use crate::volumes::{bytes_on_disk, bytes_under};
 
 fn space_comes_back(release: impl FnOnce(&TestCluster, &mut Region)) {
     const DATA_BYTES: u64 = 512 * MIB;
-    // An empty volume's servers allocate its quota ahead, which must not count as the baseline.
-    const JOURNALS_BYTES: u64 = 6 * 24 * MIB;
     let shape = Shape {
         servers: Some(6),
         size: "1G".parse().ok(),
         block_size: "64K".parse().ok(),
         ..Shape::default()
     };
+    // Without a capacity, the journals follow the file system's free space. This one is never scarce.
     let cluster = TestCluster::with_servers_configured(
         shape,
-        &format!("store.capacity_bytes = {}", 512 * MIB),
+        &format!("store.capacity_bytes = {}", 4096 * MIB),
     );
+
+    // The servers allocate the empty volume's log and its quota ahead. Only the log may stay.
+    let journals_bytes = || {
+        let journal = |it: &stonework_dev::Node| cluster.data_dir(&it.name).join("journal");
+        (cluster.servers().iter())
+            .map(|it| bytes_under(&journal(it)))
+            .sum::<u64>()
+    };
+    let mut empty = 0;
+    cluster.disk().read(0, 512).unwrap();
+    eventually("the log is allocated", || {
+        cluster.wait_ok();
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        std::mem::replace(&mut empty, journals_bytes()) == empty
+    });
+
     let mut region = Region::filled(&mut cluster.disk(), 0..DATA_BYTES);
     assert!(bytes_on_disk(&cluster) > DATA_BYTES * 5 / 4);
     release(&cluster, &mut region);
     eventually("the space is free again", || {
-        bytes_on_disk(&cluster) < JOURNALS_BYTES + DATA_BYTES / 2
+        bytes_on_disk(&cluster) < empty + DATA_BYTES / 2
     });
 }
 

@@ -166,6 +166,23 @@ fn the_first_write_waits_for_the_manager_and_fences_the_holder_for_good() {
     assert_eq!(back.read(98, 10).unwrap(), b"\0\0second\x07\x07");
 }
 
+/// Only a manager takes a volume out of sole mode.
+#[test]
+fn a_standbys_first_read_only_pauses_while_no_manager_runs_and_the_holder_goes_on() {
+    let (cluster, mut holder) = cluster();
+    let mut standby = stand_by(&cluster, 1);
+    holder.write(0, &[7; 4096]).unwrap();
+    cluster.kill("manager").unwrap();
+
+    std::thread::scope(|scope| {
+        let read = scope.spawn(|| standby.read(0, 4096));
+        std::thread::sleep(Duration::from_secs(1));
+        Region::filled(&mut holder, MIB..2 * MIB).check(&mut holder);
+        cluster.start(&["manager"]).unwrap();
+        assert_eq!(read.join().unwrap().unwrap(), [7; 4096]);
+    });
+}
+
 /// A hypervisor stops the guest first. This old host is cut off in the middle of its writes, which
 /// leaves more to settle.
 #[test]

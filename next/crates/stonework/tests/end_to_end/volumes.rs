@@ -9,7 +9,7 @@ use serde_json::json;
 
 use crate::harness::{MIB, Region, Run, TestCluster, connect, eventually, tool};
 
-fn bytes_under(path: &Path) -> u64 {
+pub fn bytes_under(path: &Path) -> u64 {
     let inside = fs::read_dir(path)
         .into_iter()
         .flatten()
