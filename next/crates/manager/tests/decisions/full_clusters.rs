@@ -5,7 +5,8 @@
 //! to holes are refused, that everything else ends, that no block is lost, and that in the end most of
 //! the disks can be filled with data.
 //!
-//! `FULL_CLUSTER_SEEDS=100..200` plays other seeds than the usual few.
+//! `FULL_CLUSTER_SEEDS=100..200` plays other seeds than the usual few. From 1,000,000 on, hosts also litter
+//! their volumes before they crash, and take all the quota that they can. From 2,000,000 on, the code is 8+4.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -18,21 +19,36 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use stonework_control::VolumeSpec;
 use stonework_control::message::AdminRequest;
-use stonework_map::Code;
+use stonework_map::{Code, Petition};
 use stonework_task::Task;
 use stonework_volume::{Error, Holder, Reply, Request};
 
 use crate::world::*;
 
 const BLOCK: u64 = 4096;
-const PART_BLOCKS: u64 = 64;
 const ROW_BYTES: u64 = 8 * MIB;
+
+const FIRST_LYING_SEED: u64 = 1_000_000;
+const FIRST_WIDE_SEED: u64 = 2_000_000;
 
 #[test]
 fn only_new_blocks_are_refused_and_everything_else_ends() {
     let seeds = std::env::var("FULL_CLUSTER_SEEDS").unwrap_or("0..8".into());
     let (first, end) = seeds.split_once("..").expect("seeds are like 0..8");
-    let seeds: Range<u64> = first.parse().unwrap()..end.parse().unwrap();
+    search(first.parse().unwrap()..end.parse().unwrap());
+}
+
+#[test]
+fn that_holds_beside_lying_hosts() {
+    search(FIRST_LYING_SEED..FIRST_LYING_SEED + 3);
+}
+
+#[test]
+fn that_holds_with_a_wide_code() {
+    search(FIRST_WIDE_SEED..FIRST_WIDE_SEED + 2);
+}
+
+fn search(seeds: Range<u64>) {
     let fails = |&seed: &u64| {
         let outcome = catch_unwind(|| Search::new(seed).play());
         outcome
@@ -64,6 +80,8 @@ struct Change {
 struct Search {
     world: World,
     rng: ChaCha8Rng,
+    code: Code,
+    has_lying_hosts: bool,
     tenants: Vec<Tenant>,
     /// What each server really has.
     slots: Vec<u64>,
@@ -76,11 +94,14 @@ struct Search {
 impl Search {
     fn new(seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let servers = *[6, 6, 7, 8, 9].choose(&mut rng).unwrap();
+        let code: Code = if seed < FIRST_WIDE_SEED { "4+2" } else { "8+4" }.parse().unwrap();
+        let servers = code.width() + *[0, 0, 1, 2, 3].choose(&mut rng).unwrap();
         let (least, spread) = (rng.random_range(60..200), rng.random_range(0..2) * 50);
         let mut search = Self {
             world: World::with_disks(0, least, ROW_BYTES),
             rng,
+            code,
+            has_lying_hosts: seed >= FIRST_LYING_SEED,
             tenants: Vec::new(),
             slots: Vec::new(),
             faulty: None,
@@ -138,9 +159,9 @@ impl Search {
             name: name.clone(),
             size_bytes,
             block_bytes: (unit_blocks * BLOCK) as u32,
-            code: Code::default(),
+            code: self.code,
         }));
-        // A new group needs six servers that are up.
+        // A new group needs n servers that are up.
         if created.is_err() && self.faulty.is_some() {
             return;
         }
@@ -316,7 +337,7 @@ impl Search {
             let blocks = tenant.data.len() as u64 * tenant.unit_blocks;
             let record = self.world.record(&tenant.name);
             needed_parts +=
-                stonework_volume::working_quota_parts(&record, blocks + 4 * PART_BLOCKS);
+                stonework_volume::working_quota_parts(&record, blocks + 4 * stonework_segment::part_blocks(self.code) as u64);
         }
         let slots = *self.slots.iter().min().unwrap();
         assert!(
@@ -356,6 +377,9 @@ impl Search {
         match self.rng.random_range(0..8) {
             0 | 1 => {
                 deposed.extend(guests);
+                if self.has_lying_hosts {
+                    deposed.iter().for_each(|&index| self.lie(index, host));
+                }
                 self.world.kill_host(host);
                 self.world.hosts[host].is_cut_off = false;
             }
@@ -373,6 +397,20 @@ impl Search {
         }
         self.judge(changes, &deposed);
         self.world.hosts[host].is_deaf = false;
+    }
+
+    fn lie(&mut self, index: usize, host: usize) {
+        let Tenant { name, is_shared: false, .. } = &self.tenants[index] else {
+            return;
+        };
+        if self.rng.random() {
+            let attachment = self.world.find(host, name).unwrap().attachment;
+            let room = Petition::Room { quota_parts: u64::MAX, wished_parts: u64::MAX };
+            self.world.petition(host, &attachment, room).unwrap();
+        }
+        // A commit would sweep the litter away.
+        self.world.hosts[host].is_cut_off = true;
+        self.world.litter(host, name);
     }
 
     fn rearrange(&mut self) {

@@ -7,6 +7,7 @@ mod extremes;
 mod faults;
 mod full_clusters;
 mod membership;
+mod neighbours;
 mod reports;
 mod restores;
 mod retirement;

@@ -523,10 +523,14 @@ impl World {
     // Volumes.
 
     pub fn create(&mut self, name: &str, size_bytes: u64) -> Result<Reply, RefusalKind> {
+        self.create_with(name, size_bytes, 4096)
+    }
+
+    pub fn create_with(&mut self, name: &str, size_bytes: u64, block_bytes: u32) -> Result<Reply, RefusalKind> {
         self.admin(AdminRequest::CreateVolume(VolumeSpec {
             name: name.into(),
             size_bytes,
-            block_bytes: 4096,
+            block_bytes,
             code: Code::default(),
         }))
     }
