@@ -110,6 +110,8 @@ pub struct Batch {
 /// The changes take their numbers in the order of this queue, which outlasts a deposition.
 pub struct Backlog {
     queue: VecDeque<Waiting>,
+    /// The pieces that wait to hear whether they may fill these holes, and later ones that overlap them.
+    held: Vec<(Waiting, Vec<Range<u64>>)>,
     edges: Edges,
     new_blocks: u64,
     unit_blocks: u64,
@@ -123,6 +125,7 @@ impl Backlog {
         let part_blocks = part_blocks(volume.code) as u64;
         Self {
             queue: VecDeque::new(),
+            held: Vec::new(),
             edges: Edges::default(),
             new_blocks: 0,
             unit_blocks: volume.unit_blocks(),
@@ -177,13 +180,26 @@ impl Backlog {
             let own = new_blocks.min(piece.data_blocks().unwrap_or(0));
             new_blocks -= own;
             self.new_blocks += own;
-            self.queue.push_back(Waiting {
+            let waiting = Waiting {
                 piece,
                 new_blocks: own,
                 ticket: ticket.share(),
-            });
+            };
+            self.queue_or_hold(waiting, Vec::new());
         }
         ticket.finish();
+    }
+
+    /// A held piece may have been merged already, so it would undo a change that overtook it in a unit.
+    fn queue_or_hold(&mut self, waiting: Waiting, holes: Vec<Range<u64>>) {
+        let overlaps = |(held, _): &(Waiting, _)| {
+            let (own, other) = (waiting.piece.blocks(), held.piece.blocks());
+            own.start < other.end && other.start < own.end
+        };
+        match holes.is_empty() && !self.held.iter().any(overlaps) {
+            true => self.queue.push_back(waiting),
+            false => self.held.push((waiting, holes)),
+        }
     }
 
     /// Queues the changes that a deposition has interrupted, ahead of all others.
@@ -215,20 +231,50 @@ impl Backlog {
         self.queue.iter().map(of).collect()
     }
 
-    /// The first pieces are known to fill just these holes.
-    pub fn note_holes(&mut self, holes: &[Vec<Range<u64>>]) {
-        for (waiting, holes) in self.queue.iter_mut().zip(holes) {
-            self.new_blocks -= waiting.new_blocks;
-            waiting.new_blocks = holes.iter().map(|run| run.end - run.start).sum();
-            self.new_blocks += waiting.new_blocks;
+    /// The first pieces are known to fill just these ascending holes. Those that fill any stand aside,
+    /// until they are released or refused.
+    pub fn hold(&mut self, holes: Vec<Vec<Range<u64>>>) {
+        let mut holes = holes.into_iter();
+        for mut waiting in std::mem::take(&mut self.queue) {
+            let own = holes.next();
+            if let Some(own) = &own {
+                self.new_blocks -= waiting.new_blocks;
+                let holes: u64 = own.iter().map(|run| run.end - run.start).sum();
+                waiting.new_blocks = (waiting.piece.data_blocks()).map_or(0, |all| {
+                    all.min(holes + self.trimmed_blocks(&waiting.piece.blocks()))
+                });
+                self.new_blocks += waiting.new_blocks;
+            }
+            self.queue_or_hold(waiting, own.unwrap_or_default());
         }
     }
 
-    /// Cuts the units with these ascending holes out of the first pieces. The rest of each is still
-    /// written, since a repeated piece may stand for overwrites that it has replaced.
-    pub fn refuse(&mut self, holes: &[Vec<Range<u64>>]) {
-        let later = self.queue.split_off(holes.len());
-        for (waiting, holes) in std::mem::take(&mut self.queue).into_iter().zip(holes) {
+    /// At least the number of these blocks that the waiting trims will make holes.
+    pub fn trimmed_blocks(&self, blocks: &Range<u64>) -> u64 {
+        let all = self
+            .queue
+            .iter()
+            .chain(self.held.iter().map(|(waiting, _)| waiting));
+        all.map(|waiting| match &waiting.piece {
+            Piece::Whole(extent) => extent.zeros_in(blocks),
+            Piece::Patch { .. } => 0,
+        })
+        .sum()
+    }
+
+    pub fn is_holding(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    /// Queues the held pieces again.
+    pub fn release(&mut self) {
+        (self.queue).extend(self.held.drain(..).map(|(waiting, _)| waiting));
+    }
+
+    /// Cuts the units with holes out of the held pieces. The rest of each is still written, since a
+    /// repeated piece may stand for overwrites that it has replaced.
+    pub fn refuse(&mut self) {
+        for (waiting, holes) in std::mem::take(&mut self.held) {
             if holes.is_empty() {
                 self.queue.push_back(waiting);
                 continue;
@@ -250,15 +296,15 @@ impl Backlog {
                 rest.extend(runs.map(|(start, end)| Piece::Whole(extent.clip(&(start..end)))));
             }
             self.new_blocks -= waiting.new_blocks;
-            waiting.ticket.refuse(holes);
+            waiting.ticket.refuse(&holes);
             self.push(rest, 0, waiting.ticket);
         }
-        self.queue.extend(later);
     }
 
     /// Drops everything, unacknowledged.
     pub fn clear(&mut self) {
         self.queue.clear();
+        self.held.clear();
         self.new_blocks = 0;
     }
 

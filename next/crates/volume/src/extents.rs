@@ -39,6 +39,14 @@ impl Extent {
         self.blocks.start < blocks.end && blocks.start < self.blocks.end
     }
 
+    /// How many of these blocks the extent makes holes.
+    pub fn zeros_in(&self, blocks: &Range<u64>) -> u64 {
+        match self.overlaps(blocks) && self.place == Place::Zeros {
+            true => self.clip(blocks).len(),
+            false => 0,
+        }
+    }
+
     /// The piece that lies within `blocks`, which must overlap the extent.
     pub fn clip(&self, blocks: &Range<u64>) -> Self {
         let blocks = blocks.start.max(self.blocks.start)..blocks.end.min(self.blocks.end);

@@ -65,7 +65,10 @@ impl Reader<'_> {
         if let Some(place) = begun.filter(|_| !stonework_mutant::mutant!(merges_acknowledged)) {
             return Ok(place);
         }
-        if self.count_holes(blocks.clone()).await == blocks.end - blocks.start {
+        let zeros = self
+            .runs(blocks.clone(), |place| *place == Place::Zeros)
+            .await;
+        if zeros.into_iter().flatten().eq(blocks.clone()) {
             return Ok(Place::Zeros);
         }
         let found = self.locate(blocks.clone()).await;
@@ -85,16 +88,24 @@ impl Reader<'_> {
         holes.iter().map(|run| run.end - run.start).sum()
     }
 
-    /// The ascending runs of these blocks that are holes.
-    pub async fn holes(&self, mut blocks: Range<u64>) -> Vec<Range<u64>> {
-        let mut holes = Vec::new();
+    /// The ascending runs of these blocks that take no space. A liar can leave any number of invalid ones,
+    /// whose overwrites would use up the reserves.
+    pub async fn holes(&self, blocks: Range<u64>) -> Vec<Range<u64>> {
+        self.runs(blocks, |place| {
+            matches!(place, Place::Zeros | Place::Invalid)
+        })
+        .await
+    }
+
+    async fn runs(&self, mut blocks: Range<u64>, is_wanted: fn(&Place) -> bool) -> Vec<Range<u64>> {
+        let mut runs = Vec::new();
         while !blocks.is_empty() {
             for extent in self.locate(blocks.clone()).await {
                 blocks.start = extent.blocks.end;
-                holes.extend((extent.place == Place::Zeros).then_some(extent.blocks));
+                runs.extend(is_wanted(&extent.place).then_some(extent.blocks));
             }
         }
-        holes
+        runs
     }
 
     async fn load(&self, blocks: Range<u64>) -> Result<(Vec<Bytes>, u32), Error> {

@@ -16,7 +16,7 @@ use crate::commit::Committer;
 use crate::reader::Reader;
 use crate::shared::Shared;
 use crate::sharing::room;
-use crate::space::{Effort, Space, Verdict};
+use crate::space::{Effort, Moment, Space, Verdict};
 use crate::throttle::Throttle;
 use crate::writer::Writer;
 
@@ -133,20 +133,30 @@ impl Tenure {
             self.space
                 .borrow_mut()
                 .note_lookup(blocks.end - blocks.start, holes);
+            let new_blocks = (holes + self.trimmed_blocks(&blocks)).min(blocks.end - blocks.start);
             if holes == 0 {
-                return Ok(0);
+                return Ok(new_blocks);
             }
             let queued = self.shared.backlog.borrow().new_blocks();
             let verdict = self.space.borrow_mut().judge(queued + holes, arrival);
             self.progress.notify();
             match verdict {
-                Verdict::Yes => return Ok(holes),
+                Verdict::Yes => return Ok(new_blocks),
                 Verdict::Wait => {
                     first(self.decided.next(), self.shared.session().changed().next()).await
                 }
                 Verdict::Full => return Err(Error::Full),
             }
         }
+    }
+
+    /// At least the number of these blocks that trims are about to make holes. A write behind those keeps
+    /// their room, which must then not be given to other new blocks as well.
+    fn trimmed_blocks(&self, blocks: &Range<u64>) -> u64 {
+        let writer = self.writer.borrow();
+        let begun = writer.buffer().unacknowledged().overlapping(blocks);
+        let begun: u64 = begun.map(|extent| extent.zeros_in(blocks)).sum();
+        begun + self.shared.backlog.borrow().trimmed_blocks(blocks)
     }
 
     /// Begins a pack, unless nothing may begin.
@@ -172,14 +182,16 @@ impl Tenure {
 
     async fn write<Never>(&self) -> Never {
         let (shared, context) = (&self.shared, self.shared.context());
-        let mut reviewed_log = None;
+        let (mut reviewed_log, mut reviewed_at) = (None, 0);
         loop {
             context.quiet().await;
             let log = self.writer.borrow().log().id;
             if reviewed_log.replace(log) != Some(log) {
                 self.review_backlog().await;
+                reviewed_at = self.space.borrow_mut().moment();
                 continue;
             }
+            self.judge_held_writes(reviewed_at);
             let woken = first(shared.work.next(), shared.session().changed().next());
 
             // A write above a commit that leaves the log would be left behind in it.
@@ -196,9 +208,10 @@ impl Tenure {
     }
 
     /// The quota may fall with a new log, and the queued writes were judged by the old one. Nothing begins
-    /// meanwhile, since a repeated write must not be overtaken.
+    /// until those that fill holes are known, since a repeated write must not be overtaken.
     async fn review_backlog(&self) {
         let backlog = &self.shared.backlog;
+        backlog.borrow_mut().release();
         if self
             .space
             .borrow()
@@ -208,18 +221,17 @@ impl Tenure {
         }
         let (reader, written) = (self.reader(), backlog.borrow().written_blocks());
         let holes = join_all(written.into_iter().map(|blocks| reader.holes(blocks))).await;
-        backlog.borrow_mut().note_holes(&holes);
+        backlog.borrow_mut().hold(holes);
+    }
 
-        let arrival = self.space.borrow_mut().moment();
-        while holes.iter().any(|runs| !runs.is_empty()) {
-            let verdict = (self.space.borrow_mut()).judge(backlog.borrow().new_blocks(), arrival);
-            self.progress.notify();
-            match verdict {
-                Verdict::Yes => return,
-                Verdict::Wait => {
-                    first(self.decided.next(), self.shared.session().changed().next()).await
-                }
-                Verdict::Full => return backlog.borrow_mut().refuse(&holes),
+    /// The verdict may have to wait for a manager, or for other volumes, so overwrites go on meanwhile.
+    fn judge_held_writes(&self, arrival: Moment) {
+        let mut backlog = self.shared.backlog.borrow_mut();
+        if backlog.is_holding() {
+            match self.space.borrow_mut().judge(backlog.new_blocks(), arrival) {
+                Verdict::Yes => backlog.release(),
+                Verdict::Wait => {}
+                Verdict::Full => backlog.refuse(),
             }
         }
     }

@@ -298,7 +298,12 @@ impl Sharer {
         // In a full cluster, an empty volume's log has no room at all.
         while !blocks.is_empty() {
             for extent in self.locate(log, blocks.clone()).await {
-                match (extent.place == Place::Zeros, is_trim) {
+                // An invalid block of the last commit takes no space, but a trim still changes it.
+                let is_invalid = extent.place == Place::Invalid && extent.number == 0;
+                match (
+                    extent.place == Place::Zeros || is_invalid && !is_trim,
+                    is_trim,
+                ) {
                     (true, false) if has_retired => {
                         self.counters.borrow_mut().full_writes += 1;
                         return Err(Error::Full);
