@@ -16,7 +16,7 @@ use crate::liveness::Liveness;
 use crate::planner::placement::placement_hash;
 use crate::quotas::{self, Quotas};
 use crate::registry::{Intent, Registry, log_members, members};
-use crate::small_disks::is_undersized;
+use crate::small_disks::{is_undersized, is_undersized_for_logs};
 
 /// A log's quota is at most this fraction of its volume, but no volume is too small for a mebibyte.
 const VOLUME_FRACTION: u64 = 16;
@@ -24,6 +24,9 @@ const SMALL_VOLUME_QUOTA_BYTES: u64 = 1 << 20;
 
 /// A server's first logs leave room for this many.
 const MIN_SHARES: u64 = 4;
+
+/// No log grows into this fraction of a server's room.
+const KEPT_FRACTION: u64 = 4;
 
 /// How many of a host's other volumes are looked at for the servers that it uses.
 const MAX_NEIGHBOURS: usize = 16;
@@ -140,12 +143,19 @@ impl LogPlacer<'_> {
     }
 
     /// A log gets less than its equal share, and a part of what is left, so that further volumes can be
-    /// opened before this one has to shrink.
+    /// opened before this one has to shrink. Its holder may refuse to, so the last of a server's room is
+    /// only for logs of the least size.
     fn quota_on(&self, volume: &Volume, servers: &[ServerId]) -> u64 {
         let at = |&server: &ServerId| {
             let room_bytes = self.room_on(volume, server);
-            let modest_bytes =
-                (self.equal_share(server) / 3 * 2).min(room_bytes / 4 + volume.log.quota_bytes);
+            if room_bytes < min_quota_bytes(volume) && is_undersized_for_logs(self.registry, server)
+            {
+                return min_quota_bytes(volume);
+            }
+            let kept_bytes = quotas::usable_log_bytes(self.registry, server) / KEPT_FRACTION;
+            let modest_bytes = (self.equal_share(server) / 3 * 2)
+                .min(room_bytes / 4 + volume.log.quota_bytes)
+                .min(room_bytes.saturating_sub(kept_bytes));
             modest_bytes.max(min_quota_bytes(volume)).min(room_bytes)
         };
         let wanted_bytes = (volume.size_bytes / VOLUME_FRACTION)

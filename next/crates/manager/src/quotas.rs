@@ -43,6 +43,9 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(60);
 /// How long a holder may clean without gaining anything.
 const CLEANING_PATIENCE: Duration = Duration::from_secs(10);
 
+/// How long others wait for a volume that gains nothing. That is time enough to depose its holder.
+const RECLAIMING_PATIENCE: Duration = Duration::from_secs(120);
+
 const MIN_ROW_BYTES: u64 = 512 << 10;
 
 const QUIET_TIME: Duration = Duration::from_secs(5);
@@ -128,6 +131,7 @@ struct Hold {
 struct Shrinking {
     /// The fewest parts that its commits have had in this round, and since when.
     fewest: Option<(u64, Instant)>,
+    is_overdue: bool,
     has_had_steward: bool,
     /// Whether a shared log has been open in this round, so that its closer knows of the demand.
     has_been_shared: bool,
@@ -232,7 +236,12 @@ impl Quotas {
                 true => needed_parts.min(settled_quota_parts(next) + 2),
                 false => wished_parts.min(limit_parts).max(needed_parts),
             };
-            self.raise(registry, &mut granted, borrowed_parts, Purpose::Close);
+            // Any host can pose as a closer, and even a correct one would go on holding what it got.
+            let purpose = match next.is_used_by(&registry.meta.manager) {
+                true => Purpose::Close,
+                false => Purpose::Need,
+            };
+            self.raise(registry, &mut granted, borrowed_parts, purpose);
         }
         let short = self.raise(registry, &mut granted, needed_parts, Purpose::Need);
         // No sharer can read while the close waits.
@@ -365,7 +374,7 @@ impl Quotas {
             if self.spare_parts(volume) > kept_parts {
                 self.begin_round(volume);
             }
-            is_coming |= self.shrinking.contains_key(&id);
+            is_coming |= self.shrinking.get(&id).is_some_and(|it| !it.is_overdue);
         }
         is_coming
     }
@@ -373,10 +382,16 @@ impl Quotas {
     fn begin_round(&mut self, volume: &Volume) {
         self.shrinking.entry(volume.id).or_insert(Shrinking {
             fewest: None,
+            is_overdue: false,
             has_had_steward: false,
             has_been_shared: false,
             quota_parts: quota_parts(volume),
         });
+    }
+
+    /// Whether the volume's spare space is wanted back.
+    pub(crate) fn is_pressed(&self, volume: VolumeId) -> bool {
+        self.shrinking.contains_key(&volume)
     }
 
     /// What the volume may be able to give back.
@@ -406,6 +421,7 @@ impl Quotas {
             let parts = committed_parts(volume);
             let earlier = round.fewest.filter(|&(fewest, _)| fewest <= parts);
             let (_, since) = *round.fewest.insert(earlier.unwrap_or((parts, now)));
+            round.is_overdue = since + RECLAIMING_PATIENCE <= now;
 
             let is_stewards = volume.is_used_by(&registry.meta.manager) && !volume.log.is_fenced;
             round.has_had_steward |= is_stewards;

@@ -654,20 +654,18 @@ impl Parts<'_> {
             };
         }
 
-        let held_parts = quotas::quota_parts(volume);
+        let mut next = next::copy(volume);
+        let granted = (self.quotas).grant(self.registry, &mut next, needed_parts, wished_parts);
+
+        // Only the steward may pass the volume's limit, or borrow the closers' reserve.
         if volume.log.is_fenced
-            && (quotas::limit_parts(self.registry, volume)..needed_parts.max(wished_parts))
-                .contains(&held_parts)
+            && !volume.is_used_by(&self.registry.meta.manager)
+            && next.shares == volume.shares
+            && quotas::quota_parts(volume) < needed_parts.max(wished_parts)
         {
             self.upkeep.call_steward(volume.id, self.liveness.now());
-            return Outcome::Nothing;
         }
-
-        let mut next = next::copy(volume);
-        match self
-            .quotas
-            .grant(self.registry, &mut next, needed_parts, wished_parts)
-        {
+        match granted {
             Ok(()) => Some(next).filter(|it| it.shares != volume.shares).into(),
             Err(quotas::Reclaiming) => {
                 self.upkeep.review_soon();

@@ -11,15 +11,24 @@
 
 use stonework_map::ServerId;
 
-use crate::registry::Registry;
+use crate::registry::{Registry, ServerEntry};
 
 /// Whether the server's groups may be promised more than it has.
 pub(crate) fn is_undersized(registry: &Registry, server: ServerId) -> bool {
+    is_least(registry, server, |entry| entry.capacity.slots)
+}
+
+/// Whether the smallest of logs may be promised more than the server has.
+pub(crate) fn is_undersized_for_logs(registry: &Registry, server: ServerId) -> bool {
+    is_least(registry, server, |entry| entry.capacity.row_bytes)
+}
+
+fn is_least(registry: &Registry, server: ServerId, size: fn(&ServerEntry) -> u64) -> bool {
     let faults = registry.groups_of(server).map(|group| group.code.faults());
     let faults = faults.min().unwrap_or(0);
-    let own_slots = registry.servers[&server].capacity.slots;
+    let own_size = size(&registry.servers[&server]);
 
     let reported = (registry.servers.values()).filter(|entry| entry.address.is_some());
-    let mut small = reported.filter(|entry| entry.capacity.slots / 2 <= own_slots);
+    let mut small = reported.filter(|entry| size(entry) / 2 <= own_size);
     small.nth(faults).is_none()
 }

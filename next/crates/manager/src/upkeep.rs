@@ -33,8 +33,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 /// How long a node that is out of touch gets to meet a demand, and any node to open a fenced volume.
 const SILENT_PATIENCE: Duration = Duration::from_secs(10);
 
-/// How long a holder that is in touch gets to share its volume, for which a reader is waiting.
-const SHARING_PATIENCE: Duration = Duration::from_secs(30);
+/// How long a holder that is in touch gets while others wait: for its volume to be shared, or for space.
+const URGENT_PATIENCE: Duration = Duration::from_secs(30);
 
 /// How long a holder that the steward has deposed must leave the volume to it.
 const STEWARDS_TURN: Duration = Duration::from_secs(30);
@@ -382,8 +382,8 @@ impl Upkeep {
         let is_absent = silence >= SILENT_PATIENCE || volume.user.is_none();
         let patience = if is_absent {
             SILENT_PATIENCE.min(grace)
-        } else if registry.mode(id) != Mode::Sole {
-            SHARING_PATIENCE.min(grace)
+        } else if registry.mode(id) != Mode::Sole || placer.quotas.is_pressed(id) {
+            URGENT_PATIENCE.min(grace)
         } else {
             grace
         };

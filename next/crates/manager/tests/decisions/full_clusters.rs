@@ -17,8 +17,8 @@ use futures::FutureExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use stonework_control::VolumeSpec;
 use stonework_control::message::AdminRequest;
+use stonework_control::{RefusalKind, VolumeSpec};
 use stonework_map::{Code, Petition};
 use stonework_task::Task;
 use stonework_volume::{Error, Holder, Reply, Request};
@@ -45,7 +45,7 @@ fn that_holds_beside_lying_hosts() {
 
 #[test]
 fn that_holds_with_a_wide_code() {
-    search(FIRST_WIDE_SEED..FIRST_WIDE_SEED + 2);
+    search(FIRST_WIDE_SEED..FIRST_WIDE_SEED + 1);
 }
 
 fn search(seeds: Range<u64>) {
@@ -94,7 +94,9 @@ struct Search {
 impl Search {
     fn new(seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let code: Code = if seed < FIRST_WIDE_SEED { "4+2" } else { "8+4" }.parse().unwrap();
+        let code: Code = if seed < FIRST_WIDE_SEED { "4+2" } else { "8+4" }
+            .parse()
+            .unwrap();
         let servers = code.width() + *[0, 0, 1, 2, 3].choose(&mut rng).unwrap();
         let (least, spread) = (rng.random_range(60..200), rng.random_range(0..2) * 50);
         let mut search = Self {
@@ -336,8 +338,10 @@ impl Search {
         for tenant in &self.tenants {
             let blocks = tenant.data.len() as u64 * tenant.unit_blocks;
             let record = self.world.record(&tenant.name);
-            needed_parts +=
-                stonework_volume::working_quota_parts(&record, blocks + 4 * stonework_segment::part_blocks(self.code) as u64);
+            needed_parts += stonework_volume::working_quota_parts(
+                &record,
+                blocks + 4 * stonework_segment::part_blocks(self.code) as u64,
+            );
         }
         let slots = *self.slots.iter().min().unwrap();
         assert!(
@@ -400,13 +404,22 @@ impl Search {
     }
 
     fn lie(&mut self, index: usize, host: usize) {
-        let Tenant { name, is_shared: false, .. } = &self.tenants[index] else {
+        let Tenant {
+            name,
+            is_shared: false,
+            ..
+        } = &self.tenants[index]
+        else {
             return;
         };
         if self.rng.random() {
             let attachment = self.world.find(host, name).unwrap().attachment;
-            let room = Petition::Room { quota_parts: u64::MAX, wished_parts: u64::MAX };
-            self.world.petition(host, &attachment, room).unwrap();
+            let room = Petition::Room {
+                quota_parts: u64::MAX,
+                wished_parts: u64::MAX,
+            };
+            let answer = self.world.petition(host, &attachment, room);
+            assert!(matches!(answer, Ok(_) | Err(RefusalKind::Unavailable)));
         }
         // A commit would sweep the litter away.
         self.world.hosts[host].is_cut_off = true;

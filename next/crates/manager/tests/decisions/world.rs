@@ -526,7 +526,12 @@ impl World {
         self.create_with(name, size_bytes, 4096)
     }
 
-    pub fn create_with(&mut self, name: &str, size_bytes: u64, block_bytes: u32) -> Result<Reply, RefusalKind> {
+    pub fn create_with(
+        &mut self,
+        name: &str,
+        size_bytes: u64,
+        block_bytes: u32,
+    ) -> Result<Reply, RefusalKind> {
         self.admin(AdminRequest::CreateVolume(VolumeSpec {
             name: name.into(),
             size_bytes,
