@@ -199,7 +199,7 @@ fn commit(world: &mut World, name: &str, root: Vec<u8>, afterwards: Afterwards) 
             generation: record.generation,
             number: record.revision,
         },
-        root: root.into(),
+        root,
         catalogs: Vec::new(),
         epochs: Default::default(),
         pins: Vec::new(),
