@@ -242,6 +242,13 @@ class Cluster:
         record.mark(self.history, "holder", volume, self.addresses[heir])
         self.holders[volume] = heir
 
+    def roll_back_everything(self):
+        """No system survives this. A manager that remembered would refuse the old disks, so it goes back too, in its very same files."""
+        self.kill(*(nodes := [*self.servers, "g0", "g1", "manager"]))
+        for name in *self.servers, "manager":
+            self.run("cp", "-aT", self.directory / name / "old", self.disk(name), check=True)
+        self.start(*nodes)
+
     def hold_shared_volume(self):
         """Only a holder is sure to read without 2f servers. The load must not run meanwhile."""
         self.do("volume", "detach", "shared")

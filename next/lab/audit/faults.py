@@ -95,17 +95,13 @@ def old_and_empty_disks(c):
 def all_disks_rolled_back(c):
     """No system survives this, so the check must fail."""
     with c.phase("every disk rolled back at once", "any"):
-        c.kill(*c.servers)
-        for name in c.servers:
-            shutil.copytree(c.disk(name), c.directory / name / "old")
-        c.start(*c.servers)
+        c.kill(*c.servers, "manager")
+        for name in *c.servers, "manager":
+            c.run("cp", "-a", c.disk(name), c.directory / name / "old", check=True)
+        c.start(*c.servers, "manager")
         c.settle()
         c.stop("load")
-        c.kill(*c.servers)
-        for name in c.servers:
-            shutil.rmtree(c.disk(name))
-            (c.directory / name / "old").rename(c.disk(name))
-        c.start(*c.servers)
+        c.roll_back_everything()
         c.heal()
 
 

@@ -93,12 +93,6 @@ class Rig(storms.RelayedCluster):
         self.signal(signal.SIGSTOP, *names)
         self.kill(*names)
 
-    def roll_back_everything(self):
-        """No system survives this. A manager that remembered would refuse the old disks, so it goes back too, in its very same files."""
-        with self.dead(*self.nodes()):
-            for name in *self.servers, "manager":
-                self.run("cp", "-aT", self.directory / name / "old", self.disk(name), check=True)
-
     def pause(self, *names):
         self.signal(signal.SIGSTOP, *names)
 
