@@ -57,7 +57,7 @@ class RelayedCluster(Cluster):
 
         # A command does not wait for a manager that has yet to open its port.
         deadline = time.monotonic() + PATIENCE_SECONDS
-        while "manager" in names and not self.health() and time.monotonic() < deadline:
+        while "manager" in names and "cannot reach" in self.attempt("status").stderr and time.monotonic() < deadline:
             time.sleep(0.1)
 
     def install(self):

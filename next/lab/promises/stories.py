@@ -967,10 +967,10 @@ def two_f(c):
             with c.paused(*gone[: c.f]):
                 c.spoil_disks(["s0"], how)
                 c.hung(c.pieces(c.attached, end=0.5), patience=3)
-            # s0 says nothing about the logs that it had, so those lack 2f members. Only a holder can leave such a log.
+            # Holders go first, so that sharers that hang do not hide them.
             claim = f"s0 is back with an {how} disk, and f others stay down"
-            c.holders_must_read("P11", claim)
-            c.must_end("P11", f"{claim}; writes", c.some_writes(c.sole_writers()))
+            for who, users in ("holders", c.sole_writers()), ("sharers", c.sharers()):
+                c.must_end("P11", f"{claim}; {who}", c.pieces(users) + c.some_writes(users))
         c.must_end("P11", "those are back too")
         c.heal()
         with c.dead(*gone):
