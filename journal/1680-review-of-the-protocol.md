@@ -1,6 +1,6 @@
 # A review of the protocol
 
-The aim was a failing test. Findings 1 to 6 came from reading, and each had a test that failed before its fix. No random seed had found any. All lay where two late rules met, and none in the rules that the model has.
+The aim was a failing test. All findings but 7 came from reading, and each has a test that fails without its fix. Most lay where two late rules met, and none in the rules that the model has.
 
 ## Findings
 
@@ -14,6 +14,7 @@ The aim was a failing test. Findings 1 to 6 came from reading, and each had a te
 | 6 | A holder failed its writes, beside servers that lied in turn. | Their refusals `Revoked` added up over the process's life. | They count within one round. |
 | 7 | The simulator overflowed a stack of 2 MiB when `Round` grew by three words. | `first` was an `async fn`, which keeps each future twice, so each nested race doubled a holder's future. The largest frame was 944 KiB in the dev profile. | `first` is a combinator. No task's frame now reaches 64 KiB. |
 | 8 | Beside a dead member, a shared write or a ballot waited for a server that had stopped lying. | It was not asked again after a false timestamp or tag, or a well signed vote for a false catalog. | It is. |
+| 9 | In a full cluster, a deposed holder repeated a merged block after a later write to it, which would undo that write. The test shows the order, and plays no cluster. | The repeat joined the writes that wait for a verdict on space, at their end. | Those go back into the queue first. |
 
 ## Options
 

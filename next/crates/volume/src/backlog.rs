@@ -207,6 +207,7 @@ impl Backlog {
     /// Only each block's newest change is repeated. An older one may have shown through a merge or a
     /// pack already, and would take effect twice.
     pub fn repeat(&mut self, newest: Extents, tickets: Vec<Ticket>) {
+        self.release();
         let later = std::mem::take(&mut self.queue);
         let all = Ticket::new(|refused| {
             for ticket in tickets {
@@ -430,5 +431,48 @@ impl Backlog {
         {
             *data = Bytes::copy_from_slice(data);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn extent(blocks: Range<u64>, byte: u8) -> Extent {
+        let data = vec![byte; blocks.clone().count() * BLOCK_BYTES];
+        Extent {
+            blocks,
+            number: 0,
+            place: Place::Memory(data.into()),
+        }
+    }
+
+    fn write(backlog: &mut Backlog, extent: Extent) {
+        let pieces = Pieces::from_iter([Piece::Whole(extent)]);
+        backlog.push(pieces, 0, Ticket::new(|_| ()));
+    }
+
+    /// The repeated block may be one sector, merged with contents that the later write replaces.
+    #[test]
+    fn a_repeated_write_stays_ahead_of_a_later_one_that_is_held() {
+        let mut backlog = Backlog {
+            queue: VecDeque::new(),
+            held: Vec::new(),
+            edges: Edges::default(),
+            new_blocks: 0,
+            unit_blocks: 1,
+            part_blocks: 64,
+            direct_blocks: 32,
+        };
+        let hole = 2..3;
+        write(&mut backlog, extent(1..3, 1));
+        backlog.hold(vec![vec![hole]]);
+
+        write(&mut backlog, extent(0..1, 2));
+        let begun = backlog.take(Next::Data { blocks: 1, runs: 1 });
+        write(&mut backlog, extent(0..2, 3));
+        backlog.repeat(begun.extents, begun.tickets);
+        backlog.release();
+        assert_eq!(backlog.written_blocks(), [0..1, 1..3, 0..2]);
     }
 }
