@@ -11,7 +11,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::panic::catch_unwind;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -34,9 +33,7 @@ const FIRST_WIDE_SEED: u64 = 2_000_000;
 
 #[test]
 fn only_new_blocks_are_refused_and_everything_else_ends() {
-    let seeds = std::env::var("FULL_CLUSTER_SEEDS").unwrap_or("0..8".into());
-    let (first, end) = seeds.split_once("..").expect("seeds are like 0..8");
-    search(first.parse().unwrap()..end.parse().unwrap());
+    search(seeds("FULL_CLUSTER_SEEDS"));
 }
 
 #[test]
@@ -45,13 +42,7 @@ fn that_holds_with_a_wide_code() {
 }
 
 fn search(seeds: Range<u64>) {
-    let fails = |&seed: &u64| {
-        let outcome = catch_unwind(|| Search::new(seed).play());
-        outcome
-            .inspect_err(|_| println!("that was seed {seed}"))
-            .is_err()
-    };
-    assert_eq!(Vec::from_iter(seeds.filter(fails)), [0; 0]);
+    play_seeds(seeds, |seed| Search::new(seed).play());
 }
 
 struct Tenant {

@@ -2,10 +2,12 @@
 
 mod admins;
 mod attachments;
+mod claims;
 mod doubts;
 mod extremes;
 mod faults;
 mod full_clusters;
+mod histories;
 mod membership;
 mod neighbours;
 mod reports;

@@ -308,3 +308,47 @@ fn an_empty_disk_is_rebuilt_while_the_manager_recovers() {
     world.wipe(0);
     world.run_until(|world| world.stored_parts(0) > 0 && world.is_whole(0));
 }
+
+#[test]
+fn a_record_whose_groups_a_liar_withholds_begins_no_further_recovery() {
+    let mut world = World::new(6);
+    let backup = world.manager.copy();
+    world.delay_heartbeats(3 * SECOND);
+    world.create("v", MIB).unwrap();
+    let shown = vec![SignedRecord::Volume(
+        world.record("v").signed().clone().into(),
+    )];
+    world.start_manager_on(backup, Provenance::Backup);
+    world.vouch_for("manager");
+    world.run_until(|world| world.resume(false).is_ok());
+
+    let report = HeartbeatReport {
+        shown,
+        ..Default::default()
+    };
+    let _ = world.call("stranger", Request::Heartbeat(report.into()));
+    assert!(!is_recovering(&mut world));
+}
+
+#[test]
+fn a_restore_relearns_the_members_of_a_group_that_has_no_volume() {
+    let mut world = World::with_volume(6);
+    let (name, force) = ("v".into(), true);
+    (world.admin(AdminRequest::DeleteVolume { name, force })).unwrap();
+    let backup = world.manager.copy();
+    for index in 0..3 {
+        world.add_server(&format!("rack-{index}"));
+        world.kill(index);
+        let name = format!("s{index}");
+        (world.admin(AdminRequest::RemoveServer { name, force })).unwrap();
+        world.wait_ok();
+    }
+    world.start_manager_on(backup, Provenance::Backup);
+    world.run_until(|world| {
+        world
+            .call("manager", Request::Admin(AdminRequest::ListServers))
+            .is_ok()
+    });
+    world.run_until(|world| world.resume(false).is_ok());
+    world.wait_ok();
+}

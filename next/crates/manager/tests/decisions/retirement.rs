@@ -283,7 +283,7 @@ fn a_volume_is_unavailable_while_too_many_disks_are_missing_and_whole_once_they_
 
 #[test]
 fn no_commit_is_stored_on_blank_disks_while_the_former_ones_may_come_back() {
-    for blank in [3, 4] {
+    for (blank, does_manager_restart) in [(3, false), (4, false), (3, true), (4, true)] {
         let mut world = World::with_volume(6);
         world.fill(A, "v", 1, 2).unwrap();
         world.run(SECOND / 10);
@@ -291,6 +291,10 @@ fn no_commit_is_stored_on_blank_disks_while_the_former_ones_may_come_back() {
             Vec::from_iter((0..blank).map(|index| world.servers[index].disk.after_crash(0)));
         let commit = world.record("v").view.commit;
         (0..blank).for_each(|index| world.wipe(index));
+        if does_manager_restart {
+            world.run(SECOND);
+            world.restart_manager();
+        }
         world.run(2 * HOLDER_GRACE);
         assert_eq!(world.record("v").view.commit, commit);
 

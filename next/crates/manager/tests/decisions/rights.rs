@@ -372,3 +372,41 @@ fn a_revoked_admin_lists_no_volumes_on_a_snapshot() {
     let response = world.call("thief", list);
     assert!(response.is_err(), "a revoked admin has listed the volumes");
 }
+
+#[test]
+fn a_token_that_has_been_used_admits_nobody_to_a_copy() {
+    let mut world = World::with_volume(6);
+    add_thief(&mut world);
+    let copy = world.manager.copy();
+    let (name, secret) = ("friend".into(), SECRET);
+    let join = Request::Join { name, secret };
+    world.call("friend", join.clone()).unwrap();
+    world.start_manager_on(copy, Provenance::Copy);
+    world.run(5 * SECOND);
+    assert_eq!(world.call("foe", join), Err(RefusalKind::Unauthorized));
+}
+
+#[test]
+fn an_admin_that_was_removed_is_not_obeyed_by_a_copy() {
+    let mut world = World::with_volume(6);
+    let (name, key, role) = ("gone".to_owned(), key("gone").public(), Role::Admin);
+    let add = AdminRequest::AddNode {
+        name: name.clone(),
+        key,
+        role,
+    };
+    world.admin(add).unwrap();
+    let copy = world.manager.copy();
+    let (force, revoke) = (false, true);
+    let remove = AdminRequest::RemoveNode {
+        name,
+        force,
+        revoke,
+    };
+    world.admin(remove).unwrap();
+    world.run(SECOND);
+    world.start_manager_on(copy, Provenance::Copy);
+    world.run(5 * SECOND);
+    let scrub = Request::Admin(AdminRequest::StartScrub);
+    assert_eq!(world.call("gone", scrub), Err(RefusalKind::Unauthorized));
+}

@@ -133,3 +133,32 @@ fn a_sharer_that_has_every_log_closed_leaves_the_others_time_to_use_each() {
     }
     assert_eq!(lives, [0, 50, 50, 50].map(Duration::from_millis));
 }
+
+#[test]
+fn a_standby_that_claims_its_attachment_in_a_loop_holds_up_no_petition_of_the_holder() {
+    let mut world = World::with_volume(6);
+    let (volume, node, force) = ("v".into(), "b".into(), false);
+    let standby = AdminRequest::AttachStandby {
+        volume,
+        node,
+        force,
+    };
+    world.admin(standby).unwrap();
+    let standby = world.find(B, "v").unwrap().attachment;
+    (world.servers.iter_mut()).for_each(|it| it.disk_delay = Duration::from_millis(10));
+
+    let commit = world.begin(A, "v", stonework_volume::Holder::commit);
+    for number in 1..=60 {
+        let after = world.find(B, "v").unwrap().credentials.demands.claim.number;
+        let incarnation = Incarnation((number << 32).into());
+        let request = Request::Node(NodeRequest::Petition {
+            attachment: standby.id,
+            volume: standby.volume,
+            petition: Petition::Claim { incarnation, after },
+        });
+        (world.manager).handle_request(u64::MAX - number, key("b").public(), request, world.now);
+        world.run(Duration::from_millis(5));
+    }
+    assert!(commit.is_finished());
+    world.wait_for(commit).unwrap();
+}

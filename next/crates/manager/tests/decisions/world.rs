@@ -2,6 +2,8 @@
 //! checked against the rules.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::panic::catch_unwind;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -89,8 +91,9 @@ pub struct Host {
     resources: Resources,
     driver: Driver,
     link: Option<u64>,
-    watch_at: Option<Instant>,
-    seen: u64,
+    pub watch_at: Option<Instant>,
+    /// Any other digest makes it refresh its credentials.
+    pub seen: u64,
     /// What it claims from each new manager.
     attachments: Vec<Attachment>,
 }
@@ -150,15 +153,8 @@ impl World {
             callers: BTreeMap::new(),
         };
         (0..servers).for_each(|index| world.add_server(&format!("rack-{index}")));
-        for name in HOST_NAMES {
-            let (key, role) = (key(name).public(), Role::Gateway);
-            world
-                .admin(AdminRequest::AddNode {
-                    name: name.into(),
-                    key,
-                    role,
-                })
-                .unwrap();
+        world.add_hosts();
+        for _ in HOST_NAMES {
             let host = world.new_host();
             world.hosts.push(host);
         }
@@ -172,6 +168,19 @@ impl World {
         world.create_on(A, "v", 4 * MIB);
         world.write(A, "v", 0, 4096, 1).unwrap();
         world
+    }
+
+    /// Registers the hosts that the manager lacks.
+    pub fn add_hosts(&mut self) {
+        for name in HOST_NAMES {
+            let (key, role) = (key(name).public(), Role::Gateway);
+            self.admin(AdminRequest::AddNode {
+                name: name.into(),
+                key,
+                role,
+            })
+            .unwrap();
+        }
     }
 
     fn new_driver(&mut self) -> Driver {
@@ -1248,4 +1257,21 @@ pub fn attach(volume: &str, node: &str, force: bool) -> AdminRequest {
         access: Access::Exclusive,
         force,
     }
+}
+
+/// The seeds that this variable of the environment names, or else a few.
+pub fn seeds(variable: &str) -> Range<u64> {
+    let seeds = std::env::var(variable).unwrap_or("0..8".into());
+    let (first, end) = seeds.split_once("..").expect("seeds are like 0..8");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+pub fn play_seeds(seeds: Range<u64>, play: fn(u64)) {
+    let fails = |&seed: &u64| {
+        let outcome = catch_unwind(|| play(seed));
+        outcome
+            .inspect_err(|_| println!("that was seed {seed}"))
+            .is_err()
+    };
+    assert_eq!(Vec::from_iter(seeds.filter(fails)), [0; 0]);
 }
