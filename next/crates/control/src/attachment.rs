@@ -40,8 +40,9 @@ pub struct Proof {
     pub node: String,
     /// The node's role.
     pub role: Role,
-    /// The [epoch of grants](stonework_map::Grants::epoch) in which the attachment was valid.
-    pub epoch: u64,
+    /// The attachment was valid in the generation and the [epoch of grants](stonework_map::Grants::epoch)
+    /// of this record.
+    pub revision: u64,
     /// A MAC of these, the attachment and the node's key, under a secret of the manager's.
     pub tag: [u8; 32],
 }

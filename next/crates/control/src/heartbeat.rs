@@ -103,6 +103,12 @@ pub struct ManagerCommands {
 }
 
 impl ManagerCommands {
+    /// Whether the next report also shows the server's groups that have no volume. Those go with the first
+    /// page of revocations, which every recovery asks for.
+    pub fn wants_empty_groups(&self) -> bool {
+        self.wanted_revocations_after == Some(0)
+    }
+
     /// Takes out the member's part, and checks its signatures.
     pub fn take_orders(&mut self, manager: &PublicKey) -> Result<Orders, BadRecord> {
         let groups = self.groups.drain(..).map(|group| group.verify(manager));

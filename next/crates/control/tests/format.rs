@@ -696,7 +696,7 @@ fn attachment() -> Attachment {
         proof: Proof {
             node: "a".into(),
             role: Role::Gateway,
-            epoch: 1,
+            revision: 1,
             tag: [2; 32],
         },
     }

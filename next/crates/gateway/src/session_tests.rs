@@ -39,7 +39,7 @@ fn listed(number: u64) -> Attachment {
         proof: stonework_control::Proof {
             node: "a".into(),
             role: stonework_control::Role::Gateway,
-            epoch: 1,
+            revision: 1,
             tag: [2; 32],
         },
     }

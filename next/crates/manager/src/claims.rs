@@ -7,6 +7,8 @@
 //! **Invariant.** No claim undoes a confirmed detach, or anything that an admin has done to the volume's
 //! attachments since the restore.
 
+use std::collections::BTreeMap;
+
 use stonework_control::{Attachment, AttachmentId};
 use stonework_map::{Access, PublicKey, VolumeId};
 
@@ -14,24 +16,65 @@ use crate::names::UNNAMED;
 use crate::registry::{AttachmentEntry, Principal, Registry, VolumeEntry};
 use crate::requests::attachments::conflict;
 
-/// Returns whether the node is to keep the attachment: it is valid, or cannot be judged yet.
-pub(crate) fn judge(registry: &mut Registry, key: PublicKey, claim: &Attachment) -> bool {
+/// The genuine claims that wait for the checks of their volumes' logs. Their nodes repeat them only at their
+/// next watches, and the recovery may have ended by then.
+#[derive(Default)]
+pub(crate) struct Claims(BTreeMap<VolumeId, BTreeMap<(AttachmentId, PublicKey), Attachment>>);
+
+impl Claims {
+    /// Returns whether the node is to keep the attachment: it is valid, or cannot be judged yet.
+    pub(crate) fn submit(
+        &mut self,
+        registry: &mut Registry,
+        key: PublicKey,
+        claim: &Attachment,
+    ) -> bool {
+        let is_kept = judge(registry, key, claim);
+        if is_kept && checked_entry(registry, claim.volume).is_none() {
+            // The proof does not cover the name, so that may have any length.
+            let name = String::new();
+            let waiting = self.0.entry(claim.volume).or_default();
+            waiting.insert(
+                (claim.id, key),
+                Attachment {
+                    name,
+                    ..claim.clone()
+                },
+            );
+        }
+        is_kept
+    }
+
+    /// The volume's log has answered.
+    pub(crate) fn review(&mut self, registry: &mut Registry, volume: VolumeId) {
+        for ((_, key), claim) in self.0.remove(&volume).unwrap_or_default() {
+            if registry.is_registered(&key) || !registry.is_current() {
+                self.submit(registry, key, &claim);
+            }
+        }
+    }
+}
+
+fn checked_entry(registry: &Registry, volume: VolumeId) -> Option<&VolumeEntry> {
+    let entry = registry.volumes.get(&volume);
+    entry.filter(|_| !registry.unchecked().contains(&volume))
+}
+
+fn judge(registry: &mut Registry, key: PublicKey, claim: &Attachment) -> bool {
     let (id, volume) = (claim.id, claim.volume);
     if registry.tag(claim, &key) != claim.proof.tag {
         return false;
     }
-    let Some(entry) = registry
-        .volumes
-        .get(&volume)
-        .filter(|_| !registry.unchecked().contains(&volume))
-    else {
+    let Some(entry) = checked_entry(registry, volume) else {
         return is_awaited(registry, id, volume);
     };
 
     let is_user = entry.record.is_used_by(&key);
     let is_standby = claim.is_standby && !is_user;
     let is_attached = registry.is_attached(id, volume, &key);
-    let may_have_ended = entry.record.grants.epoch != claim.proof.epoch && !is_user;
+    // The end of the user's attachment would also have begun a generation.
+    let may_have_ended = claim.proof.revision < entry.record.grants.epoch
+        && (!is_user || claim.proof.revision < entry.record.generation.0);
     let is_known = is_attached && (is_standby || !registry.attachments[&id].is_standby);
     if is_known || may_have_ended || !is_awaited(registry, id, volume) {
         return is_attached;

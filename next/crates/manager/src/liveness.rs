@@ -68,8 +68,8 @@ pub(crate) struct ServerLiveness {
     addresses_paid_until: Instant,
     /// When it last started on a disk that was behind.
     pub(crate) disk_changed_at: Option<Instant>,
-    /// When it came back with a blank disk, unless it has been in sync since.
-    blank_at: Option<Instant>,
+    /// Since when this process has waited for its former disk, if it has a blank one.
+    blank_since: Instant,
     pub(crate) down_since: Instant,
     pub(crate) up_since: Instant,
     /// When it last said that it was starting, or that it lacked or had rebuilt parts.
@@ -97,7 +97,7 @@ impl ServerLiveness {
             changed_at: None,
             addresses_paid_until: now,
             disk_changed_at: None,
-            blank_at: None,
+            blank_since: now,
             down_since: now,
             up_since: now,
             lacked_at: None,
@@ -460,23 +460,28 @@ impl Liveness {
         self.server_mut(id).returns = Some((now, (flaps + 1).min(MAX_FLAPS)));
     }
 
-    pub(crate) fn note_disk_change(&mut self, id: ServerId, report: &MemberReport) {
+    pub(crate) fn note_disk_change(
+        &mut self,
+        registry: &mut Registry,
+        id: ServerId,
+        report: &MemberReport,
+    ) {
         let mut shares = report.volumes.iter().flat_map(|it| &it.shares);
         let is_blank = report.position == 0 && shares.all(|it| it.stored_parts == 0);
         self.server_mut(id).disk_changed_at = Some(self.now);
-        self.server_mut(id).blank_at = is_blank.then_some(self.now);
+        self.server_mut(id).blank_since = self.now;
+        registry.set_blank_disk(id, is_blank);
     }
 
     /// Stops counting the disks as blank that have been rebuilt, or whose former ones have not come back.
-    pub(crate) fn review_blank_disks(&mut self, registry: &Registry) {
+    pub(crate) fn review_blank_disks(&mut self, registry: &mut Registry) {
         let is_over = |&server: &ServerId| {
-            self[server].blank_at.is_some_and(|at| {
-                at + BLANK_DISK_PATIENCE <= self.now
-                    || (registry.shards_of(server)).all(|it| self.is_in_sync(registry, server, it))
-            })
+            registry.servers[&server].has_blank_disk
+                && (self[server].blank_since + BLANK_DISK_PATIENCE <= self.now
+                    || (registry.shards_of(server)).all(|it| self.is_in_sync(registry, server, it)))
         };
         for server in Vec::from_iter(self.servers().filter(is_over)) {
-            self.server_mut(server).blank_at = None;
+            registry.set_blank_disk(server, false);
         }
     }
 
@@ -485,7 +490,7 @@ impl Liveness {
     /// Such a server is not admitted. Its former disk is likely to be put back, and a commit that had been
     /// stored on the blank ones meanwhile would then be lost, with the volume's index.
     pub(crate) fn awaits_former_disk(&self, registry: &Registry, server: ServerId) -> bool {
-        let is_blank = |server: &ServerId| self[*server].blank_at.is_some();
+        let is_blank = |server: &ServerId| registry.servers[server].has_blank_disk;
         let is_beyond_repair = |group: &Group| {
             let intact = members(group).filter(|it| self[*it].is_up() && !is_blank(it));
             let has_data = |&id: &VolumeId| {

@@ -14,6 +14,7 @@
 //! | [`Upkeep`] | when a log is retired, and when the steward closes one | no |
 //! | [`Planner`] | where shards go, and when a member is replaced | no |
 //! | [`Recovery`] | relearning what an old copy of the state lacks | no |
+//! | [`Claims`] | the attachments that hosts have claimed, until they can be judged | no |
 //! | [`LongPolls`] | the requests that wait, and the responses that are ready | no |
 //! | [`Suspects`], [`Loads`] | what nodes say of each other and of their traffic, for the admin | no |
 //!
@@ -33,7 +34,7 @@ use stonework_control::{
 use stonework_map::{NodeKey, Petition, PublicKey, ServerId, VolumeId};
 
 use crate::audit::audit;
-use crate::claims;
+use crate::claims::{self, Claims};
 use crate::confirmation::{self, Revoked};
 use crate::database::Change;
 use crate::heartbeats::{self, Heartbeats};
@@ -117,6 +118,7 @@ pub(crate) struct Manager {
     upkeep: Upkeep,
     planner: Planner,
     recovery: Recovery,
+    claims: Claims,
     polls: LongPolls<Held>,
     suspects: Suspects,
     loads: Loads,
@@ -151,6 +153,7 @@ impl Manager {
             upkeep: Upkeep::new(settings.holder_grace),
             planner: Planner::new(settings, now),
             recovery: Recovery::default(),
+            claims: Claims::default(),
             polls: LongPolls::new(),
             suspects: Suspects::default(),
             loads: Loads::new(now),
@@ -239,6 +242,7 @@ impl Manager {
                     self.recovery
                         .note_stale(&mut self.registry, &mut self.records);
                 }
+                self.claims.review(&mut self.registry, volume);
             }
             StewardReport::Outdated(volume) => {
                 self.recovery
@@ -484,7 +488,7 @@ impl Manager {
                 if let NodeRequest::Claim(claims) = request {
                     claims
                         .iter()
-                        .for_each(|it| _ = claims::judge(registry, key, it));
+                        .for_each(|it| _ = self.claims.submit(registry, key, it));
                 }
                 let message = "the manager is recovering, and does not know this node yet";
                 Err(Refusal::new(RefusalKind::Forgotten, message))
@@ -511,14 +515,19 @@ impl Manager {
     }
 
     /// Just after a start, placement would pass over servers that have yet to report, and the
-    /// status would call them down.
+    /// status would call them down. The end of a recovery would fence the hosts that have yet to call.
     fn needs_all_reports(&self, request: &Request) -> bool {
-        use AdminRequest::{CreateVolume, PlaceVolume, Status};
+        use AdminRequest::{CreateVolume, PlaceVolume, Resume, Status};
         let (Request::Admin(request) | Request::Once(_, request)) = request else {
             return false;
         };
-        matches!(request, CreateVolume(_) | PlaceVolume(..) | Status { .. })
-            && self.liveness.expects_servers(&self.registry)
+        match request {
+            CreateVolume(_) | PlaceVolume(..) | Status { .. } => {
+                self.liveness.expects_servers(&self.registry)
+            }
+            Resume { .. } => !self.registry.is_current() && self.liveness.is_in_grace_period(),
+            _ => false,
+        }
     }
 
     /// Just after a start, a takeover would be refused for a gateway that is about to name its limit.
@@ -643,11 +652,7 @@ impl Manager {
                 if self.registry.holder(volume) == Some(&node) {
                     self.upkeep.note_word_from_holder(volume, now);
                 }
-                if let Petition::Share
-                | Petition::Retire(_)
-                | Petition::Claim { .. }
-                | Petition::Rest = petition
-                {
+                if let Petition::Share | Petition::Retire(_) | Petition::Rest = petition {
                     attachments::note_petition(&mut self.registry, attachment, &petition);
                     self.upkeep.review_now(volume);
                 }
@@ -689,7 +694,7 @@ impl Manager {
                     .map(|()| None);
             }
             NodeRequest::Claim(mut claims) => {
-                claims.retain(|it| claims::judge(&mut self.registry, key, it));
+                claims.retain(|it| self.claims.submit(&mut self.registry, key, it));
                 return Ok(Some(Reply::Kept(claims.iter().map(|it| it.id).collect())));
             }
             NodeRequest::Traffic(traffic) => {
@@ -1031,8 +1036,10 @@ impl Manager {
                 server = entry.name,
                 "a server is back with an empty or different disk"
             );
-            self.liveness.note_disk_change(server, &report.member);
+            self.liveness
+                .note_disk_change(&mut self.registry, server, &report.member);
         }
+        let entry = &self.registry.servers[&server];
         if has_come_up {
             tracing::info!(
                 server = entry.name,
@@ -1160,7 +1167,7 @@ impl Manager {
         let now = self.liveness.now();
         self.tick_at = now + TICK;
         self.liveness.notice_silence(&self.registry);
-        self.liveness.review_blank_disks(&self.registry);
+        self.liveness.review_blank_disks(&mut self.registry);
         self.notice_absent_nodes();
         self.review_doubts();
         self.records.check_more(&self.registry);

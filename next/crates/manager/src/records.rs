@@ -558,6 +558,10 @@ impl Parts<'_> {
             Petition::Share if mode != Mode::Sole => {
                 next::share(&volume, mode, || self.placer().idle_plan(&volume)).into()
             }
+            Petition::Claim { incarnation, after } if let Some(own) = ticket.attachment => {
+                self.registry.note_claim(own, incarnation, after);
+                self.admins_change(id).map(|(next, _)| next).into()
+            }
             Petition::Refresh
             | Petition::Share
             | Petition::Retire(_)

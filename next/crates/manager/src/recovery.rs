@@ -123,15 +123,16 @@ impl Recovery {
         if known.is_some_and(|it| it.record.revision >= volume.revision) {
             return;
         }
+        let has_groups = (volume.shares.iter()).all(|it| registry.groups.contains_key(&it.group));
+        // The last recovery has done without this volume. A liar could show it after each.
+        if !has_groups && volume.id.0 < registry.meta.resumed_at {
+            return;
+        }
         // A recovery that was ended by force still expects news of the volumes that had not answered.
         if !known.is_some_and(|it| it.needs_relearning) {
             self.note_stale(registry, records);
         }
-        if volume
-            .shares
-            .iter()
-            .all(|it| registry.groups.contains_key(&it.group))
-        {
+        if has_groups {
             records.start_again(volume.id);
             registry.adopt_volume(volume);
         }

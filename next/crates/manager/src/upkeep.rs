@@ -193,7 +193,10 @@ impl Upkeep {
             if entry.is_deleted && self.settling.remove(&id).is_some() {
                 commands.push(StewardCommand::StopSettling(id));
             }
-            if !registry.is_current()
+            // A recovering manager may lack a volume's attachments, so it only gives sharers their next log.
+            let has_sharers =
+                entry.record.log.sharing.is_some() && registry.writers(id).next().is_some();
+            if !(registry.is_current() || has_sharers)
                 || entry.is_deleted
                 || entry.needs_relearning
                 || entry.needs_fence

@@ -132,6 +132,26 @@ impl Member {
     pub fn records(&self, volume: VolumeId) -> Option<Shown> {
         self.0.records(volume)
     }
+
+    /// The server's groups that no volume's records would bring along, as far as they fit in a report.
+    pub fn empty_groups(&self) -> Vec<Signed<Group>> {
+        const MAX_GROUPS: usize = 128;
+        let volumes = self.0.host.records.volumes();
+        let used = BTreeSet::from_iter(
+            volumes
+                .iter()
+                .filter(|it| !it.is_deleted)
+                .flat_map(|it| &it.shares)
+                .map(|it| it.group),
+        );
+        let (groups, key) = (self.0.host.records.groups(), self.0.host.key.public());
+        let empty =
+            (groups.iter()).filter(|it| !used.contains(&it.id) && it.position_of(&key).is_some());
+        empty
+            .take(MAX_GROUPS)
+            .map(|it| it.signed().clone())
+            .collect()
+    }
 }
 
 impl State {

@@ -106,6 +106,10 @@ impl Records {
         self.groups.borrow().get(&id).cloned()
     }
 
+    pub fn groups(&self) -> Vec<Verified<Group>> {
+        self.groups.borrow().values().cloned().collect()
+    }
+
     /// The revision of the group's record, or 0 if there is none.
     pub fn group_revision(&self, id: GroupId) -> u64 {
         self.group(id).map_or(0, |group| group.revision)

@@ -20,10 +20,12 @@ pub(crate) struct Reporter {
     scrub: Option<Scrub>,
     /// The volumes whose records the next report shows.
     wanted: Vec<VolumeId>,
+    shows_empty_groups: bool,
 }
 
 impl Reporter {
     pub(crate) fn handle_commands(&mut self, commands: ManagerCommands, store: &Store) {
+        self.shows_empty_groups = commands.wants_empty_groups();
         self.wanted = commands.wanted;
         if let Some(number) = commands.scrub
             && self
@@ -52,6 +54,9 @@ impl Reporter {
         store: &Store,
     ) -> HeartbeatReport {
         let mut shown = Vec::new();
+        if self.shows_empty_groups {
+            shown.extend(member.empty_groups().into_iter().map(SignedRecord::Group));
+        }
         for records in self
             .wanted
             .iter()

@@ -51,8 +51,10 @@ impl Registry {
 
     pub(crate) fn mode(&self, volume: VolumeId) -> Mode {
         let index = self.volume_attachments.get(&volume);
+        let may_lack_sharers = || !self.is_current() && self.volume(volume).log.sharing.is_some();
         match index.map_or((0, 0), |it| (it.in_use.len(), it.writers.len())) {
-            (0, _) | (1, 1) => Mode::Sole,
+            (0, _) => Mode::Sole,
+            (1, 1) if !may_lack_sharers() => Mode::Sole,
             _ => self.writers_mode(volume).unwrap_or(Mode::SharedReads),
         }
     }
@@ -101,7 +103,7 @@ impl Registry {
             is_standby,
             &proof.node,
             proof.role,
-            proof.epoch,
+            proof.revision,
             node,
         );
         let secret = blake3::derive_key("stonework 1 attachment proof", &self.key.seed());
@@ -144,6 +146,7 @@ impl Registry {
         }
     }
 
+    /// The caller proposes the record that voids the last process, if there was one.
     pub(crate) fn note_claim(&mut self, id: AttachmentId, incarnation: Incarnation, after: u64) {
         let entry = &self.state.attachments[&id];
         let volume = self.state.volume(entry.volume);
@@ -151,7 +154,7 @@ impl Registry {
             let volume = volume.id;
             let last = std::mem::replace(&mut self.state.attachments.edit(&id).claim, claim);
             if last.incarnation != Incarnation(0) {
-                self.want(volume).ended_attachments.push(last.id());
+                (self.state.volumes.edit(&volume).ended_attachments).push(last.id());
             }
         }
     }

@@ -29,7 +29,7 @@ fn the_bytes_of_the_rows_are_pinned() {
 
     let rows = Vec::from_iter(rows.into_iter().map(|(key, value)| (key, value.unwrap())));
     assert_eq!(State::load(&rows, key(1)).unwrap().meta, meta());
-    assert_eq!(&hash.to_hex()[..16], "ae1b62f6868264b7");
+    assert_eq!(&hash.to_hex()[..16], "cf8f477cb566c92f");
 }
 
 /// A row in each table.
@@ -127,6 +127,7 @@ fn server_entry() -> ServerEntry {
         standing,
         groups_ever: [GroupId(6)].into(),
         scrubbed: (7, 8),
+        has_blank_disk: true,
     }
 }
 

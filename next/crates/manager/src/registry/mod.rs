@@ -529,6 +529,10 @@ impl Registry {
         }
     }
 
+    pub(crate) fn set_blank_disk(&mut self, id: ServerId, is_blank: bool) {
+        self.state.servers.edit(&id).has_blank_disk = is_blank;
+    }
+
     pub(crate) fn set_capacity(&mut self, id: ServerId, capacity: Capacity) {
         self.state.servers.edit(&id).capacity = capacity;
     }

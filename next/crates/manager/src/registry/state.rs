@@ -131,6 +131,8 @@ pub(crate) struct ServerEntry {
     /// The number up to which it owes no scrub, and the damage that it has reported at the end of the
     /// current scrub and of those that this has replaced.
     pub(crate) scrubbed: (u64, u64),
+    /// It has come back with a blank disk, which is neither rebuilt nor accepted for good.
+    pub(crate) has_blank_disk: bool,
 }
 
 impl ServerEntry {
@@ -148,6 +150,7 @@ impl ServerEntry {
             standing: Standing::default(),
             groups_ever: BTreeSet::new(),
             scrubbed: (scrub, 0),
+            has_blank_disk: false,
         }
     }
 
@@ -516,10 +519,7 @@ impl State {
     /// The state is from a back-up or an old copy.
     pub(crate) fn begin_recovery(&mut self) {
         self.meta.is_recovering = true;
-        // Any token may have been used or withdrawn since this state was copied.
-        for name in self.tokens.keys().cloned().collect::<Vec<_>>() {
-            self.tokens.remove(&name);
-        }
+        self.void_tokens();
         let kept = self.volumes.iter().filter(|(_, it)| !it.record.is_deleted);
         for id in kept.map(|(&id, _)| id).collect::<Vec<_>>() {
             let entry = self.volumes.edit(&id);
@@ -531,9 +531,23 @@ impl State {
 
     /// The state is a copy, which may or may not be the newest. `listed` are the admins of the manager's file.
     pub(crate) fn doubt(&mut self, listed: &[PublicKey]) {
+        self.void_tokens();
+        // The removal of an admin that has joined leaves no trace on the servers.
+        let joined = (self.nodes.iter())
+            .filter(|(_, it)| it.role == Role::Admin && !listed.contains(&it.key));
+        for name in Vec::from_iter(joined.map(|(name, _)| name.clone())) {
+            self.nodes.remove(&name);
+        }
         self.doubt_admins(listed);
         if !self.meta.is_recovering {
             self.doubt_volumes();
+        }
+    }
+
+    /// Any token may have been used or withdrawn since this state was copied.
+    fn void_tokens(&mut self) {
+        for name in self.tokens.keys().cloned().collect::<Vec<_>>() {
+            self.tokens.remove(&name);
         }
     }
 

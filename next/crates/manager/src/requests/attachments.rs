@@ -178,7 +178,6 @@ pub(crate) fn note_petition(registry: &mut Registry, id: AttachmentId, petition:
         }
         Petition::Share => registry.note_use(id, true),
         Petition::Rest => registry.note_use(id, false),
-        Petition::Claim { incarnation, after } => registry.note_claim(id, incarnation, after),
         Petition::Retire(log) if record.is_shared() && record.log.id == log => {
             registry.want_new_log(volume)
         }
@@ -303,7 +302,7 @@ pub(crate) fn describe(registry: &Registry, id: AttachmentId) -> Attachment {
         proof: Proof {
             node: node.clone(),
             role: registry.nodes[node].role,
-            epoch: entry.record.grants.epoch,
+            revision: entry.record.grants.epoch.max(entry.record.generation.0),
             tag: [0; 32],
         },
     };

@@ -31,6 +31,7 @@ struct History {
     /// The servers that have not been removed.
     servers: Vec<usize>,
     dead: Option<usize>,
+    missed_restore: Option<usize>,
 }
 
 impl History {
@@ -43,6 +44,7 @@ impl History {
             volumes: [("v", (Some(A), 1))].into(),
             servers: (0..servers).collect(),
             dead: None,
+            missed_restore: None,
             world,
             rng,
         }
@@ -118,6 +120,12 @@ impl History {
             world.run(Duration::from_millis(self.rng.random_range(0..100)));
             world.restart_manager();
         }
+        self.missed_restore = self.dead;
+        self.resume();
+    }
+
+    fn resume(&mut self) {
+        let world = &mut self.world;
         world.run(10 * SECOND);
         world.vouch_for("manager");
         world.resume(true).unwrap();
@@ -143,7 +151,15 @@ impl History {
         };
         match self.rng.random() {
             true => self.world.wipe(index),
-            false => self.world.start(index),
+            false => self.bring_back(index),
+        }
+    }
+
+    /// A server that has missed a restore may show a record that the manager lacks, which begins a recovery.
+    fn bring_back(&mut self, index: usize) {
+        self.world.start(index);
+        if self.missed_restore == Some(index) {
+            self.resume();
         }
     }
 
@@ -173,8 +189,10 @@ impl History {
     }
 
     fn judge(mut self) {
+        if let Some(index) = self.dead.take() {
+            self.bring_back(index);
+        }
         let world = &mut self.world;
-        self.dead.into_iter().for_each(|index| world.start(index));
         world.wait_ok();
         let Ok(Reply::Volumes(views)) = world.admin(AdminRequest::ListVolumes { after: None })
         else {

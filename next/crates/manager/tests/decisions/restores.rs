@@ -343,12 +343,9 @@ fn a_restore_relearns_the_members_of_a_group_that_has_no_volume() {
         (world.admin(AdminRequest::RemoveServer { name, force })).unwrap();
         world.wait_ok();
     }
+    world.run(SECOND);
     world.start_manager_on(backup, Provenance::Backup);
-    world.run_until(|world| {
-        world
-            .call("manager", Request::Admin(AdminRequest::ListServers))
-            .is_ok()
-    });
+    world.vouch_for("manager");
     world.run_until(|world| world.resume(false).is_ok());
     world.wait_ok();
 }

@@ -976,6 +976,9 @@ impl World {
             },
             ..HeartbeatReport::default()
         };
+        if server.last.wants_empty_groups() {
+            (report.shown).extend(member.empty_groups().into_iter().map(SignedRecord::Group));
+        }
         for records in server
             .last
             .wanted
