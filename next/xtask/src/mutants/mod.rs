@@ -222,6 +222,7 @@ mod tests {
     fn every_hook_is_listed_and_every_listed_mutant_has_a_hook() {
         let mut hooks = BTreeSet::new();
         gather_hooks(&root().join("crates"), &mut hooks);
+        gather_hooks(&root().join("lab/sim"), &mut hooks);
         let listed = MUTANTS.iter().map(|(name, _)| name.to_string());
         let listed: BTreeSet<String> = listed.collect();
 
