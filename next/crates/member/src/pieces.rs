@@ -117,7 +117,11 @@ impl Pieces {
         let records = host.storage.sync();
         if let Err(refusal) = self.find_room(segment, shape, &tidied).await {
             // A holder keeps count of its room. A closer cannot, since it does not know what was left behind.
-            if refusal == Refusal::OverQuota && !call.volume.log.is_fenced && !call.is_managers() {
+            // Nor does anybody know of a disk that is smaller than its quotas.
+            let is_excused = call.volume.log.is_fenced
+                || call.is_managers()
+                || host.storage.is_overflowing(shape.parts() as u64);
+            if refusal == Refusal::OverQuota && !is_excused {
                 call.convict(Misbehaviour::OverQuota);
             }
             return Err(refusal);

@@ -133,3 +133,12 @@ fn only_the_user_the_manager_and_peers_read() {
         }
     }
 }
+
+#[test]
+fn a_holder_within_its_quota_is_not_blamed_for_a_small_disk() {
+    let mut rig = Rig::new();
+    rig.servers[0].disk.set_overflowing(true);
+    let segment = rig.seal(1, 1, 0);
+    assert_eq!(put(&mut rig, HOLDER, &segment), Err(Refusal::OverQuota));
+    assert_eq!(rig.accusations, []);
+}
