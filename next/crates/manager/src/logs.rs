@@ -31,6 +31,9 @@ const KEPT_FRACTION: u64 = 4;
 /// How many of a host's other volumes are looked at for the servers that it uses.
 const MAX_NEIGHBOURS: usize = 16;
 
+/// A close without a quorum has no slack, so it first waits this long for members that are down.
+const SLACK_PATIENCE: Duration = Duration::from_secs(15);
+
 #[derive(Clone, Copy)]
 pub(crate) struct LogPlacer<'a> {
     pub(crate) registry: &'a Registry,
@@ -230,9 +233,7 @@ impl LogPlacer<'_> {
     pub(crate) fn has_replaceable_member(&self, volume: &Volume, patience: Duration) -> bool {
         let is_unfit = |&server: &ServerId| {
             self.registry.servers.get(&server).is_none_or(|entry| {
-                let is_dead = !self.liveness.is_probably_up(server)
-                    && self.liveness[server].down_since + patience <= self.liveness.now();
-                is_dead || entry.intent != Intent::Keep
+                self.is_dead_for(server, patience) || entry.intent != Intent::Keep
             })
         };
         let unfit = log_members(volume).filter(is_unfit).count();
@@ -265,9 +266,9 @@ impl LogPlacer<'_> {
         self.speakers(volume) >= volume.closing_quorum() && self.can_store(volume)
     }
 
-    /// The record that lets a close do without the members that are lost for good, if one is due. Those
-    /// that have only lost their disks may get them back, so it takes an admin to give one up. If the
-    /// admin calls that off and a quorum is back, the record names none again.
+    /// The record that lets a close do without some members, if one is due. Where that may lose writes
+    /// within the fault bound, it takes an admin to give one up. If the admin calls that off and a quorum
+    /// is back, the record names none again.
     pub(crate) fn without_lost_members(&self, volume: &Volume) -> Option<Volume> {
         let entry = |seat: &LogSeat| self.registry.servers.get(&seat.server);
         let is_given_up = |seat| entry(seat).is_some_and(|it| it.intent == Intent::Abandon);
@@ -283,11 +284,40 @@ impl LogPlacer<'_> {
         let lost = LostMembers::from_iter(lost.map(|(position, _)| position));
 
         let code = volume.code.log();
-        match has_consent && lost.count() > code.faults() {
-            true => next::give_up_members(volume, lost),
-            false => next::give_up_members(volume, LostMembers::default())
+        let given_up = Some(lost).filter(|_| has_consent && lost.count() > code.faults());
+        match given_up.or_else(|| self.dispensable_members(volume)) {
+            Some(lost) => next::give_up_members(volume, lost),
+            None => next::give_up_members(volume, LostMembers::default())
                 .filter(|_| self.speakers(volume) >= code.quorum()),
         }
+    }
+
+    /// Up to f members that have forgotten the log and up to f that stay down, if they leave no quorum.
+    /// Each that has forgotten is one of the f faulty ones, so the rest still have k fragments of every
+    /// acknowledged entry.
+    fn dispensable_members(&self, volume: &Volume) -> Option<LostMembers> {
+        let (mut forgetful, mut dead) = (Vec::new(), Vec::new());
+        for (position, &seat) in (0..).zip(&volume.log.members) {
+            if self
+                .registry
+                .servers
+                .get(&seat.server)?
+                .standing
+                .has_forgotten(seat)
+            {
+                forgetful.push(position);
+            } else if self.is_dead_for(seat.server, SLACK_PATIENCE) {
+                dead.push(position);
+            }
+        }
+        let faults = volume.code.faults();
+        (forgetful.len().max(dead.len()) <= faults && forgetful.len() + dead.len() > faults)
+            .then(|| forgetful.into_iter().chain(dead).collect())
+    }
+
+    fn is_dead_for(&self, server: ServerId, time: Duration) -> bool {
+        !self.liveness.is_probably_up(server)
+            && self.liveness[server].down_since + time <= self.liveness.now()
     }
 
     /// How many members are up and speak for the log.

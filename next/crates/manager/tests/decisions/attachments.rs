@@ -365,3 +365,20 @@ fn a_holder_that_keeps_opening_does_not_hold_up_a_detach_beside_slow_disks() {
         assert!(world.now < end, "the command has waited for a minute");
     }
 }
+
+#[test]
+fn a_reader_does_not_wait_out_the_grace_of_a_holder_that_cannot_share() {
+    let mut world = World::with_volume(6);
+    world.commit(A, "v");
+    world.run(HOLDER_GRACE);
+    world.hosts[A].is_deaf = true;
+    let reader = AdminRequest::Attach {
+        volume: "v".into(),
+        node: "b".into(),
+        access: Access::ReadOnly,
+        force: false,
+    };
+    world.admin(reader).unwrap();
+    world.run(35 * SECOND);
+    assert!(world.record("v").is_shared());
+}

@@ -222,12 +222,27 @@ fn a_log_is_closed_once_two_of_its_members_are_removed_by_force() {
 }
 
 #[test]
-fn a_close_beside_a_dead_member_and_an_emptied_one_waits_for_the_admin() {
+fn a_close_beside_an_emptied_member_waits_only_briefly_for_a_dead_one() {
     let mut world = with_data(6);
+    world.write(A, "v", 3 * MIB, 4096, 4).unwrap();
     world.kill_host(A);
     world.kill(0);
     world.wipe(1);
+    world.run(10 * SECOND);
+    assert_eq!(world.record("v").log.lost_members.count(), 0);
+
+    world.run(20 * SECOND);
+    check_data(&mut world);
+    assert_eq!(world.read(B, "v", 3 * MIB).unwrap(), 4);
+}
+
+#[test]
+fn a_close_beside_two_dead_members_waits_for_the_admin() {
+    let mut world = with_data(6);
+    world.kill_host(A);
+    (0..2).for_each(|dead| world.kill(dead));
     world.add_server("rack-0");
+    world.add_server("rack-1");
     world.run(2 * GRACE);
     assert!(!world.record("v").is_idle());
     let reasons = world.status().reasons;
@@ -237,6 +252,7 @@ fn a_close_beside_a_dead_member_and_an_emptied_one_waits_for_the_admin() {
     );
 
     world.admin(remove(0, true)).unwrap();
+    world.admin(remove(1, true)).unwrap();
     world.wait_ok();
     check_data(&mut world);
 }
