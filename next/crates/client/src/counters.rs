@@ -14,6 +14,6 @@ pub fn add_counters(mut sum: Counters, more: Counters) -> Counters {
     add!(merged_blocks repeated_blocks packs packed_blocks commits cleanings new_logs);
     add!(commit_parts read_retries log_waits memory_waits space_waits full_writes);
     add!(reads read_rounds writes trims messages batches merged_writes merge_reads);
-    add!(shared_logs shared_entries repeated_entries cached_partial_writes);
+    add!(shared_logs shared_entries repeated_entries cached_partial_writes changing_logs);
     sum
 }

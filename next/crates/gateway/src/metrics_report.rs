@@ -257,6 +257,14 @@ fn fill_holders(encoder: &mut MetricsEncoder, report: &MetricsReport) {
         all.shared_entries,
     );
 
+    let help = "Volumes that wait for a close or a change of logs, which only a manager can end.";
+    encoder.gauge(
+        "gateway_volumes_changing_logs",
+        help,
+        &[],
+        all.changing_logs,
+    );
+
     let help = "Blocks of 4 KiB that were written, by the way that they took.";
     for (way, blocks) in [
         ("logged", all.logged_blocks),

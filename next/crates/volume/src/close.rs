@@ -134,7 +134,7 @@ pub async fn close(committer: &Committer, afterwards: Afterwards) -> Findings {
     );
     let prepared = first(store, room).await;
     sharing::room::allot(committer, &mut draft, &prepared);
-    committer.land(draft, prepared, || ()).await;
+    committer.land(draft, prepared, async |_| ()).await;
     findings
 }
 

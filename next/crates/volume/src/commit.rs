@@ -96,11 +96,17 @@ impl Committer {
     }
 
     /// Ends when the session has the commit's record, and never if the generation ends without it.
-    /// `on_petition` is called before each petition, from the first of which on the commit may land.
+    /// `before_petition` runs before each petition, from the first of which on the commit may land. Until
+    /// then it may change what follows the commit, which no vote covers.
     ///
     /// A petition that has had no answer may still take effect, and the members keep only the first
     /// change that they are asked for. So a commit is repeated, and never replaced.
-    pub async fn land(&self, mut commit: Commit, prepared: Prepared, on_petition: impl Fn()) {
+    pub async fn land(
+        &self,
+        mut commit: Commit,
+        prepared: Prepared,
+        before_petition: impl AsyncFn(&mut Afterwards),
+    ) {
         let (session, mark) = (self.session(), commit.mark);
         commit.root = prepared.root;
 
@@ -113,7 +119,7 @@ impl Committer {
                 let votes = changes.map(|(change, proofs)| self.catalogs.amend(change, proofs));
                 commit.catalogs = join_all(votes).await;
 
-                on_petition();
+                before_petition(&mut commit.afterwards).await;
                 let petition = Petition::Commit(Box::new(commit.clone()));
                 self.manager.insist(petition).await;
                 backoff.pause().await;

@@ -42,7 +42,8 @@ fn merge(own: &Credentials, shown: Shown, manager: &PublicKey) -> Result<Credent
 
     // A holder or a closer must learn of its records from the manager, which adds its demands and the
     // newest records of all groups. A sharer only goes on to the next shared log, under the same grant.
-    if own.demands.mode != Mode::Sole && shown.volume.claim().revision > own.volume.revision {
+    let is_sharer = own.demands.mode != Mode::Sole || own.volume.log.sharing.is_some();
+    if is_sharer && shown.volume.claim().revision > own.volume.revision {
         let volume = shown.volume.verify(manager)?;
         let is_granted = own
             .grant

@@ -64,7 +64,7 @@ pub(crate) async fn clean_and_release(committer: &Committer) {
         let prepare = (committer.index).prepare(draft.mark, Changes::default(), cleaning);
         let prepared = first(prepare, committer.ask_for_lacking_room()).await;
         let has_more = prepared.has_more;
-        committer.land(draft, prepared, || ()).await;
+        committer.land(draft, prepared, async |_| ()).await;
         has_more
     };
 

@@ -73,6 +73,7 @@ impl Handle {
             watchdog: Rc::default(),
             holder: RefCell::new(None),
             is_holding: Cell::new(false),
+            keeps_sharing: Cell::new(false),
             is_releasing: Cell::new(false),
             outcome: Cell::new(None),
             ended: Signal::default(),
@@ -179,7 +180,14 @@ impl Handle {
     pub fn counters(&self) -> Counters {
         let holder = self.state.holder.borrow();
         let held = (holder.as_ref()).map_or(self.state.counters.get(), |holder| holder.counters());
-        self.state.sharer.add_counters(held)
+        let is_changing_logs = match holder.as_ref() {
+            Some(holder) => holder.is_changing_logs(),
+            None => self.state.session().newest().log.is_fenced,
+        };
+        Counters {
+            changing_logs: u64::from(is_changing_logs && self.ending().is_none()),
+            ..self.state.sharer.add_counters(held)
+        }
     }
 }
 
@@ -211,6 +219,8 @@ struct State {
     holder: RefCell<Option<Rc<Holder>>>,
     /// Whether the holder has opened the volume, and has not begun to leave it.
     is_holding: Cell<bool>,
+    /// Whether the shared log is in use whatever the credentials demand.
+    keeps_sharing: Cell<bool>,
     is_releasing: Cell<bool>,
     /// Set when the handle is released or fails.
     outcome: Cell<Option<Result<(), Error>>>,
@@ -303,11 +313,8 @@ impl State {
             if self.wants_sole() && self.sharer.is_settled() {
                 self.hold().await?;
             } else {
-                let may_hold = self
-                    .changed()
-                    .until(|| self.wants_sole() && self.sharer.is_settled());
                 first(
-                    first(may_hold, self.released()),
+                    first(self.holding_is_due(), self.released()),
                     self.sharer.run(&self.watchdog),
                 )
                 .await;
@@ -338,7 +345,7 @@ impl State {
             holder.ready().await?;
             self.is_holding.set(true);
             self.changed().notify();
-            first(self.changed().until(|| !self.wants_sole()), self.released()).await;
+            first(self.sharing_is_due(), self.released()).await;
             self.is_holding.set(false);
             holder.release().await
         };
@@ -363,15 +370,47 @@ impl State {
         })
     }
 
+    /// Ends when the volume is this writer's alone, and its entries are settled. Only a manager can end
+    /// an opening, so a sharer goes on sharing until one has answered.
+    async fn holding_is_due(&self) {
+        self.changed()
+            .until(|| self.role.get() == Role::Writer)
+            .await;
+        loop {
+            if !self.wants_sole() {
+                self.keeps_sharing.set(!mutant!(opens_without_manager));
+                self.changed().until(|| self.wants_sole()).await;
+                self.manager.insist(Petition::Refresh).await;
+                self.keeps_sharing.set(false);
+            }
+            self.changed()
+                .until(|| !self.wants_sole() || self.sharer.is_settled())
+                .await;
+            if self.wants_sole() {
+                return;
+            }
+        }
+    }
+
+    /// Ends when a manager wants the volume shared, and still runs. The demand may be old news to a
+    /// process that was paused, and the guest waits from here until a manager has recorded the commit.
+    async fn sharing_is_due(&self) {
+        self.changed().until(|| !self.wants_sole()).await;
+        if !mutant!(shares_without_manager) {
+            self.manager.insist(Petition::Refresh).await;
+        }
+    }
+
     async fn way(&self) -> Way {
         while !self.manager.is_detached() {
             if let Some(holder) = self.open_holder() {
                 return Way::Sole(holder);
             }
+            let is_sharing = self.keeps_sharing.get() || !self.wants_sole();
             if let Some(log) = self
                 .sharer
                 .log()
-                .filter(|_| !self.wants_sole() && self.holder.borrow().is_none())
+                .filter(|_| is_sharing && self.holder.borrow().is_none())
             {
                 return Way::Shared(log);
             }

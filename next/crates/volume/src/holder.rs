@@ -159,6 +159,12 @@ impl Holder {
         }
     }
 
+    /// Whether requests wait for an opening, or for a commit that leaves the log.
+    pub(crate) fn is_changing_logs(&self) -> bool {
+        let may_serve = self.state.tenure().is_some_and(|it| it.may_serve());
+        !may_serve || self.state.is_releasing.get()
+    }
+
     /// What has been done so far.
     pub fn counters(&self) -> Counters {
         self.state.shared.counters()

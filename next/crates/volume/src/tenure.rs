@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use futures::future::join_all;
 use stonework_log::FenceCheck;
-use stonework_map::{Afterwards, Mark};
+use stonework_map::{Afterwards, Mark, Petition};
 use stonework_mutant::mutant;
 use stonework_task::{Signal, Time, first};
 
@@ -36,6 +36,8 @@ pub struct Tenure {
     leaving: Cell<Option<(Mark, Afterwards)>>,
     /// Whether that commit has been sent to the manager, and so may have landed.
     may_have_left: Cell<bool>,
+    /// Whether the last attempt to leave the log found no manager.
+    has_stayed: Cell<bool>,
     /// The number of the last commit, and the highest number that a caller wants committed.
     committed: Cell<u64>,
     wanted: Cell<u64>,
@@ -60,6 +62,7 @@ impl Tenure {
             decided: Signal::default(),
             leaving: Cell::new(None),
             may_have_left: Cell::new(false),
+            has_stayed: Cell::new(false),
             committed: Cell::new(writer.book().last_number()),
             wanted: Cell::new(0),
             writer: writer.into(),
@@ -319,16 +322,22 @@ impl Tenure {
             room::ask(committer, &prepared).await;
             room::allot(committer, &mut draft, &prepared);
         }
-        let on_petition = || {
+        let before_petition = async |afterwards: &mut Afterwards| {
+            if *afterwards == Afterwards::NewLog && self.should_stay().await {
+                *afterwards = Afterwards::Continue;
+                self.leaving.set(None);
+                shared.work.notify();
+            }
             self.writer.borrow_mut().note_petition(number);
             self.may_have_left.set(self.leaving.get().is_some());
         };
-        committer.land(draft, prepared, on_petition).await;
+        committer.land(draft, prepared, before_petition).await;
+        let has_new_log = matches!(self.leaving.get(), Some((_, Afterwards::NewLog)));
         shared.count(|counters| {
             counters.commits += 1;
             counters.commit_parts += parts as u64;
             counters.cleanings += u64::from(effort == Effort::Clean);
-            counters.new_logs += u64::from(afterwards == Afterwards::NewLog);
+            counters.new_logs += u64::from(has_new_log);
         });
         if !self.is_current() {
             return pending().await;
@@ -341,6 +350,23 @@ impl Tenure {
         self.committed.set(number);
         self.decided.notify();
         shared.work.notify();
+    }
+
+    /// Whether a commit that was to leave the log should keep it, since the guest would wait until a
+    /// manager is back. The next attempt follows that manager's answer, and does not ask, so a manager
+    /// that is merely slow gets its way.
+    async fn should_stay(&self) -> bool {
+        if self.may_have_left.get() || self.has_stayed.take() || mutant!(leaves_without_manager) {
+            return false;
+        }
+        let manager = &self.shared.manager;
+        let answer = manager.ask(Petition::Refresh);
+        let answer = self
+            .shared
+            .context()
+            .timeout(manager.tuning().patience, answer);
+        self.has_stayed.set(answer.await != Some(true));
+        self.has_stayed.get()
     }
 
     /// The session has the record of the commit with this number.

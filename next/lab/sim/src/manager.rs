@@ -264,6 +264,7 @@ impl Manager {
                 to: from,
                 id,
                 verdict,
+                is_refresh: petition == Petition::Refresh,
             });
         };
         self.context.spawn(answer).detach();
@@ -306,7 +307,8 @@ impl Manager {
                 || self.plan_log(),
             ),
             Petition::Commit(ref commit) => {
-                let mut next = next::commit(present, &key, commit, || self.plan_log())?;
+                let present = self.facts.borrow().sharers.for_steward(present.clone());
+                let mut next = next::commit(&present, &key, commit, || self.plan_log())?;
                 if self.setup.lowers_quotas
                     && next.log.id != volume.log.id
                     && next.log.sharing.is_none()
@@ -436,7 +438,9 @@ impl Manager {
             Resources::new(&self.context, self.setup.memory_bytes),
         );
         let work = async move {
-            settle(resources, manager.setup.tuning, manager.credentials()).await;
+            let credentials = manager.credentials();
+            let credentials = manager.facts.borrow().sharers.for_steward(credentials);
+            settle(resources, manager.setup.tuning, credentials).await;
             manager.is_settling.set(false);
         };
         self.context.spawn(work).detach();

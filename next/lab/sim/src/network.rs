@@ -36,6 +36,8 @@ pub(crate) enum Event {
         to: NodeId,
         id: PetitionId,
         verdict: Result<Credentials, Declined>,
+        /// Whether it answers a petition that changes nothing.
+        is_refresh: bool,
     },
     Orders {
         server: ServerId,
@@ -132,6 +134,7 @@ impl Event {
                 to,
                 id,
                 verdict: Ok(_),
+                ..
             } => Some((Site::Learn, (*to, *id))),
             Self::Orders { to, .. } => Some((Site::Orders, (*to, 0))),
             _ => None,
@@ -267,8 +270,17 @@ impl Network {
         let Some((site, identity)) = event.identity() else {
             return Some(event);
         };
+        // A step's hold is aimed at the answer to its commit, and a refresh may come before that.
+        let is_refresh = matches!(
+            event,
+            Event::Verdict {
+                is_refresh: true,
+                ..
+            }
+        );
         let catches = |hold: &&mut Hold| {
             hold.site == site
+                && !(is_refresh && hold.catching == Catching::ThisStep)
                 && hold.host.is_none_or(|host| host == identity.0)
                 && (hold.catching != Catching::NoLonger || hold.caught.contains(&identity))
                 && event

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use stonework_map::{Code, Declined, PublicKey, ServerId};
+use stonework_map::{Code, Declined, Petition, PublicKey, ServerId};
 use stonework_task::{Driver, Job, Time};
 use stonework_volume::Tuning;
 
@@ -316,6 +316,7 @@ impl World {
                     to: id,
                     id: petition_id,
                     verdict,
+                    is_refresh: petition == Petition::Refresh,
                 },
             );
             network.send(
@@ -380,9 +381,9 @@ impl World {
                 }
                 _ = self.turn(to, |node| node.driver.handle_response(from, response))
             }
-            Event::Verdict { to, id, verdict } => {
-                _ = self.turn(to, |node| node.driver.handle_verdict(id, verdict))
-            }
+            Event::Verdict {
+                to, id, verdict, ..
+            } => _ = self.turn(to, |node| node.driver.handle_verdict(id, verdict)),
             Event::Timer(id) => _ = self.turn(id, |node| node.timer.take_if(|timer| *timer <= now)),
             Event::Sync(id) => {
                 let choice = self.has_jitter.get().then(|| self.rng.random_range(0..4));

@@ -65,6 +65,13 @@ pub struct Sharer {
 /// Counts one change as unsettled until it is dropped.
 struct Unsettled<'a>(&'a Sharer);
 
+impl<'a> Unsettled<'a> {
+    fn new(sharer: &'a Sharer) -> Self {
+        sharer.unsettled.update(|count| count + 1);
+        Self(sharer)
+    }
+}
+
 impl Drop for Unsettled<'_> {
     fn drop(&mut self) {
         self.0.unsettled.update(|count| count - 1);
@@ -205,8 +212,7 @@ impl Sharer {
         has_retired: &mut bool,
     ) -> Result<Vec<Change>, Error> {
         // A holder that began during the first round would discard the stamps that the second needs.
-        self.unsettled.update(|count| count + 1);
-        let _unsettled = Unsettled(self);
+        let _unsettled = (!mutant!(settles_from_second_round)).then(|| Unsettled::new(self));
 
         let first_round = join(log.next_time(), self.finds_room(log, &change, *has_retired));
         let Some((time, finds_room)) = self.while_open(log, first_round).await else {
@@ -225,6 +231,7 @@ impl Sharer {
             return Err(Error::Fenced);
         };
 
+        mutant!(settles_from_second_round => let _unsettled = Some(Unsettled::new(self)));
         let (pieces, rest) = cut(log, &change);
         self.counters.borrow_mut().shared_entries += pieces.len() as u64;
         let stamp = Stamp {

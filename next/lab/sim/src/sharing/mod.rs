@@ -107,6 +107,18 @@ impl Attachments {
         }
     }
 
+    /// The credentials by which the steward works. It keeps a log shared for as long as that has a writer.
+    pub fn for_steward(&self, mut credentials: Credentials) -> Credentials {
+        let has_writer = || self.present.values().any(|one| one.role == Role::Writer);
+        if credentials.volume.log.sharing.is_some() && has_writer() {
+            credentials.demands.mode = match self.is_exclusive {
+                true => Mode::Watched,
+                false => Mode::Shared,
+            };
+        }
+        credentials
+    }
+
     /// Whether the node may open the volume, if it is attached at all.
     pub fn may_open(&self, key: &PublicKey, volume: &Volume) -> bool {
         self.present.get(key).is_none_or(|attachment| {
@@ -116,6 +128,9 @@ impl Attachments {
 
     /// The credentials with the node's grant and claim.
     pub fn grant(&self, key: &PublicKey, mut credentials: Credentials) -> Credentials {
+        if *key == crate::keys::manager().public() {
+            return self.for_steward(credentials);
+        }
         let grant = self.present.get(key).map(|attachment| {
             credentials.demands.claim = attachment.claim;
             let may_write = attachment.role == Role::Writer;

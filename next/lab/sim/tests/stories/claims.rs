@@ -117,3 +117,77 @@ fn a_deposed_holder_that_is_cut_off_keeps_no_reader_waiting() {
         story.must_succeed(write);
     });
 }
+
+#[test]
+fn a_holder_goes_on_if_it_hears_of_a_reader_from_a_dead_manager() {
+    Story::tell(|story| {
+        let holder = story.world.join_exclusively().expect("a manager is up");
+        story.ready(holder);
+        story.world.join(Role::Reader).expect("a manager is up");
+
+        // A slow write makes the holder ask for news.
+        let slow = story.delay(Site::Append, Story::ALL, |story| _ = story.write(holder, 0));
+        let news = story.delay(Site::Learn, [], |story| story.wait(1));
+        story.go(slow);
+        story.step(Action::Outage);
+        story.go(news);
+
+        let calls = [story.write(holder, 0), story.read(holder, 0)];
+        calls.into_iter().for_each(|call| story.must_succeed(call));
+    });
+}
+
+#[test]
+fn a_write_that_is_in_its_first_round_when_the_last_reader_leaves_succeeds() {
+    Story::tell(|story| {
+        let writer = story.world.join_exclusively().expect("a manager is up");
+        story.ready(writer);
+        let reader = story.join(Role::Reader);
+        story.wait(1);
+        assert!(story.write(writer, 0).is_done() && story.record().is_shared());
+
+        let times = story.hold_for(writer, Site::Name, Story::ALL);
+        let write = story.write(writer, 0);
+        let opening = story.hold_for(writer, Site::Open, []);
+        story.detach(reader);
+        story.delay(Site::Append, Story::ALL, |story| story.go(times));
+        story.go(opening);
+
+        story.step(Action::Reclose);
+        story.wait(3);
+        story.must_succeed(write);
+    });
+}
+
+#[test]
+fn a_sharer_goes_on_if_it_hears_from_a_dead_manager_that_it_is_alone() {
+    for hears_of_the_next_log in [true, false] {
+        Story::tell(|story| {
+            let [last, other] = story.writers();
+            story.write(other, 0);
+            let mut close = Some(story.hold(Site::List, Story::ALL));
+            let news = story.hold_for(last, Site::Learn, []);
+            story.world.detach(other);
+            story.step(Action::Reclose);
+            close
+                .take_if(|_| hears_of_the_next_log)
+                .into_iter()
+                .for_each(|it| story.go(it));
+
+            let slow = story.hold_for(last, Site::Name, Story::ALL);
+            let read = story.read(last, 0);
+            story.wait(1);
+            close.into_iter().for_each(|it| story.go(it));
+            story.heartbeats(0..6);
+            story.step(Action::Outage);
+            story.go(news);
+            story.go(slow);
+
+            let write = story.write(last, 1);
+            story.wait(5);
+            [read, write]
+                .into_iter()
+                .for_each(|call| story.must_succeed(call));
+        });
+    }
+}

@@ -70,8 +70,9 @@ fn take_over_during_an_unheard_move(story: &mut Story) -> NodeId {
     let old = story.takeover();
 
     story.place_logs_on(0..6);
+    let commit = story.delay(Site::Submit, [], |story| story.step(Action::Move));
     story.hold_for(old, Site::Learn, []);
-    story.step(Action::Move);
+    story.go(commit);
     let new = story.takeover();
     assert!(story.write(new, 0).is_done());
     old
@@ -90,6 +91,26 @@ fn a_holder_that_is_leaving_its_log_does_not_write() {
     Story::tell(|story| {
         let old = take_over_during_an_unheard_move(story);
         story.write(old, 1);
+    });
+}
+
+#[test]
+fn a_holder_keeps_its_log_if_the_manager_has_died_since_its_demand() {
+    Story::tell(|story| {
+        let holder = story.takeover();
+        story.write(holder, 0);
+        let log = story.record().log.id;
+        let votes = story.delay(Site::Amend, Story::ALL, |story| story.step(Action::Move));
+        story.step(Action::Outage);
+        story.go(votes);
+
+        let calls = [story.write(holder, 1), story.read(holder, 0)];
+        story.wait(1);
+        calls.into_iter().for_each(|call| story.must_succeed(call));
+
+        story.step(Action::Outage);
+        story.wait(3);
+        assert!(story.record().log.id > log);
     });
 }
 

@@ -466,3 +466,24 @@ fn reads_go_on_in_a_full_log_whose_members_have_given_their_room_to_different_wr
         }
     });
 }
+
+/// Each half of the members gives all its writers' room to entries that the other half lacks.
+#[test]
+#[should_panic(expected = "a call has the outcome None")]
+fn reads_go_on_in_a_full_log_whose_members_have_no_entry_in_common() {
+    Story::tell(|story| {
+        let [reader, writers @ ..] = story.writers::<9>();
+        story.step(Action::Outage);
+        let blocks = story.record().log.quota_bytes / 8000;
+        for (index, writer) in (0..).zip(writers) {
+            let unreached = if index < 4 { 3..6 } else { 0..3 };
+            story.hold_for(writer, Site::Append, unreached);
+            (0..blocks).for_each(|block| _ = story.write(writer, index * blocks + block));
+        }
+
+        for block in 0..8 * blocks {
+            let read = story.read(reader, block);
+            story.must_succeed(read);
+        }
+    });
+}
