@@ -7,7 +7,7 @@
 
 mod document;
 pub mod lived_in;
-mod machine;
+pub(crate) mod machine;
 mod plots;
 mod record;
 mod rig;

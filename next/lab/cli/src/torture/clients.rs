@@ -19,6 +19,7 @@ use stonework_lab_harness::{HOT_SPOT_BYTES, Profile};
 use stonework_lab_history::clock::{Clock, monotonic_ns};
 use stonework_map::Access;
 
+use crate::performance::machine::metrics;
 use crate::torture::load::{Plan, Recorder, Session, Zeroings};
 use crate::torture::nodes::{LAB, Nodes, TIMEOUT};
 
@@ -62,6 +63,7 @@ pub(crate) struct Clients {
     /// Those of [`SHARED`], by gateway.
     zeroings: HashMap<String, Arc<Zeroings>>,
     private: Volume,
+    owner: Node,
     sharers: [Node; 2],
     onlooker: Node,
     /// Dropping this sender ends [`avoid_servers`].
@@ -118,6 +120,7 @@ impl Clients {
             sessions: Vec::new(),
             zeroings: HashMap::new(),
             private: owner.open(PRIVATE)?,
+            owner,
             sharers: [join(SHARERS[0])?, join(SHARERS[1])?],
             onlooker: join(ONLOOKER)?,
             avoiding: None,
@@ -244,7 +247,18 @@ impl Clients {
         nodes: &Nodes,
         chosen: impl Fn(&Session) -> bool,
     ) -> Result<()> {
-        let now_ns = monotonic_ns();
+        self.wait_progress_unless(nodes, chosen, || false).map(drop)
+    }
+
+    /// Like [`Self::wait_progress`], but returns `false` as soon as the clients that wait have an
+    /// excuse.
+    pub(crate) fn wait_progress_unless(
+        &self,
+        nodes: &Nodes,
+        chosen: impl Fn(&Session) -> bool,
+        has_excuse: impl Fn() -> bool,
+    ) -> Result<bool> {
+        let (now_ns, mut is_excused) = (monotonic_ns(), false);
         let attached = |session: &&Session| {
             chosen(session) && (session.volume != ROAMING || session.host == self.holder)
         };
@@ -252,9 +266,22 @@ impl Clients {
             let sessions = self.sessions.iter().filter(attached);
             let stuck = sessions.filter(|session| !session.is_served_through(now_ns));
             let stuck: Vec<_> = stuck.map(Session::to_string).collect();
-            Ok((!stuck.is_empty())
+            is_excused = !stuck.is_empty() && has_excuse();
+            Ok((!stuck.is_empty() && !is_excused)
                 .then(|| format!("calls have not ended for {}", stuck.join(", "))))
-        })
+        })?;
+        Ok(!is_excused)
+    }
+
+    /// Whether any volume at this one's host is between two logs.
+    pub(crate) fn is_host_changing_logs(&self, nodes: &Nodes, volume: &str) -> bool {
+        if volume == PRIVATE {
+            return self.owner.counters().changing_logs > 0;
+        }
+        let gateway = nodes.node(self.host_of(volume)).ok();
+        gateway
+            .and_then(|it| metrics(it.metrics, ["stonework_gateway_volumes_changing_logs"]))
+            .is_some_and(|[volumes]| volumes > 0.0)
     }
 
     /// Has each gateway write one page of [`CALM`], and read all that are ever written.

@@ -33,7 +33,7 @@ use stonework_map::NodeKey;
 
 use crate::torture::load::{Call, Caller, Recorder};
 use crate::torture::manual::check_files;
-use crate::torture::nodes::TIMEOUT;
+use crate::torture::nodes::{MANAGER, TIMEOUT};
 use crate::torture::testbed::{Testbed, TestbedArguments};
 
 const VOLUME: &str = "hot";
@@ -72,6 +72,9 @@ pub struct Arguments {
     /// garbage falsely
     #[arg(long)]
     faults: bool,
+    /// Kill the manager once all clients are connected, so that no close can empty the log
+    #[arg(long, conflicts_with = "faults")]
+    without_manager: bool,
     #[command(flatten)]
     testbed: TestbedArguments,
 }
@@ -197,6 +200,9 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         started.elapsed().as_secs_f64()
     );
 
+    if arguments.without_manager {
+        testbed.cluster.kill(MANAGER)?;
+    }
     let end_ns = monotonic_ns() + arguments.duration * 1_000_000_000;
     for worker in &mut workers {
         writeln!(worker.child.stdin.as_mut().context("no pipe")?, "{end_ns}")?;
@@ -217,9 +223,13 @@ pub fn run(arguments: &Arguments) -> Result<()> {
                 Ok(())
             }
         });
-        let versions = watch_versions(&mut admin, arguments.faults.then_some(LYING_SERVER), || {
-            counts.is_finished() && lies.is_finished()
-        });
+        let load_has_ended = || counts.is_finished() && lies.is_finished();
+        let resumed = match arguments.without_manager {
+            true => start_manager_after(&testbed.cluster, load_has_ended),
+            false => Ok(()),
+        };
+        let liar = arguments.faults.then_some(LYING_SERVER);
+        let versions = resumed.and_then(|()| watch_versions(&mut admin, liar, load_has_ended));
         let lies = lies
             .join()
             .unwrap_or_else(|_| bail!("the liars have failed"));
@@ -246,6 +256,13 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let alive = died.map_or(Ok(()), |node| bail!("{} died by itself", node.name));
     let checked = check_files(&histories, false, |_| {});
     testbed.conclude([counted, versions, lies, blamed, checked, alive])
+}
+
+fn start_manager_after(cluster: &Cluster, load_has_ended: impl Fn() -> bool) -> Result<()> {
+    while !load_has_ended() {
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    cluster.start(&[MANAGER]).map(drop)
 }
 
 /// Has one lying client after another attack a hot block, until `end_ns`.

@@ -4,7 +4,8 @@
 //! that has begun waits for a manager, and so do writes once the log or the quota is used up.
 //!
 //! The first is excused only on evidence, and a dead manager gives none. So the manager is cut off
-//! a moment before its fault, and asked then. It cannot begin anything afterwards.
+//! a moment before its fault, and asked then. It cannot begin anything afterwards. A holder that
+//! was told to leave its log is excused only if its host too says that a change has begun.
 //!
 //! The second is excused only for the writes of the busy shared volume, which fill its log several
 //! times a second. Reads of that volume must end, and so must a few writes to the calm one.
@@ -47,16 +48,23 @@ fn do_without_manager(nemesis: &mut Nemesis, node_fault: NodeFault) -> Result<Un
     let Nemesis { clients, nodes, .. } = nemesis;
     let mut working = 0;
     for ((volume, before), after) in VOLUMES.into_iter().zip(before).zip(after) {
-        if before.is_none() || before != after {
-            nodes.note(&format!("  {volume} may wait: its log is being replaced"));
-            continue;
+        let is_same = before.id.is_some() && before.id == after.id;
+        let is_steady = is_same && !before.is_retiring && !after.is_retiring;
+        let has_worked = match volume {
+            _ if after.id.is_none() => Ok(false),
+            SHARED | CALM if !is_same => Ok(false),
+            SHARED => clients.read_hot_spot(nodes).map(|()| true),
+            CALM => clients.use_calm_volume(nodes).map(|()| true),
+            _ => clients.wait_progress_unless(
+                nodes,
+                |session| session.volume == volume,
+                || !is_steady && clients.is_host_changing_logs(nodes, volume),
+            ),
+        };
+        match has_worked? {
+            true => working += 1,
+            false => nodes.note(&format!("  {volume} may wait: its log is being replaced")),
         }
-        match volume {
-            SHARED => clients.read_hot_spot(nodes)?,
-            CALM => clients.use_calm_volume(nodes)?,
-            _ => clients.wait_progress(nodes, |session| session.volume == volume)?,
-        }
-        working += 1;
     }
     nemesis.tally("volumes that worked without the manager", working);
     nemesis.tally(
@@ -67,13 +75,22 @@ fn do_without_manager(nemesis: &mut Nemesis, node_fault: NodeFault) -> Result<Un
     Ok(heal)
 }
 
-/// Returns the log of each volume, unless it is being closed or left.
-fn open_logs(nemesis: &mut Nemesis) -> Result<Vec<Option<LogId>>> {
+/// What the manager says of a volume's log.
+struct OpenLog {
+    /// `None` if the log is being closed, or the volume is idle.
+    id: Option<LogId>,
+    is_retiring: bool,
+}
+
+fn open_logs(nemesis: &mut Nemesis) -> Result<Vec<OpenLog>> {
     let open_log = |volume| {
         let credentials = nemesis.credentials(volume)?;
         let log = &credentials.volume.log;
         let is_open = !log.is_fenced && !credentials.volume.is_idle();
-        Ok((is_open && !is_retiring(&credentials)).then_some(log.id))
+        Ok(OpenLog {
+            id: is_open.then_some(log.id),
+            is_retiring: is_retiring(&credentials),
+        })
     };
     VOLUMES.into_iter().map(open_log).collect()
 }
