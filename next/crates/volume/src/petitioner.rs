@@ -4,11 +4,16 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::join_all;
 use stonework_log::SharedLog;
-use stonework_map::{Claim, Declined, Generation, Incarnation, Mode, Petition, PublicKey, User};
+use stonework_map::{
+    Claim, Declined, Generation, Group, Incarnation, Mode, Petition, PublicKey, User,
+};
 use stonework_mutant::mutant;
 use stonework_task::{Context, Session, Sleep, first};
+use stonework_wire::{Body, Priority};
 
 use crate::{Error, Tuning};
 
@@ -153,8 +158,9 @@ impl Petitioner {
         }
     }
 
-    /// Waits until a quorum of the log that readers use has answered, if there is such a log. An opening
-    /// fences it, so a holder that is cut off from the servers would keep the readers waiting.
+    /// Waits until a quorum of the log that readers use has answered, if there is such a log, and one of
+    /// each group. An opening fences that log, so a holder that cannot close it would keep the readers
+    /// waiting.
     async fn reach_readers_log(&self) {
         let session = &self.session;
         let is_watched = || {
@@ -162,15 +168,22 @@ impl Petitioner {
                 && session.newest().log.sharing.is_some()
         };
         while is_watched() {
-            let volume = session.volume();
+            let (volume, known) = (session.volume(), session.credentials());
             let answered = async {
                 if !volume.is_shared() {
                     return std::future::pending().await;
                 }
                 SharedLog::new(session).next_time().await;
+                if !mutant!(reopens_without_groups) {
+                    join_all(known.groups.iter().map(|it| self.reach_group(it))).await;
+                }
                 true
             };
-            let is_outdated = || !is_watched() || session.volume().log.id != volume.log.id;
+            let is_outdated = || {
+                !is_watched()
+                    || session.volume().log.id != volume.log.id
+                    || session.credentials().groups != known.groups
+            };
             if first(
                 answered,
                 session.changed().until(is_outdated).map(|()| false),
@@ -180,6 +193,14 @@ impl Petitioner {
                 return;
             }
         }
+    }
+
+    async fn reach_group(&self, group: &Group) {
+        let mut round = self.session.round(Priority::Guest);
+        for seat in &group.members {
+            round.send(seat.endpoint.server, Body::Show, Bytes::new());
+        }
+        round.count_done(group.code.quorum()).await;
     }
 
     /// A user that has never had a generation.

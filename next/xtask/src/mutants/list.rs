@@ -141,6 +141,7 @@ pub(super) const MUTANTS: &[(&str, CaughtBy)] = &[
     ("ignores_claims", Test("a_second_process_stops_the_first")),
     ("keeps_voided_claims", Test("stops_the_first_while_no_manager_runs")),
     ("reopens_when_cut_off", Test("that_is_cut_off_keeps_no_reader_waiting")),
+    ("reopens_without_groups", Test("cut_off_from_its_group")),
     ("late_claim", Test("late_claim_does_not_stop_its_successor")),
     ("keeps_predecessors_log", Test("a_predecessors_half_stored_entry")),
     ("detaches_without_close", Test("settled_when_it_is_detached")),

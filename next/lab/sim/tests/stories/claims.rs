@@ -191,3 +191,25 @@ fn a_sharer_goes_on_if_it_hears_from_a_dead_manager_that_it_is_alone() {
         });
     }
 }
+
+#[test]
+fn a_deposed_holder_that_is_cut_off_from_its_group_keeps_no_reader_waiting() {
+    Story::tell(|story| {
+        story.place_logs_on(6..12);
+        let holder = story.world.join_exclusively().expect("a manager is up");
+        story.ready(holder);
+        let cut = story.hold_for(holder, Site::Answer, 0..3);
+        let write = story.write_large(holder);
+
+        let reader = story.join(Role::Reader);
+        story.step(Action::Reclose);
+        story.wait(3);
+        let read = story.read(reader, 0);
+        story.wait(3);
+        story.must_succeed(read);
+
+        story.go(cut);
+        story.wait(3);
+        story.must_succeed(write);
+    });
+}
