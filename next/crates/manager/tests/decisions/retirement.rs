@@ -308,9 +308,7 @@ fn no_commit_is_stored_on_blank_disks_while_the_former_ones_may_come_back() {
     }
 }
 
-/// An open bug: it stops using its log before it knows that a manager will give it another.
 #[test]
-#[should_panic(expected = "the read waits for a manager")]
 fn a_holder_reads_on_if_the_manager_goes_just_after_telling_it_to_leave_its_log() {
     let mut world = World::with_volume(7);
     let (log, member) = (
