@@ -85,6 +85,23 @@ fn the_close_of_a_littered_volume_gives_the_closers_reserve_back() {
     assert_reserve_is_free(&world);
 }
 
+/// An open bug: the loan is called in only when another volume asks for room.
+#[test]
+#[should_panic(expected = "(400, 400, false)")]
+fn a_close_for_sharers_gives_the_closers_reserve_back() {
+    let mut world = small_world();
+    world.create_on(A, "v", 1024 * MIB);
+    world.fill(A, "v", 8, 2).unwrap();
+    fill_the_cluster(&mut world);
+    log_and_litter(&mut world, "v", 1);
+
+    world.detach("v");
+    (A..=B).for_each(|host| world.share(host, "v"));
+    world.run(HOLDER_GRACE);
+    assert!(world.record("v").is_shared());
+    assert_reserve_is_free(&world);
+}
+
 #[test]
 fn many_littered_volumes_are_closed_at_once_in_a_full_cluster() {
     let mut world = small_world();
@@ -223,20 +240,36 @@ fn a_server_that_claims_little_room_for_logs_keeps_no_volume_from_opening() {
     }
 }
 
-#[test]
-fn overwrites_of_invalid_blocks_do_not_use_up_the_room_for_a_trim() {
+fn overwrite_invalid_blocks_and_trim(take_over: fn(&mut World)) {
     let mut world = small_world();
     world.create("v", 1024 * MIB).unwrap();
     world.attach(A, "v", false).unwrap();
     open(&mut world, "v");
     commit(&mut world, "v", vec![0xff], Afterwards::Release);
+    world.detach("v");
 
-    world.attach(B, "v", true).unwrap();
-    world.open(B, "v");
-    assert_eq!(world.fill(B, "v", 1024, 1), Err(Error::Full));
+    take_over(&mut world);
+    let outcome = (0..1024).try_for_each(|index| {
+        let write = begin_write(&mut world, "v", index * MIB, MIB);
+        world.wait_for(write).map(drop)
+    });
+    assert_eq!(outcome, Err(Error::Full));
     let (offset, length) = (0, 1024 * MIB);
     let trim = world.request(B, "v", Request::Trim { offset, length });
     world.wait_for(trim).unwrap();
+}
+
+#[test]
+fn overwrites_of_invalid_blocks_do_not_use_up_the_room_for_a_trim() {
+    overwrite_invalid_blocks_and_trim(|world| {
+        world.attach(B, "v", false).unwrap();
+        world.open(B, "v");
+    });
+}
+
+#[test]
+fn a_sharers_overwrites_of_invalid_blocks_do_not_either() {
+    overwrite_invalid_blocks_and_trim(|world| (A..=B).for_each(|host| world.share(host, "v")));
 }
 
 #[test]
