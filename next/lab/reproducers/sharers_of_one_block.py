@@ -38,8 +38,10 @@ with Cluster(gateways=2, gateway_toml=f"memory_bytes = {512 * M}") as c:
     if wrong := sum(image[offset : offset + LENGTH] != data for offset, data in (first | second).items()):
         found.append(f"{wrong} of {2 * BLOCKS} places do not hold what their writers were told")
 
-    output = qemu_io(uris[0], f"write -P 7 0 {8 * BLOCK}", f"discard 512 {3 * BLOCK}", f"discard {5 * BLOCK + 512} 512")
-    expected = bytes([7]) * BLOCK + bytes(2 * BLOCK) + bytes([7]) * 5 * BLOCK
+    discards, expected = [(512, 3 * BLOCK), (5 * BLOCK + 512, 512)], bytearray([7]) * 8 * BLOCK
+    output = qemu_io(uris[0], f"write -P 7 0 {8 * BLOCK}", *(f"discard {offset} {length}" for offset, length in discards))
+    for offset, length in discards:
+        expected[offset : offset + length] = bytes(length)
     if "failed" in output or reader.read(0, 8 * BLOCK) != expected:
         found.append(f"a discard at the edges of sectors has gone wrong: {output}")
 
