@@ -12,12 +12,12 @@ use crate::extent::{Extent, Value};
 use crate::tree::Tree;
 
 /// A batch is read part by part, which takes the fewest disk operations, and is written in the order of
-/// the addresses, so that neighbours come together again.
-const BATCH_BLOCKS: u64 = 4 * MAX_SEGMENT_BLOCKS as u64;
+/// the addresses, so that neighbours come together again. One is read while the last is written.
+const BATCH_BLOCKS: u64 = MAX_SEGMENT_BLOCKS as u64;
 const BATCHES_IN_FLIGHT: usize = 2;
 
-/// The segments that one batch reads at a time.
-const READS_IN_FLIGHT: usize = 8;
+/// The segments that one batch reads at a time. Requests that leave together share their system calls.
+const READS_IN_FLIGHT: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Copies {

@@ -120,7 +120,7 @@ impl Tree {
 
     /// Lets the thread's event loop have a turn in the middle of long work.
     pub async fn pause(&self) {
-        self.context.compute(|| ()).await;
+        self.context.sleep(std::time::Duration::from_nanos(1)).await;
     }
 
     pub fn cached_page(&self, pointer: &Pointer) -> Option<Option<Rc<Page>>> {

@@ -26,8 +26,10 @@ use crate::liveness::{Liveness, MAX_SILENCE};
 use crate::registry::{Intent, Registry, log_members, members, sources};
 use crate::small_disks::is_undersized;
 
-/// The share of a disk that is promised to holders. Only a closer may borrow the rest.
-const PROMISED_PERCENT: u64 = 97;
+/// So many parts of a disk are not promised to holders, within these shares. Only a closer may borrow them.
+const CLOSERS_PARTS: u64 = 384;
+const MIN_PROMISED_PERCENT: u64 = 97;
+const MAX_PROMISED_PERCENT: u64 = 99;
 
 /// The holders on one server are given room for at least this many bytes of writes between them, ahead
 /// of their need, so that their guests do not notice a manager's restart.
@@ -156,6 +158,9 @@ pub(crate) struct Quotas {
     peaks: BTreeMap<VolumeId, u64>,
     /// The volumes that need less than half of that, each with the time of its last commit.
     surplus_since: BTreeMap<VolumeId, Instant>,
+    /// The servers on which a wish has not got its fair share, and when they are next looked at.
+    contested: BTreeSet<ServerId>,
+    contest_at: Option<Instant>,
     is_spare_space_withheld: bool,
 }
 
@@ -290,7 +295,7 @@ impl Quotas {
     }
 
     fn grant_wish(
-        &self,
+        &mut self,
         registry: &Registry,
         next: &mut Volume,
         needed_parts: u64,
@@ -298,7 +303,25 @@ impl Quotas {
     ) {
         if !self.is_spare_space_withheld && !self.shrinking.contains_key(&next.id) {
             let fair_parts = fair_parts(registry, next, needed_parts);
-            self.raise(registry, next, wished_parts.min(fair_parts), Purpose::Wish);
+            let short = self.raise(registry, next, wished_parts.min(fair_parts), Purpose::Wish);
+            self.contested.extend(short);
+        }
+    }
+
+    /// What was fair on empty disks is not once they have filled. So the holders that have several times
+    /// their share of the spare space give it back, where others are left with less than theirs.
+    fn settle_contests(&mut self, registry: &Registry) {
+        let servers = std::mem::take(&mut self.contested).into_iter();
+        let servers = servers.filter(|it| registry.servers.contains_key(it));
+        let groups = servers.flat_map(|it| registry.groups_of(it));
+        for &id in BTreeSet::from_iter(groups.flat_map(|it| &registry.volumes_in(it.id).live)) {
+            let volume = registry.volume(id);
+            let share_parts =
+                fair_parts(registry, volume, 0).saturating_sub(need(volume, live_parts(volume)));
+            let kept_parts = quota_parts(volume) / 8 + self.unyielding.get(&id).unwrap_or(&0);
+            if volume.user.is_some() && self.spare_parts(volume) > 3 * share_parts + kept_parts {
+                self.begin_round(volume);
+            }
         }
     }
 
@@ -407,6 +430,10 @@ impl Quotas {
         if *self.sweep_at.get_or_insert(now + SWEEP_INTERVAL) <= now {
             self.sweep_at = None;
             self.sweep(registry);
+        }
+        if *self.contest_at.get_or_insert(now + QUIET_TIME) <= now {
+            self.contest_at = None;
+            self.settle_contests(registry);
         }
 
         if !self.shrinking.is_empty() {
@@ -734,7 +761,11 @@ fn excess(registry: &Registry, one: &Volume, other: &Volume) -> BTreeMap<ServerI
 
 /// The parts of the server that holders may be promised.
 pub(crate) fn usable_parts(registry: &Registry, server: ServerId) -> u64 {
-    registry.servers[&server].capacity.slots * PROMISED_PERCENT / 100
+    let slots = registry.servers[&server].capacity.slots;
+    (slots.saturating_sub(CLOSERS_PARTS)).clamp(
+        slots * MIN_PROMISED_PERCENT / 100,
+        slots * MAX_PROMISED_PERCENT / 100,
+    )
 }
 
 /// The bytes of the server's rows that logs may be promised. Records and catalogs need the rest.
@@ -781,7 +812,8 @@ pub(crate) fn is_out_of_room(registry: &Registry, volume: &Volume) -> bool {
 /// space at the tightest member of each group.
 ///
 /// Where all volumes would fit if they were written in full, that space is not spare, so none can take
-/// what another will need. Elsewhere half of what the data leaves is kept for growth.
+/// what another will need. Elsewhere half of what the data leaves is shared equally. On disks so full that
+/// cleaning is costly, seven eighths are shared in proportion to the data, and won back when data needs them.
 fn fair_parts(registry: &Registry, volume: &Volume, asked_parts: u64) -> u64 {
     let at = |server: ServerId, share: &Share| {
         let groups = || {
@@ -801,7 +833,10 @@ fn fair_parts(registry: &Registry, volume: &Volume, asked_parts: u64) -> u64 {
         let own_parts = needs
             .present_parts
             .max(asked_parts / volume.shares.len() as u64);
-        own_parts + spare_parts / 2 / shares
+        let by_data = u128::from(spare_parts / 8 * 7) * u128::from(needs.present_parts)
+            / u128::from(needed_parts(registry, server).max(1));
+        let for_garbage = by_data.min(needs.present_parts.into()) as u64;
+        own_parts + for_garbage.max(spare_parts / 2 / shares)
     };
     let of_share = |share: &Share| {
         let kept = members(registry.group(share.group))

@@ -292,11 +292,11 @@ impl State {
                 rows,
             } => {
                 self.require_reader(&call, segment.group, has_shown)?;
-                pieces::get(host, call, segment, part, Some(rows))
+                pieces::get(host, call, request.priority, segment, part, Some(rows))
             }
             Body::GetPart { segment, part } => {
                 self.require_reader(&call, segment.group, has_shown)?;
-                pieces::get(host, call, segment, part, None)
+                pieces::get(host, call, request.priority, segment, part, None)
             }
             Body::GetNode { group, node } => {
                 self.require_reader(&call, group, has_shown)?;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use stonework_map::{Epoch, Misbehaviour, Parts, Rows, SegmentId, Shape, Statement};
 use stonework_mutant::mutant;
 use stonework_seal::{Column, prove};
-use stonework_wire::{Refusal, Reply};
+use stonework_wire::{Priority, Refusal, Reply};
 
 use crate::call::{Call, Outcome};
 use crate::host::Host;
@@ -215,6 +215,7 @@ impl Pieces {
 pub fn get(
     host: &Host,
     call: Call,
+    priority: Priority,
     segment: SegmentId,
     part: u8,
     rows: Option<Rows>,
@@ -224,7 +225,10 @@ pub fn get(
             && usize::from(part) < Parts::MAX
             && rows.is_none_or(|rows| !rows.is_empty()),
     )?;
-    let read = host.storage.read_part(segment, part, rows);
+    let read = match priority {
+        Priority::Guest => host.storage.read_part(segment, part, rows),
+        Priority::Background => host.storage.read_part_in_background(segment, part, rows),
+    };
     Ok(Answer::after(async move {
         let leaves = read.await.ok().and_then(|image| {
             let proof = match rows {

@@ -129,6 +129,16 @@ pub trait Storage {
         rows: Option<Rows>,
     ) -> Pending<Result<PartImage, Unreadable>>;
 
+    /// Like [`Self::read_part`], for rows that no guest waits for.
+    fn read_part_in_background(
+        &self,
+        segment: SegmentId,
+        part: u8,
+        rows: Option<Rows>,
+    ) -> Pending<Result<PartImage, Unreadable>> {
+        self.read_part(segment, part, rows)
+    }
+
     /// What the disk has of a segment, if any part is held or arriving.
     fn piece(&self, segment: SegmentId) -> Option<Piece>;
 

@@ -146,7 +146,7 @@ impl Cleaner {
     async fn copy_live(&self, chunk: u64) {
         let span = self.contents.borrow().span_of(chunk);
         let runs = self.pages_to_read(chunk).into_iter();
-        let found = join_all(runs.map(|pages| self.rows.read_pages(Lane::Prompt, pages))).await;
+        let found = join_all(runs.map(|pages| self.rows.read_pages(Lane::Journal, pages))).await;
         let mut unread = Vec::new();
         for Parsed { at, record, value } in found
             .into_iter()

@@ -392,12 +392,24 @@ impl PartStore {
         part: u8,
         rows: Option<Rows>,
     ) -> Pending<Result<PartImage, Unreadable>> {
+        let lane = rows.map_or(Lane::Bulk, |_| Lane::Prompt);
+        self.read_in(lane, segment, part, rows)
+    }
+
+    /// Like [`Self::read`]. Only a prompt read leaves its proof page in the cache.
+    pub fn read_in(
+        self: &Rc<Self>,
+        lane: Lane,
+        segment: SegmentId,
+        part: u8,
+        rows: Option<Rows>,
+    ) -> Pending<Result<PartImage, Unreadable>> {
         let Some((name, slot)) = self.locate(segment, part) else {
             return ready(Err(Unreadable::Absent)).boxed_local();
         };
         let cached = rows.and_then(|_| self.cache.borrow_mut().get(slot));
-        let keeps_page = rows.is_some() && cached.is_none();
-        let (store, read) = (self.clone(), self.read_slot(name, slot, rows, cached));
+        let keeps_page = lane == Lane::Prompt && cached.is_none();
+        let (store, read) = (self.clone(), self.read_slot(lane, name, slot, rows, cached));
         async move {
             let is_held = || store.locate(segment, part) == Some((name, slot));
             let mut result = read.await;
@@ -410,7 +422,7 @@ impl PartStore {
                 if !store.disk.reads_any(others.collect()).await || !is_held() {
                     return Err(Unreadable::Damaged);
                 }
-                result = store.read_slot(name, slot, rows, None).await;
+                result = store.read_slot(lane, name, slot, rows, None).await;
             }
 
             match result {
@@ -436,6 +448,7 @@ impl PartStore {
 
     fn read_slot(
         &self,
+        lane: Lane,
         name: PartName,
         slot: Slot,
         rows: Option<Rows>,
@@ -452,11 +465,6 @@ impl PartStore {
             usize::from(first_row) + 1
         };
 
-        let lane = if rows.is_some() {
-            Lane::Prompt
-        } else {
-            Lane::Bulk
-        };
         let (file, offset) = self.files.place_of(slot);
         let read = |pages: std::ops::Range<usize>| {
             let place = (file.clone(), offset + (pages.start * PAGE_BYTES) as u64);

@@ -21,7 +21,7 @@ use crate::cleaner::Cleaner;
 use crate::contents::Contents;
 use crate::directory::Directory;
 use crate::error::{Fault, OpenError};
-use crate::io::{Disk, Durability, Files, LocalFiles, Queue, SystemQueue};
+use crate::io::{Disk, Durability, Files, Lane, LocalFiles, Queue, SystemQueue};
 use crate::journal::{self, Journal};
 use crate::options::{Options, ScrubProgress, Traffic, Tuning, Usage};
 use crate::parts::{PartStore, claim_slots};
@@ -351,6 +351,15 @@ impl Storage for Store {
         rows: Option<stonework_map::Rows>,
     ) -> Pending<Result<PartImage, Unreadable>> {
         self.parts.read(segment, part, rows)
+    }
+
+    fn read_part_in_background(
+        &self,
+        segment: SegmentId,
+        part: u8,
+        rows: Option<stonework_map::Rows>,
+    ) -> Pending<Result<PartImage, Unreadable>> {
+        self.parts.read_in(Lane::Bulk, segment, part, rows)
     }
 
     fn piece(&self, segment: SegmentId) -> Option<Piece> {

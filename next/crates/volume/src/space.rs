@@ -128,6 +128,8 @@ struct LastCommit {
     has_more: bool,
     /// Whether it has cleaned, and gained nothing.
     was_futile: bool,
+    /// Whether the last cleaning has gained anything.
+    has_cleaned: bool,
     /// When another may follow, although nothing has changed.
     next_due: Time,
 }
@@ -408,18 +410,24 @@ impl Space {
         self.tuning.pack_blocks.min(parts * self.part_blocks)
     }
 
-    /// Cleaning begins when there is less room than this. Room that is kept free cannot hold garbage,
-    /// which makes each copy gain less, but a commit of few copies is mostly overhead.
-    fn target_room(&self) -> u64 {
-        let live_blocks = self.live_blocks(0);
-        let taken = self
-            .parts(live_blocks)
-            .saturating_add(self.usage.index_parts);
-        let target = self.quota().saturating_sub(taken) / 5;
-        let least = self.cleaners_parts() + 2;
-        target
+    /// The most that one cleaning copies. Room that is kept free cannot hold garbage, which makes each
+    /// copy gain less, but a commit of few copies is mostly overhead.
+    fn copy_parts(&self) -> u64 {
+        let taken = self.parts(self.live_blocks(0));
+        let spare = (self.quota()).saturating_sub(taken.saturating_add(self.usage.index_parts));
+        (spare / 8)
             .min(self.parts(self.tuning.cleaning_blocks))
-            .max(least)
+            .max(self.cleaners_parts() + 2)
+    }
+
+    /// The most that the guest writes during one cleaning.
+    fn guests_parts(&self) -> u64 {
+        self.copy_parts() * 2 / 3
+    }
+
+    /// Cleaning begins when there is less room than this: its copies, its index, and the guest's writes.
+    fn target_room(&self) -> u64 {
+        self.copy_parts() + self.index.commit_parts(0) + self.guests_parts()
     }
 
     /// Whether a commit could much change the volume's size on disk. Only a commit gives trimmed space
@@ -434,7 +442,10 @@ impl Space {
     /// a change waits for space.
     pub fn commit_due(&self, load: &Load, is_starved: bool) -> Option<(Time, Effort)> {
         let (room, last) = (self.room(load), &self.last);
-        let is_short = room < self.target_room() && load.active.parts > room / 8;
+        // A cleaning gains only a fraction of the room that it has, so one that has gained is followed by
+        // the next. A cleaner that waited for the guest would never get out of a cramped state.
+        let may_gain = last.has_cleaned || load.active.parts > room / 8;
+        let is_short = room < self.target_room() && may_gain;
         let cleaning = match is_starved {
             true if last.was_futile && load.active.since.is_none() => Some(last.next_due),
             _ => (is_starved || is_short).then_some(Time::ZERO),
@@ -512,11 +523,13 @@ impl Space {
     /// falls with the room, until the guest takes just what the cleaner gains.
     fn plan_cleaning(&mut self, load: &Load) -> (Cleaning, Option<Pace>) {
         let (room, target) = (self.room(load), self.target_room());
+        // The room that a closer would need for the packs comes back with their notices.
+        let shared = (room + load.packing_parts).saturating_sub(self.index.commit_parts(0));
 
-        let level = (room as f64 / target as f64).min(1.0);
-        let guests = (room as f64 * level * level / 2.0) as u64;
+        let level = (shared as f64 / (self.copy_parts() + self.guests_parts()) as f64).min(1.0);
+        let guests = (self.guests_parts() as f64 * level * level) as u64;
         let least = self.cleaners_parts();
-        let allowed_parts = (room - guests).clamp(least.min(room), target);
+        let allowed_parts = (shared - guests).clamp(least, self.copy_parts()).min(room);
 
         let cleaning = Cleaning {
             wanted_parts: (target + target / 2).saturating_sub(room).max(1),
@@ -527,9 +540,10 @@ impl Space {
         let expected = self.time_per_part.mul_f64(allowed_parts as f64);
 
         // The blocks that are not yet packed take their room twice.
-        let share = (room - allowed_parts + load.packing_parts) * self.part_blocks;
+        let share = shared.saturating_sub(allowed_parts) * self.part_blocks;
         let blocks = share - self.pack_blocks().min(share / 2);
-        (cleaning, Some(Pace::new(self.time(), expected, blocks)))
+        let pace = Pace::new(self.time(), expected, blocks, level);
+        (cleaning, Some(pace))
     }
 
     /// Whether the manager wants garbage cleaned away.
@@ -551,7 +565,10 @@ impl Space {
         let gain = cleaning.wanted_parts.saturating_mul(copied_parts) / live_parts(&volume).max(1);
         let expected = self.time_per_part.mul_f64(copied_parts as f64);
         let blocks = gain.max(1) * self.part_blocks / 2;
-        (cleaning, Some(Pace::new(self.time(), expected, blocks)))
+        (
+            cleaning,
+            Some(Pace::new(self.time(), expected, blocks, 0.0)),
+        )
     }
 
     /// When the guest may write more, given what it has written during the commit in flight.
@@ -598,6 +615,10 @@ impl Space {
             was_futile: matches!(commit.effort, Effort::Clean | Effort::Shrink)
                 && !has_gained
                 && !commit.has_more,
+            has_cleaned: match commit.effort {
+                Effort::Clean => has_gained,
+                _ => self.last.has_cleaned,
+            },
             next_due: self.time() + self.tuning.patience,
         };
     }

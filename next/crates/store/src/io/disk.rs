@@ -26,6 +26,14 @@ use crate::options::Traffic;
 /// the journal, whose sync also waits for all that the device has cached.
 const MAX_BULK_BYTES: usize = 1 << 20;
 
+/// While guests read, it is given only this much, or else this fraction of what waits. One cleaning then
+/// trickles past the reads, and yet a long queue drains at full speed.
+const MIN_BULK_BYTES: usize = 256 << 10;
+const BACKLOG_FRACTION: usize = 16;
+
+/// Guests count as reading for so many tasks after a prompt read.
+const READING_TASKS: TaskId = 256;
+
 /// How soon a transfer reaches the device.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Lane {
@@ -55,6 +63,8 @@ struct State {
     waiters: FxHashMap<TaskId, Waiter>,
     reads: BTreeSet<TaskId>,
     held_back: VecDeque<Transfer>,
+    held_back_bytes: usize,
+    reading_until: TaskId,
     bulk_bytes: usize,
     traffic: Traffic,
     fault: Option<Fault>,
@@ -70,6 +80,8 @@ impl Disk {
             waiters: FxHashMap::default(),
             reads: BTreeSet::new(),
             held_back: VecDeque::new(),
+            held_back_bytes: 0,
+            reading_until: 0,
             bulk_bytes: 0,
             traffic: Traffic::default(),
             fault: None,
@@ -133,6 +145,9 @@ impl Disk {
         let state = &mut *self.0.borrow_mut();
         let (id, done) = state.add_waiter(if lane == Lane::Bulk { buffer.len() } else { 0 });
         if direction == Direction::Read {
+            if lane == Lane::Prompt {
+                state.reading_until = id + READING_TASKS;
+            }
             state.reads.insert(id);
             state.traffic.reads += 1;
             state.traffic.read_bytes += buffer.len() as u64;
@@ -151,6 +166,7 @@ impl Disk {
             buffer,
         };
         if lane == Lane::Bulk {
+            state.held_back_bytes += transfer.buffer.len();
             state.held_back.push_back(transfer);
         } else if state.fault.is_none() {
             state.queue.push(Task::Transfer(transfer));
@@ -189,9 +205,10 @@ impl Disk {
     pub fn start(&self) {
         let state = &mut *self.0.borrow_mut();
         while state.fault.is_none()
-            && state.bulk_bytes < MAX_BULK_BYTES
+            && state.bulk_bytes < state.bulk_limit_bytes()
             && let Some(transfer) = state.held_back.pop_front()
         {
+            state.held_back_bytes -= transfer.buffer.len();
             state.bulk_bytes += transfer.buffer.len();
             state.queue.push(Task::Transfer(transfer));
         }
@@ -240,6 +257,13 @@ impl Disk {
 }
 
 impl State {
+    fn bulk_limit_bytes(&self) -> usize {
+        match self.next_id < self.reading_until {
+            true => (self.held_back_bytes / BACKLOG_FRACTION).clamp(MIN_BULK_BYTES, MAX_BULK_BYTES),
+            false => MAX_BULK_BYTES,
+        }
+    }
+
     fn add_waiter(&mut self, bulk_bytes: usize) -> (TaskId, impl Future<Output = Done> + use<>) {
         let id = self.next_id;
         self.next_id += 1;
