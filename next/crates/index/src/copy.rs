@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use futures::future::join_all;
 use futures::{StreamExt, stream};
 use stonework_map::{Certified, MAX_SEGMENT_BLOCKS, Mark, SegmentId};
 use stonework_wire::Priority;
@@ -15,6 +14,11 @@ use crate::tree::Tree;
 /// the addresses, so that neighbours come together again. One is read while the last is written.
 const BATCH_BLOCKS: u64 = MAX_SEGMENT_BLOCKS as u64;
 const BATCHES_IN_FLIGHT: usize = 2;
+
+/// Guests wait behind a segment on the links and disks. So a batch stores one at a time, and they are
+/// small unless there would be very many.
+const MIN_SEGMENT_PARTS: u64 = 6;
+const MANY_SEGMENTS: u64 = 64;
 
 /// The segments that one batch reads at a time. Requests that leave together share their system calls.
 const READS_IN_FLIGHT: usize = 64;
@@ -30,8 +34,13 @@ pub(crate) struct Copies {
 
 /// Copies extents of data, each of which lies in a live part. Only the last new part is padded.
 pub(crate) async fn copy(tree: &Tree, mark: Mark, groups: usize, extents: &[Extent]) -> Copies {
-    let batches = cut(extents, || BATCH_BLOCKS);
-    let batches = stream::iter(batches).map(|batch| copy_batch(tree, mark, groups, batch));
+    let part_blocks = tree.part_blocks();
+    let parts = extents.iter().map(Extent::len).sum::<u64>() / part_blocks;
+    let small_blocks = (parts / MANY_SEGMENTS).max(MIN_SEGMENT_PARTS) * part_blocks;
+    let segment_blocks = || small_blocks.min(tree.max_segment_blocks(groups) as u64);
+
+    let batches = cut(extents, || BATCH_BLOCKS / part_blocks * part_blocks);
+    let batches = stream::iter(batches).map(|batch| copy_batch(tree, mark, segment_blocks, batch));
     let mut batches = batches.buffer_unordered(BATCHES_IN_FLIGHT);
 
     let mut all = Copies::default();
@@ -43,7 +52,12 @@ pub(crate) async fn copy(tree: &Tree, mark: Mark, groups: usize, extents: &[Exte
     all
 }
 
-async fn copy_batch(tree: &Tree, mark: Mark, groups: usize, mut batch: Vec<Extent>) -> Copies {
+async fn copy_batch(
+    tree: &Tree,
+    mark: Mark,
+    segment_blocks: impl Fn() -> u64,
+    mut batch: Vec<Extent>,
+) -> Copies {
     let mut wanted = BTreeMap::<_, Vec<u16>>::new();
     for (segment, blocks) in batch.iter().map(source) {
         let blocks = blocks.map(|block| block as u16);
@@ -59,18 +73,13 @@ async fn copy_batch(tree: &Tree, mark: Mark, groups: usize, mut batch: Vec<Exten
     batch.retain(|extent| read[&source(extent).0].is_some());
     batch.sort_unstable_by_key(|extent| extent.start);
 
-    let puts = cut(&batch, || tree.max_segment_blocks(groups) as u64).map(|extents| {
+    for extents in cut(&batch, segment_blocks) {
         let data = extents.iter().map(source).flat_map(|(segment, blocks)| {
             let read = read[&segment].as_ref().expect("it was read");
             blocks.map(|block| read[&(block as u16)].clone())
         });
-        let put = tree.backend.put(mark, data.collect());
-        async { (extents, put.await) }
-    });
-    let puts = join_all(puts);
-    drop(read);
+        let stored = tree.backend.put(mark, data.collect()).await;
 
-    for (extents, stored) in puts.await {
         let mut next = 0;
         for mut extent in extents {
             let length = extent.len() as u16;

@@ -71,8 +71,8 @@ impl Overflow {
         }
     }
 
-    /// Writes all that the sockets take. A link that still has frames here is then full, so its socket
-    /// causes the next turn.
+    /// Writes each socket once. A link that still has frames here then has others unsent, and so causes
+    /// another turn.
     pub(crate) fn flush(
         &mut self,
         links: &mut Links,
@@ -80,28 +80,23 @@ impl Overflow {
         now: Instant,
     ) {
         links.flush(now);
-        while self.feed(links) {
-            links.flush(now);
-        }
+        self.feed(links);
         if self.uncounted_bytes >= RECOUNT_BYTES {
             self.uncounted_bytes = 0;
             self.shed(is_awaited);
         }
     }
 
-    /// Returns whether any link has been given a frame.
-    fn feed(&mut self, links: &mut Links) -> bool {
-        let mut has_fed = false;
+    fn feed(&mut self, links: &mut Links) {
         self.queues.retain(|&link, queue| {
             while links.queued_bytes(link) < LINK_BYTES
                 && let Some(frame) = queue.frames.pop_front()
             {
                 queue.bytes -= frame.bytes();
-                has_fed |= links.send(link, &frame.head, frame.tail).is_ok();
+                _ = links.send(link, &frame.head, frame.tail);
             }
             !queue.frames.is_empty()
         });
-        has_fed
     }
 
     /// The links that are furthest behind lose their frames, so a slow liar costs a correct server none.
