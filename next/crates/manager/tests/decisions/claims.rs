@@ -1,8 +1,9 @@
 //! Hosts claim their attachments from a restored manager: running guests lose none, and liars gain none.
 
+use futures::FutureExt;
 use stonework_control::message::{AdminRequest, NodeRequest, Request};
-use stonework_control::{Attachment, SignedAttachment};
-use stonework_map::{Grants, Incarnation, Mode, Petition};
+use stonework_control::{Attachment, Role, SignedAttachment};
+use stonework_map::{Access, Grants, Incarnation, Mode, Petition};
 
 use crate::world::*;
 
@@ -126,4 +127,40 @@ fn a_holder_that_has_missed_an_epoch_of_grants_keeps_its_volume() {
     world.run(5 * SECOND);
     world.resume(false).unwrap();
     assert_eq!(world.find(A, "v").unwrap().attachment.id, own.id);
+}
+
+/// An open bug: a further sharer needs no record, so nothing tells a snapshot that it lacks one.
+#[test]
+#[should_panic(expected = "a detached host has written")]
+fn a_snapshot_confirms_no_detach_of_a_sharer_that_it_lacks() {
+    let mut world = World::new(6);
+    world.create("v", 4 * MIB).unwrap();
+    let (name, key, role) = ("c".into(), key("c").public(), Role::Client);
+    (world.admin(AdminRequest::AddNode { name, key, role })).unwrap();
+    let (volume, node, access, force) = ("v".into(), "c".into(), Access::Shared, false);
+    (world.admin(AdminRequest::Attach {
+        volume,
+        node,
+        access,
+        force,
+    }))
+    .unwrap();
+    world.share(A, "v");
+    write(&mut world, A);
+    let snapshot = world.manager.copy();
+    world.share(B, "v");
+    write(&mut world, B);
+    world.hosts[B].is_cut_off = true;
+    world.start_manager_on(snapshot, Provenance::Snapshot);
+
+    let (volume, node) = ("v".into(), Some("b".into()));
+    world.admin(AdminRequest::Detach { volume, node }).unwrap();
+    world.run_until(|world| world.view("v").fence_holds);
+    let (offset, data) = (0, vec![2; 4096].into());
+    let task = world.request(B, "v", stonework_volume::Request::Write { offset, data });
+    world.run(10 * SECOND);
+    assert!(
+        !matches!(task.now_or_never(), Some(Ok(_))),
+        "a detached host has written"
+    );
 }

@@ -100,7 +100,10 @@ impl History {
                 }
             }
             (2, _) | (_, None) => {
+                // A gateway opens only what a watch has brought it, with the proof.
+                let seen = world.hosts[host].seen;
                 world.attach(host, name, true).unwrap();
+                world.run_until(|world| world.hosts[host].seen != seen);
                 world.open(host, name);
                 *holder = Some(host);
             }
