@@ -9,7 +9,7 @@ counted pending versions, and read files that no longer exist. Its author wrote 
 |---|---|
 | Change only what fails | Most stories passed unchanged, but none aimed at a commit, a close or an admission. |
 | Drop the stories that name the first engine | Less than before. |
-| **Give each a successor, and add stories for the new steps** | Chosen: 90 runs, where there were 77. |
+| **Give each a successor, and add stories for the new steps** | Chosen: 90 runs, where there were 76. |
 
 The new stories are in `log_stories.py`. Each holds back one step with the relays, which know nothing of the wire. Rounds are now counted there too, by letting requests and answers pass in turn,
 and not read from the product's own metric. A holder's reads and small writes take one round, and its large writes two. A sharer's reads take one, and its writes two.
