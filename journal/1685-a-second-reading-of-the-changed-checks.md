@@ -12,8 +12,8 @@ ten other checks were looser. A star marks a change that its author had not decl
 |---|---|---|---|
 | `sharer_repeats_a_write.py werror` | asserted that the undone write is right | fails | expected failure |
 | `reconnect_behind_proxy.py told hasty` | the same | fails | expected failure |
-| `two_f`, one disk old or empty and f servers down | sharers might wait, though n − f were up | failed | restored, with `sharers_beside_an_emptied_disk.py` |
-| torture's `manager-*` | excused a holder that was told to leave its log, which is no close | failed: even reads waited | `a_holder_reads_on_if_the_manager_goes…` |
+| `two_f`, one disk old or empty and f servers down | sharers might wait, though n − f were up | failed | restored, with `sharers_beside_an_emptied_disk.py`; the product was then fixed |
+| torture's `manager-*` | excused a holder that was told to leave its log, which is no close | failed: even reads waited | the product was fixed (`a_holder_reads_on_if_the_manager_goes…`). A change of logs that has begun is still excused, like a close |
 | `dead_sources.py` | waits for the removal, and not just for "in sync" | hangs in 1 run of 3, and in 2 of 2 with a paused gateway | kept; `hasty` is an expected failure |
 | `lies/bench.rs`, nearly full | 1 GiB for 256 MiB (80% for 85% is P35's) | ENOSPC at 256 and 400 MiB | kept; 256 MiB is an expected failure |
 | `standby.rs`, the first write | the standby is being read when the manager dies | its first read waits | no exception names this, but it follows from a standby that slows nobody. A new test sees a pause, no error, and the holder at work |
@@ -33,7 +33,7 @@ ten other checks were looser. A star marks a change that its author had not decl
 | P35 | `overwriting_a_nearly_full_cluster…`: 736 of 918 slots leaves the cleaner a fifth. That is 72% of `capacity_bytes` |
 | P40 | `check_first_reads` and its planted record; `closing.rs`, the standby no longer reads before the holder dies* |
 | P43 | `sharers`, both steps without a manager; `old_copy`; `an_attached_volume_keeps_working…` |
-| P56 | `rights.rs`. Seven of its tests fail on a rolled-back snapshot, which is an ordinary start; one expected failure stands for them. `restores.rs`, `service.rs`, `backups.rs`, `joining.rs`, `name_used_again.py`, `write_after_detach.py`, and `restore` in the audit and in `setup.py` |
+| P56 | `rights.rs`. Seven of its tests fail on a rolled-back snapshot, which is an ordinary start; one expected failure stands for them. `restores.rs`, `service.rs`, `backups.rs`, `joining.rs`, `name_used_again.py`, `write_after_detach.py`, and `restore` in the audit and in `setup.py`. `histories.rs` has forgotten hosts join again, and resumes again if a late server shows a lost record |
 
 ## As strict, or stricter
 
@@ -47,7 +47,7 @@ ten other checks were looser. A star marks a change that its author had not decl
 | `lies/clients.rs` | A hoarding sharer is no longer named, since a correct one is refused alike. A hoarding holder must be. |
 | End to end: `appends`, `attachments`, `closing`, `full_disks`, `gateway`, `healing`, `library`, `managers`, `rot`, `trust`, `volumes`, `configuration`, and the rest of `intruders`, `keys`, `membership` and `standby` | Triggers, counters and names. `a_drain_ends_without_force…` has a liar that is never admitted; the manager's own test has one that is. |
 | Promises and audit: `coded_space`, `refusals`, `bad_requests`, `turns_staged`, `liars_in_turn`, late appends, `hoarders`, `steward_fences`, `full_and_forgetful`, `floods`, `sharers`' collection, the storms' moments and start, and the three controls | |
-| `cuts.py`, `late_write.py`; `fence_is_a_pause.py`, `late_open.py`, `pause_gives_io_errors.py`, `sharers_of_one_block.py`, `reader_detach_lost_with_manager.py`, `slow_rebuild.py` | `cuts.py` always ends beside 2f dead servers. |
+| `cuts.py`, `late_write.py`; `fence_is_a_pause.py`, `late_open.py`, `pause_gives_io_errors.py`, `sharers_of_one_block.py` and its discards, `reader_detach_lost_with_manager.py`, `slow_rebuild.py` | `cuts.py` always ends beside 2f dead servers. |
 | Torture's faults, load, `hot` and `migrate`; the guests' migration; `lies/{servers,closing,space}.rs` | No fault was dropped. New ones make seeds 1 and 2 draw other rounds. |
 | The manager's `attachments`, `doubts`, `membership`, `retirement`, `full_clusters` and the rest of `space`; the simulator's stories, holds and steward | Expected failures that now pass. Scripts with one writer now play an exclusive one*. A close beside a dead and an emptied member no longer waits for the admin: the rule changed, and its test with it. |
 | The simulator's judge, in six commits | It excuses a late write only for a process that has sent nothing, and two inspections now read the same blocks. The rest adds verdicts. |
