@@ -480,7 +480,7 @@ def race_for_forgotten_member(cluster, uri):
 
 
 def power_cut(cluster, staying_off=()):
-    """The servers and the manager lose power, and the manager comes back on the directory `copy`."""
+    """The servers and the manager lose power, and the manager comes back on the directory `copy`. Returns whether it notices."""
     servers = cluster.servers()
     cluster.lose_manager()
     cluster.kill(*servers)
@@ -493,6 +493,7 @@ def power_cut(cluster, staying_off=()):
     say("after a power cut the manager runs on an old copy, and has noticed that:", has_noticed)
     if has_noticed:
         cluster.run("manager", "resume", "--force", "--wait", "3")
+    return has_noticed
 
 
 def copy_state(cluster):
@@ -502,6 +503,10 @@ def copy_state(cluster):
     cluster.wait_ok()
 
 
+def idle_servers(cluster):
+    return {it["name"] for it in cluster.json("server", "list") if it["groups"] == 0}
+
+
 @case
 def old_copy_reuses_id():
     """A manager on an old copy gives a volume's id to another. It never notices, and the first volume is gone."""
@@ -509,20 +514,28 @@ def old_copy_reuses_id():
     for name in "ab":
         cluster.run("volume", "create", name, "--size", "4M")
     copy_state(cluster)
-    idle = [it["name"] for it in cluster.json("server", "list") if it["groups"] == 0]
+    idle = idle_servers(cluster)
     Disk(cluster.volume("alice")).save(0, block("alice's"))
+    ignorant = idle_servers(cluster)
     alice = cluster.json("volume", "show", "alice")["id"]
     cluster.wait_ok()
     cluster.kill("g0")
-    power_cut(cluster, staying_off=idle)
+    has_noticed = power_cut(cluster, staying_off=idle)
 
     cluster.run("token", "client", "app")  # any change
+    if not has_noticed:
+        is_created, refusal = cluster.attempt("volume", "create", "bob", "--size", "4M")
+        assert not is_created and "too few servers have reported" in refusal, refusal
+
+    # With these, most servers agree with the copy, and still none knows of alice.
+    cluster.start(*ignorant)
+    until("the servers report", lambda: sum(it["up"] for it in cluster.json("server", "list")) == len(cluster.servers()))
     uri = cluster.volume("bob", node="g1")
     Disk(uri).save(0, block("bob's"))
     say(
         f"alice had the id {alice}, and bob gets {cluster.json('volume', 'show', 'bob')['id']}; alice's servers now come back"
     )
-    cluster.start(*idle)
+    cluster.start(*idle - ignorant)
     time.sleep(8)
     give_time(lambda: len(cluster.json("volume", "list")) == 4)
     volumes = [(it["name"], it["id"]) for it in cluster.json("volume", "list")]
