@@ -8,12 +8,12 @@ the volume open, and the writes have reached half of the servers.
   takeover  Before the gateway goes on, the volume is taken over and written. The old guest's writes must not land.
   unheard   The same, and the manager then dies. The old guest must still be hung up on.
   twin      The takeover is by a second process with the gateway's key, which the steward then fences in turn. So the manager
-            tells the first process that its attachment has no holder, just as if nobody else had held it.
+            tells the first process that its attachment has no holder, just as if nobody else had held it. The second must
+            keep the attachment all the same. Once it has stopped, the first must serve it again.
 """
 
 import itertools
 import select
-from urllib.request import build_opener, ProxyHandler
 
 from rig import *
 
@@ -40,8 +40,7 @@ with Cluster(gateways=2, tcp=True, direct=True) as c:
     guest, idle = Nbd(uri, timeout=120), Nbd(uri, timeout=120)
     for cookie, offset in enumerate([0, 512 if mode == "overlap" else 4096]):
         guest.s.sendall(Nbd.head(WRITE, offset, 4096, cookie) + (b"B" if offset == 512 else b"A") * 4096)
-    metrics = lambda: build_opener(ProxyHandler({})).open(f"http://127.0.0.1:{c.port + 6}/metrics").read()
-    c.wait(lambda: b"\nstonework_gateway_requests_in_progress 2" in metrics())
+    c.wait(lambda: c.metric(0, "requests_in_progress") == 2)
     if is_sent:
         c.pause("g0")
         for name in servers:
@@ -59,7 +58,8 @@ with Cluster(gateways=2, tcp=True, direct=True) as c:
         c.edit("g1", lambda text: re.sub(r"(?m)^key_file = .*", f'key_file = "{key}"', text))
         c.start("g1")
         c.wait(lambda: openings(c, "g1"))
-        assert Nbd(uri.replace(f":{c.port + 3}/", f":{c.port + 4}/")).write(0, b"N" * 4096) == 0
+        twins_uri = uri.replace(f":{c.port + 3}/", f":{c.port + 4}/")
+        assert Nbd(twins_uri).write(0, b"N" * 4096) == 0
         have_steward_fence(c, "g1", c.restart_without_quorum("g1"))
     if mode == "unheard":
         c.kill("manager")
@@ -84,7 +84,13 @@ with Cluster(gateways=2, tcp=True, direct=True) as c:
         is_served = replies == [(0, 0), (0, 1)] and idle.read(0, 8192) == b"A" * 8192 and guest.write(0, b"B") == 0
         assert not is_served or " is closed" not in c.log("g0"), "the log calls a volume closed that is served"
         verdict(not is_served, "the guest has lost its disk, though its attachment never ended")
-    c.wait(lambda: mode != "twin" or openings(c, "g0") == 3 - is_sent)
+    if mode == "twin":
+        time.sleep(2)  # in which the first process could wrongly take the attachment back
+        c.resume("g1")
+        assert Nbd(twins_uri).read(0, 4096) == b"N" * 4096, "an old write has replaced the second process's"
+        c.wait(lambda: c.metric(1, "closes_total"))  # only a holder's end shows in the record
+        c.p["g1"].terminate()
+        c.wait(lambda: openings(c, "g0") == 3 - is_sent)
     time.sleep(1)
     assert Nbd(uri).read(0, 4096) == b"N" * 4096, "an old write has replaced the next holder's"
     verdict(replies, "a write was repeated after another holder's")

@@ -16,6 +16,7 @@ import sys
 import tempfile
 import threading
 import time
+import urllib.request
 
 M, T0 = 1 << 20, time.time()
 READ, WRITE, TRIM, ZERO, STATUS = 0, 1, 4, 6, 7
@@ -171,6 +172,12 @@ class Cluster:
     def volume(self, name, size, *options, g=0):
         self.sh("volume", "create", name, "--size", size, *options)
         return self.attach(name, g)
+
+    def metric(self, g, name):
+        """The value of a metric without labels, at the gateway with the number `g`."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(f"http://{self._address(6 + g)}/metrics") as page:
+            return float(re.search(rf"(?m)^stonework_gateway_{name} (.*)", page.read().decode())[1])
 
     def rss(self, name):
         """The node's resident memory, in MiB."""
