@@ -23,6 +23,7 @@ On full disks only new blocks may be refused, whatever other tenants and f serve
 | Send a refused piece through admission again | A repeated write shares its ticket with others, so a block could take effect twice. |
 | Give up on a deaf holder early, and refuse | It turns a delay into ENOSPC on disks that have room. |
 | Let the steward overdraw a disk | It takes the reserves that correct holders count on. |
+| Have the sweep win the reserve back from a shared volume | It got 8 of 12 parts, since the shared log counts on the rest. |
 | Ignore an undersized server's rows altogether | A correct small server's journal would fill, and it could not help a close. |
 
 ## What is open
@@ -38,6 +39,6 @@ On full disks only new blocks may be refused, whatever other tenants and f serve
 | seeds | result |
 |---|---|
 | 46 fresh ones at 4+2 | nothing |
-| 45 with hosts that litter, 18 of them at 8+4 | 3 closes waited, with the whole reserve borrowed. That is 2 to 6 parts on those disks. |
+| 44 with hosts that litter, 18 of them at 8+4 | 3 closes waited, with the whole reserve borrowed. That is 2 to 6 parts on those disks. |
 
 Twelve littered volumes were closed at once in a full cluster. The journal's growth with no capacity set was only read: it is bounded by a multiple of the live rows, and spare chunks are punched.

@@ -26,7 +26,7 @@ use crate::liveness::{Liveness, MAX_SILENCE};
 use crate::registry::{Intent, Registry, log_members, members, sources};
 use crate::small_disks::is_undersized;
 
-/// So many parts of a disk are not promised to holders, within these shares. Only a closer may borrow them.
+/// So many parts of a disk are not promised to holders, within these shares. Only the steward may borrow them.
 const CLOSERS_PARTS: u64 = 384;
 const MIN_PROMISED_PERCENT: u64 = 97;
 const MAX_PROMISED_PERCENT: u64 = 99;
