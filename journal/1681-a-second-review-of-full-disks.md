@@ -15,6 +15,7 @@ On full disks only new blocks may be refused, whatever other tenants and f serve
 | Any host could take the closers' reserve, and a correct closer kept it. | Whoever has a fenced log could borrow. | Only the steward does, and it relieves a closer that gets nothing. |
 | Overwrites waited behind new blocks that waited for room. | A new log judged the queue as a whole. | Those writes stand aside. The first version let them go ahead of a deposed holder's repeated writes, which another reader caught. |
 | A deaf holder kept others' new blocks waiting for 180 s. | It had the whole grace period. | It gets 30 s, and nobody waits for a volume that has given nothing for 120 s. |
+| A correct holder's writes failed as fenced, in seed 7 of the search. | It was to share its volume, but first waited for writes that waited for a deaf host's space, and was deposed. | A holder that is to share is answered at once. |
 
 ## The options that were not built
 

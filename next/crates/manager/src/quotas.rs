@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stonework_map::{BLOCK_BYTES, MAX_PART_ROWS, ServerId, Share, Volume, VolumeId};
+use stonework_map::{BLOCK_BYTES, MAX_PART_ROWS, Mode, ServerId, Share, Volume, VolumeId};
 use stonework_volume::{
     cleanable_parts, committed_parts, excess_garbage_parts, live_parts, working_quota_parts,
 };
@@ -249,10 +249,12 @@ impl Quotas {
             self.raise(registry, &mut granted, borrowed_parts, purpose);
         }
         let short = self.raise(registry, &mut granted, needed_parts, Purpose::Need);
-        // No sharer can read while the close waits.
+        // No sharer can read while a close waits, or a holder that is to share. That holder would be
+        // deposed meanwhile, and its writes would fail.
         if self.reclaim(registry, &short, Some(next.id))
             && granted.shares == next.shares
             && !is_sharing
+            && registry.mode(next.id) == Mode::Sole
         {
             return Err(Reclaiming);
         }
