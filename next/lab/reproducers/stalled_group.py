@@ -42,12 +42,17 @@ with Cluster(servers=12, gateway_toml="workers = 1") as c:
     # The connections stay open, since a new one waits for the writes of a closed one.
     guest, reader = Nbd(stalled), Nbd(stalled)
     assert not any(guest.write(M, b"B" * 4096) for _ in range(100))
+    if "deep" in sys.argv:
+        # Its writes are so small that a commit may miss the paused servers' groups, and move them to a new log.
+        c.pause("manager")
     stall_the_log(c)
     assert not ends(guest, lambda it: it.write(M, b"B" * 4096), 3)
 
     if "deep" in sys.argv:
         guest.s.sendall((Nbd.head(WRITE, 2 * M, 1) + b"C") * 1024)
-        verdict(not ends(guest, lambda it: it.read(0, 4096)), "a read waits behind its connection's stalled writes")
+        has_ended = ends(guest, lambda it: it.read(0, 4096))
+        assert ends(reader, lambda it: it.read(0, 4096)), "the control failed"
+        verdict(not has_ended, "a read waits behind its connection's stalled writes")
 
     def others_end(length):
         return [
