@@ -22,6 +22,10 @@ use crate::small_disks::{is_undersized, is_undersized_for_logs};
 const VOLUME_FRACTION: u64 = 16;
 const SMALL_VOLUME_QUOTA_BYTES: u64 = 1 << 20;
 
+/// A log is larger if that gives each of its writers room for two small entries. It would otherwise be full
+/// of writes in flight, and be closed again and again.
+const WRITER_QUOTA_BYTES: u64 = 8 << 10;
+
 /// A server's first logs leave room for this many.
 const MIN_SHARES: u64 = 4;
 
@@ -161,7 +165,9 @@ impl LogPlacer<'_> {
                 .min(room_bytes.saturating_sub(kept_bytes));
             modest_bytes.max(min_quota_bytes(volume)).min(room_bytes)
         };
+        let writers = self.registry.count_writers(volume.id) as u64;
         let wanted_bytes = (volume.size_bytes / VOLUME_FRACTION)
+            .max(writers * WRITER_QUOTA_BYTES)
             .clamp(SMALL_VOLUME_QUOTA_BYTES, Log::MAX_QUOTA_BYTES);
         servers.iter().map(at).fold(wanted_bytes, u64::min)
     }

@@ -66,6 +66,11 @@ impl Registry {
         (self.writers_mode(volume).filter(|_| is_shared)).unwrap_or_else(|| self.mode(volume))
     }
 
+    /// How many attachments may write the volume.
+    pub(crate) fn count_writers(&self, volume: VolumeId) -> usize {
+        (self.volume_attachments.get(&volume)).map_or(0, |it| it.writers.len())
+    }
+
     /// The shared mode that the volume's writers need, if it has any.
     fn writers_mode(&self, volume: VolumeId) -> Option<Mode> {
         let writer = self.volume_attachments.get(&volume)?.writers.first()?;

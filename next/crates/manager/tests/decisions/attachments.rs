@@ -382,3 +382,29 @@ fn a_reader_does_not_wait_out_the_grace_of_a_holder_that_cannot_share() {
     world.run(35 * SECOND);
     assert!(world.record("v").is_shared());
 }
+
+#[test]
+fn a_small_volumes_log_has_room_for_an_entry_of_each_of_its_writers() {
+    let mut world = World::new(6);
+    world.create("v", MIB / 16).unwrap();
+    for name in (0..1000).map(|number| format!("writer-{number}")) {
+        let (key, role) = (key(&name).public(), stonework_control::Role::Client);
+        let (volume, node, access, force) = ("v".into(), name.clone(), Access::Shared, false);
+        world
+            .admin(AdminRequest::AddNode { name, key, role })
+            .unwrap();
+        world
+            .admin(AdminRequest::Attach {
+                volume,
+                node,
+                access,
+                force,
+            })
+            .unwrap();
+    }
+    world.share(A, "v");
+    let (offset, data) = (0, vec![1; 4096].into());
+    let write = world.request(A, "v", stonework_volume::Request::Write { offset, data });
+    world.wait_for(write).unwrap();
+    assert!(world.record("v").log.quota_bytes >= 1000 * 4096);
+}
