@@ -139,6 +139,7 @@ impl Reconciler {
             let changed = self.place.changed.next();
             let wait = match self.place.duty() {
                 Duty::Unknown => SCAN_INTERVAL,
+                Duty::Discard if !self.may_discard() => backoff.next_wait(),
                 Duty::Discard => {
                     progress = None;
                     if self.discard().await {
@@ -406,6 +407,14 @@ impl Reconciler {
         let roots = self.roots(reconciled).chain(self.roots(&newest));
         let roots: Vec<_> = roots.chain(voted).collect();
         self.catalogs.sweep(&turn, &roots).await
+    }
+
+    /// A disk that has lost rows may have records from before it got its pieces. Newer ones come with the
+    /// admission, and only a deletion is final.
+    fn may_discard(&self) -> bool {
+        let host = &self.place.host;
+        let is_deleted = (host.records.volume(self.place.volume)).is_some_and(|it| it.is_deleted);
+        is_deleted || host.standing.is_admitted() || mutant!(discards_unadmitted)
     }
 
     /// Says whether all is gone. It stops short if a piece is claimed, or if the share is wanted again.

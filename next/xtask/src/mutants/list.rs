@@ -149,6 +149,7 @@ pub(super) const MUTANTS: &[(&str, CaughtBy)] = &[
     ("no_room_for_write_backs", Test("reads_go_on_in_a_full_log")),
     ("no_shares", Test("a_hoarder_leaves_the_others_room")),
     // Admission, which matters only beyond the fault bound.
+    ("discards_unadmitted", Test("whose_records_have_gone_back_keeps_its_pieces")),
     ("admit_all", Test("not_admitted_to_its_old_logs")),
     ("admit_running_position", Test("cannot_catch_up_while_it_waits")),
     ("admit_forgets_refusal", Test("a_clean_restart")),

@@ -117,3 +117,21 @@ fn a_closer_keeps_a_write_that_a_member_unknown_to_it_has_signed_for() {
         story.go(lists);
     });
 }
+
+#[test]
+fn a_joiner_whose_records_have_gone_back_keeps_its_pieces() {
+    Story::tell(|story| {
+        story.place_logs_on(6..12);
+        let holder = story.takeover();
+        story.corrupt(1, Lie::Deny);
+        story.heartbeats([6]);
+        story.step(Action::Backup);
+        story.replace(5, 6);
+        story.step(Action::Notify);
+
+        story.hold(Site::Get, Story::ALL);
+        write_large_without_0(story, holder);
+        story.commit(holder);
+        story.roll_back([6]);
+    });
+}
