@@ -175,7 +175,10 @@ impl Judge {
     }
 
     pub(crate) fn handle_request(&mut self, from: NodeId, request: &Request) {
-        self.holders.insert(from);
+        // A process that is still waiting to open the volume asks for records too. No write of its has begun.
+        if !matches!(request.body, Body::Records) {
+            self.holders.insert(from);
+        }
         match &request.body {
             Body::Amend { change, .. } => {
                 (self.amendments).insert((from, request.id), (**change).clone());
