@@ -200,7 +200,9 @@ impl Sharer {
 
     /// Tells holes from data, from the start of a range that is not empty.
     pub async fn status(&self, log: &SharedLog, bytes: Range<u64>) -> Reply {
-        spans_of(self.locate(log, blocks_of(&bytes)).await, bytes)
+        let blocks = blocks_of(&bytes);
+        let blocks = blocks.start..blocks.end.min(blocks.start + STATUS_BLOCKS);
+        spans_of(self.locate(log, blocks).await, bytes)
     }
 
     /// Does what it can of a change in this log, and returns what is left to do. `has_retired` says
@@ -365,7 +367,6 @@ impl Sharer {
     /// Which blocks are holes, without a gap from the first one on, and for at least that one. Any other
     /// place only says that a block may hold data.
     async fn locate(&self, log: &SharedLog, blocks: Range<u64>) -> Extents {
-        let blocks = blocks.start..blocks.end.min(blocks.start + STATUS_BLOCKS);
         let committed = locate_committed(&self.committer, blocks.clone());
         let (reading, mut found) = join(log.read(sectors_of(&blocks), false), committed).await;
 

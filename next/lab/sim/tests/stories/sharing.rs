@@ -1,6 +1,6 @@
 //! Each sector of a shared volume is a register, whatever its members and its other clients do.
 
-use stonework_lab_sim::{Action, FalseWrite, Lie, NodeId, Site, Story};
+use stonework_lab_sim::{Action, FalseWrite, Lie, NodeId, Setup, Site, Story};
 use stonework_map::ServerId;
 use stonework_volume::Role;
 
@@ -485,5 +485,21 @@ fn reads_go_on_in_a_full_log_whose_members_have_no_entry_in_common() {
             let read = story.read(reader, block);
             story.must_succeed(read);
         }
+    });
+}
+
+#[test]
+fn a_trim_of_a_vast_empty_volume_ends_in_a_log_without_room() {
+    let setup = Setup {
+        blocks: 1 << 41,
+        ..Story::setup()
+    };
+    Story::tell_with(setup, |story| {
+        let [_, writer] =
+            [(); 2].map(|()| story.world.join(Role::Writer).expect("a manager is up"));
+        let trim = story.world.trim(writer, 0..1 << 44);
+        story.wait(1);
+        story.must_succeed(trim);
+        assert_eq!(story.record().log.quota_bytes, 0);
     });
 }
