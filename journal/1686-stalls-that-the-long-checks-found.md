@@ -43,6 +43,11 @@ All three were linearizable. The writes in flight did not fit in the small log. 
 | 2047934504, 2048027948 | A joiner's rows went back to before it joined, and it discarded sound pieces. It now waits for its admission. |
 | 1002047900280 | A trim of 8 PiB in a log without room looked at 4 GiB in each round. |
 
+## A departed client's write, while space is won back
+
+It waited inside the volume, where the gateway could not give it up, and the next connection waited for it. Refusing every such write at once would give ENOSPC on disks that have room. So the gateway withdraws only those whose clients have gone.
+A write that was already queued when its quota fell is not withdrawn.
+
 ## What is open
 
 **Room for write-backs.** An entry that counts is at 2f correct members, so all such entries take up to 2.5 times the writers' room. Writers have three quarters of the log.
@@ -52,5 +57,3 @@ All three were linearizable. The writes in flight did not fit in the small log. 
 | Give writers two fifths | It nearly halves every shared log, and lying writers can still fill it. |
 | Let write-backs pass the quota | No server has promised that space. |
 | Pass over an entry that 2f+1 members refuse | It leaves the case of f+1 refusals. |
-
-**A write that waits while space is won back** waits inside the volume, where the gateway cannot give it up. Refusing it at once would give ENOSPC on disks that have room. It needs an answer of its own, which the gateway repeats.

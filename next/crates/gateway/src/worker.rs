@@ -35,6 +35,10 @@ const MIN_READS_TO_SPLIT: usize = 24;
 /// configured time.
 const ROOM_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
+/// The manager gets `wait_for_room`, but within these bounds, to find room for a write whose client has gone.
+const MIN_ROOM_PATIENCE: Duration = Duration::from_secs(1);
+const MAX_ROOM_PATIENCE: Duration = Duration::from_secs(5);
+
 /// What the worker keeps of a request until it ends, so that the reply finds its way back.
 struct InFlightRequest {
     session: Token,
@@ -66,6 +70,8 @@ pub(crate) struct Worker {
     in_flight_requests: FxHashMap<RequestId, InFlightRequest>,
     /// The writes that have found the disks full, in the order of their next attempts.
     waiting_for_room: VecDeque<(Instant, InFlightRequest)>,
+    /// When the requests in flight are next searched for writes that nobody wants.
+    review_at: Instant,
     /// The new requests of this turn: the reads, and all others. Both are empty between turns.
     new_reads: Vec<InFlightRequest>,
     new_others: Vec<InFlightRequest>,
@@ -94,6 +100,7 @@ impl Worker {
             sessions: FxHashMap::default(),
             in_flight_requests: FxHashMap::default(),
             waiting_for_room: VecDeque::new(),
+            review_at: Instant::now(),
             new_reads: Vec::new(),
             new_others: Vec::new(),
             active: Vec::new(),
@@ -132,6 +139,7 @@ impl Worker {
         let timeouts = [
             self.timers.first().map(|&(due, _)| due),
             self.waiting_for_room.front().map(|&(due, _)| due),
+            (!self.in_flight_requests.is_empty()).then_some(self.review_at),
             self.network.poll_timeout(),
             self.metrics.poll_timeout(),
         ];
@@ -180,6 +188,29 @@ impl Worker {
         }
         while let Some((_, write)) = self.waiting_for_room.pop_front_if(|(due, _)| *due <= now) {
             self.start([write]);
+        }
+        if self.review_at <= now {
+            self.review_at = now + ROOM_RETRY_INTERVAL;
+            self.withdraw_unwanted_writes(now);
+        }
+    }
+
+    /// A write is not refused while the manager wins space back for it, which can take minutes. The next
+    /// connection must not wait that long for a client that has gone.
+    fn withdraw_unwanted_writes(&mut self, now: Instant) {
+        let patience = (self.context.wait_for_room).clamp(MIN_ROOM_PATIENCE, MAX_ROOM_PATIENCE);
+        for InFlightRequest {
+            session,
+            ticket,
+            start,
+            ..
+        } in self.in_flight_requests.values()
+        {
+            if start.started_at + patience <= now
+                && let Some(attachment) = self.sessions[session].session.attachment()
+            {
+                (self.network).withdraw(attachment, &ticket.request, || ticket.is_unwanted());
+            }
         }
     }
 

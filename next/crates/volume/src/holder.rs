@@ -98,6 +98,15 @@ impl Holder {
         })
     }
 
+    /// Refuses as full the writes to exactly this one's blocks, if they wait for the manager to find room.
+    /// Only then is `is_unwanted` asked, which must agree.
+    pub fn withdraw(&self, write: &Request, is_unwanted: impl FnOnce() -> bool) {
+        if let (Some(tenure), Request::Write { .. }) = (self.state.tenure(), write) {
+            let blocks = self.state.shared.backlog.borrow().blocks_of(&write.bytes());
+            tenure.withdraw(blocks, is_unwanted);
+        }
+    }
+
     /// Takes credentials that have come without a petition.
     pub fn update(&self, credentials: Credentials) {
         self.state.shared.session().update(credentials);

@@ -1,10 +1,12 @@
 //! One generation of a holder, from the end of its close until it is deposed.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::future::{pending, poll_fn};
 use std::ops::Range;
 use std::rc::Rc;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use stonework_log::FenceCheck;
 use stonework_map::{Afterwards, Mark, Petition};
@@ -32,6 +34,8 @@ pub struct Tenure {
     progress: Signal,
     /// Is notified when the manager has answered about room, or a commit has landed.
     decided: Signal,
+    /// What withdraws the writes that wait for such news, by their blocks.
+    undecided: RefCell<BTreeMap<(u64, u64), Rc<Signal>>>,
     /// The mark of the commit in flight, if that leaves the log, and what follows it.
     leaving: Cell<Option<(Mark, Afterwards)>>,
     /// Whether that commit has been sent to the manager, and so may have landed.
@@ -60,6 +64,7 @@ impl Tenure {
             fence: FenceCheck::new(shared.session(), writer.log()).into(),
             progress: Signal::default(),
             decided: Signal::default(),
+            undecided: RefCell::default(),
             leaving: Cell::new(None),
             may_have_left: Cell::new(false),
             has_stayed: Cell::new(false),
@@ -145,11 +150,30 @@ impl Tenure {
             self.progress.notify();
             match verdict {
                 Verdict::Yes => return Ok(new_blocks),
-                Verdict::Wait => {
-                    first(self.decided.next(), self.shared.session().changed().next()).await
-                }
+                Verdict::Wait => self.await_decision(&blocks).await?,
                 Verdict::Full => return Err(Error::Full),
             }
+        }
+    }
+
+    /// Waits for news about room, unless the write to these blocks is withdrawn.
+    async fn await_decision(&self, blocks: &Range<u64>) -> Result<(), Error> {
+        let key = (blocks.start, blocks.end);
+        let withdrawn = self.undecided.borrow_mut().entry(key).or_default().clone();
+        let news = first(self.decided.next(), self.shared.session().changed().next());
+        let outcome = first(news.map(Ok), withdrawn.next().map(|()| Err(Error::Full))).await;
+        if Rc::strong_count(&withdrawn) == 2 {
+            self.undecided.borrow_mut().remove(&key);
+        }
+        outcome
+    }
+
+    /// See [`Holder::withdraw`](crate::Holder::withdraw).
+    pub fn withdraw(&self, blocks: Range<u64>, is_unwanted: impl FnOnce() -> bool) {
+        if let Some(withdrawn) = self.undecided.borrow().get(&(blocks.start, blocks.end))
+            && is_unwanted()
+        {
+            withdrawn.notify();
         }
     }
 
