@@ -286,11 +286,11 @@ impl Manager {
         match *petition {
             Petition::Refresh | Petition::Rest => None,
             Petition::Claim { .. } => self.facts.borrow().sharers.replacement(&key, volume),
-            Petition::Share if present.demands.mode == Mode::Sole => None,
             Petition::Share if volume.is_used_by(&key) => {
                 self.settle();
                 None
             }
+            Petition::Share if present.demands.mode == Mode::Sole => None,
             Petition::Share => next::share(volume, present.demands.mode, || self.plan_log()),
             Petition::Retire(log) => {
                 if volume.log.id == log && volume.is_shared() {

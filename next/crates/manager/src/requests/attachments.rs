@@ -7,7 +7,7 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use stonework_control::{Attachment, AttachmentId, Attachments, Proof, Refusal, RefusalKind, Role};
-use stonework_map::{Access, Mode, Petition, VolumeId};
+use stonework_map::{Access, Petition, VolumeId};
 
 use crate::audit::audit;
 use crate::names;
@@ -169,11 +169,8 @@ pub(crate) fn note_petition(registry: &mut Registry, id: AttachmentId, petition:
     } = registry.attachments[&id];
     let record = registry.volume(volume);
     match *petition {
-        // A holder never asks, so the user is an earlier process of this node, and will share nothing.
-        Petition::Share
-            if record.is_used_by(&registry.nodes[node].key)
-                && registry.mode(volume) != Mode::Sole =>
-        {
+        // A holder never asks, so the user is an earlier process of this node, or an opening that it has given up.
+        Petition::Share if record.is_used_by(&registry.nodes[node].key) => {
             registry.want_fence(volume)
         }
         Petition::Share => registry.note_use(id, true),

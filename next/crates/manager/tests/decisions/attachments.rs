@@ -408,3 +408,38 @@ fn a_small_volumes_log_has_room_for_an_entry_of_each_of_its_writers() {
     world.wait_for(write).unwrap();
     assert!(world.record("v").log.quota_bytes >= 1000 * 4096);
 }
+
+#[test]
+fn a_last_sharer_does_not_wait_out_the_grace_of_an_opening_that_it_has_given_up() {
+    let mut world = World::new(6);
+    world.create("v", MIB).unwrap();
+    [A, B].into_iter().for_each(|host| world.share(host, "v"));
+    world.run(SECOND);
+    world.hosts[A].is_deaf = true;
+    let (volume, node) = ("v".into(), Some("b".into()));
+    world.admin(AdminRequest::Detach { volume, node }).unwrap();
+    world.run(3 * SECOND);
+    assert!(world.record("v").is_shared());
+
+    let own = world.find(A, "v").unwrap().attachment;
+    let (incarnation, after) = (Incarnation(7), world.record("v").generation);
+    (world.petition(A, &own, Petition::Open { incarnation, after })).unwrap();
+    assert!(world.record("v").log.is_fenced);
+    world.petition(A, &own, Petition::Share).unwrap();
+    world.run(3 * SECOND);
+    assert!(world.record("v").is_shared());
+}
+
+#[test]
+fn a_late_petition_to_share_costs_its_node_no_write_as_the_holder() {
+    let mut world = World::with_volume(6);
+    let own = world.find(A, "v").unwrap().attachment;
+    world.petition(A, &own, Petition::Share).unwrap();
+    world.run(SECOND);
+
+    let (offset, data) = (4096, vec![2; 4096].into());
+    let write = world.request(A, "v", stonework_volume::Request::Write { offset, data });
+    world.wait_for(write).unwrap();
+    assert_eq!(world.read(A, "v", 0), Ok(1));
+    assert_eq!(world.read(A, "v", 4096), Ok(2));
+}

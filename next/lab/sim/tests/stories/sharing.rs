@@ -503,3 +503,26 @@ fn a_trim_of_a_vast_empty_volume_ends_in_a_log_without_room() {
         assert_eq!(story.record().log.quota_bytes, 0);
     });
 }
+
+#[test]
+fn a_write_ends_whose_log_an_opening_fences_that_its_writer_has_given_up() {
+    Story::tell(|story| {
+        let reader = story.join(Role::Reader);
+        let [writer] = story.writers();
+        let opening = story.hold(Site::Open, Story::ALL);
+        story.detach(reader);
+        let proposal = story.hold(Site::Propose, Story::ALL);
+        story.go(opening);
+
+        let visitor = story.join(Role::Reader);
+        let entry = story.hold(Site::Append, Story::ALL);
+        let write = story.write(writer, 0);
+        story.world.detach(visitor);
+        story.go(proposal);
+        story.heartbeats(Story::ALL);
+        story.step(Action::Notify);
+        story.go(entry);
+        story.wait(5);
+        story.must_succeed(write);
+    });
+}
