@@ -90,7 +90,8 @@ fn a_fleet_answers_rightly_through_a_stall_an_outage_and_a_lost_machine() {
 
 #[test]
 fn attaches_and_placement_are_measured() {
-    let fleet = Fleet::up("--servers 12 --clients 4 --near 50");
+    // Placement follows capacity, and a machine's first server has all its disk until the second has started.
+    let fleet = Fleet::up("--servers 12 --clients 4 --near 50 --capacity-gib 2");
     assert!(
         fleet
             .passes("attach --plan plan.toml --count 8")

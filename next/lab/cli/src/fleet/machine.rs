@@ -112,10 +112,14 @@ impl<'a> Machine<'a> {
     fn start_server(&self, server: usize) -> Result<()> {
         let address = self.plan.server_address(server)?;
         let cache_bytes = (self.plan.cache_mib << 20) as i64;
+        let mut store = toml! { cache_bytes = cache_bytes };
+        if let Some(gib) = self.plan.capacity_gib {
+            store.insert("capacity_bytes".into(), (i64::from(gib) << 30).into());
+        }
         let advertise = address.to_string();
         let mut config = toml! {
             advertise = advertise
-            store = { cache_bytes = cache_bytes }
+            store = store
         };
         config.insert(
             MANAGER.into(),

@@ -63,6 +63,10 @@ pub(crate) struct Plan {
     /// Each server's cache
     #[arg(long, default_value_t = 256)]
     pub cache_mib: u64,
+    /// Each server's capacity, if it is to be less than its share of the machine's disk
+    #[arg(long)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub capacity_gib: Option<u32>,
     /// The first of the ports that are used on each host
     #[arg(long, default_value_t = 15000)]
     pub port: u16,
