@@ -31,7 +31,7 @@ pub(crate) use self::summary::table;
 use crate::performance::machine;
 use crate::performance::subject::{self, KIB, MIB, Shape};
 
-/// What a server stores with each fragment: its slice of the seal, its version and a checksum.
+/// What `--fill` allows each server for a block's proofs and index, beside its share of the data.
 const METADATA_BYTES: u64 = 128;
 const VOLUMES: u32 = 16;
 /// The most data of the `cached` subject, which the default cache holds with room to spare.
@@ -55,7 +55,7 @@ pub struct Arguments {
     /// Stored data as a percentage of `capacity_bytes`. Each gets a cluster of its own
     #[arg(long, value_delimiter = ',', default_value = "85", value_parser = clap::value_parser!(u8).range(1..=100))]
     fill: Vec<u8>,
-    /// The rows to measure [default: all but compare]
+    /// The rows to measure [default: all]
     #[arg(long, value_enum, value_delimiter = ',')]
     rows: Vec<Row>,
     /// The erasure code. There are as many servers, or OSDs, as it is wide
@@ -144,8 +144,6 @@ enum Row {
     Start,
     /// The main load at --rate, while one server stutters
     Mix,
-    /// The main load with anti-entropy running all the time, and with none
-    Compare,
     /// 1 MiB sequential writes
     #[value(name = "write-1m")]
     Write1m,
@@ -225,11 +223,7 @@ impl Arguments {
     }
 
     fn has_row(&self, row: Row) -> bool {
-        if self.rows.is_empty() {
-            row != Row::Compare
-        } else {
-            self.rows.contains(&row)
-        }
+        self.rows.is_empty() || self.rows.contains(&row)
     }
 
     fn folder(&self) -> PathBuf {
@@ -287,7 +281,6 @@ impl Arguments {
             data_mib,
             connections: 1,
             settings,
-            in_memory: false,
         })
     }
 

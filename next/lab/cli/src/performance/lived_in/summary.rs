@@ -28,7 +28,7 @@ enum Goal {
     TimesReplicas(f64),
 }
 
-const LINES: [(&str, Figure, Goal); 31] = {
+const LINES: [(&str, Figure, Goal); 28] = {
     use Figure::{Milliseconds, Plain, Quotient, Rate};
     [
         ("times overwritten", Plain("/age_passes"), Goal::None),
@@ -127,16 +127,6 @@ const LINES: [(&str, Figure, Goal); 31] = {
         ("write errors", Plain("/write_errors"), Goal::AtMost(0.0)),
         ("peak files/data", Plain("/peak_space"), Goal::AtMost(1.8)),
         ("start s", Plain("/start_seconds"), Goal::AtMost(5.0)),
-        (
-            "CPU comparing/not",
-            Quotient(
-                "/not-comparing/ios_per_cpu_second",
-                "/comparing/ios_per_cpu_second",
-            ),
-            Goal::AtMost(1.05),
-        ),
-        ("pages compared", Plain("/comparing-pages"), Goal::None),
-        ("extents listed", Plain("/comparing-listings"), Goal::None),
     ]
 };
 

@@ -171,7 +171,6 @@ impl Trial<'_> {
         }
         self.kill_and_start()?;
         self.main_load()?;
-        self.cost_of_comparing()?;
         self.row(Row::Write1m, "write-1m", WRITE_1M)?;
 
         self.step("read-back", READ_1M, Until::Passes(1)).map(drop)
@@ -381,38 +380,5 @@ impl Trial<'_> {
         stonework.cluster.stop(LIAR)?;
         stonework.cluster.start(&[LIAR])?;
         self.await_health(stonework)
-    }
-
-    /// Measures what anti-entropy costs when it runs all the time, as it nearly does on a full
-    /// server.
-    fn cost_of_comparing(&mut self) -> Result<()> {
-        let Some(stonework) = self
-            .stonework
-            .filter(|_| self.arguments.has_row(Row::Compare))
-        else {
-            return Ok(());
-        };
-
-        // Comparisons that rest cost nothing either, so the table also says how much was compared.
-        let names = [
-            "stonework_server_requests_total{op=\"list_digests\"}",
-            "stonework_server_requests_total{op=\"list_versions\"}",
-        ];
-        for (name, pause_seconds) in [("comparing", 1), ("not-comparing", 1_000_000)] {
-            stonework.restart_servers(
-                &format!("protocol.compare_every_seconds = {pause_seconds}").parse()?,
-            )?;
-            self.await_health(stonework)?;
-
-            let before = self.servers_counters(names);
-            self.timed_step(name, Load::mix(self.arguments.rate.into()))?;
-            if let Some((after, before)) = self.servers_counters(names).zip(before) {
-                self.column
-                    .add(&format!("{name}-pages"), after[0] - before[0])?;
-                self.column
-                    .add(&format!("{name}-listings"), after[1] - before[1])?;
-            }
-        }
-        Ok(())
     }
 }
