@@ -10,6 +10,7 @@ import os
 import random
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, contextmanager
 from signal import SIGSTOP, SIGTERM
 
@@ -253,12 +254,18 @@ def liars_in_turn(c):
             # `attach` waits for a close, so only a restart can have its first reads answered without 2f servers.
             lie, restarts = random.choice(["stale", "zeros"]), random.random() < 0.4
             heir, unheard = gateway if restarts else other_gateway(c, "plain"), order[3 * c.f : (4 + restarts) * c.f]
-            with c.lying(first, lie), c.cut([heir], unheard), c.cut(first, c.servers):
+            with c.lying(first, lie), ExitStack() as deafness, c.cut(first, c.servers), ThreadPoolExecutor(1) as pool:
+                deafness.enter_context(c.cut([heir], unheard))
                 if restarts or random.random() < 0.5:
                     late_appends.close()
                     time.sleep(0.3)
-                c.start(gateway) if restarts else c.hand_over("plain")
-                # Beside a liar and servers that are cut off there may be no quorum, so a read may wait.
+                takeover = None if restarts else pool.submit(c.hand_over, "plain")
+                # Beside a liar and servers that are cut off there may be no quorum, so a close or a read may wait.
+                # Such a close must then end beside the liar alone.
+                if takeover and wait([takeover], 20).not_done:
+                    c.say(f"the close waits beside {first}, so {heir} now hears {unheard}")
+                    deafness.close()
+                takeover.result() if takeover else c.start(gateway)
                 waiting = c.hung(reads := [(c.holder("plain"), READ, *write[2:]) for write in writes], patience=3, width=8)
         claim = f"{first} were `{lie}`, {unheard} unheard, {forgetful} rolled back, and {len(waiting)} reads waited"
         hung = c.must_end("P9", claim, reads)
