@@ -42,6 +42,7 @@ All three were linearizable. The writes in flight did not fit in the small log. 
 | 2047906488, 2047914656 | The judge took a process that had only asked for records for a deposed holder, and cut off its queued writes. |
 | 2047934504, 2048027948 | A joiner's rows went back to before it joined, and it discarded sound pieces. It now waits for its admission. |
 | 1002047900280 | A trim of 8 PiB in a log without room looked at 4 GiB in each round. |
+| 1003597330994 | A slow read went on below its candidate, and found a backdated entry of a liar that had been attached meanwhile. Later reads rightly returned a correct write from before that attachment. The judge dated a liar's write from its attachment, and now also from the start of a read that returns it. |
 
 ## A departed client's write, while space is won back
 
