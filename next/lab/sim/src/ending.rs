@@ -20,6 +20,9 @@ const PATIENCE: Duration = Duration::from_secs(300);
 /// How long a cluster is given that may stall for good.
 const SHORT_PATIENCE: Duration = Duration::from_secs(8);
 
+/// How long the manager bears with a holder whose litter holds up a rebuild.
+const HOLDER_GRACE: Duration = Duration::from_secs(180);
+
 impl World {
     /// Calms the network, lets a new holder read everything, and looks for leaks.
     pub fn finish(&mut self) -> Result<(), Violation> {
@@ -104,7 +107,7 @@ impl World {
     ) -> Option<()> {
         let may_stall = self.setup.loses_logs;
         let deadline = self.now + if may_stall { SHORT_PATIENCE } else { PATIENCE };
-        let mut pause = Duration::from_millis(10);
+        let (end_of_grace, mut pause) = (self.now + HOLDER_GRACE, Duration::from_millis(10));
         loop {
             self.run_for(pause);
             self.check_holders();
@@ -119,6 +122,9 @@ impl World {
             }
             self.heartbeats(true);
             self.notify();
+            if self.now > end_of_grace {
+                self.with_manager(|manager| manager.is_littered().then(|| manager.settle()));
+            }
             pause = (pause * 2).min(Duration::from_secs(3));
         }
     }

@@ -446,6 +446,18 @@ impl Manager {
         self.context.spawn(work).detach();
     }
 
+    /// Whether a lying user has left a correct member no room in the quota for what it must rebuild.
+    pub fn is_littered(&self) -> bool {
+        let (volume, judge) = (&self.rows.borrow().volume, self.judge.borrow());
+        let lacks_room = |((group, server), status): (&(GroupId, ServerId), &ShareStatus)| {
+            let quota_parts = volume.share(*group).map_or(u64::MAX, |it| it.quota_parts);
+            !judge.faulty.contains(server)
+                && status.lacking_parts > quota_parts.saturating_sub(status.stored_parts)
+        };
+        (volume.user).is_some_and(|user| judge.lying_hosts.contains(&user.key))
+            && self.statuses.borrow().iter().any(lacks_room)
+    }
+
     pub fn handle_report(&self, server: ServerId, report: MemberReport) -> Option<Orders> {
         if !self.is_ready() {
             return None;

@@ -1,5 +1,6 @@
 //! What a lying or deaf host, or a server that lies about its size, can do to the others' space.
 
+use stonework_control::message::AdminRequest;
 use stonework_map::{Afterwards, Commit, Incarnation, Mark, Petition};
 use stonework_task::Task;
 use stonework_volume::{Error, Reply, Request};
@@ -329,4 +330,27 @@ fn a_server_that_claims_half_a_disk_does_not_halve_the_cluster() {
     world.run(5 * SECOND);
     world.create_on(A, "v", 1024 * MIB);
     assert!(world.fill(A, "v", 64, 1).is_ok(), "a liar was believed");
+}
+
+#[test]
+fn a_holder_whose_litter_keeps_a_member_from_rebuilding_is_deposed() {
+    let set_rate = |world: &mut World, bytes_per_second| {
+        (world.admin(AdminRequest::SetRebuildRate { bytes_per_second })).unwrap();
+        world.run(2 * SECOND);
+    };
+    let mut world = small_world();
+    world.create_on(A, "v", 4 * MIB);
+    set_rate(&mut world, Some(4096));
+    world.kill(0);
+    world.fill(A, "v", 4, 2).unwrap();
+    world.commit(A, "v");
+    world.start(0);
+    world.run(20 * SECOND);
+    (1..=16).for_each(|round| world.litter_from(A, "v", round << 32));
+    set_rate(&mut world, None);
+
+    world.run(HOLDER_GRACE / 2);
+    assert!(!world.is_whole(0));
+    world.run(HOLDER_GRACE);
+    assert!(world.is_whole(0), "{}", world.describe());
 }

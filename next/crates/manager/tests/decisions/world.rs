@@ -720,10 +720,15 @@ impl World {
 
     /// Has the host fill its volume's quota with segments that nothing names.
     pub fn litter(&mut self, host: usize, name: &str) {
+        self.litter_from(host, name, 1 << 32);
+    }
+
+    /// Litters from this number on. The last segment is stored only by the members that still have room.
+    pub fn litter_from(&mut self, host: usize, name: &str, number: u64) {
         let credentials = self.credentials(name);
         let mark = Mark {
             generation: credentials.volume.generation,
-            number: 1 << 32,
+            number,
         };
         let context = self.hosts[host].driver.context().clone();
         let segments = Segments::new(&Session::new(&context, credentials), &Peers::new(&context));

@@ -334,3 +334,19 @@ fn a_volume_is_closed_after_its_quota_has_fallen_below_what_a_liar_has_stored() 
         });
     });
 }
+
+#[test]
+fn a_replacement_ends_although_a_liars_litter_leaves_a_member_no_room_to_rebuild() {
+    Story::tell_with(small_quota(), |story| {
+        story.replace(5, 6);
+        let liar = story.lying_holder();
+        story.lie(liar, async |liar| {
+            for number in 0..24 {
+                liar.store(100 + number, 8, &Spread::omitting(1..7)).await;
+            }
+            let committed = liar.store(2, 7, &Spread::omitting([0])).await;
+            liar.commit(3, &[&committed]).await;
+        });
+        story.corrupt(1, Lie::Silent);
+    });
+}
