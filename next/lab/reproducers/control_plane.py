@@ -759,6 +759,9 @@ def revocation_undone():
     cluster = Cluster(gateways=0)
     cluster.run("volume", "create", "v", "--size", "4M")
     cluster.run("join", cluster.run("token", "admin", "thief"), "--dir", cluster.path("thief"))
+    # A manager on a copy forgets the admins that its configuration does not list.
+    first, thief = (cluster.run("key", "show", cluster.path(it)) for it in ("admin.key", "thief/admin.key"))
+    cluster.edit("manager.toml", lambda text: text.replace(f'"{first}"', f'"{first}", "{thief}"'))
     return is_undone(cluster, ["revoke", "thief"], lambda: cluster.attempt("status", admin="thief/admin.toml")[0])
 
 
