@@ -35,7 +35,7 @@ def move_on(c, name, server):
 
 def recover(c, name, volume_id, generation):
     with c.phase("recovering", "steady"):
-        c.expect_soon(lambda: "recover" in c.attempt("status").stdout, "status says that the manager recovers")
+        c.expect_soon(lambda: "recovers" in c.attempt("status").stdout, "status says that the manager recovers")
         c.expect(c.health() != "ok", "health is not ok meanwhile")
         c.expect_refusal("it refuses changes", "volume", "create", "early", "--size", "8M")
         time.sleep(5)
@@ -239,7 +239,7 @@ def only_the_key(c):
         for name in managers:
             c.edit(c.config(name), "^endpoints", 'prefix = "/empty"\nendpoints')
         c.start(*managers)
-        c.expect_soon(lambda: "recover" in c.attempt("status").stdout, "status says that the manager recovers")
+        c.expect_soon(lambda: "recovers" in c.attempt("status").stdout, "status says that the manager recovers")
         time.sleep(10)
         c.do("manager", "resume")
         c.heal()

@@ -331,7 +331,7 @@ def lose_state(c, instead=None):
 
 
 def is_recovering(c):
-    return "recover" in " ".join(c.status()["reasons"])
+    return "recovers" in " ".join(c.status()["reasons"])
 
 
 def resume(c, promise, claim):
