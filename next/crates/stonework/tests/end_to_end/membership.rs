@@ -524,8 +524,9 @@ fn a_drain_ends_without_force_beside_a_member_that_reports_but_serves_nobody_and
         usage,
         ..HeartbeatReport::default()
     };
-    let mut lie = || drop(manager.heartbeat(report.clone()).unwrap());
-    lie();
+    let mut lie = || manager.heartbeat(report.clone());
+    // The manager takes no restart just after a change of the server's capacity.
+    eventually("the manager hears the liar", || lie().is_ok());
 
     cluster
         .admin()
@@ -533,7 +534,7 @@ fn a_drain_ends_without_force_beside_a_member_that_reports_but_serves_nobody_and
         .drain_server("server-0", true)
         .unwrap();
     eventually("the drain has ended", || {
-        lie();
+        lie().unwrap();
         server(cluster, "server-0").state == ServerState::Drained
     });
 
