@@ -363,13 +363,17 @@ impl Liveness {
     }
 
     /// Whether the member is whole, and cannot have lost or missed what no commit has yet. Nothing rebuilds
-    /// that, so a server that has been away counts as faulty until the volumes have left their logs.
+    /// that, so a server that has been away counts as faulty until the volumes have left their logs. So
+    /// does a joiner until its move has ended, which takes a commit of each volume.
     pub(crate) fn is_in_sync(&self, registry: &Registry, server: ServerId, group: &Group) -> bool {
+        let is_joining = (group.former.iter().chain(&group.abandoned))
+            .any(|it| group.members[usize::from(it.position)].endpoint.server == server);
         let may_lack_writes = |id: &VolumeId| {
             let entry = &registry.volumes[id];
             let is_in_log = !entry.record.is_idle() && entry.record.log.seat_of(server).is_some();
             is_in_log && !self.speaks_for(registry, server, &entry.record)
                 || entry.is_exposed() && self[server].returns.is_some()
+                || is_joining && !entry.record.is_idle()
         };
         self.is_whole(registry, server, group)
             && !registry

@@ -131,6 +131,22 @@ fn no_group_or_server_is_in_sync_while_a_dead_holders_log_has_lost_a_disk() {
 }
 
 #[test]
+fn a_joiner_is_not_in_sync_while_it_lacks_uncommitted_segments() {
+    let mut world = World::with_volume(6);
+    world.write(A, "v", MIB, MIB, 2).unwrap();
+    world.kill_host(A);
+    world.kill(0);
+    world.add_server("spare");
+    let name = world.server_views()[0].name.clone();
+    (world.admin(AdminRequest::RemoveServer { name, force: true })).unwrap();
+    world.run_until(|world| world.group_of("v").contains(&6));
+    world.run(3 * SECOND);
+
+    let joiner = world.server_views().pop().unwrap();
+    assert!(joiner.in_sync_groups < joiner.groups, "{joiner:?}");
+}
+
+#[test]
 fn after_a_check_any_2f_servers_can_go_even_if_another_has_missed_a_segment_unseen() {
     let mut world = World::with_volume(6);
     world.servers[5].is_deaf = true;
