@@ -67,6 +67,18 @@ The smaller writes and segments rest on single runs, and the width of the bulk l
 | … p99.9 of reads, ms | 18, 7.5, 53 | 14, 29, 18 |
 | … p99.9 of writes, ms | 26, 11, 61 | 16, 63, 20 |
 
+Since the host had disturbed four of those six runs, the small reads and the main load were timed once more, with `--rows read-4k,mix --duration 15` and 80 s of ageing (1.0 to 1.3 passes).
+
+| | 1c2f3c5 | 0c57bf5d |
+|---|--:|--:|
+| seconds that the cores waited for the host | 158, 0.2, 0.3 | 134, 0.5, 0.7 |
+| 4 KiB reads, thousands a second | 21, 33, 29 | 87, 88, 86 |
+| the main load, I/Os for each CPU-second | 1,067, 1,414, 1,300 | 1,264, 1,266, 1,166 |
+| … p99.9 of reads, ms | 1,166, 6.1, 17 | 15, 14, 16 |
+| … p99.9 of writes, ms | 1,190, 11, 34 | 18, 18, 207 |
+
+The medians of the CPU give 0.97, but both undisturbed turns give **0.90, so level CPU is missed.** The writes' usual tail fell from 371 ms to about 20. The cause of the 207 ms is not known.
+
 ## Wrong guesses
 
 - **That the hottest volume outran its cleaner.** The trace showed the colder ones starving.
