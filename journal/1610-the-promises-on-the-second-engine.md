@@ -64,6 +64,7 @@ Somebody who had written neither the product nor the check ran it, at a load of 
 **`two_sources` found a bug of the product, and failed again.** With one server dead, a second was given up, and the very next `server list` showed its successor as in sync. The story then killed a third.
 The successor stayed at 33% and 38% in its two groups for 150 s. By the code, a member was whole if its group had no *committed* part, and the volume was a second old.
 The open bug on that column said that it speaks of segments, but it was wrong for uncommitted segments too.
+With the fix 0692d015 the same seed passed nine times of nine, and the other two runs of `moves` passed. A server's own metric still has the bug.
 
 **`audit-abuse` timed out, and its cause is not proven.** On full disks a write of new blocks waited for 20 s, and its client was killed. A new connection then did not read 448 MiB in 20 s.
 Five writes of a shared volume waited for up to 22 s meanwhile, while two other volumes ran as usual. Seven replays of that story alone, with a timer, took 2.6 to 10.9 s for the reads, so the load may be to blame.
