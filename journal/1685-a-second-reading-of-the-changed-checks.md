@@ -68,3 +68,18 @@ Most concern half-committed writes, sources, budgets and the ballast, which are 
 | N304, N911, N1320, N1386, N1411 | no | not known |
 
 **Not read against their predecessors:** the fuzz targets, the lying clients' other modes, and the unit tests of the ledger of writes and of slow links.
+
+## Later changes
+
+Each was read by someone other than its author.
+
+| check | what changed | verdict |
+|---|---|---|
+| `fence_is_a_pause.py twin` | A paused twin keeps the volume, and the first process reopens only once that has stopped. | **Narrower, under no exception:** if the twin is dead, the first process needs a restart. |
+| the simulator's `record_read` | A liar's write may date from the start of a read that spans the liar's attachment. | **Looser** in that case ([1687](1687-two-stalls-among-fresh-seeds.md)). |
+| the simulator's judge, on `Body::Records`; its manager, on `Share` and on litter | They follow the product. | As strict. |
+| `sharer_without_manager.py` | Calls may wait while the close has no manager. | P43's exception. |
+| `control_plane.py old-copy-reuses-id` and `revocation-undone` | New set-ups. | As strict. |
+| `stalled_group.py deep`, the fleet's placement, a liar's first heartbeat | Races in their set-ups. | No assertion changed. |
+| `liars_in_turn`, `is_recovering` | The story had left no quorum; a word matched a server's name. | The checks were wrong. |
+| the benchmark's rows `intake` and `verification` | Deleted with the crash-only build. | **No successor,** so P17 is unmeasured. |
