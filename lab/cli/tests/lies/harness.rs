@@ -119,6 +119,10 @@ impl Guest {
         self.verify(disk);
     }
 
+    pub fn overwrite_all(&mut self, disk: &mut Disk) {
+        self.0.sweep(disk, nbd::Command::Write).unwrap();
+    }
+
     pub fn verify(&mut self, disk: &mut Disk) {
         self.0.check(disk);
     }
