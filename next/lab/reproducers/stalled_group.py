@@ -42,9 +42,8 @@ with Cluster(servers=12, gateway_toml="workers = 1") as c:
     # The connections stay open, since a new one waits for the writes of a closed one.
     guest, reader = Nbd(stalled), Nbd(stalled)
     assert not any(guest.write(M, b"B" * 4096) for _ in range(100))
-    if "deep" in sys.argv:
-        # Its writes are so small that a commit may miss the paused servers' groups, and move them to a new log.
-        c.pause("manager")
+    # A commit that missed the paused servers' groups would move the volume to a new log, and end the stall.
+    c.pause("manager")
     stall_the_log(c)
     assert not ends(guest, lambda it: it.write(M, b"B" * 4096), 3)
 
