@@ -532,3 +532,20 @@ and [the glossary](../docs/glossary.md) defines the present terms.
 | [1575](1575-a-review-of-full-disks.md) | A review of full disks |
 | [1580](1580-upgrading-stored-data.md) | Upgrading stored data |
 | [1581](1581-a-review-of-the-second-manager.md) | A review of the second manager |
+| [1600](1600-torture-for-logs-commits-and-closes.md) | Torture for logs, commits and closes |
+| [1610](1610-the-promises-on-the-second-engine.md) | The promises on the second engine |
+| [1620](1620-repair-beyond-f-faults.md) | Repair beyond f faults |
+| [1630](1630-winning-space-back.md) | Winning space back, and a search of full clusters |
+| [1640](1640-claims-and-resting-standbys.md) | One process for an attachment, and a standby that rests |
+| [1641](1641-three-repeated-writes.md) | Three ways in which a client repeats a write |
+| [1650](1650-lying-clients-on-real-processes.md) | Lying clients on real processes |
+| [1651](1651-hosts-take-turns.md) | Hosts take turns |
+| [1660](1660-what-a-copy-of-the-manager-may-trust.md) | What a copy of the manager's state may trust |
+| [1670](1670-cleaning-ahead-of-the-guest.md) | Cleaning ahead of the guest |
+| [1680](1680-review-of-the-protocol.md) | A review of the protocol |
+| [1681](1681-a-second-review-of-full-disks.md) | A second review of full disks |
+| [1682](1682-review-of-the-managers-restore.md) | A review of the manager's restore |
+| [1685](1685-a-second-reading-of-the-changed-checks.md) | A second reading of the changed checks |
+| [1686](1686-stalls-that-the-long-checks-found.md) | Stalls that the long checks found |
+| [1687](1687-two-stalls-among-fresh-seeds.md) | Two stalls among fresh seeds |
+| [1690](1690-a-whole-tree-before-the-swap.md) | A whole tree before the swap |

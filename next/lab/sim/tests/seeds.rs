@@ -33,3 +33,12 @@ fn the_first_shared_seeds_break_no_promise() {
         panic!("seed {seed}: {violation}");
     }
 }
+
+/// An open bug, whose cause is not known.
+#[test]
+#[should_panic(expected = "a call of node 14 does not end")]
+fn a_client_whose_catalog_reads_are_all_refused_ends_its_call() {
+    if let Some((seed, violation)) = search(5881083578..5881083579, 1).first() {
+        panic!("seed {seed}: {violation}");
+    }
+}
