@@ -5,7 +5,7 @@ Both volumes can still be read, and the second written, by the same worker. That
 of writes in flight to the first. The control is 7 MiB.
 
 With the argument `deep`, a read comes behind 1,024 stalled writes on their own connection. With `beside`, it comes on
-another connection, while stalled writes fill their volume's share of the gateway's memory.
+another connection, while stalled writes fill their volume's share of the gateway's memory. Only with `managed` does a manager run.
 """
 
 import urllib.request
@@ -43,9 +43,12 @@ with Cluster(servers=12, gateway_toml="workers = 1") as c:
     guest, reader = Nbd(stalled), Nbd(stalled)
     assert not any(guest.write(M, b"B" * 4096) for _ in range(100))
     # A commit that missed the paused servers' groups would move the volume to a new log, and end the stall.
-    c.pause("manager")
+    if "managed" not in sys.argv:
+        c.pause("manager")
     stall_the_log(c)
-    assert not ends(guest, lambda it: it.write(M, b"B" * 4096), 3)
+    replies = []
+    if ends(guest, lambda it: replies.append(it.write(M, b"B" * 4096)), 3):
+        assert "managed" in sys.argv and replies == [0], replies
 
     if "deep" in sys.argv:
         guest.s.sendall((Nbd.head(WRITE, 2 * M, 1) + b"C") * 1024)
