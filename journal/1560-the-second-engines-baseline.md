@@ -97,3 +97,5 @@ Next to try: quotas that follow each volume's rate of overwrites; the cleaner's 
 
 - **That half a pass of ageing shows the steady state.** It showed 10.6 network bytes for a small write, not 13.7, and tails of a half or less.
 - **That the index's worst-case reserve takes most of the spare room.** It was 9 to 13 parts, held twice, of about 300.
+
+The baseline is commit 8b9431f6, tagged `second-engine-baseline`.

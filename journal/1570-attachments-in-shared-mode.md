@@ -24,7 +24,7 @@ Only the last of each table was built. None was timed against the others.
 | Treat it as a sharer | `export --live` would make its writes of less than a sector fail, and a crashed gateway's entry could surface over a later write. |
 | It patches sectors itself, one change at a time, and has the log closed whenever it opens the volume | Chosen. Guests write whole sectors, so the slow path is rare. |
 
-A sharer's write must be whole sectors even while it is alone, so that no program comes to depend on the mode. Its gateway keeps the first engine's [ledger](1500-a-sharers-write-sent-again.md). A discard still empties only whole blocks, since the guide promises that of the other bytes.
+A sharer's write must be whole sectors even while it is alone, so that no program comes to depend on the mode. Its gateway keeps the first engine's [ledger](first-engine/1500-a-sharers-write-sent-again.md). A discard still empties only whole blocks, since the guide promises that of the other bytes.
 
 A petition for a shared log is answered at once, and not held until there is one. A held call takes one of a runtime's 32 threads, and the holder whose commit it awaits may need the same threads.
 

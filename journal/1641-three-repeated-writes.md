@@ -1,6 +1,6 @@
 # Three ways in which a client repeats a write
 
-[Journal 1507](1507-attempts-on-eight-fixes.md) left three schedules in which X is written, replaced by Y, and comes back.
+[Journal 1507](first-engine/1507-attempts-on-eight-fixes.md) left three schedules in which X is written, replaced by Y, and comes back.
 
 ## A sharer that uses two connections: closed
 

@@ -18,7 +18,7 @@ No mode made readers disagree. These broke another promise:
 | what a user would have seen | cause | fix |
 |---|---|---|
 | After a neighbour had hoarded, a quiet guest's first write hung while no manager ran | The neighbour's need took every holder's spare quota, and only a commit gave it back | The manager asks for that commit after 5 quiet seconds |
-| A gateway with a limit of 800 MiB had 807 after 2.4 GiB of writes, beside a slow rack | [1300](1300-slow-links-take-a-gateways-memory.md): each link kept 32 MiB that nobody awaited | A link gets 512 KiB at a time. What waits behind it is dropped under pressure if no task awaits it. The gateway then had 376 MiB after 4.1 GiB, in one run |
+| A gateway with a limit of 800 MiB had 807 after 2.4 GiB of writes, beside a slow rack | [1300](first-engine/1300-slow-links-take-a-gateways-memory.md): each link kept 32 MiB that nobody awaited | A link gets 512 KiB at a time. What waits behind it is dropped under pressure if no task awaits it. The gateway then had 376 MiB after 4.1 GiB, in one run |
 | One key could pin 128 frames of 8 MiB at a server (by reading) | Frames are charged once they are whole, and the longest had grown eightfold | At most eight frames of a key may be over 2 MiB |
 | A throw-away key could have signatures checked for as long as its link stayed (by reading) | The rule of 0.1 had been lost | A forgery closes an unknown peer's link |
 

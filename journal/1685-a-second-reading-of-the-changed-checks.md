@@ -83,3 +83,19 @@ Each was read by someone other than its author.
 | `stalled_group.py deep`, the fleet's placement, a liar's first heartbeat | Races in their set-ups. | No assertion changed. |
 | `liars_in_turn`, `is_recovering` | The story had left no quorum; a word matched a server's name. | The checks were wrong. |
 | the benchmark's rows `intake` and `verification` | Deleted with the crash-only build. | **No successor,** so P17 is unmeasured. |
+
+## Four files, read again
+
+Someone else compared these with 1c2f3c5, at 11cc0c81, by reading. No limit of patience changed.
+
+| file | what changed | verdict |
+|---|---|---|
+| `pending_budget.rs`, now `hoarders.rs` | The four tests keep their assertions and their 30, 60 and 120 s. Hoarders must now have been refused, and the guest writes and checks 256 MiB for 8. | As strict in its verdicts. **Narrower in its attack:** volumes of 4 MiB for 4 GiB, as above, and no hoard is aimed at only some servers. |
+| `nbdkit.rs` | Each of two clients has a server of its own. | As strict. It tests the load generator, with the same faults and assertions. |
+| `manager_stories.py` | `spoiled_opens` counts a renamed line of the log. `late_reports` reads the shared volume through a holder. `is_recovering` matches "recovers". | As strict, but for P19's exception. `resume` still fails if the manager does not say that it recovers. |
+| `stories.py`: `two_f` | Sharers and restarted gateways may wait, and m − 1 servers may answer. It adds reads of detached volumes. | P6's and P19's exceptions. The judge still sees every answer. |
+| `stories.py`: `sharers` | It begins on an empty log, and its first load only reads. | **Looser than P43's exception needs:** sharers still write without a manager, but none has a write in flight as it dies. `without_manager` and `hot_blocks` are new, and write for longer. |
+| `stories.py`: `liars_in_turn` | After 20 s a waiting heir hears the servers that were cut off. | The old form left no quorum. But the new one does so without proving that, so a close that needs over 20 s with a quorum would pass. |
+| `stories.py`: `refusals` | A sharer's bad requests are of 256 bytes for 512, and its trim is no longer one. | It follows P49. A shared volume of sectors is now in the record. |
+| `stories.py`: `guests` | P13 counts all written pages, and P14 has moved to `round_trips`. | Stricter. |
+| `stories.py`: `turns_staged`, `full_and_forgetful`, `control` | New steps and files for the same faults. | As strict. The planted record for P40 follows its exception. |

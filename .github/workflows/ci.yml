@@ -43,5 +43,8 @@ jobs:
       options: --init --security-opt seccomp=unconfined
     steps:
       - uses: actions/checkout@v4
+        with:
+          # The test of the upgrade builds release 0.1 from the history.
+          fetch-depth: 0
       - run: git config --global --add safe.directory "$GITHUB_WORKSPACE"
       - run: ${{ matrix.command }}

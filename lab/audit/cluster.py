@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import random
 import re
 import signal
 import subprocess
@@ -38,6 +39,8 @@ def wait_until_sigterm_is_caught(process):
 
 class Cluster:
     volumes, volume_bytes, store_settings = VOLUMES, 32 << 20, ""
+    # A loopback address of its own lets the cluster run beside other tests.
+    host = f"127.{random.randrange(1, 255)}.{random.randrange(256)}.{random.randrange(1, 255)}"
 
     def __init__(self, directory, port, code):
         self.directory, self.code = Path(directory).resolve(), code
@@ -50,7 +53,7 @@ class Cluster:
         self.admin, self.exports = "manager/admin.toml", {}
 
     def address(self):
-        return f"127.0.0.1:{next(self.ports)}"
+        return f"{self.host}:{next(self.ports)}"
 
     def advertise(self, name):
         """Where others reach a server or the manager."""
@@ -238,6 +241,23 @@ class Cluster:
         yield
         record.mark(self.history, "holder", volume, self.addresses[heir])
         self.holders[volume] = heir
+
+    def roll_back_everything(self):
+        """No system survives this. A manager that remembered would refuse the old disks, so it goes back too, in its very same files."""
+        self.kill(*(nodes := [*self.servers, "g0", "g1", "manager"]))
+        for name in *self.servers, "manager":
+            self.run("cp", "-aT", self.directory / name / "old", self.disk(name), check=True)
+        self.start(*nodes)
+
+    def hold_shared_volume(self):
+        """Only a holder is sure to read without 2f servers. The load must not run meanwhile."""
+        self.do("volume", "detach", "shared")
+        self.do("volume", "attach", "shared", "--node", self.holders["shared"])
+
+    def share_again(self):
+        self.do("volume", "detach", "shared")
+        for gateway in "g0", "g1":
+            self.do("volume", "attach", "shared", "--node", gateway, "--mode", "shared")
 
     def heal(self):
         self.do("status", "--wait-ok", PATIENCE_SECONDS)

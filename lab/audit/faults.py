@@ -52,7 +52,7 @@ def no_quorum(c):
     with c.phase("m servers", "no-writes"):
         c.expect_soon(lambda: c.health() == "unavailable", "health is unavailable without a quorum")
         c.kill(c.servers[c.m - 1])
-    with c.phase("m-1 servers", "no-answers"):
+    with c.phase("m-1 servers", "no-writes"):
         c.expect(not c.qemu_io("g0", "shared", "read 0 1M", seconds=3), "a new reader gets nothing")
         # It has fewer than m others to catch up from, so it must not make a quorum.
         c.start(c.servers[c.m - 1])
@@ -95,17 +95,13 @@ def old_and_empty_disks(c):
 def all_disks_rolled_back(c):
     """No system survives this, so the check must fail."""
     with c.phase("every disk rolled back at once", "any"):
-        c.kill(*c.servers)
-        for name in c.servers:
-            shutil.copytree(c.disk(name), c.directory / name / "old")
-        c.start(*c.servers)
+        c.kill(*c.servers, "manager")
+        for name in *c.servers, "manager":
+            c.run("cp", "-a", c.disk(name), c.directory / name / "old", check=True)
+        c.start(*c.servers, "manager")
         c.settle()
         c.stop("load")
-        c.kill(*c.servers)
-        for name in c.servers:
-            shutil.rmtree(c.disk(name))
-            (c.directory / name / "old").rename(c.disk(name))
-        c.start(*c.servers)
+        c.roll_back_everything()
         c.heal()
 
 
@@ -121,7 +117,7 @@ def flip_bits(directory, flips):
 
 def rot(c):
     with c.phase("rot under a running server", "steady"):
-        # This moves fresh writes from the journal, where rot costs nothing, to their cells. It also resets the count.
+        # This resets the count.
         c.do("scrub")
         flip_bits(c.disk("s1"), 30)
         c.expect(c.ask("scrub")["damaged"] > 0, "a scrub finds the rot")
@@ -148,9 +144,9 @@ def full_disks(c):
         c.attach("hog", "g1")
         taken = next(i for i in range(64) if not c.qemu_io("g1", "hog", f"write -P {i + 1} {32 * i}M 32M"))
         c.expect_soon(lambda: c.health() != "ok", f"health is not ok with full disks, after {32 * taken} MiB")
-        c.expect(
-            c.qemu_io("g1", "hog", *(f"read -P {i + 1} {32 * i}M 32M" for i in range(taken))), "full disks lose nothing"
-        )
+        # A limit for all the reads together would judge the machine's speed.
+        reads = (f"read -P {i + 1} {32 * i}M 32M" for i in range(taken))
+        c.expect(all(c.qemu_io("g1", "hog", read, seconds=10) for read in reads), "full disks lose nothing")
         c.record("read-all")
         c.do("volume", "delete", "hog", "--force")
         c.settle()
@@ -161,6 +157,7 @@ def full_disks(c):
 def reads_without_2f(c):
     with c.phase("reads without 2f servers", "patient"):
         c.stop("load")
+        c.hold_shared_volume()
         c.heal()
         c.do("throttle", "4M")
         c.kill("s0")
@@ -172,7 +169,9 @@ def reads_without_2f(c):
         c.kill(*(gone := c.servers[1 : 1 + 2 * c.f]))
         c.record("read-all")
         c.do("throttle", "off")
-        c.start(*gone, "load")
+        c.start(*gone)
+        c.share_again()
+        c.start("load")
         c.settle()
 
 
@@ -365,8 +364,8 @@ def bad_requests(c):
     """The history shows that none of these took effect."""
     size = 32 << 20
     requests = [
-        ("shared", nbd.WRITE, 512, 512),
-        ("shared", nbd.WRITE, 0, 4608),
+        ("shared", nbd.WRITE, 256, 256),
+        ("shared", nbd.WRITE, 0, 4352),
         ("small", 99, 0, 4096),
         ("small", nbd.READ, 0, 2**32 - 1),
     ]

@@ -10,6 +10,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from signal import SIGCONT, SIGSTOP
 
+from cluster import Broken
+
+AIMING_SECONDS = 30
+MAX_INTERRUPTED_CLOSES = 6
+
 
 def take_over(c, volume):
     """Returns the volume's new generation."""
@@ -35,8 +40,7 @@ def move_on(c, name, server):
 
 def recover(c, name, volume_id, generation):
     with c.phase("recovering", "steady"):
-        c.start("manager")
-        c.expect_soon(lambda: "recover" in c.attempt("status").stdout, "status says that the manager recovers")
+        c.expect_soon(lambda: "recovers" in c.attempt("status").stdout, "status says that the manager recovers")
         c.expect(c.health() != "ok", "health is not ok meanwhile")
         c.expect_refusal("it refuses changes", "volume", "create", "early", "--size", "8M")
         time.sleep(5)
@@ -71,10 +75,11 @@ def restore(c):
         (c.directory / "damaged").write_bytes(damaged)
         c.expect_refusal("a damaged back-up", "manager", "restore", "damaged", "--config", c.config("manager"))
         c.do("manager", "restore", "backup", "--config", c.config("manager"))
+        c.start("manager")
     recover(c, "later", *marks)
     c.expect_refusal("an admin who was revoked after the back-up", "volume", "list", admin="thief/admin.toml")
-    recovered = next(server["name"] for server in c.ask("server", "list") if server["name"].startswith("recovered"))
-    c.do("manager", "rename", recovered, "s50", "--domain", "rack-s50")
+    servers = {server["name"]: server["domain"] for server in c.ask("server", "list")}
+    c.expect(servers.get("s50") == "rack-s50", "a server that joined after the back-up has its name and its rack")
 
 
 def old_copy(c):
@@ -87,7 +92,8 @@ def old_copy(c):
         c.kill("manager", *c.servers)
         shutil.rmtree(c.disk("manager"))
         (c.directory / "copy").rename(c.disk("manager"))
-        c.start(*c.servers)
+        # A server that has restarted votes only once a manager has admitted it, which an outdated one must do too.
+        c.start(*c.servers, "manager")
         c.record("read-all")
     recover(c, "latest", *marks)
 
@@ -127,10 +133,15 @@ def move_to_etcd(c):
     return managers, list(members)
 
 
+def gauge(c, node, name):
+    page = urllib.request.urlopen(f"http://{c.metrics[node]}/metrics").read().decode()
+    return sum(float(line.split()[1]) for line in page.splitlines() if line.startswith(f"stonework_{name} "))
+
+
 def leader(c, managers):
     for name in itertools.islice(itertools.cycle(managers), 6000):
         with suppress(OSError):
-            if b"\nstonework_manager_leads 1" in urllib.request.urlopen(f"http://{c.metrics[name]}/metrics").read():
+            if gauge(c, name, "manager_leads"):
                 return name
         time.sleep(0.005)
 
@@ -144,6 +155,36 @@ def depose_each_leader_at_once(c, managers):
     for _ in range(6):
         c.kill(victim := leader(c, managers))
         c.start(victim)
+
+
+def read_without_majority(c, majority):
+    """Kills these members of etcd, and reads every volume while they are dead.
+
+    The load fills the shared log every few seconds, and a close that has begun waits for a manager (P43). If the gateway
+    shows such a close, the read must end once etcd is back, and the step is played again. Its first round aims at that.
+    """
+    is_closing = lambda: gauge(c, c.holders["shared"], "gateway_volumes_changing_logs")
+    shared = c.uri(c.holders["shared"], "shared")
+    deadline = time.monotonic() + AIMING_SECONDS
+    while not is_closing() and time.monotonic() < deadline:
+        time.sleep(0.005)
+
+    with ThreadPoolExecutor(1) as pool:
+        for _ in range(MAX_INTERRUPTED_CLOSES):
+            c.kill(*majority)
+            c.expect_refusal("without etcd's majority no manager answers", "volume", "list")
+            reading = pool.submit(c.record, "read-all", shared)
+            # So the gauge can only mean the shared volume.
+            c.record("read-all", *{*c.holder_uris()} - {shared})
+            while not reading.done() and not is_closing():
+                time.sleep(0.1)
+            if reading.done():
+                return reading.result()
+
+            c.start(*majority)
+            c.expect_soon(reading.done, "a close had begun, and the shared volume is read once etcd is back", 60)
+            reading.result()
+    raise Broken("the shared volume was never read without etcd's majority")
 
 
 def on_etcd(c):
@@ -195,9 +236,7 @@ def on_etcd(c):
             depose_each_leader_at_once(c, managers)
             commands_go_on(0)
             fail_in_turn(spaced=True)
-            c.kill(*members[:2])
-            c.expect_refusal("without etcd's majority no manager answers", "volume", "list")
-            c.record("read-all")
+            read_without_majority(c, members[:2])
             c.kill(members[2], *managers)
             c.start(*members, *managers)
             # A command waits for a leader, but not for managers that have yet to open their ports.
@@ -238,7 +277,7 @@ def only_the_key(c):
         for name in managers:
             c.edit(c.config(name), "^endpoints", 'prefix = "/empty"\nendpoints')
         c.start(*managers)
-        c.expect_soon(lambda: "recover" in c.attempt("status").stdout, "status says that the manager recovers")
+        c.expect_soon(lambda: "recovers" in c.attempt("status").stdout, "status says that the manager recovers")
         time.sleep(10)
         c.do("manager", "resume")
         c.heal()

@@ -34,6 +34,9 @@ FAULTS = {
     "fails a call": "error",
     "never answers a call": "progress",
 }
+# What an idle machine does in the three seconds of a recording. A torn block shows in one call of 250.
+LEAST_CALLS = 2500
+FAULTS_THAT_STOP_CALLS = "lets a dead write surface late", "never answers a call"
 
 
 def by_brute_force(accesses, value=0):
@@ -112,7 +115,8 @@ class FaultyDisk:
 
 
 async def record_on(fault, history):
-    server = await asyncio.start_server(FaultyDisk(fault).serve, "127.0.0.1", 0)
+    disk = FaultyDisk(fault)
+    server = await asyncio.start_server(disk.serve, "127.0.0.1", 0)
     record.mark(history, "volume", "v", UNIT, BLOCK, "exclusive")
     record.mark(history, "phase", fault, "no-answers" if fault == "answers without a quorum" else "patient")
     if fault == "ignores the fence":
@@ -122,9 +126,13 @@ async def record_on(fault, history):
             record.Guest(history, log, f"nbd://127.0.0.1:{server.sockets[0].getsockname()[1]}/v"),
             asyncio.Event(),
         )
-        asyncio.get_running_loop().call_later(3, stop.set)
+        loads = asyncio.gather(*(guest.load(3, 1000, stop) for _ in range(2)))
+        await asyncio.sleep(3)
+        while len(disk.tasks) < LEAST_CALLS and fault not in FAULTS_THAT_STOP_CALLS and not loads.done():
+            await asyncio.sleep(0.1)
+        stop.set()
         with contextlib.suppress(asyncio.TimeoutError):
-            await asyncio.wait_for(asyncio.gather(*(guest.load(3, 1000, stop) for _ in range(2))), 6)
+            await asyncio.wait_for(loads, 3)
 
 
 def judge_written_histories():

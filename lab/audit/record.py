@@ -46,7 +46,7 @@ def identify(volume, unit, first, data):
 def mark(history, what, *details):
     Path(history).mkdir(parents=True, exist_ok=True)
     with open(Path(history, "marks"), "a") as file:
-        print(json.dumps([time.monotonic(), what, *details]), file=file)
+        file.write(json.dumps([time.monotonic(), what, *details]) + "\n")  # in one write, since threads mark side by side
 
 
 def marks(history):

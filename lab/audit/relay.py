@@ -6,6 +6,7 @@ Usage: relay.py DIRECTORY NAME LISTEN UPSTREAM
 All nodes run on one machine, so an address does not say who is calling. The relay asks the kernel which process owns the
 other end of each connection, and finds that process's name in DIRECTORY/pids. What A sends to B is held back for as long
 as the file DIRECTORY/cuts/A-B exists. It is delivered afterwards, even if A has died meanwhile, as a slow network would.
+While the file DIRECTORY/cuts/A-B.slow exists, each connection carries only 1 MiB a second from A to B.
 """
 
 import os
@@ -20,6 +21,7 @@ from pathlib import Path
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST = 4, 20, 1
 INODE_OFFSET = 84
 CHUNK_BYTES = 256 << 10
+SLOW_BYTES_PER_SECOND = 1 << 20
 
 
 def peer_inode(link):
@@ -59,6 +61,8 @@ def pump(source, sink, cut):
             if not data:
                 break
             sink.sendall(data)
+            if os.access(f"{cut}.slow", os.F_OK):
+                time.sleep(len(data) / SLOW_BYTES_PER_SECOND)
 
     with suppress(OSError):
         sink.shutdown(socket.SHUT_WR)

@@ -8,7 +8,6 @@ It also shows that the check can fail. It asserts nothing on speed, and gives ea
 stonework and stonework-lab must be on the PATH.
 """
 
-import random
 import shutil
 import signal
 import sys
@@ -22,13 +21,7 @@ from cluster import PATIENCE_SECONDS, Cluster
 
 
 class SmallCluster(Cluster):
-    """It listens on a loopback address of its own, so that it can run beside other tests."""
-
     volume_bytes = 8 << 20
-    host = f"127.{random.randrange(1, 255)}.{random.randrange(256)}.{random.randrange(1, 255)}"
-
-    def address(self):
-        return f"{self.host}:{next(self.ports)}"
 
     def expect_soon(self, test, claim, seconds=None):
         super().expect_soon(test, claim, PATIENCE_SECONDS)

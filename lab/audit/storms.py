@@ -21,7 +21,7 @@ from cluster import PATIENCE_SECONDS, VOLUMES, Cluster
 MIB = 1 << 20
 WRITERS, ONLOOKER = ("g0", "g1"), "g2"
 BURST_WRITES = 48
-MOMENTS = "acknowledged", "half prepared", "half committed"
+MOMENTS = "acknowledged", "in the first round", "in the second round", "with a late commit"
 
 # A false list in a close is never named, so the stories that look for a liar's name leave that lie out.
 LIES = [*faults.SERVER_LIES, "overlist"]
@@ -57,7 +57,7 @@ class RelayedCluster(Cluster):
 
         # A command does not wait for a manager that has yet to open its port.
         deadline = time.monotonic() + PATIENCE_SECONDS
-        while "manager" in names and not self.health() and time.monotonic() < deadline:
+        while "manager" in names and "cannot reach" in self.attempt("status").stderr and time.monotonic() < deadline:
             time.sleep(0.1)
 
     def install(self):
@@ -170,7 +170,7 @@ def burst(c, gateway, volume, count=BURST_WRITES, then=lambda: None, meanwhile=N
         guest = record.Guest(c.history, log, c.uri(gateway, volume))
         connection = await guest.connect()
         units = connection.size // guest.unit
-        sizes = random.choices([1, 2, 16], [8, 2, 1], k=count)
+        sizes = random.choices([1, 2, 16, 256], [8, 2, 1, 1], k=count)
         writes = asyncio.gather(*(guest.call(connection, nbd.WRITE, random.randrange(units - n), n) for n in sizes))
 
         if meanwhile:
@@ -199,19 +199,22 @@ def fail_gateway(c, name, fate, undo):
 
 def fail_amid_writes(c, name, volume, moment, fail, undo):
     """Calls `fail` at the given moment in the life of a burst of writes. What the cuts hold back arrives after `undo`."""
+    if moment == "with a late commit":
+        undo.enter_context(c.cut([name], ["manager"], both_ways=False))
+        return burst(c, name, volume, meanwhile=lambda: (time.sleep(1.5), fail()))
     if moment == "acknowledged":
         return burst(c, name, volume, then=fail)
 
     unreached = random.sample(c.servers, random.randint(1, len(c.servers) - 1))
     with ExitStack() as answers:
-        if moment == "half prepared":
+        if moment == "in the first round":
             undo.enter_context(c.cut([name], unreached, both_ways=False))
         else:
             answers.enter_context(c.cut(c.servers, [name], both_ways=False))
 
         def meanwhile():
             time.sleep(0.3)
-            if moment == "half committed":
+            if moment == "in the second round":
                 undo.enter_context(c.cut([name], unreached, both_ways=False))
                 answers.close()
                 time.sleep(0.2)
@@ -297,7 +300,7 @@ def succession(c):
     """One holder fails with writes under way or just acknowledged, servers fail with it, and another takes its place."""
     volume = random.choice(c.exclusive)
     fate = random.choices(["killed", "paused", "cut off", "cut from the manager", "running"], [6, 2, 2, 1, 1])[0]
-    moment = random.choices(MOMENTS, [3, 1, 1])[0]
+    moment = random.choices(MOMENTS, [3, 1, 1, 1])[0]
     harm, lie, victims = random.choice(HARMS), random.choice(LIES), random.sample(c.servers, c.f)
     successors = ["force", "standby"] + ["restart"] * (fate == "killed") + ["sharer"] * 2 * (volume == "plain")
     successor = random.choice(successors)
@@ -498,7 +501,6 @@ def full_disks(c):
         with c.cut(c.servers, [old], both_ways=False):
             burst(c, old, "large", meanwhile=lambda: (time.sleep(1), fail_gateway(c, old, "killed", undo)))
 
-        # By then the servers have moved those writes out of their journals, so they take room.
         time.sleep(8)
         succeed(c, "large", "force")
 
@@ -520,13 +522,14 @@ def every_member_is_whole(c):
     """`ok` is only the cluster's own word. With 2f servers cut off, a read needs the piece of every other member."""
     with c.phase("reads without each 2f servers", "patient", 0):
         c.stop("load")
+        c.hold_shared_volume()
         c.heal()
         for first in range(len(c.servers)):
             with c.isolated(*(c.servers * 2)[first : first + 2 * c.f]):
                 c.record("read-all")
 
-        with c.isolated(*c.servers[c.m - 1 :]):
+        with c.isolated(*c.servers[2 * c.f :]):
             is_answered = c.qemu_io(c.holders["plain"], "plain", "read 0 4M", seconds=10)
-            c.expect(not is_answered, "the cuts are real: nothing is read from m-1 servers")
+            c.expect(not is_answered, "the cuts are real: nothing is read from 2f servers")
         c.heal()
         c.expect(c.qemu_io(c.holders["plain"], "plain", "read 0 4M", seconds=PATIENCE_SECONDS), "and then it is")

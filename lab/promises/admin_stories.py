@@ -240,6 +240,9 @@ def floods(c, verdict, is_control):
     for mode in "no-grant", "other-volume", "forged-tags":
         c.faulty.add(f"liar-{mode}")
         c.run("stonework-lab", "lie-client", "--admin", c.admin, "--keys", "keys", "--code", c.code, mode)
+    # `no-grant` also calls under a key that it has made up. A node of the cluster is listed by its name.
+    strangers = lambda: {suspect for suspect, _ in c.accusations() if re.fullmatch("[0-9a-f]{64}", suspect)}
+    c.faulty |= set(list(c.soon(strangers, 5))[:1])
 
     # A line's kind is its level, its target and the first words of its message.
     kind = lambda line: " ".join(re.sub(r"\S*[\d=]\S*", "", line).split()[:6])

@@ -17,8 +17,6 @@ from rig import MIB, PATIENCE_SECONDS, gateway_of
 from stories import HEAVY, LIES, other_gateway
 
 SO_MAX_PACING_RATE = 47
-# What a server charges for a pending version of a block of 4 KiB, at 4+2.
-BYTES_PER_VERSION = 1024 + 384
 
 
 def successors(c, before_last_write, pause):
@@ -231,7 +229,7 @@ def reconnects_behind_declared_proxy(c):
     return reconnects_behind_proxy(c, "behind_proxy = true\n")
 
 
-def standbys(c, are_commits_late=False):
+def standbys(c, are_appends_late=False):
     """A standby reads while its holder is killed under load, and beside f liars. It reads everything, takes over, and reads again."""
     c.is_relayed = True
     c.set_up(c.n)
@@ -248,14 +246,13 @@ def standbys(c, are_commits_late=False):
         with c.lying(liars, lie), ExitStack() as delay:
             loads = c.load([standby], depth=2), c.load([old], **{**HEAVY, "depth": 8}, reconnects=False)
             time.sleep(random.uniform(0.3, 1))
-            if are_commits_late:
-                # The tags are held back until every write has them, and the Commits that follow outlive their sender.
+            if are_appends_late:
+                # The answers are held back until every write waits for one, and the Appends that follow outlive their sender.
                 with c.cut(c.servers, [gateway], both_ways=False):
                     time.sleep(0.3)
                     delay.enter_context(c.cut([gateway], random.sample(c.servers, c.n - random.randint(0, c.f)), both_ways=False))
                 time.sleep(0.3)
             c.crash(gateway)
-            record.mark(c.history, "died", old.who)
 
             claim = f"the holder is killed under load, beside `{lie}`"
             # One stall is enough for the verdict. After it, the rounds go on for the sake of the record.
@@ -275,13 +272,13 @@ def standbys(c, are_commits_late=False):
     return "P39 P40 P41"
 
 
-def standbys_with_late_commits(c):
-    return standbys(c, are_commits_late=True)
+def standbys_with_late_appends(c):
+    return standbys(c, are_appends_late=True)
 
 
 def steward_fences(c):
     """A gateway is paused amid writes that have reached only some servers, until the steward has fenced it. It then goes on."""
-    c.set_up(c.n, gateways=1, store=lambda _: "[protocol]\nabandoned_after_seconds = 1\n")
+    c.set_up(c.n, gateways=1)
     with c.dead("manager"):
         c.edit(c.config("manager"), "^", "holder_grace_seconds = 1\n")
     c.heal()
@@ -298,7 +295,7 @@ def steward_fences(c):
             c.pause("g0")
         time.sleep(10)
         c.resume("g0")
-    if not (fences := (c.directory / "manager.log").read_text().count("the steward fences")):
+    if not (fences := c.depositions()):
         raise Broken("the steward has fenced nobody")
     c.verdict("P22", c.unload(*loads), f"after {fences} fences by the steward, the load's calls end")
     c.must_end("P22", "and every block reads")
@@ -330,10 +327,10 @@ def detaches(c):
 def hoarders(c):
     """Many hosts reach only f+1 servers, and leave writes there that they can never commit. Each stays within its quota.
 
-    The servers' budgets are a sixteenth of the default ones, so that the story needs little disk.
+    Their volumes would fill the disks, and the servers have less memory for requests than the hosts send them.
     """
     c.is_relayed = True
-    limits = f"[protocol]\nquota_bytes = {16 * MIB}\ntotal_pending_bytes = {64 * MIB}\n"
+    limits = f"capacity_bytes = {400 * MIB}\n[limits]\nwaiting_write_bytes = {16 * MIB}\ntotal_bytes = {64 * MIB}\n"
     c.set_up(c.n, gateways=26, store=lambda _: f"cache_bytes = {16 * MIB}\n{limits}")
     c.create("plain")
     hosts, uris = c.gateways[1:], []
@@ -355,12 +352,11 @@ def hoarders(c):
     c.faulty |= set(hosts)
     load = c.load(depth=2, pause=0.05, most=16)
     with c.cut(hosts, c.servers[c.f + 1 :]):
-        # A host may take only a share of what is left, so the later ones fill the gaps with smaller writes.
-        for uri in uris:
-            blocks_left = 64 * MIB // BYTES_PER_VERSION - int(c.metric("s0", "server_versions"))
+        # Large writes leave segments, and small ones leave entries in the logs.
+        for uri, size in zip(uris, itertools.cycle([MIB, MIB, MIB, MIB // 8])):
             with suppress(asyncio.TimeoutError):
-                asyncio.run(write(uri, 26, 4096 * min(max(blocks_left // 40, 1), 256), 1))
-        c.say("s0 has room for about", blocks_left, "more versions")
+                asyncio.run(write(uri, 26, size, 1))
+        c.say(f"s0 holds {c.metric('s0', 'server_used_bytes') / MIB:.0f} MiB")
         claim = f"{len(hosts)} other hosts hoard at f+1 servers"
         if not c.must_end("P10", claim):
             c.must_end("P10", f"{claim}; large writes", c.pieces(c.attached, WRITE, end=0.25))
@@ -393,9 +389,9 @@ def hoarders_on_full_disks(c):
         record.mark(c.history, "ending", each.who)
     with c.cut(["g1"], c.servers[c.f + 1 :]):
         c.hung(c.pieces(hoards, WRITE), patience=3, width=64)
-        # By then the servers have moved those writes out of their journals, so they take room.
         time.sleep(8)
-        claim = f"on full disks, another host hoards {c.metric('s0', 'server_pending_bytes') / MIB:.1f} MiB at f+1 servers"
+        hoard = c.metric("s0", "server_used_bytes") - c.metric(c.servers[-1], "server_used_bytes")
+        claim = f"on full disks, another host hoards {hoard / MIB:.1f} MiB at f+1 servers"
         c.must_end("P10 P35", claim, c.pieces([written]) + c.some_writes([written], share=1))
         c.must_end("P10 P35", f"{claim}; large overwrites", c.pieces([written], WRITE, end=0.25))
     c.must_end("P22 P36", "the host reaches all servers again", c.pieces([written, *hoards]) + c.some_writes([written], share=1))

@@ -128,6 +128,8 @@ class Guest:
 
     def __init__(self, log, attachment):
         self.log, self.attachment, self.unit = log, attachment, attachment.unit
+        # A snapshot `v@s` and a clone `v.c` hold bytes that were written to `v`.
+        self.family = attachment.volume.split("@")[0].split(".")[0]
 
     async def connect(self):
         while True:
@@ -152,7 +154,7 @@ class Guest:
 
     def payload(self, first, count, value):
         units = range(first, first + count) if value else []
-        return b"".join(record.contents(self.attachment.volume, self.unit, index, value) for index in units)
+        return b"".join(record.contents(self.family, self.unit, index, value) for index in units)
 
     async def note(self, link, start, call, value, answer):
         (command, first, count), outcome, data = call, "open", b""
@@ -165,7 +167,7 @@ class Guest:
         finally:
             end, kind = time.monotonic(), {READ: "read", STATUS: "status"}.get(command, "write")
             if command == READ:
-                value = record.identify(self.attachment.volume, self.unit, first, data[8:])
+                value = record.identify(self.family, self.unit, first, data[8:])
                 if outcome == "ok" and len(data) != 8 + count * self.unit:
                     value = [record.JUNK] * count
             elif command == STATUS:

@@ -6,13 +6,12 @@ It uses the search of lab/audit/register.py, and the check of blocks of lab/audi
   - a dead write to an exclusive volume takes effect before its successor's first answer, or never. So it may not land
     on top of a write of the successor's either;
   - it does not land on top of a write that its client began, on any connection, after giving the first one up;
-  - once its holder has died, it does not appear after the next holder has read the block, even as a standby;
+  - it does not appear after the next holder has taken over and read the block;
   - a fenced attachment answers no read;
   - no call gets an error, but for a sharer's zeros that repeat an earlier call of its attachment on another connection.
 
 Marks:  volume NAME UNIT BLOCK ACCESS    before its first call
         ending WHO                       the attachment is about to end, so its calls may fail
-        died WHO                         the attachment's gateway is dead, and stays so until there is a heir
         heir VOLUME WHO                  WHO now holds the volume, and all that were ending are fenced
         new-from VOLUME UNIT             a write to this unit or a later one may get ENOSPC
 """
@@ -135,12 +134,12 @@ def check_successors(calls, heirs):
                         yield "P40", f"unit {index}: {old} landed on top of {write}"
 
 
-def check_standbys(calls, heirs, deaths):
-    """The heir's deadline begins when it holds the volume. A standby has read before that."""
-    for died_at, holder in deaths:
-        heir = next((who for at, who in heirs if at > died_at), None)
-        dead = {call.value: call for call in calls if (call.who, call.kind) == (holder, "write") and call.value and call.outcome != "ok"}
-        reads = [call for call in calls if (call.who, call.kind, call.outcome) == (heir, "read", "ok") and call.start > died_at]
+def check_first_reads(calls, heirs):
+    """The deadline is the end of the heir's first call, which leaves a dead write time to appear just after a first read."""
+    for at, heir in heirs:
+        is_dead = lambda call: call.kind == "write" and call.value and call.outcome != "ok" and call.who != heir and call.start < at
+        dead = {call.value: call for call in calls if is_dead(call)}
+        reads = [call for call in calls if (call.who, call.kind, call.outcome) == (heir, "read", "ok") and call.start > at]
         first_reads = {}
         for read in sorted(reads if dead else [], key=lambda read: read.end):
             for index, value in enumerate(read.value, read.first):
@@ -163,7 +162,6 @@ def may_be_second_copy(call, calls):
 def violations(calls, all_marks):
     of_kind = lambda kind: [mark for mark in all_marks if mark[1] == kind]
     ending = {who: at for at, _, who in reversed(of_kind("ending"))}
-    deaths = [(at, who) for at, _, who in of_kind("died")]
     new_from = {volume: unit for _, _, volume, unit in of_kind("new-from")}
     for _, _, volume, unit, block, access in of_kind("volume"):
         own = [call for call in calls if call.volume == volume]
@@ -181,7 +179,7 @@ def violations(calls, all_marks):
                 found.append(("P35" if call.outcome == ENOSPC else "P22", f"a guest got an error: {call}"))
         found += check_units(own, access == "exclusive", heirs)
         found += check_successors(own, heirs) if access == "exclusive" else []
-        found += check_standbys(own, heirs, deaths)
+        found += check_first_reads(own, heirs)
         found += check_blocks(own, block // unit) if block > unit else []
         for promise, text in found:
             yield promise, f"{volume}: {text}"

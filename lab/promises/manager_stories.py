@@ -13,7 +13,7 @@ from contextlib import suppress
 from cluster import Broken
 from guest import READ, WRITE, Link
 from rig import MIB, PATIENCE_SECONDS, REPAIR_SECONDS
-from stories import attempt
+from stories import attempt, held_alone
 
 # A caller gives a request up after 15 s.
 LATENESS_SECONDS = 20
@@ -100,13 +100,11 @@ def spoiled_opens(c, fate):
 
     c.kill(*holders)
     if not open_again(lambda: c.start(*holders), "a restart"):
-        # The steward fences a silent holder only if it has left writes unfinished.
         with c.paused(*c.servers[: c.f + 1]):
             c.hung(c.some_writes(c.attached, 2), patience=1)
             c.pause(*holders)
-        fences = lambda: (c.directory / "manager.log").read_text().count("the steward fences")
-        c.soon(lambda: fences() >= len(holders), 60)
-        if not open_again(lambda: c.resume(*holders), f"a pause in which the steward fenced {fences()} of them"):
+        c.soon(lambda: c.depositions() >= len(holders), 60)
+        if not open_again(lambda: c.resume(*holders), f"a pause in which the steward fenced {c.depositions()} of them"):
             c.verdict("P22", c.unload(load), "the load's calls end")
     return "P45"
 
@@ -296,8 +294,11 @@ def late_reports(c):
         c.verdict("P27", c.soon(lambda: not shards(drained), REPAIR_SECONDS), f"{claim}; the drain ends")
         c.verdict("P22", c.unload(load), "the load's calls end")
         c.heal()
-        with c.paused(*random.sample([name for name in c.servers if name != drained], 2 * c.f)):
-            hung = hung or c.must_end("P28", f"{claim}; once the health is ok, reads end without 2f servers", c.pieces(c.attached))
+        gone = random.sample([name for name in c.servers if name != drained], 2 * c.f)
+        with c.paused(*gone):
+            hung = hung or c.holders_must_read("P28", f"{claim}; once the health is ok, reads end without 2f servers")
+        with held_alone(c, "shared") as holder, c.paused(*gone):
+            hung = hung or c.must_end("P28", f"{claim}; and so do those of the shared volume", c.pieces([holder]))
         c.do("server", "drain", drained, "--cancel")
         c.heal()
         if hung:
@@ -330,7 +331,7 @@ def lose_state(c, instead=None):
 
 
 def is_recovering(c):
-    return "recover" in " ".join(c.status()["reasons"])
+    return "recovers" in " ".join(c.status()["reasons"])
 
 
 def resume(c, promise, claim):

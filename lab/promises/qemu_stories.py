@@ -114,17 +114,16 @@ def linux(c, is_control=False):
             break
 
     if is_control:
-        c.copy_disks(c.servers)
+        c.copy_disks([*c.servers, "manager"])
         guest.writes_on()
     sums = guest.shut_down()
-    c.do("volume", "detach", "linux")
     if is_control:
-        with c.dead("manager", *c.gateways):
-            c.spoil_disks(c.servers, "old")
+        c.roll_back_everything()
     else:
         trouble = re.findall(f".*(?:{TROUBLE}).*", guest.console())
         c.verdict("P53", "finished" in guest.console() and not trouble, f"the guest shuts down, and has seen no error {trouble[:3]}")
 
+    c.do("volume", "detach", "linux")
     c.heal()
     c.do("volume", "export", "linux", "disk.img", "--overwrite")
     root = "disk.img?offset=33554432"

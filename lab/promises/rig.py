@@ -33,15 +33,12 @@ AGAIN_AND_AGAIN = 3
 
 
 class Rig(storms.RelayedCluster):
-    # A loopback address of its own lets the cluster run beside other tests.
-    host = f"127.{random.randrange(1, 255)}.{random.randrange(256)}.{random.randrange(1, 255)}"
-
     def __init__(self, directory, port, code, seconds):
         super().__init__(directory, port, code)
         self.n, self.seconds = self.m + 2 * self.f, seconds
         self.volumes, self.gateways, self.attached = {}, [], []
         self.verdicts, self.faulty, self.numbers = [], set(), itertools.count(1)
-        self.is_relayed, self.store_settings = False, ""
+        self.is_relayed, self.store_settings, self.violations = False, "", judge.violations
 
     def say(self, *words):
         print(time.strftime("%T"), *words, flush=True)
@@ -65,9 +62,6 @@ class Rig(storms.RelayedCluster):
         return storms.rounds(self, share)
 
     # The cluster
-
-    def address(self):
-        return f"{self.host}:{next(self.ports)}"
 
     def advertise(self, name):
         return super().advertise(name) if self.is_relayed else self.addresses[name]
@@ -106,7 +100,8 @@ class Rig(storms.RelayedCluster):
         self.signal(signal.SIGCONT, *names)
 
     def status(self):
-        return json.loads(self.attempt("status", "--json").stdout or '{"health": null, "reasons": [], "notes": []}')
+        """A command that fails prints an error in place of the status."""
+        return {"health": None, "reasons": [], "notes": []} | json.loads(self.attempt("status", "--json").stdout or "{}")
 
     def are_groups_ok(self):
         """What plain `status` says of the servers. The health as a whole is never ok while a volume's gateway is down."""
@@ -123,7 +118,13 @@ class Rig(storms.RelayedCluster):
 
     def metric(self, node, name):
         text = self.run("curl", "-s", f"{self.metrics[node]}/metrics").stdout
-        return sum(float(line.split()[-1]) for line in text.splitlines() if line.startswith(f"stonework_{name}"))
+        if not (lines := [line for line in text.splitlines() if line.startswith(f"stonework_{name}")]):
+            raise Broken(f"{node} serves no metric {name}")
+        return sum(float(line.split()[-1]) for line in lines)
+
+    def depositions(self):
+        """How often the steward has taken a volume from its holder."""
+        return (self.directory / "manager.log").read_text().count("the steward deposes")
 
     # Volumes
 
@@ -158,6 +159,12 @@ class Rig(storms.RelayedCluster):
 
     def holder(self, volume):
         return next(each for each in self.attached if (each.volume, each.role) == (volume, "exclusive"))
+
+    def sole_writers(self):
+        return [each for each in self.attached if each.role == "exclusive"]
+
+    def sharers(self):
+        return [each for each in self.attached if each.role == "shared"]
 
     def hand_over(self, volume, standby=None):
         """Gives the volume to the other gateway, by force or by a standby's first write. Returns what hangs."""
@@ -268,6 +275,12 @@ class Rig(storms.RelayedCluster):
             self.verdict("P29", health == "unavailable", f"while guests hang, the health is `{health}` ({claim})")
         return hung
 
+    def holders_must_read(self, promises, claim, begin=0, end=1):
+        """For when 2f servers are down. Sharers may then wait, but the judge sees any answer that they get. Returns what hangs."""
+        hung = self.must_end(promises, claim, self.pieces(self.sole_writers(), READ, begin, end))
+        self.hung(self.pieces(self.sharers(), READ, begin, end), patience=3, width=64)
+        return hung
+
     def a_reader_must_read(self, promises, claim, volume, gateway, reads=None):
         """Returns whether it hangs."""
         try:
@@ -313,12 +326,15 @@ class Rig(storms.RelayedCluster):
 
         calls, marks = judge.read(self.history)
         found = {}
-        for promise, text in judge.violations(calls, marks):
+        for promise, text in self.violations(calls, marks):
             found.setdefault(promise, []).append(text)
         for promise, texts in found.items():
             self.verdict(promise, False, f"{len(texts)} violations in the record, such as {texts[0][:900]}")
         if not any(call.kind == "read" and call.outcome == "ok" and any(call.value) for call in calls):
             raise Broken("no read returned data, so nothing was checked")
+        proxies = "".join(log.read_text() for log in self.directory.glob("*-proxy.log"))
+        if "now: corrupt" in proxies and "lied about" not in proxies:
+            raise Broken("the liars told no lie, so they were not checked")
         dead = sum(call.kind == "write" and call.outcome != "ok" for call in calls)
         clean = " ".join(promise for promise in f"P1 P2 P3 P4 P22 {also}".split() if promise not in found)
         self.verdict(clean, True, f"the record has {len(calls)} calls, {dead} of them writes without an acknowledgement")

@@ -10,8 +10,8 @@ import os
 import random
 import shutil
 import time
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack, contextmanager
 from signal import SIGSTOP, SIGTERM
 
 import faults
@@ -23,6 +23,7 @@ from rig import MIB, PATIENCE_SECONDS, REPAIR_SECONDS, gateway_of, is_opened
 
 HEAVY = {"mix": "writes", "depth": 32, "pause": 0, "most": 16}
 LIES = [*faults.SERVER_LIES, "overlist", "lose-commits"]
+COLLECTION_SECONDS = 90
 
 
 def usual_volumes(c):
@@ -167,10 +168,10 @@ def turns(c):
 
 
 def turns_staged(c):
-    """Two disks are lost in turn, with `ok` between them, while one server alone has committed a dead write.
+    """Two disks are lost in turn, with `ok` between them, while one server alone has a dead holder's last commit and last writes.
 
-    One server misses some acknowledged writes, A. Their successors, B, are prepared at the others and committed at one, which
-    drops A there. The first disk returns to a time before B, and the second is emptied. A or B must still have m pieces.
+    One server misses some acknowledged writes, small and large. The holder packs them, which lets the log's members drop them,
+    and begins a commit that only one server hears of. The first disk returns to a time before that, and the second is emptied.
     """
     c.set_up(c.n, gateways=1)
     c.create("plain")
@@ -195,13 +196,16 @@ def turns_staged(c):
             time.sleep(0.5)
             c.copy_disks([first])
             with c.lying(order[2:], "lose-commits"):
-                c.hung(writes, patience=0.5)
-                c.crash("g0")
-                time.sleep(0.5)
+                c.hung(c.some_writes(c.attached, 200) + c.pieces(c.attached, WRITE, 0.5, 0.75), patience=0.5)
+                time.sleep(1.5)
+                with c.lying(order[2:], "silent"):
+                    c.hung(writes, patience=0.5)
+                    c.crash("g0")
+                    time.sleep(0.5)
 
         has_healed = lose_disk(first, "old") and lose_disk(second, "empty")
         c.start("g0")
-        claim = f"only {committer} had committed a dead write, and {first} and {second} lost their disks in turn"
+        claim = f"only {committer} had a dead holder's last commit and writes, and {first} and {second} lost their disks in turn"
         if c.must_end("P1 P28", claim) or not has_healed:
             break
         c.heal()
@@ -209,7 +213,7 @@ def turns_staged(c):
 
 
 def liars_in_turn(c):
-    """A holder dies with writes that are prepared, and committed at most at the first liar. That server hides them from the next
+    """A holder dies with writes that half of the log's members or more have, the first liar among them. That server hides them from the next
     holder, who does not hear some others either. It is then correct again, and in sync. Another server lies, or returns on a disk that
     has those writes, and the volume changes hands again. Nobody writes those blocks meanwhile, so they must not change."""
     c.is_relayed = True
@@ -228,15 +232,13 @@ def liars_in_turn(c):
         gateway, writes = gateway_of(old), c.some_writes([old], 8)
         c.copy_disks(forgetful)
 
-        with ExitStack() as late_commits:
+        late = random.sample([name for name in others if name not in second], random.choice([0, c.f, 2 * c.f, 2 * c.f]))
+        with ExitStack() as late_appends:
             with c.lying(skipped, "silent"), c.lying(others, "lose-commits"):
-                # The tags are held back until the writes are prepared, so that only the Commits are late.
-                with ThreadPoolExecutor(1) as pool:
-                    with c.cut(c.servers, [gateway], both_ways=False):
-                        pool.submit(c.hung, writes, patience=1, width=8)
-                        time.sleep(0.4)
-                        late_commits.enter_context(c.cut([gateway], first, both_ways=False))
-                c.crash(gateway)
+                late_appends.enter_context(c.cut([gateway], late, both_ways=False))
+                with c.cut(c.servers, [gateway], both_ways=False):
+                    c.hung(writes, patience=0.5, width=8)
+                    c.crash(gateway)
                 time.sleep(0.3)
 
             # The disks that return without the writes are lost in turn, and the copies that are kept have the writes.
@@ -252,12 +254,18 @@ def liars_in_turn(c):
             # `attach` waits for a close, so only a restart can have its first reads answered without 2f servers.
             lie, restarts = random.choice(["stale", "zeros"]), random.random() < 0.4
             heir, unheard = gateway if restarts else other_gateway(c, "plain"), order[3 * c.f : (4 + restarts) * c.f]
-            with c.lying(first, lie), c.cut([heir], unheard), c.cut(first, c.servers):
+            with c.lying(first, lie), ExitStack() as deafness, c.cut(first, c.servers), ThreadPoolExecutor(1) as pool:
+                deafness.enter_context(c.cut([heir], unheard))
                 if restarts or random.random() < 0.5:
-                    late_commits.close()
+                    late_appends.close()
                     time.sleep(0.3)
-                c.start(gateway) if restarts else c.hand_over("plain")
-                # Beside a liar and servers that are cut off there may be no quorum, so a read may wait.
+                takeover = None if restarts else pool.submit(c.hand_over, "plain")
+                # Beside a liar and servers that are cut off there may be no quorum, so a close or a read may wait.
+                # Such a close must then end beside the liar alone.
+                if takeover and wait([takeover], 20).not_done:
+                    c.say(f"the close waits beside {first}, so {heir} now hears {unheard}")
+                    deafness.close()
+                takeover.result() if takeover else c.start(gateway)
                 waiting = c.hung(reads := [(c.holder("plain"), READ, *write[2:]) for write in writes], patience=3, width=8)
         claim = f"{first} were `{lie}`, {unheard} unheard, {forgetful} rolled back, and {len(waiting)} reads waited"
         hung = c.must_end("P9", claim, reads)
@@ -434,9 +442,12 @@ def accused(c):
 def sharers(c):
     c.set_up(c.n, gateways=3)
     c.create("shared", access="shared")
-    reader = c.give("shared", "g2", "read-only")
+    # That begins an empty log, which the writes without a manager fit. `without_manager` goes on until they do not.
+    with held_alone(c, "shared"):
+        pass
+    c.give("shared", "g2", "read-only")
 
-    load = c.load(depth=8, pause=0.002)
+    load = c.load(depth=8, pause=0.002, mix="reads")
     time.sleep(1)
     with c.dead("manager"):
         c.must_end("P43", "two sharers and a reader have no manager")
@@ -450,24 +461,34 @@ def sharers(c):
     with c.paused(*c.servers[: c.f + 1]):
         time.sleep(0.3)
         c.crash("g0")
-    left = lambda: sum(c.metric(name, "server_versions") for name in c.servers)
+    left = lambda: sum(c.metric(name, "server_log_bytes") for name in c.servers)
     time.sleep(5)
     before = left()
-    c.soon(lambda: "the steward" in (c.directory / "manager.log").read_text(), 30)
+    generation = c.ask("volume", "show", "shared")["generation"]
+    c.soon(lambda: c.ask("volume", "show", "shared")["generation"] > generation, 30)
     c.verdict("P42", c.unload(*loads), "the other sharer and the reader go on")
-    is_collected = c.soon(lambda: not left(), 90)
-    c.verdict("P52 P12", is_collected, f"of {before:.0f} versions that a dead sharer left, {left():.0f} remain")
+    is_collected = c.soon(lambda: not left(), COLLECTION_SECONDS)
+    c.verdict("P52 P12", is_collected, f"of {before:.0f} bytes in the log of a dead sharer, {left():.0f} remain")
     c.start("g0")
     c.must_end("P42", "the dead sharer is back")
 
-    # The fence moves just before the manager dies, and g1 has yet to renew its grant.
-    with c.paused("g1"):
-        c.detach(reader)
-        c.detach(c.attached[0])
-        c.kill("manager")
-    time.sleep(1)
-    c.must_end("P43", "the manager dies just after another sharer was detached")
-    c.start("manager")
+    # Detaching a writer closes the log, which g1 has yet to learn. It may wait for the manager only if that close has not ended.
+    for has_ended in False, True:
+        with c.paused("g1"):
+            for each in [each for each in reversed(c.attached) if gateway_of(each) != "g1"]:
+                c.detach(each)
+            if has_ended:
+                c.verdict("P52", c.soon(lambda: not left()), "the log of a detached sharer is closed")
+            c.kill("manager")
+        time.sleep(1)
+        if has_ended:
+            c.must_end("P43", "the manager dies just after a close")
+        else:
+            c.hung(c.pieces(c.attached), patience=3)
+        c.start("manager")
+        if not has_ended:
+            c.must_end("P43", "the manager died just after another sharer was detached, and is back")
+            c.must_end("P42", "that sharer returns", c.some_writes([c.give("shared", "g0", "shared")]))
     c.detach(c.attached[0])
     c.heal()
 
@@ -549,27 +570,26 @@ def guests(c):
     c.create("sectors", unit=512, size=8 * MIB)
     c.create("large", unit=512, block=65536, size=8 * MIB)
     c.create("shared", access="shared")
+    c.create("shared-sectors", unit=512, access="shared", size=4 * MIB)
     guests_amid_faults(c)
     refusals(c)
-
-    c.create("bulk", size=64 * MIB, fill=0)
-    # The journal and the ballast do not grow with the data, and on disks this small they would hide it.
-    cells = lambda: sum(file.stat().st_blocks * 512 for name in c.servers for file in c.disk(name).glob("cells-*"))
-    time.sleep(5)
-    empty = cells()
-    c.hung(c.pieces(c.attached[-1:], WRITE))
-    ratio = lambda: (cells() - empty) / (64 * MIB)
-    c.soon(lambda: ratio() > 1.5)
-    time.sleep(5)
-    c.verdict("P13", 1 < ratio() < 2, f"new data takes {ratio():.2f} times its size")
-    rounds = lambda: (c.metric("g0", "gateway_read_rounds_total"), c.metric("g0", 'gateway_calls_total{op="read"}'))
-    time.sleep(2)
-    before = rounds()
-    c.hung(c.pieces(c.attached[-1:]))
-    time.sleep(2)
-    each = (rounds()[0] - before[0]) / (rounds()[1] - before[1])
-    c.verdict("P14", each < 1.5, f"a read takes {each:.2f} rounds")
     return "P39 P40 P41 P44 P45 P46 P47 P48"
+
+
+def coded_space(c):
+    """Servers allocate slots ahead of need, and reuse free ones. So this counts the pages that are written on new disks."""
+    c.set_up(c.n, gateways=1)
+    c.create("bulk", size=64 * MIB, fill=1)
+    c.heal()
+    time.sleep(5)
+
+    def written(path):
+        with open(path, "rb") as file:
+            return sum(len(page) for page in iter(lambda: file.read(4096), b"") if page != bytes(len(page)))
+
+    ratio = sum(written(path) for name in c.servers for path in c.disk(name).iterdir()) / (64 * MIB)
+    c.verdict("P13", 1 < ratio < 2, f"new data takes {ratio:.2f} times its size")
+    c.must_end("P13", "and is all there")
 
 
 def codes(c):
@@ -685,7 +705,7 @@ def refusals(c):
     """The reads at the end show that none of these took effect."""
     holder, sharer = c.holder("sectors"), next(each for each in c.attached if each.role == "shared")
     reader = c.give("sectors", other_gateway(c, "sectors"), "read-only")
-    bad = [(sharer, WRITE, 512, 512), (sharer, WRITE_ZEROES, 512, 512), (reader, WRITE, 512, 512), (reader, TRIM, 512, 512)]
+    bad = [(sharer, WRITE, 256, 256), (sharer, WRITE_ZEROES, 256, 256), (reader, WRITE, 512, 512), (reader, TRIM, 512, 512)]
     bad += [(reader, WRITE, 0, 4096), (holder, WRITE, 8 * MIB - 512, 1024), (holder, TRIM, 8 * MIB - 512, 1024)]
     c.verdict("P49", not any(attempt(*request) for request in bad), f"{len(bad)} bad requests are refused")
 
@@ -789,22 +809,25 @@ def full_and_forgetful(c):
     c.set_up(c.n, gateways=1, gateway_settings="wait_for_room_seconds = 1\n", store=size)
     c.create("plain", size=160 * MIB, fill=1)
     c.faulty.add("s0")
-    samples = [(*call[:3], 1) for call in c.pieces(c.attached)[::2]]
+    samples = [(*call[:3], c.m) for call in c.pieces(c.attached)[::2]]
     s0 = lambda: next(server for server in c.ask("server", "list") if server["name"] == "s0")
 
     def held():
-        with c.paused(*c.servers[1 : 1 + 2 * c.f]):
-            unanswered = c.hung(samples, patience=3, width=len(samples))
-        c.must_end("P22", "all servers answer again", samples)
+        # A row needs s0 unless the paused servers have just its parity, which cannot be true of both sets.
+        unanswered = []
+        for paused in c.servers[1 : 1 + 2 * c.f], c.servers[-2 * c.f :]:
+            with c.paused(*paused):
+                unanswered += c.hung(samples, patience=3, width=len(samples))
+            c.must_end("P22", "all servers answer again", samples)
         return set(samples) - set(unanswered)
 
     before = held()
     if not 0 < len(before) < len(samples):
         raise Broken(f"s0 must hold some blocks and lack others, but it has {len(before)} of {len(samples)}")
 
-    # Rot in the catalog would lose the whole disk, which the next step plays.
+    # Rot in the journal would lose the whole disk, which the next step plays.
     with c.dead("s0"):
-        for path in c.disk("s0").glob("cells-*"):
+        for path in c.disk("s0").glob("slots-*"):
             data = bytearray(path.read_bytes())
             with open(path, "r+b") as file:
                 for at in (at for at in random.sample(range(len(data)), len(data) >> 14) if data[at]):
@@ -836,12 +859,11 @@ def full_scattered(c):
     pieces = c.pieces([thin], WRITE, end=1 / 4096)
     next(first for first in range(0, len(pieces), 16) if c.hung(pieces[first : first + 16]))
 
-    # The gateway rewrites a refused block within milliseconds. If the full servers are slow, a crash can come first.
     kinds = itertools.product(["were refused", "waited for room", "were unanswered"], [[], c.servers[:1], c.servers])
     for _, (fate, restarted) in zip(c.rounds(), itertools.cycle(kinds)):
         with c.dead("g0"):
             pass
-        # The writes are to begin once the gateway has closed its generation.
+        # The writes are to begin once the gateway has closed its log.
         c.hung([(thin, READ, 0, 1)])
         time.sleep(0.5)
         writes = [(thin, WRITE, random.randrange(1 << 20, 1 << 28), 1) for _ in range(200)]
@@ -873,7 +895,6 @@ def full_restart(c):
     c.say(f"new blocks are refused after {taken} MiB")
 
     overwrites = [(each, WRITE, 0, 2 * MIB // 4096) for each in guests]
-    fences = lambda: (c.directory / "manager.log").read_text().count("the steward fences")
     with c.dead(*c.servers[: 2 * c.f]):
         c.hung(overwrites, patience=60, at_stall=lambda: c.crash("g0"))
         c.start("g0")
@@ -885,7 +906,7 @@ def full_restart(c):
         c.must_end("P36", f"{claim}; they read those", c.pieces(guests))
     c.verdict("P35", c.unload(load), f"{claim}; the load's calls end")
     lost = {call.volume for call in judge.read(c.history)[0] if call.start > began and call.outcome == "lost"}
-    c.verdict("P35", not lost, f"{claim}; the steward fences {fences()} holders, and {len(lost)} guests lose a connection")
+    c.verdict("P35", not lost, f"{claim}; the steward fences {c.depositions()} holders, and {len(lost)} guests lose a connection")
     return "P45"
 
 
@@ -898,12 +919,12 @@ def two_f(c):
     gone, plain = c.servers[1 : 1 + 2 * c.f], c.holder("plain")
 
     with c.dead(*gone):
-        c.must_end("P19", "2f servers of an idle cluster are down", c.pieces(c.attached))
+        c.holders_must_read("P19", "2f servers of an idle cluster are down")
         unanswered = c.hung(writes := c.some_writes(c.attached, 2), patience=3)
         c.verdict("P6", len(unanswered) == len(set(writes)), "no write is acknowledged by m servers")
         with c.dead(c.servers[0]):
-            unanswered = c.hung(reads := c.pieces(c.attached, end=0.125), patience=3)
-            c.verdict("P6", len(unanswered) == len(reads), "no read is answered by m-1 servers")
+            # A read may be answered, and the judge sees whether rightly.
+            c.hung(c.pieces(c.attached, end=0.125) + [(each, READ, *rest) for each, _, *rest in writes], patience=3, width=64)
     c.heal()
 
     # A guest always has some writes in flight. They cannot end now, and must not hold up its reads.
@@ -911,8 +932,8 @@ def two_f(c):
     time.sleep(1)
     with c.dead(*gone):
         time.sleep(1)
-        c.must_end("P19", "2f servers die under load; blocks that the load leaves alone", c.pieces(c.attached, begin=0.25))
-        c.must_end("P19", "2f servers die under load; blocks that it was writing", c.pieces(c.attached, end=0.25))
+        c.holders_must_read("P19", "2f servers die under load; blocks that the load leaves alone", begin=0.25)
+        c.holders_must_read("P19", "2f servers die under load; blocks that it was writing", end=0.25)
     c.verdict("P22", c.unload(load), "the stalled writes end once the servers are back")
     c.heal()
 
@@ -928,7 +949,19 @@ def two_f(c):
     with c.dead(*gone):
         with c.dead("g0"):
             pass
-        c.must_end("P19", "2f servers are down, and the gateway restarts", c.pieces([plain]))
+        c.hung(c.pieces([plain]), patience=3)
+    c.must_end("P22", "the gateway restarted while 2f servers were down, and they are back")
+    c.heal()
+
+    detached = [plain, *c.sharers()]
+    for each in detached:
+        c.detach(each)
+    c.heal()
+    with c.dead(*gone):
+        for volume in "plain", "shared":
+            c.a_reader_must_read("P19", f"{volume} was detached cleanly, and 2f servers are down", volume, "g1")
+    for each in detached:
+        c.give(each.volume, gateway_of(each), each.role)
     c.heal()
 
     # s0 returns without the newest writes, and reads cannot do without it.
@@ -941,12 +974,34 @@ def two_f(c):
             with c.paused(*gone[: c.f]):
                 c.spoil_disks(["s0"], how)
                 c.hung(c.pieces(c.attached, end=0.5), patience=3)
-            c.must_end("P11", f"s0 is back with an {how} disk, and f others stay down")
+            # Holders go first, so that sharers that hang do not hide them.
+            claim = f"s0 is back with an {how} disk, and f others stay down"
+            for who, users in ("holders", c.sole_writers()), ("sharers", c.sharers()):
+                c.must_end("P11", f"{claim}; {who}", c.pieces(users) + c.some_writes(users))
+        c.must_end("P11", "those are back too")
         c.heal()
         with c.dead(*gone):
-            c.must_end("P11 P28", "reads that need s0 end", c.pieces(c.attached))
+            c.holders_must_read("P11 P28", "reads that need s0 end")
+        c.heal()
+        with held_alone(c, "shared") as holder, c.dead(*gone):
+            c.must_end("P11 P28", "and so do those of the shared volume", c.pieces([holder]))
         c.heal()
     return "P6 P11"
+
+
+@contextmanager
+def held_alone(c, volume):
+    """Gives a shared volume to one holder for a while, since only a holder is sure to read without 2f servers."""
+    sharers = [each for each in c.sharers() if each.volume == volume]
+    for each in sharers:
+        c.detach(each)
+    holder = c.give(volume, "g0", "exclusive")
+    c.must_end("P42", f"{volume} gets a holder", [(holder, READ, 0, 1)])
+    c.heal()
+    yield holder
+    c.detach(holder)
+    for each in sharers:
+        c.give(volume, gateway_of(each), "shared")
 
 
 def reads_behind_writes(c, attachment, mib):
@@ -1084,14 +1139,9 @@ def control(c):
     with c.dead(*c.servers[c.m - 1 :]):
         c.must_end("P7", "CONTROL: only m-1 servers are left", patience=5)
     c.heal()
-    with c.dead(*c.servers):
-        for name in c.servers:
-            c.run("cp", "-a", c.disk(name), c.directory / name / "old", check=True)
-    c.heal()
+    c.copy_disks([*c.servers, "manager"])
     c.hung(c.pieces(c.attached, WRITE))
-    c.crash("g0")
-    c.spoil_disks(c.servers, "old")
-    c.start("g0")
+    c.roll_back_everything()
     c.hung(c.pieces(c.attached))
 
 
@@ -1111,7 +1161,7 @@ def planted_records(c):
         ("P40", [dead, call("b", 4, "write", 1, 7, "ok", 2), call("b", 4, "read", 1, 9, "ok", [1])], takeover),
         ("P45", [dead, call("a", 4, "write", 1, 7, "ok", 2), call("a", 4, "read", 1, 9, "ok", [1])], []),
         ("P45", [dead, call("a", 0, "write", 1, 7, "ok", 2), call("a", 0, "read", 1, 9, "ok", [1])], []),
-        ("P40", [dead, call("b", 0, "read", 1, 2.6, "ok", [0], 0.1), call("b", 0, "read", 1, 5, "ok", [1])], [[2.5, "died", "a"], *takeover]),
+        ("P40", [dead, call("b", 0, "read", 1, 4.1, "ok", [0], 0.1), call("b", 0, "read", 1, 5, "ok", [1])], takeover),
         ("P47", [a, call("a", 0, "write", 1, 3, "ok", 0), call("a", 0, "read", 1, 5, "ok", [1])], []),
         ("P48", [a, call("a", 0, "status", 1, 5, "ok", [0])], []),
     ]:

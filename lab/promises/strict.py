@@ -26,9 +26,12 @@ AUDIT_DIRECTORY = Path(__file__).resolve().parent.parent / "audit"
 sys.path.append(str(AUDIT_DIRECTORY))
 import admin_stories
 import client_stories
+import log_stories
 import manager_stories
 import qemu_stories
+import snapshot_stories
 import stories
+import tenant_stories
 from rig import Rig
 
 PORTS_PER_JOB = 200
@@ -43,6 +46,9 @@ CONTROLS_MUST_BREAK = {
     "control_power_cuts": "P23",
     "control_lost_commands": "P54",
     "control_overtaken_commands": "P54",
+    "control_snapshots": "P64 P65 P66 P69 P70 P71 P73 P74 P75",
+    "control_lying_holders": "P5 P66",
+    "control_tenants": "P76 P77 P78",
 }
 
 # A part's runs, each of which is a story and a code.
@@ -52,23 +58,32 @@ PARTS = {
     "blackout": ["blackout-4+2", "blackout-8+4"],
     "stays": ["stays-4+2", "stays-8+4", "stays_staged-4+2", "turns-4+2", "turns-8+4", "turns_staged-4+2"],
     "liars": ["liars_in_turn-4+2", "liars_in_turn-8+4"],
+    "records": ["cut_commits-4+2", "cut_cleanings-4+2", "cut_log_changes-4+2", "cut_closes-4+2", "cut_closes-8+4"],
+    "logs": ["admissions-4+2", "admissions-8+4", "false_acknowledgements-4+2", "deposed_holders-4+2", "deposed_holders-8+4"],
+    "no-manager": ["without_manager-4+2", "hot_blocks-4+2"],
+    "overload": ["slow_links-4+2", "slow_links_and_liars-4+2"],
+    "rounds": ["round_trips-4+2"],
     "behind": ["behind_cached-4+2", "behind_lived_in-4+2", "behind_light-4+2"],
     "tail": ["tail-4+2"],
     "full": ["full_even-4+2", "full_uneven-4+2", "full_scattered-4+2", "full_and_dead-4+2", "full_and_forgetful-4+2", "full_restart-4+2"],
     "moves": ["moves-4+2", "two_sources-4+2", "two_sources_rebuilding-4+2"],
-    "restore": ["restores-4+2", "revoked_after_restore-4+2", "interrupted_recovery-4+2", "forgotten_sharer-4+2"],
+    "restore": ["restores-4+2", "revoked_after_restore-4+2", "interrupted_recovery-4+2", "forgotten_sharer-4+2", "claim_after_a_rollback-4+2"],
     "deletions": ["deletions-4+2", "unheard_deletion-4+2", "lost_deletions-4+2", "replaced_witness-4+2"],
     "messages": ["late_opens-4+2", "lost_opens-4+2", "late_commands-4+2", "lost_commands-4+2", "overtaken_commands-4+2", "late_reports-4+2"],
     "reconnects": ["reconnects-4+2", "reconnects_over_tcp-4+2", "reconnects_behind_proxy-4+2", "reconnects_behind_declared_proxy-4+2", "detaches-4+2"],
     "fences": ["steward_fences-4+2"],
     "resends": ["resends-4+2", "resends_with_late_fin-4+2"],
-    "standbys": ["standbys-4+2", "standbys_with_late_commits-4+2"],
+    "standbys": ["standbys-4+2", "standbys_with_late_appends-4+2"],
     "hoarders": ["hoarders-4+2", "hoarders_on_full_disks-4+2"],
-    "guests": ["guests-4+2", "codes-4+2", "sparse-4+2"],
+    "guests": ["guests-4+2", "codes-4+2", "coded_space-4+2", "sparse-4+2"],
     "power": ["power_cuts-4+2", "power_cuts-8+4", "power_cuts_after_errors-4+2", "power_cuts_amid_moves-4+2"],
     "placement": ["placement-4+2"],
     "seeing": ["seeing-4+2"],
     "qemu": ["linux-4+2"],
+    "snapshots": ["snapshots-4+2", "snapshots-8+4", "snapshots_of_the_dead-4+2", "lying_holders-4+2", "restored_snapshots-4+2", "costs-4+2"],
+    "clones": ["clones-4+2", "clones-8+4", "clones_on_full_disks-4+2"],
+    "differences": ["differences-4+2"],
+    "tenants": ["tenants-4+2"],
     "accused": ["accused-4+2"],
     "control": [f"{story}-4+2" for story in CONTROLS_MUST_BREAK],
 }
@@ -84,7 +99,7 @@ POWER_FLAGS = {
 CANNOT_RUN = 77
 
 # `cargo xtask test` plays one round of each of these. It asserts nothing on speed, so it has more patience.
-SHORT_RUNS = "control-4+2", "blackout-4+2", "stays_staged-4+2"
+SHORT_RUNS = "control-4+2", "blackout-4+2", "stays_staged-4+2", "clones-4+2", "control_snapshots-4+2"
 SHORT_PATIENCE_SECONDS = 240
 
 LAPSED = {"P21"}
@@ -113,7 +128,10 @@ a dead holder's write never appears late; standbys; readers and sharers only pau
 a URI opens one attachment; reconnecting guests; sectors and merged writes; trims and zeros; block status; bad requests;
 import and export; growth and rate limits; abandoned writes are collected; real guests; managers on etcd; restores;
 an outdated manager; no access without a grant; revoked keys; tokens; no panic and no death; bounded memory; logins and TLS;
-metrics, alerts and settings"""
+metrics, alerts and settings; a snapshot is a read of its volume; and is crash-consistent; and never changes; a snapshot is always taken;
+snapshots and clones are cheap; clones; flattening; rollbacks; a deleted snapshot gives space back; a chain of differences is exact;
+a difference has only changes; snapshots outlast a restore; tenants keep to their own; quotas; a request to the API acts once;
+readers of snapshots; real guests on clones and snapshots; a running guest's disk grows; space and I/O are reported"""
 
 
 def play(story, code, directory, port, minutes, seed):
@@ -123,7 +141,7 @@ def play(story, code, directory, port, minutes, seed):
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
     c, also, problems = Rig(directory, int(port), code, 60 * float(minutes)), "", []
     try:
-        modules = stories, admin_stories, client_stories, manager_stories, qemu_stories
+        modules = stories, admin_stories, client_stories, log_stories, manager_stories, qemu_stories, snapshot_stories, tenant_stories
         also = next(getattr(module, story) for module in modules if hasattr(module, story))(c) or ""
     except (Exception, SystemExit, KeyboardInterrupt):
         problems.append(traceback.format_exc())

@@ -1,5 +1,5 @@
 #!/bin/bash
-# T5: the recoveries that the guides describe must leave files which the account of the node's unit can open.
+# The recoveries that the guides describe must leave files which the account of the node's unit can open.
 #
 # 1. A server's disk is swapped in place.
 # 2. Its machine is installed afresh, its account gets another number, and it joins again with its own disk.

@@ -1,13 +1,12 @@
-"""H17: a sharer's reads must go on with 2f servers down, also if a close has begun, which needs m+f.
+"""A sharer's read may wait for a close while 2f servers are down. It must not fail, and must end once one is back.
 
-A collection gets there if the servers die just after its roll call. Detaching another sharer begins the same close without a race.
-
-The argument is the code. At 4+2, which is the default, the read waits: that is the price of N643.
+Detaching another sharer begins the close. The argument is the code, and 4+2 is the default.
 """
 
+import select
 import sys
 
-from rig import Cluster, Nbd, verdict
+from rig import READ, Cluster, Nbd, verdict
 
 BLOCK = b"A" * 4096
 CODE = sys.argv[1] if sys.argv[1:] else "4+2"
@@ -18,14 +17,19 @@ with Cluster(gateways=2, servers=sum(map(int, CODE.split("+")))) as cluster:
     assert Nbd(uri).write(0, BLOCK) == 0
     cluster.sh("status", "--wait-ok", "120")
 
+    disk = Nbd(uri)
     cluster.kill("s4")
     cluster.kill("s5")
-    assert Nbd(uri).read(0, 4096) == BLOCK
+    disk.s.sendall(Nbd.head(READ, 0, 4096))
     cluster.sh("volume", "detach", "shared", "--node", "g1", "--wait", "120")
+    disk.s.sendall(Nbd.head(READ, 0, 4096))
+    select.select([disk.s], [], [], 20)
 
+    cluster.start("s4")
     try:
-        assert Nbd(uri, timeout=20).read(0, 4096) == BLOCK
-        has_waited = False
+        for _ in range(2):
+            assert disk.reply()[0] == 0 and disk.get(4096) == BLOCK
+        has_hung = False
     except TimeoutError:
-        has_waited = True
-    verdict(has_waited, "the remaining sharer's read waits for a close that m servers cannot end")
+        has_hung = True
+    verdict(has_hung, "the remaining sharer's read hangs with n − f servers up")

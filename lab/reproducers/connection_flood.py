@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""N873: a guest has the gateway's greeting. Before it can open its volume, others connect 640 times and send nothing.
+"""A guest has the gateway's greeting. Before it can open its volume, others connect 640 times and send nothing.
 
 They come from 64 addresses with `tcp`, and otherwise by the socket of another attachment. A flood that is so fast, or a guest
 that is so far away, does that at every attempt. So this attempt must succeed.
 
-N1321, a known issue: with `tcp same` they come from the guest's own address, and with `tcp wide` each from another.
+With `tcp same` they come from the guest's own address, and with `tcp wide` each from another.
 """
 
 import contextlib

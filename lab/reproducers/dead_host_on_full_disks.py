@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N1145: on full disks, new connections use up the probes of a TCP client whose write waits for room. Then its host dies.
+"""On full disks, new connections use up the probes of a TCP client whose write waits for room. Then its host dies.
 
 A read of that write's bytes must wait while the host lives, and must end once it is dead. Another connection, for which nobody
 waits, must outlive the same cut of the network.

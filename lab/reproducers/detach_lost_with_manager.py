@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N420: `volume detach` does not succeed if its change is lost while it waits.
+"""`volume detach` does not succeed if its change is lost while it waits.
 
 The servers are down, and the command waits for them. The manager is then started on a copy of its state from before the
 command, and the servers come back. With `reopened`, the gateway is back too, and takes a later generation than the lost one.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""H23: a guest reads deeply on a standby's connections while its first write takes the volume over.
+"""A guest reads deeply on a standby's connections while its first write takes the volume over.
 
 While one worker takes over, another still has the grant to read. If that one admits a read of a listed block, the read
 must not fail. Here the blocks are listed because the old holder is still writing. It is a race, so it is tried for 2 minutes.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N980: a guest keeps 240 connections full of small writes to one sector, at a gateway with one worker.
+"""A guest keeps 240 connections full of small writes to one sector, at a gateway with one worker.
 
 The reads of another volume's guest must end meanwhile.
 """

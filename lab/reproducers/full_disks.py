@@ -9,8 +9,6 @@ Each server has a tmpfs to itself. A tenant fills the cluster, and in the end a 
     full_disks.py trims [MIB]               4+2 with a small `capacity_bytes`: a guest trims its volume while two servers are stopped
     full_disks.py shared [CODE [MIB]]       no fault at all: all servers on ONE tmpfs, and a guest that fills it.
                                             The stores must not take the last byte
-    full_disks.py swell PROGRAM [MIB]       8+4, one lying client trims its data. PROGRAM is the example `swell` of lab/lies
-    full_disks.py hoard PROGRAM [MIB]       4+2, one lying client prepares trims of its data for a minute
 
 It needs root or unprivileged user namespaces, and takes `stonework` from PATH. It fails if an overwrite hangs at the end.
 """
@@ -291,32 +289,4 @@ def shared(code="16+4", mib=2048):
         return 1
 
 
-def attack(code, program, mib, volume_mib, argument):
-    with Cluster(code, mib) as cluster:
-        cluster.install()
-        data, uri = os.urandom(M), cluster.volume("bystander", 4)
-        assert Nbd(uri).write(0, data) == 0
-        cluster.do("volume", "create", "liar", "--size", f"{volume_mib}M", "--code", code)
-        liar = subprocess.Popen([program, f"{cluster.top}/admin.toml", cluster.top, "liar", str(argument)], stdin=-1, stdout=-1, text=True)
-        cluster.processes["liar"] = liar
-        assert liar.stdout.readline() == "written\n"
-        cluster.fill(cluster.volume("filler", 16 * mib))
-        assert cluster.probe("before", uri, data, 30)
-
-        say("the liar", liar.communicate("\n")[0].strip(), "and has ended;", cluster.free())
-        time.sleep(30)
-        if cluster.probe("30 s later", uri, data, 120):
-            return 0
-        cluster.try_cures(uri, data, ["liar", "filler"])
-        return 1
-
-
-def swell(program, mib=64):
-    return attack("8+4", program, int(mib), int(mib) * 12 + 1, int(mib) * 96)
-
-
-def hoard(program, mib=256):
-    return attack("4+2", program, int(mib), 4, "hoard")
-
-
-sys.exit({"outage": outage, "trims": trims, "shared": shared, "swell": swell, "hoard": hoard}[sys.argv[1]](*sys.argv[2:]))
+sys.exit({"outage": outage, "trims": trims, "shared": shared}[sys.argv[1]](*sys.argv[2:]))

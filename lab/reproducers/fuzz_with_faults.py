@@ -129,6 +129,10 @@ def limit(volume):
 
 @fault
 def export(volume):
+    """A back-up by a reader, which shares the volume, and then one from a snapshot."""
+    uri = sh("volume", "attach", volume.name, "--node", "gateway-2", "--mode", "read-only", check=False)
+    sh(uri, "null:", tool="nbdcopy", check=False)
+    sh("volume", "detach", volume.name, "--node", "gateway-2", check=False)
     sh("volume", "export", volume.name, "/dev/null", "--live", check=False)
 
 
@@ -178,7 +182,7 @@ with tempfile.TemporaryDirectory() as scratch:
     servers = [f"server-{index}" for index in range(sum(map(int, arguments.code.split("+"))))]
     os.environ["STONEWORK_CONFIG"] = f"{cluster}/admin.toml"
     port = os.environ.get("PORT", 26100)
-    dev("up", "--port", port, "--gateways", 2, "--servers", len(servers), "--size", "4M", "--detach")
+    dev("up", "--port", port, "--gateways", 3, "--servers", len(servers), "--size", "4M", "--detach")
     try:
         volumes.extend(map(Volume, arguments.block_kib))
         end = time.time() + arguments.seconds - 5

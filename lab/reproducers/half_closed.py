@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N361: a TCP client sends a write and NBD_CMD_DISC, shuts down its sending side, and waits for the reply.
+"""A TCP client sends a write and NBD_CMD_DISC, shuts down its sending side, and waits for the reply.
 
 NBD allows that. No connection has come since its own, so it has no successor, and the write must be made. The gateway is
 paused meanwhile, so that it finds the hang-up together with the write.

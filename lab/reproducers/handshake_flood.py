@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N872: hosts at 64 addresses begin handshakes as fast as they can, and end none. A correct host's calls must end meanwhile.
+"""Hosts at 64 addresses begin handshakes as fast as they can, and end none. A correct host's calls must end meanwhile.
 
   server   Two servers are flooded. A gateway restarts, and so needs a new link to one of them for its guest's write.
   manager  The manager is flooded. A gateway restarts, and must open its volume again.

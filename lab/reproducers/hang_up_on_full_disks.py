@@ -1,4 +1,4 @@
-"""N1140: on full disks, a client hangs up while its write of new blocks waits for room. Its next connection must be able to read.
+"""On full disks, a client hangs up while its write of new blocks waits for room. Its next connection must be able to read.
 
 With the argument `control`, the first connection stays open. With `half-closed`, it sends NBD_CMD_DISC and awaits its reply.
 """

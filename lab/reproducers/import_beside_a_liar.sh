@@ -1,5 +1,5 @@
 #!/bin/bash
-# T6: one server lists blocks falsely in a close. `volume import` must not take a new, empty volume for one that holds data.
+# One server lists blocks falsely in a close. `volume import` must not take a new, empty volume for one that holds data.
 scratch=$(mktemp -d)
 trap 'stonework dev down --dir $scratch/cluster >/dev/null; rm -rf $scratch' EXIT
 export STONEWORK_CONFIG=$scratch/cluster/admin.toml

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""L22: an image is cut short during its import, a standby and a reader ask for half an image, and an export goes to
+"""An image is cut short during its import, a standby and a reader ask for half an image, and an export goes to
 the standard output by another name. The volume's limit keeps each import going."""
 
 from rig import *

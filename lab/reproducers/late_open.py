@@ -1,19 +1,23 @@
 #!/usr/bin/env python3
-"""H11: a gateway's request to open a volume is late, or its response is lost, and the volume must open all the same.
+"""A gateway's request to open a volume is late, or its response is lost, and the volume must open all the same.
 
 With `late`, the network delays the request of a gateway that has restarted. The gateway gives up after 15 s, asks again,
 and serves the volume. Then the first request arrives. With `lost`, the steward has fenced a holder that was paused
-amid its close, and the response to its reopening is lost.
+amid its close, and the response to its reopening is lost. With `late claim`, the request is the one before, by which the
+process claims its attachment.
 """
 
 from rig import *
 
-NAME, mode = "v" * 60, (sys.argv[1:] or ["late"])[0]
+NAME, mode = "guest", (sys.argv[1:] or ["late"])[0]
+# Whether the last TLS record is as long as a claim, and as the request to open which follows that.
+is_petition = lambda data: data[-70:-65] == b"\x17\x03\x03\x00\x41"
+spared_claims = threading.Semaphore(mode == "late" and "claim" not in sys.argv)
 armed, caught, release, down = threading.Event(), threading.Event(), threading.Event(), threading.Event()
 
 
 def relay(gateway, port):
-    """Passes TLS through. The long name makes the request to open the only record of its size."""
+    """Passes TLS through."""
     try:
         manager = socket.create_connection(("127.0.0.1", port))
     except OSError:
@@ -33,7 +37,7 @@ def relay(gateway, port):
     threading.Thread(target=responses, daemon=True).start()
     try:
         while not down.is_set() and (data := gateway.recv(1 << 16)):
-            if armed.is_set() and len(NAME) + 26 <= len(data) <= len(NAME) + 44:
+            if armed.is_set() and is_petition(data) and not spared_claims.acquire(False):
                 armed.clear()
                 caught.set()
                 if mode == "late":
@@ -84,7 +88,7 @@ with Cluster(gateways=2) as c:
         c.pause("g0")
         c.resume(*servers)
         c.attach(NAME, 1, "--mode", "read-only", "--wait", 90)
-        assert "the steward fences a holder" in c.log("manager")
+        assert "the steward deposes a holder" in c.log("manager")
         say("the steward has fenced the paused holder, for a reader")
         armed.set()
         c.resume("g0")

@@ -1,5 +1,5 @@
 #!/bin/bash
-# T2: a volume whose calls hang must be shown as unavailable, also if its client uses the library, as `volume import` does.
+# A volume whose calls hang must be shown as unavailable, also if its client uses the library, as `volume import` does.
 # At 4+2, one member is down and a liar answers no client, so no volume can be opened or written.
 set -u
 dir=$(mktemp -d)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N812: a gateway has as many volumes as its memory allows for, and the manager is backed up.
+"""A gateway has as many volumes as its memory allows for, and the manager is backed up.
 
 While the servers are down, one volume is detached and another attached. The manager is restored, so it lists both. The gateway
 must go on serving the new one, and open the old one only when it has room.

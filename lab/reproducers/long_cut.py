@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N1264: a TCP client is cut off for 110 s, and its read ends meanwhile. Its window is too small for the reply to be sent.
+"""A TCP client is cut off for 110 s, and its read ends meanwhile. Its window is too small for the reply to be sent.
 
 The cut must cost only time. Each connection has left another number of bytes unread, so that some have such a window.
 """

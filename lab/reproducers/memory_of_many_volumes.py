@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S5: each of 40 guests sends all but the last byte of a write of 32 MiB, and the gateway must not hold them all.
+"""Each of 40 guests sends all but the last byte of a write of 32 MiB, and the gateway must not hold them all.
 
 With `stalled`, 100 guests send whole writes for as long as the gateway takes any, while the servers have no quorum.
 """

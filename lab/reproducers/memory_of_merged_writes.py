@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N920: guests send neighbouring writes, which the gateway merges, while the servers have no quorum.
+"""Guests send neighbouring writes, which the gateway merges, while the servers have no quorum.
 
 It keeps each write in case of a fence, and must not also keep a merged copy of them all. It has one worker and few
 connections, so most of its memory is for requests.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S5: one NBD client sends 200,000 trims or requests for status, and the gateway must stay within `memory_bytes`.
+"""One NBD client sends 200,000 trims or requests for status, and the gateway must stay within `memory_bytes`.
 
 That is 2 GiB by default. The argument is `trim` or `status`. The script stops at 4 GiB, where the systemd unit's
 MemoryMax would kill the gateway.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N1300: the servers of one rack read their links slowly, but never stop. The gateway must stay within `memory_bytes`.
+"""The servers of one rack read their links slowly, but never stop. The gateway must stay within `memory_bytes`.
 
 Each group has only one member in that rack, so the guests' writes go on without it, and its pieces pile up in the gateway.
 They do so only if the guests write faster than the rack reads. That depends on the machine, so this is not among the cases.

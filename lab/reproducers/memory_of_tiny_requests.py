@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N983: while the servers have no quorum, guests ask for the status of two bytes that lie in different extents.
+"""While the servers have no quorum, guests ask for the status of two bytes that lie in different extents.
 
 The gateway has one worker and few connections, so most of its memory is for requests.
 """

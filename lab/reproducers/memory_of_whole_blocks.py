@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N984: a request for a byte or two waits, and must not keep a whole block of 64 KiB meanwhile.
+"""A request for a byte or two waits, and must not keep a whole block of 64 KiB meanwhile.
 
   reads   Each read has one byte in a healthy group, and one in a group without a quorum.
   writes  Each write is to a new block, for which the disks have no room.

@@ -1,9 +1,9 @@
 #!/bin/bash
-# H13: a move that only evens out the load takes the vote of a healthy member. With one silent liar, the death of one more
+# A move that only evens out the load takes the seat of a healthy member. With one silent liar, the death of one more
 # member must not stop the group, since m correct servers are up with all its data.
 #
 # With the argument `control`, the new server comes a moment later, so that no such move is made. With `no-spares`, no
-# further server is added, so that only the move's source can take the dead member's shard, and the volume must then take
+# further server is added, so such a move would use up the only spare, and the volume must then take
 # writes too. qemu-img must be on the PATH.
 set -u
 dir=$(mktemp -d)

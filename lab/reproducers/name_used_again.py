@@ -1,16 +1,16 @@
 #!/usr/bin/env python3
 """After a back-up the admin deletes `v` and makes another, on which a guest runs. The manager is then restored.
 
-N1040: the gateway calls before the servers have shown the deletion. The new volume must get its name back.
+The gateway calls before the servers have shown the deletion. The new volume must get its name back.
 
-N1041, with `late`: the old volume's servers are away, so its name is not free (N1051). A manager on a back-up from before the old volume makes the other `v`, and is lost in turn.
+With `late`: the old volume's servers are away, so its name is not free. A manager on a back-up from before the old volume makes the other `v`, and is lost in turn.
 The gateway first calls after `resume`. The old volume must lose its name. The admin gives it that name again, and the gateway must serve both volumes.
 """
 
 from rig import *
 
 SERVERS = [f"s{index}" for index in range(6)]
-# They are most of the servers, since a first volume waits for most (N1312).
+# They are most of the servers, since a first volume waits for most.
 NEW_SERVERS = [f"s{index}" for index in range(6, 13)]
 IS_LATE = sys.argv[1:] == ["late"]
 
@@ -60,7 +60,7 @@ with Cluster() as c:
         c.kill(server)
     c.sh("volume", "delete", "v", "--force", "--wait", 0)
     if IS_LATE:
-        assert "not free yet" in c.sh("volume", "create", "v", "--size", "16M", check=False), "N1051: a name is used again before its deletion is confirmed"
+        assert "not free yet" in c.sh("volume", "create", "v", "--size", "16M", check=False), "a name is used again before its deletion is confirmed"
         restore("first")
         for server in NEW_SERVERS:
             c.start(server)
@@ -79,16 +79,16 @@ with Cluster() as c:
     restore("backup")
     for server in SERVERS * IS_LATE:
         c.start(server)
-    c.wait(lambda: c.sh("volume", "list", "--json", check=False).startswith("["))
-    if IS_LATE:
-        c.wait(lambda: str(new) in c.sh("volume", "list", "--json"))
-    else:
-        c.wait(show_new)
+    if not IS_LATE:
+        # The manager takes seconds to refuse, in which the gateway calls.
+        c.wait(lambda: "too few servers" in c.sh("volume", "list", check=False))
         c.resume(*slow)
+    c.wait(lambda: str(new) in c.sh("volume", "list", "--json", check=False))
+    c.wait(lambda: IS_LATE or show_new())
     c.wait(lambda: "makes changes again" in c.sh("manager", "resume", check=False))
 
     if IS_LATE:
-        assert "no volume named" in c.sh("volume", "show", "v", check=False), "N1051: the name means the volume that the admin had deleted"
+        assert "no volume named" in c.sh("volume", "show", "v", check=False), "the name means the volume that the admin had deleted"
         c.sh("manager", "rename", f"recovered-volume-{old}", "v")
         c.resume(*slow)
         assert read(c.attach("v", 0, "--wait", 60)) == bytes(4), "the deletion was meant to be lost"

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""H9: on full disks, an overwrite arrives together with a write of the next block, which is new.
+"""On full disks, an overwrite arrives together with a write of the next block, which is new.
 
 The gateway merges the two, and the overwrite must succeed all the same. So must a write of part of a block, which a longer
 write supersedes that goes on into a new block.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S5: requests in parts are probed, hung up on, fenced and refused for lack of room, over TCP. With `tls`, under TLS.
+"""Requests in parts are probed, hung up on, fenced and refused for lack of room, over TCP. With `tls`, under TLS.
 
 Guests that read no replies use up the gateway's memory first. No block may be torn, no part may land on a later write, and
 a read that is cut short must have had only its own data.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""H24: a gateway is paused amid its close, with a guest's write in hand, while a backup (`export --live`) starts.
+"""A gateway is paused amid its close, with a guest's write in hand, while a backup by a reader starts.
 
 After 30 s the steward fences the gateway, which later opens the same attachment again. A QEMU with reconnect-delay must
 ride that out, as it does a crash. With the argument `kill` the gateway is killed instead, as a control.
@@ -8,15 +8,15 @@ ride that out, as it does a crash. With the argument `kill` the gateway is kille
 from qemu_io import QemuIo
 from rig import *
 
-with Cluster() as c, QemuIo(c.volume("guest", "16M")) as guest:
+with Cluster(gateways=2) as c, QemuIo(c.volume("guest", "16M")) as guest:
     output = guest.run("write -P 1 0 4k")
     servers = c.restart_without_quorum("g0")
     guest.start("write -P 2 0 4k")
     time.sleep(3)  # QEMU reconnects meanwhile.
     c.pause("g0")
     c.resume(*servers)
-    c.sh("volume", "export", "guest", f"{c.d}/backup.raw", "--live")
-    assert "the steward fences a holder" in c.log("manager")
+    c.read_beside_holder("guest", 1)
+    assert "the steward deposes a holder" in c.log("manager")
     say("the backup is done")
 
     if "kill" in sys.argv:

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N575: `volume detach` of a reader does not succeed if its change is lost while it waits.
+"""`volume detach` of a reader does not succeed if its change is lost while it waits.
 
 The servers are down, and the manager's state is copied. A second gateway then gets a grant to read the volume, and is
 detached. While that command waits, the manager is started on the copy, and the servers come back.
@@ -21,7 +21,8 @@ with Cluster(gateways=2) as c:
     shutil.copytree(f"{c.d}/mgr", f"{c.d}/copy")
     c.resume("manager")
 
-    c.attach("guest", 1, "--mode", "read-only")
+    c.attach("guest", 1, "--mode", "read-only", "--wait", 0)
+    c.wait(lambda: c.log("g1").count("serving guest") == 2)
     c.kill("g1")
     command = ["stonework", "volume", "detach", "guest", "--node", "g1", "--wait", "150"]
     c.p["command"] = detach = subprocess.Popen(command, env=c.env(), stdout=-1, stderr=-2, text=True)

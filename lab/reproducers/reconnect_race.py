@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""L6: a client sends a write and hangs up. Only then does its successor connect, and write the same block.
+"""A client sends a write and hangs up. Only then does its successor connect, and write the same block.
 
 The old write must not land last, even if the old connection's worker is in a long turn meanwhile. No fault is injected:
 the turns are long because other guests are busy. The arguments are the number of those, and then `tcp` if wanted.

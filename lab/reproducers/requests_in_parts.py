@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S5: as many guests as the argument says use up a gateway's memory, and a bystander must still be served rightly.
+"""As many guests as the argument says use up a gateway's memory, and a bystander must still be served rightly.
 
 Each of them asks for 128 MiB and reads none of it. With 16, the bystander's requests are taken in parts of 512 KiB, and
 with 70 a block at a time. The gateway must stay within `memory_bytes`.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N362: a client with two connections closes one, and sends its unanswered write again on the other, as Linux's nbd does.
+"""A client with two connections closes one, and sends its unanswered write again on the other, as Linux's nbd does.
 
 It then writes the block anew, and the first copy must not land on top of that. The argument says where that copy is:
 

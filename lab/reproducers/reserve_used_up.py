@@ -1,17 +1,17 @@
 #!/usr/bin/env python3
 """Hostile guests try to use up a gateway's reserve, and a bystander on another volume must still be served.
 
-  growth   N660. One guest begins writes whose first part is one byte, on as many connections as the gateway will read.
+  growth   One guest begins writes whose first part is one byte, on as many connections as the gateway will read.
            It then sends that byte on each, so that each goes on to a part of a whole block.
-  refused  N661. Each of 60 guests sends bad requests for as long as the gateway takes any, and reads no reply.
-  owed     N661. One guest opens its volume on 850 connections, each behind many options whose replies it does not read.
-  many     N662. Each of 16 guests opens 16 connections to the least gateway, and sends nothing.
-  volumes  N663. The admin attaches 300 volumes to a gateway with 544 MiB. Each guest that gets in stops amid a write.
-  detached N730. Sixteen times, a guest opens 16 connections, its volume is detached, and it keeps them open.
-  kept     N731. A guest reads no replies, and keeps its connection while its volume is detached. The gateway must hang up.
-  dead     N732. The bystander's former host has stopped amid a write, over TCP. Other guests then use up the shared budget.
-  unproven N871. The same, but that host has sent all of its write, and dies before it can answer the gateway's probe.
-  buffered N871. As `dead`, but the successor's first request comes in one packet with its open.
+  refused  Each of 60 guests sends bad requests for as long as the gateway takes any, and reads no reply.
+  owed     One guest opens its volume on 850 connections, each behind many options whose replies it does not read.
+  many     Each of 16 guests opens 16 connections to the least gateway, and sends nothing.
+  volumes  The admin attaches 300 volumes to a gateway with 544 MiB. Each guest that gets in stops amid a write.
+  detached Sixteen times, a guest opens 16 connections, its volume is detached, and it keeps them open.
+  kept     A guest reads no replies, and keeps its connection while its volume is detached. The gateway must hang up.
+  dead     The bystander's former host has stopped amid a write, over TCP. Other guests then use up the shared budget.
+  unproven The same, but that host has sent all of its write, and dies before it can answer the gateway's probe.
+  buffered As `dead`, but the successor's first request comes in one packet with its open.
 """
 
 import contextlib
@@ -97,7 +97,12 @@ def stall_many_volumes(c):
     """The bystander's volume and 258 more are served, and the log tells why the others are not."""
     for index in range(300):
         c.sh("volume", "create", name := f"hog{index}", "--size", "32M", "--block-size", "64K")
-        c.attach(name, 0, "--wait", 60 if index == 257 else 0)
+        if index < 258:
+            c.attach(name, 0, "--wait", 60 if index == 257 else 0)
+        else:
+            # The manager lets only a standby wait for a full gateway.
+            assert "can serve only" in c.sh("volume", "attach", name, "--node", "g0", "--wait", 0, check=False)
+            c.attach(name, 0, "--standby", "--wait", 0)
 
     def uris():
         volumes = json.loads(c.sh("volume", "list", "--json"))

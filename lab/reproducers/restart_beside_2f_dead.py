@@ -1,19 +1,38 @@
-"""Reads go on with 2f servers down, also after the gateway has restarted (H22).
+"""A gateway that restarts while 2f servers are down may wait, but gives no error and no wrong answer.
 
 1. A guest writes, and all servers get in sync.
 2. Two of the servers die, and the gateway restarts. Its close cannot end.
-3. The guest must read what it wrote, and the zeros beside it. Once the servers are back, it writes again.
+3. The guest reads. At the latest when one server is back, it must get what it wrote, and write again.
 
-The argument is the code. At 4+2, which is the default, the read waits: that is the price of N643.
+The argument is the code, and 4+2 is the default.
 """
 
-from rig import *
+import os
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+from rig import Cluster, M, Nbd, verdict
 
 PATIENCE_SECONDS = 120
 CODE = sys.argv[1] if sys.argv[1:] else "4+2"
 DATA = os.urandom(M)
 
-with Cluster(servers=sum(map(int, CODE.split("+")))) as c:
+
+def read_all(uri: str) -> bytes | None:
+    """Only connecting is tried again. A read that fails ends the script."""
+    end = time.time() + PATIENCE_SECONDS
+    while time.time() < end:
+        try:
+            disk = Nbd(uri, timeout=PATIENCE_SECONDS)
+        except (OSError, EOFError):
+            time.sleep(0.2)
+        else:
+            return bytes(disk.read(0, 16 * M))
+    return None
+
+
+with Cluster(servers=sum(map(int, CODE.split("+")))) as c, ThreadPoolExecutor() as pool:
     uri = c.volume("v", "16M", "--code", CODE)
     assert not Nbd(uri).write(0, DATA)
     c.sh("status", "--wait-ok", PATIENCE_SECONDS)
@@ -21,17 +40,13 @@ with Cluster(servers=sum(map(int, CODE.split("+")))) as c:
     for name in "s0", "s1", "g0":
         c.kill(name)
     c.start("g0")
-    end, data = time.time() + PATIENCE_SECONDS, None
-    while data is None and time.time() < end:
-        try:
-            data = Nbd(uri, timeout=20).read(0, 16 * M)
-        except (OSError, EOFError) as error:
-            assert "the read failed" not in str(error), "the read has got an error, and has not waited"
-            time.sleep(0.2)
+    reading = pool.submit(read_all, uri)
+    wait([reading], 20)
+    assert reading.done() or "unavailable" in c.sh("status", check=False)
 
+    c.start("s0")
+    data = reading.result()
     if data is not None:
         assert data == DATA + bytes(15 * M)
-        c.start("s0")
-        c.start("s1")
         assert not Nbd(uri, timeout=PATIENCE_SECONDS).write(0, bytes(4096))
-    verdict(data is None, "with m servers up, reads hang after the gateway's restart")
+    verdict(data is None, "with n − f servers up, reads hang after the gateway's restart")

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N578: a guest keeps its disk if the manager is lost just after its standby has taken the volume over.
+"""A guest keeps its disk if the manager is lost just after its standby has taken the volume over.
 
 The gateway's long poll is on a connection that has just stalled, so only the call that takes the volume over gets through.
 The manager then loses its database, and recovers.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N952: a gateway restarts while half of the servers are away, so its close cannot end. The manager is then restored from a back-up
+"""A gateway restarts while half of the servers are away, so its close cannot end. The manager is then restored from a back-up
 that lacks the attachment.
 
 The gateway is slow, and first calls after `resume`. It must keep its attachment, so that the guest goes on with the same URI.

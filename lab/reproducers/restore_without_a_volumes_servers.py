@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N1080: a gateway holds a volume on servers that have joined after the back-up. They all die, and the manager is restored.
+"""A gateway holds a volume on servers that have joined after the back-up. They all die, and the manager is restored.
 
 The manager cannot judge the proof of that attachment. The gateway must keep it, and must still follow its other attachments.
 

@@ -2,7 +2,7 @@
 """Plays the schedules that once broke a promise on real processes, or that still do. `cargo xtask test` runs it.
 
 Each line of the files `cases/*.txt` is the command of one schedule, which exits with 0 if the promise holds, and with 1
-if it is broken. A line of the form `COMMAND => TEXT` belongs to a known issue of the README. It is expected to fail, and
+if it is broken. A line of the form `COMMAND => TEXT` belongs to an open bug of docs/BUGS.md. It is expected to fail, and
 passes only if the command exits with 1 and has printed TEXT. So it fails both on another failure and once the bug is fixed.
 A schedule that needs what the machine does not allow, such as FUSE, prints why and exits with 77. It is shown as NOT RUN.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N1080: a gateway holds a volume `v` that a restored manager cannot judge, and is given another volume of that name.
+"""A gateway holds a volume `v` that a restored manager cannot judge, and is given another volume of that name.
 
 Both guests must keep their connections and their data. A client that asks for `v` by name must wait, since it may mean either.
 """

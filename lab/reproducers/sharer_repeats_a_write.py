@@ -3,7 +3,10 @@
 
   closed  It has two connections that write, though it is told to use one. It closes the first, and repeats X on the second.
   open    The same, but the gateway has not seen the first one end.
-  werror  It is a QEMU with `werror=stop`, whose connection is cut before the reply. It stops at the error, and is told to continue.
+  merged  It repeats X on a new connection, flushes, and sends X once more as a part of a larger write.
+  werror  It is a QEMU with `werror=stop`, whose connection is cut before the reply. It must stop at the error, with Y
+          in place, and is then told three times to continue. Its successor must be able to write. With `progress`, the guest
+          itself must go on. With `unsafe`, the QEMU has `cache=unsafe`. With `migrated`, it continues at the other gateway.
 """
 
 from muting_proxy import Proxy
@@ -27,55 +30,92 @@ def repeat_on_another_connection(c: Cluster, uri: str, other: Nbd) -> None:
     assert second.write(4096, b"B" * 4096) == 0
 
 
-def continue_after_the_error(c: Cluster, uri: str, other: Nbd) -> None:
+def repeat_amid_neighbours(c: Cluster, uri: str, other: Nbd) -> None:
+    first = Nbd(uri)
+    first.s.sendall(Nbd.head(WRITE, 0, 4096) + X)
+    c.wait(lambda: other.read(0, 4096) == X)
+    assert other.write(0, Y) == 0
+    first.s.close()
+
+    second = Nbd(uri)
+    second.write(0, X)
+    second.s.sendall(Nbd.head(FLUSH, 0, 0))
+    assert second.reply()[0] == 0
+    second.write(0, X + b"B" * 4096)
+
+
+class Qemu:
     """The guest only halts. QEMU's test protocol drives its IDE disk, and its monitor reads the state."""
+
+    def __init__(self, c: Cluster, name: str, uri: str, *more: str) -> None:
+        with open(bios := f"{c.d}/{name}.bios", "wb") as file:
+            file.write(b"\xf4" * 65536)
+        (self.ports, ports_end), (self.monitor, monitor_end) = socket.socketpair(), socket.socketpair()
+        cache = "unsafe" if "unsafe" in sys.argv else "writeback"
+        words = f"""qemu-system-x86_64 -accel tcg -nodefaults -display none -bios {bios} -qtest-log /dev/null
+            -chardev socket,id=qtest,fd={ports_end.fileno()} -qtest chardev:qtest
+            -chardev socket,id=monitor,fd={monitor_end.fileno()} -mon monitor,mode=control
+            -drive file={uri},file.reconnect-delay=86400,format=raw,if=ide,werror=stop,cache={cache}""".split()
+        c.p[name] = subprocess.Popen([*words, *more], pass_fds=[ports_end.fileno(), monitor_end.fileno()])
+        self.ports.settimeout(60)
+        self.monitor.settimeout(60)
+        self.port_replies, self.monitor_replies = self.ports.makefile(), self.monitor.makefile()
+        self.ask("qmp_capabilities")
+
+    def port(self, line: str) -> None:
+        self.ports.sendall(f"{line}\n".encode())
+        self.port_replies.readline()
+
+    def ask(self, command: str, **arguments: str) -> dict:
+        self.monitor.sendall(json.dumps({"execute": command, "arguments": arguments}).encode())
+        return next(it["return"] for it in map(json.loads, self.monitor_replies) if "return" in it)
+
+    def state(self) -> str:
+        return self.ask("query-status")["status"]
+
+    def has_written(self) -> bool:
+        return self.ask("query-blockstats")[0]["stats"]["wr_operations"] > 0
+
+
+def continue_after_the_error(c: Cluster, uri: str, other: Nbd) -> None:
     proxy = Proxy(c.port + 3)
     uri = uri.replace(f":{proxy.port}/", f":{proxy.listener.getsockname()[1]}/")
-    with open(bios := f"{c.d}/bios", "wb") as file:
-        file.write(b"\xf4" * 65536)
-    (ports, ports_end), (monitor, monitor_end) = socket.socketpair(), socket.socketpair()
-    words = f"""qemu-system-x86_64 -accel tcg -nodefaults -display none -bios {bios} -qtest-log /dev/null
-        -chardev socket,id=qtest,fd={ports_end.fileno()} -qtest chardev:qtest
-        -chardev socket,id=monitor,fd={monitor_end.fileno()} -mon monitor,mode=control
-        -drive file={uri},file.reconnect-delay=86400,format=raw,if=ide,werror=stop""".split()
-    qemu = subprocess.Popen(words, pass_fds=[ports_end.fileno(), monitor_end.fileno()])
-    ports.settimeout(60)
-    monitor.settimeout(60)
-    port_replies, monitor_replies = ports.makefile(), monitor.makefile()
+    qemu = Qemu(c, "source", uri)
+    # SET MULTIPLE and WRITE MULTIPLE, of eight sectors at the start of the disk.
+    for command in 0xC6, 0xC5:
+        for offset, value in enumerate([8, 0, 0, 0, 0xE0, command]):
+            qemu.port(f"outb {0x1F2 + offset} {value}")
+    for _ in range(1024):
+        qemu.port("outl 0x1f0 0x58585858")
 
-    def port(line: str) -> str:
-        ports.sendall(f"{line}\n".encode())
-        return port_replies.readline().split()[-1]
+    c.wait(lambda: other.read(0, 4096) == X)
+    assert other.write(0, Y) == 0
+    proxy.cut()
+    c.wait(lambda: qemu.state() == "io-error")
+    assert other.read(0, 4096) == Y
 
-    def ask(command: str) -> dict:
-        monitor.sendall(json.dumps({"execute": command}).encode())
-        return next(it["return"] for it in map(json.loads, monitor_replies) if "return" in it)
+    if "migrated" in sys.argv:
+        qemu.ask("migrate", uri=f"exec:cat > {c.d}/part && mv {c.d}/part {c.d}/state")
+        c.wait(lambda: os.path.exists(f"{c.d}/state"))
+        qemu = Qemu(c, "destination", others_uri, "-S", "-incoming", f"exec:cat {c.d}/state")
+        c.wait(lambda: qemu.state() != "inmigrate")
+    for _ in range(3):
+        qemu.ask("cont")
+        c.wait(lambda: qemu.has_written() or qemu.state() == "io-error")
+        assert qemu.has_written() or "progress" not in sys.argv, "the guest cannot go on after its error"
+    c.kill("source")
+    assert Nbd(uri).write(0, other.read(0, 512)) == 0, "a restarted guest cannot write those sectors"
 
-    def is_idle() -> bool:
-        return not int(port("inb 0x1f7"), 16) & 0x80
 
-    try:
-        ask("qmp_capabilities")
-        # SET MULTIPLE and WRITE MULTIPLE, of eight sectors at the start of the disk.
-        for command in 0xC6, 0xC5:
-            for offset, value in enumerate([8, 0, 0, 0, 0xE0, command]):
-                port(f"outb {0x1F2 + offset} {value}")
-        for _ in range(1024):
-            port("outl 0x1f0 0x58585858")
-
-        c.wait(lambda: other.read(0, 4096) == X)
-        assert other.write(0, Y) == 0
-        proxy.cut()
-        c.wait(lambda: ask("query-status")["status"] == "io-error")
-        assert other.read(0, 4096) == Y
-        ask("cont")
-        c.wait(lambda: is_idle() or ask("query-status")["status"] == "io-error")
-    finally:
-        qemu.kill()
-
+SCHEDULES = {
+    "closed": repeat_on_another_connection,
+    "open": repeat_on_another_connection,
+    "merged": repeat_amid_neighbours,
+    "werror": continue_after_the_error,
+}
 
 with Cluster(gateways=2, tcp=True, direct="werror" not in sys.argv) as c:
     c.sh("volume", "create", "v", "--size", "16M")
-    uri, other = c.attach("v", 0, "--mode", "shared"), Nbd(c.attach("v", 1, "--mode", "shared"))
-    (continue_after_the_error if "werror" in sys.argv else repeat_on_another_connection)(c, uri, other)
+    uri, others_uri = (c.attach("v", gateway, "--mode", "shared") for gateway in (0, 1))
+    SCHEDULES[sys.argv[1]](c, uri, other := Nbd(others_uri))
     verdict(other.read(0, 4096) != Y, "a repeated write took effect twice, over an acknowledged one")

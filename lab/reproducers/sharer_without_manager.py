@@ -1,45 +1,40 @@
-"""H25: a sharer must go on while no manager runs, also if the manager has died just after it detached another sharer.
+"""The manager dies just after it has detached a sharer, so the close of the log has begun and cannot end.
 
-Two servers are paused only so that the manager dies before its steward has closed the new generation. They are back at once.
+The remaining sharer may wait, but gets no error, and goes on by itself once a manager runs. After that it needs none.
+Two servers are paused only so that the manager dies before its steward has closed the log. They are back at once.
 """
 
-import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from rig import Cluster, Nbd, say, verdict
 
-BLOCK = b"A" * 4096
+OLD, WAITING, NEW = (letter * 4096 for letter in (b"A", b"B", b"C"))
 
-
-def can_read(uri, seconds):
-    try:
-        return Nbd(uri, timeout=seconds).read(0, 4096) == BLOCK
-    except TimeoutError:
-        return False
-
-
-def can_write(uri, seconds):
-    try:
-        disk = Nbd(uri, timeout=seconds)
-        return disk.write(0, b"B" * 4096) == 0 and disk.read(0, 4096) == b"B" * 4096
-    except TimeoutError:
-        return False
-
-
-with Cluster(gateways=2) as cluster:
+with ThreadPoolExecutor() as pool, Cluster(gateways=2) as cluster:
     cluster.sh("volume", "create", "shared", "--size", "4M")
     uri, _ = [cluster.attach("shared", gateway, "--mode", "shared") for gateway in (0, 1)]
-    assert Nbd(uri).write(0, BLOCK) == 0
+    reader, writer = Nbd(uri, timeout=120), Nbd(uri, timeout=120)
+    assert writer.write(0, OLD) == 0
     cluster.sh("status", "--wait-ok", "120")
 
     cluster.pause("s4", "s5")
-    cluster.sh("volume", "detach", "shared", "--node", "g1", check=False)
-    until = time.time() + 60
-    while can_read(uri, 10) and time.time() < until:
-        time.sleep(0.1)
+    cluster.sh("volume", "detach", "shared", "--node", "g1")
+    read = pool.submit(reader.read, 0, 4096)
+    wait([read], 10)
     cluster.kill("manager")
     cluster.resume("s4", "s5")
     say("g1 is detached, the manager is dead, and every server is up")
 
-    if not can_read(uri, 20):
-        verdict(True, "the remaining sharer's read waits for the manager")
-    verdict(not can_write(uri, 20), "the remaining sharer's write waits for the manager")
+    calls = [read, pool.submit(writer.write, 4096, WAITING)]
+    say(len(wait(calls, 20).not_done), "calls wait for a manager")
+    cluster.start("manager")
+    if wait(calls, 60).not_done:
+        verdict(True, "the remaining sharer still waits, although a manager runs")
+    if [call.result() for call in calls] != [OLD, 0]:
+        verdict(True, "the remaining sharer has got an error or a wrong answer")
+
+    # Its return to sole mode is another close.
+    cluster.wait(lambda: cluster.metric(0, "closes_total"))
+    cluster.kill("manager")
+    is_served = writer.write(0, NEW) == 0 and reader.read(0, 8192) == NEW + WAITING
+    verdict(not is_served, "the remaining sharer fails without a manager")

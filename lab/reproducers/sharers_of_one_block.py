@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Two QEMUs share a volume, with no fault, and each writes only its own half of each block.
 
-A QEMU that is told to write whole blocks reads, patches and rewrites them, and so undoes the other's write. A write may
-be refused, but none that is acknowledged may be lost, and none that is refused may change anything. Whole blocks must be
-written, and a discard at the edges of sectors must work, and spare all other bytes. The argument is the size of a block.
+A QEMU that is told to write whole blocks reads, patches and rewrites them, and so undoes the other's write. Every write
+must succeed, and none may be lost.
+A discard at the edges of sectors must work, and spare all other bytes. The argument is the size of a block.
 """
 
 from concurrent.futures import ThreadPoolExecutor
@@ -24,8 +24,8 @@ def write_halves(uri: str, half: int) -> dict[int, bytes]:
     offsets = range(half * BLOCK // 2, BLOCKS * BLOCK, BLOCK)
     output = qemu_io(uri, *(f"write -P {half + 1} {offset} {LENGTH}" for offset in offsets))
     written = {int(offset) for offset in re.findall(r"wrote .* at offset (\d+)", output)}
-    assert len(written) + output.count("write failed") == BLOCKS, output
-    return {offset: bytes([half + 1 if offset in written else 0]) * LENGTH for offset in offsets}
+    assert len(written) == BLOCKS, output
+    return {offset: bytes([half + 1]) * LENGTH for offset in offsets}
 
 
 with Cluster(gateways=2, gateway_toml=f"memory_bytes = {512 * M}") as c:
@@ -38,8 +38,10 @@ with Cluster(gateways=2, gateway_toml=f"memory_bytes = {512 * M}") as c:
     if wrong := sum(image[offset : offset + LENGTH] != data for offset, data in (first | second).items()):
         found.append(f"{wrong} of {2 * BLOCKS} places do not hold what their writers were told")
 
-    output = qemu_io(uris[0], f"write -P 7 0 {8 * BLOCK}", f"discard 512 {3 * BLOCK}", f"discard {5 * BLOCK + 512} 512")
-    expected = bytes([7]) * BLOCK + bytes(2 * BLOCK) + bytes([7]) * 5 * BLOCK
+    discards, expected = [(512, 3 * BLOCK), (5 * BLOCK + 512, 512)], bytearray([7]) * 8 * BLOCK
+    output = qemu_io(uris[0], f"write -P 7 0 {8 * BLOCK}", *(f"discard {offset} {length}" for offset, length in discards))
+    for offset, length in discards:
+        expected[offset : offset + length] = bytes(length)
     if "failed" in output or reader.read(0, 8 * BLOCK) != expected:
         found.append(f"a discard at the edges of sectors has gone wrong: {output}")
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""T2: a gateway falls silent towards the manager and the servers, and its guest's read hangs. `status` must show that.
+"""A gateway falls silent towards the manager and the servers, and its guest's read hangs. `status` must show that.
 
 With `unheard`, the manager restarts meanwhile, and so has never heard from the gateway. With `exits`, the gateway's process ends,
 and a guest that reconnects would wait for it.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N595: `volume attach --standby` succeeds if the standby has taken over before the command has seen it serve.
+"""`volume attach --standby` succeeds if the standby has taken over before the command has seen it serve.
 
 The command is paused while it waits for the gateway. Meanwhile the standby begins to serve, and gets its first write.
 """

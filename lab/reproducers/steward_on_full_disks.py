@@ -1,8 +1,7 @@
-"""H7: a shared volume on a group with two full disks must stay readable. Nobody lies.
+"""A shared volume on a group with two full disks must stay readable. Nobody lies.
 
-The guest fills the two small disks, and then tries scattered writes to new blocks, which fail as they should. They stay pending
-at the four members that have room, which report them as garbage. To collect them, the steward would fence the guest and trim
-those blocks, and the full members run out of room for the records of such trims.
+The guest fills the two small disks, and then tries scattered writes to new blocks, which fail as they should. Each burst
+has the steward close the log in search of room, and reads must get in between.
 """
 
 import os
@@ -22,8 +21,7 @@ with Cluster(gateway_toml="wait_for_room_seconds = 0", capacity=[256 * M] * 4 + 
     say(f"ENOSPC after {offset // M} MiB")
 
     for attempt in range(4):
-        # A gateway that has heard of the full disks holds new writes back. One that has just started has not, and the
-        # pause makes sure that the whole burst has left before it does.
+        # The pause makes sure that the whole burst is under way at once.
         cluster.kill("g0")
         cluster.start("g0")
         cluster.wait(lambda: cluster.log("g0").count("serving shared") > attempt + 1)

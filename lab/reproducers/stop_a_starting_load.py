@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N1400: the audit must not blame a process for a SIGTERM that it has sent before the process could catch it.
+"""The audit must not blame a process for a SIGTERM that it has sent before the process could catch it.
 
 The recorder is stopped as soon as it has been started, and must exit with 0. A process that catches the signal and
 then fails must still be blamed.

@@ -1,22 +1,22 @@
-"""H17: a collection of garbage must not stop the reads of a shared volume.
+"""A dead sharer's unfinished write must not stop the reads of a shared volume for good.
 
-One server is dead. Another of the same group lies: it answers the manager, and no client. The m correct members serve the reads.
-Then the manager has a dead sharer's write collected. It fences every reader and sharer, and the close cannot end.
+One server is dead. Another lies: it answers the manager, and no client. A sharer's read may wait meanwhile. It must not
+fail, and must end once the dead server is back, while the liar stays silent. So must every later read.
 
-With the argument `control`, the liar is dead as well, and so answers no roll call.
-Another argument is the code. At 4+2, which is the default, the read waits: that is the price of N643.
+With the argument `control`, the liar is dead as well. Another argument is the code, and 4+2 is the default.
 """
 
 import json
 import os
 import re
+import select
 import subprocess
 import sys
 import time
 
-from rig import Cluster, Nbd, say, verdict
+from rig import READ, Cluster, Nbd, say, verdict
 
-DEFECT = "a read of a block with m correct members has waited 30 s"
+DEFECT = "a read of a block with n − f correct members has waited 30 s"
 CODE = next((it for it in sys.argv[1:] if "+" in it), "4+2")
 SERVERS = sum(map(int, CODE.split("+")))
 
@@ -57,7 +57,9 @@ with Cluster(gateways=2, servers=SERVERS) as cluster:
     assert Nbd(uri).write(0, b"A" * 4096) == 0
     cluster.sh("status", "--wait-ok", "120")
 
-    cluster.pause("s4", "s5")
+    # Wherever the log is, these and s5 include two of its members.
+    paused = [f"s{index}" for index in range(4, SERVERS) if index != 5]
+    cluster.pause("s5", *paused)
     assert not ends(doomed, 5, lambda disk: disk.write(8192, b"B" * 4096))
     cluster.kill("g1")
     cluster.kill("s5")
@@ -65,9 +67,17 @@ with Cluster(gateways=2, servers=SERVERS) as cluster:
         cluster.kill("s0")
     else:
         subprocess.run([*lie, "silent"], check=True)
-    cluster.resume("s4")
+    cluster.resume(*paused)
     say("s5 is dead, s0 answers no client, and a dead sharer has left one write unfinished")
 
+    early = Nbd(uri, timeout=30)
+    early.s.sendall(Nbd.head(READ, 0, 4096))
+    select.select([early.s], [], [], 20)
+    cluster.start("s5")
+    assert early.reply()[0] == 0 and early.get(4096) == b"A" * 4096
+    early.s.close()
+
+    cluster.sh("volume", "detach", "shared", "--node", "g1", "--wait", "120")
     for _ in range(120):
         if not ends(uri, 30, lambda disk: disk.read(0, 4096)):
             print(cluster.sh("status", check=False))

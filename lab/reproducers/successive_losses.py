@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""L3: an acknowledged write must outlast two disk faults in turn, between which `stonework status` says ok.
+"""An acknowledged write must outlast two disk faults in turn, between which `stonework status` says ok.
 
 1. A is acknowledged by s0 to s4, and the disk of s0 is copied.
-2. B is prepared at s0 to s4. Only s3 gets its Commit, and so drops A. The gateway dies.
+2. B reaches only s0 to s3, and is not acknowledged. The gateway dies.
 3. s0 is restored from the copy, which lacks B. The script waits until all groups are ok.
-4. s1 gets an empty disk. Unless B has been finished meanwhile, A and B now have three pieces each.
+4. s1 gets an empty disk. Unless the log has been closed meanwhile, only four members now speak for it.
 
 The script exits with 1 if the block cannot be read. The proxies only drop messages, as a network may: no server lies.
 With --control, the first fault is left out.
@@ -21,6 +21,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import urllib.request
 
 IS_CONTROL = "--control" in sys.argv
 PORT = int(os.environ.get("PORT", 24100))
@@ -61,6 +62,11 @@ def token(*words):
 
 def servers():
     return json.loads(sw("server", "list", "--json"))
+
+
+def log_bytes(index):
+    page = urllib.request.urlopen(f"http://127.0.0.1:{PORT + 30 + index}/metrics").read().decode()
+    return int(re.search(r"(?m)^stonework_server_log_bytes (\d+)", page)[1])
 
 
 def are_groups_ok():
@@ -160,14 +166,13 @@ def play():
     subprocess.run(["cp", "-a", "--sparse=always", f"{DIR}/disk0", f"{DIR}/copy0"], check=True)
     running["s0"].send_signal(signal.SIGCONT)
 
-    set_mode("lose-commits", 0, 1, 2, 4)
+    set_mode("silent", 4)
     disk.send(1, 0, b"B" * 4096)
-    pending = lambda: sorted(server["name"] for server in servers() if server["pending_versions"])
-    until("a half-committed write", lambda: pending() == ["s0", "s1", "s2", "s4"])
+    until("a write that has reached four members", lambda: min(map(log_bytes, range(4))) > log_bytes(4))
     kill("gateway")
     time.sleep(0.5)
     set_mode("honest", *range(6))
-    say("the gateway has died; only s3 has committed B")
+    say("the gateway has died; B is not acknowledged")
 
     if not IS_CONTROL:
         kill("s0")

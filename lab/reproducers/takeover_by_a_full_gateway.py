@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N870: a gateway has as many volumes as its memory allows for, and the admin moves one more to it by force.
+"""A gateway has as many volumes as its memory allows for, and the admin moves one more to it by force.
 
 Afterwards one of the two gateways must serve the volume. That is tried with a new attachment, and with a standby that is
 promoted. Once the gateway has room, the move must work.

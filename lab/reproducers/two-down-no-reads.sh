@@ -1,5 +1,5 @@
 #!/bin/bash
-# H13: at 4+2, two servers may be down while reads go on, also if a move that evens out the load has just begun.
+# At 4+2, two servers may be down while reads go on, also if a move that evens out the load has just begun.
 # Nobody lies, and no disk is lost.
 #
 # With the argument `control`, no server is added. qemu-img must be on the PATH.

@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-"""L23: once `volume detach` has succeeded, no write that the old guest sends is acknowledged.
+"""Once `volume detach` has succeeded, no write that the old guest sends is acknowledged.
 
 The network delays all that the manager sends: to the gateway for good, and to the servers for 3 s. An argument names
 another command that ends the attachment: `takeover` gives the volume to a library client with `volume attach --force`, and
-`standby` to a gateway that already serves it as a standby (N360). `revoke` and `remove` end the gateway itself (N360).
-`delete` ends the volume, and `new-key` the gateway's key (N540). With `read` besides, the guest must not be able to read.
-`forgotten` revokes the key of a gateway that the manager has lost with its database (N540).
-`unlisted` removes a gateway whose attachment is missing from the old copy that the manager runs on (N606).
+`standby` to a gateway that already serves it as a standby. `revoke` and `remove` end the gateway itself.
+`delete` ends the volume, and `new-key` the gateway's key. With `read` besides, the guest must not be able to read.
+`forgotten` revokes the key of a gateway that the manager has lost with its database.
+`unlisted` removes a gateway whose attachment is missing from the old copy that the manager runs on.
 """
 
 from rig import *
@@ -84,7 +84,7 @@ with Cluster(gateways=2) as c:
         if mode == "unlisted":
             os.rename(f"{c.d}/copy", f"{c.d}/mgr")
         c.start("manager")
-        c.wait(lambda: "recovered-volume" in c.sh("volume", "list", check=False))
+        c.wait(lambda: "guest" in c.sh("volume", "list", check=False))
         c.wait(lambda: "makes changes again" in c.sh("manager", "resume", check=False))
         c.sh("status", "--wait-ok", 60)
     if mode == "forgotten":

@@ -6,9 +6,7 @@ use anyhow::Result;
 
 use crate::{cargo, packages};
 
-const BUILD: &str = "build --profile dist --package stonework --package stonework-lab --package stonework-lab-harness";
-const BUILD_CRASH_ONLY: &str = "build --profile dist --package stonework --package stonework-lab-harness \
-    --features stonework/crash-only --target-dir";
+const BUILD: &str = "build --profile dist --package stonework --package stonework-lab";
 
 pub fn run(arguments: &[String]) -> Result<()> {
     let target = crate::target();
@@ -22,12 +20,6 @@ pub fn run(arguments: &[String]) -> Result<()> {
     lab.arg("performance").args(arguments);
     if !has(&["--render", "--help", "-h"]) {
         packages::install_for_benchmarks()?;
-    }
-    if has(&["--cached", "--only"]) && !has(&["--crash-only"]) {
-        // Apart from the rest, so that nobody takes it for the product.
-        let apart = target.join("crash-only");
-        crate::run(cargo(BUILD_CRASH_ONLY).arg(&apart))?;
-        lab.arg("--crash-only").arg(apart.join("dist"));
     }
     crate::run(&mut lab)
 }

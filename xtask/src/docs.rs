@@ -1,23 +1,25 @@
-//! Checks that the design documents point at code that exists.
+//! Checks that the documents point at what exists.
 //!
-//! These documents name files, functions, tests and mutants, and nothing else notices when one of
+//! They name files, functions, tests and mutants, and nothing else notices when one of
 //! those is renamed. So every relative link must lead to a file, and to a heading if it names one.
-//! Every identifier between backticks must be a word of the source, outside its comments.
+//! In the design documents, every identifier between backticks must also be a word of the source,
+//! outside its comments.
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::root;
+use crate::{output, root};
 
-const DOCUMENTS: &[&str] = &[
-    "CONCEPTS.md",
-    "PROTOCOL.md",
-    "SAFETY.md",
-    "STORE.md",
-    "THREAT-MODEL.md",
+const DESIGN_DOCUMENTS: &[&str] = &[
+    "docs/CONCEPTS.md",
+    "docs/PROTOCOL.md",
+    "docs/SAFETY.md",
+    "docs/STORE.md",
+    "docs/THREAT-MODEL.md",
 ];
 
 /// The directories whose Rust files the documents may quote.
@@ -30,16 +32,18 @@ pub(crate) fn check() -> Result<()> {
         collect_words(&root().join(directory), &mut words)?;
     }
 
-    let directory = root().join("docs");
+    let documents = output(Command::new("git").args(["ls-files", "*.md", ":!journal"]))?;
     let mut problems = Vec::new();
-    for document in DOCUMENTS {
-        let path = directory.join(document);
+    for document in documents.lines() {
+        let path = root().join(document);
         let text = fs::read_to_string(&path).with_context(|| format!("cannot read {document}"))?;
         for link in broken_links(&text, &path) {
-            problems.push(format!("docs/{document}: the link {link} leads nowhere"));
+            problems.push(format!("{document}: the link {link} leads nowhere"));
         }
-        for name in unknown_names(&text, &words) {
-            problems.push(format!("docs/{document}: the source has no `{name}`"));
+        if DESIGN_DOCUMENTS.contains(&document) {
+            for name in unknown_names(&text, &words) {
+                problems.push(format!("{document}: the source has no `{name}`"));
+            }
         }
     }
     ensure!(

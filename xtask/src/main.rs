@@ -1,17 +1,22 @@
 //! `cargo xtask`: every development task.
 
 mod bench;
+mod csi;
 mod deb;
 mod docs;
 mod mutants;
 mod packages;
 mod python;
+mod release_0_1;
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+
+/// Each test on real processes has a cluster that allocates about a gigabyte, and all share one disk.
+const MAX_CLUSTERS: usize = 12;
 
 /// The project's development tasks.
 #[derive(Parser)]
@@ -23,8 +28,6 @@ enum Task {
         /// Run only the tests whose names contain this
         filter: Option<String>,
     },
-    /// Run `cargo xtask test` in next/, the second engine's tree; `test` does too
-    Next,
     /// Check formatting, the lints of clippy, ruff and mypy, and the documentation's links
     Lint,
     /// Check that the files, tests and mutants which the design documents name exist; `lint` does too
@@ -52,6 +55,15 @@ enum Task {
         /// Count how many of this many seeds catch each
         #[arg(long, value_name = "SEEDS")]
         sample: Option<u64>,
+    },
+    /// Play fresh seeds, and see that they also notice each broken quorum and core rule
+    Seeds {
+        /// How many, shared evenly among the simulator's ranges
+        #[arg(default_value_t = 100_000)]
+        count: u64,
+        /// Where to begin in each range. The default depends on the time
+        #[arg(long)]
+        offset: Option<u64>,
     },
 }
 
@@ -129,9 +141,6 @@ fn lint() -> Result<()> {
     run(&mut cargo(
         "clippy --workspace --all-targets -- -D warnings",
     ))?;
-    run(&mut cargo(
-        "clippy --package stonework --features crash-only -- -D warnings",
-    ))?;
     run(cargo("doc --workspace --no-deps --lib").env("RUSTDOCFLAGS", "-D warnings"))
 }
 
@@ -149,36 +158,32 @@ fn test(filter: Option<String>) -> Result<()> {
     // set of features. Cargo skips a test whose features are off unless the test is named, so
     // naming these proves that they are on.
     run(&mut cargo(
-        "build --workspace --bins --tests --test end_to_end --test cross_check --test seeds",
+        "build --workspace --bins --tests --test end_to_end --test cross_check",
     ))?;
+    let cores = std::thread::available_parallelism()?.get();
     run(cargo("test --workspace --no-fail-fast")
         .args(&filter)
+        .args(csi::test_arguments())
+        .env("RUST_TEST_THREADS", cores.min(MAX_CLUSTERS).to_string())
+        .env("STONEWORK_OLD_BINARY", release_0_1::build()?)
+        .env("STONEWORK_POSTGRESQL", packages::postgresql()?)
+        .env("STONEWORK_CSI_SANITY", csi::sanity()?)
+        .env("STONEWORK_SCHEMATHESIS", python::schemathesis()?)
         .env("PATH", packages::path()))?;
     if filter.is_some() {
         return Ok(());
     }
     test_python()?;
-    mutants::run(&[], None)?;
-    test_next()
+    mutants::run(&[], None)
 }
 
-/// Both trees make a `stonework`, so they must not share a target directory.
-fn test_next() -> Result<()> {
-    run(cargo("xtask test")
-        .current_dir(root().join("next"))
-        .env_remove("CARGO_TARGET_DIR"))
-}
-
-/// Short runs of the model and of the audit, which no compiler keeps from decaying.
+/// Short runs of the audit and of the check of the promises, which no compiler keeps from decaying.
 fn test_python() -> Result<()> {
     let mut path = target().join("debug").into_os_string();
     path.push(":");
     path.push(packages::path());
 
     for arguments in [
-        "model/run.py stories",
-        "model/run.py search --seeds 200",
-        "model/run.py search --seeds 200 --attack",
         "lab/audit/smoke.py",
         "lab/promises/strict.py --short",
         "lab/reproducers/run.py",
@@ -194,13 +199,13 @@ fn test_python() -> Result<()> {
 fn main() -> ExitCode {
     let done = match Task::parse() {
         Task::Test { filter } => test(filter),
-        Task::Next => test_next(),
         Task::Lint => lint(),
         Task::Docs => docs::check(),
         Task::Deny { checks } => deny(&checks),
         Task::Deb => deb::run(),
         Task::Bench { arguments } => bench::run(&arguments),
         Task::Mutants { names, sample } => mutants::run(&names, sample),
+        Task::Seeds { count, offset } => mutants::seeds::run(count, offset),
     };
     done.inspect_err(|error| eprintln!("error: {error:#}"))
         .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)

@@ -13,6 +13,7 @@ type Program = (&'static str, &'static str);
 /// None of these packages starts a service. The tests' guest fetches its own kernel and BusyBox.
 const FOR_TESTS: &[Program] = &[
     ("/usr/include/fuse3/fuse_lowlevel.h", "libfuse3-dev"),
+    ("/usr/lib/x86_64-linux-gnu/libpq.so.5", "libpq5"),
     ("bzip2", "bzip2"),
     ("c++", "g++"),
     ("chromedriver", "chromium-driver"),
@@ -22,7 +23,12 @@ const FOR_TESTS: &[Program] = &[
     ("etcdctl", "etcd-client"),
     ("fio", "fio"),
     ("go", "golang-go"),
+    // Its services are in libvirt-daemon-system.
+    ("libvirtd", "libvirt-daemon"),
+    ("libvirtd", "libvirt-daemon-driver-qemu"),
+    ("losetup", "mount"),
     ("mformat", "mtools"),
+    ("mkfs.xfs", "xfsprogs"),
     ("nbdcopy", "libnbd-bin"),
     ("nbdkit", "nbdkit"),
     ("openssl", "openssl"),
@@ -35,6 +41,8 @@ const FOR_TESTS: &[Program] = &[
     // It only puts the boot loader into an image that it is given.
     ("syslinux", "syslinux"),
     ("tmux", "tmux"),
+    ("virsh", "libvirt-clients"),
+    ("xmlstarlet", "xmlstarlet"),
     ("xz", "xz-utils"),
 ];
 
@@ -78,6 +86,25 @@ pub fn install_for_tests() -> Result<()> {
         unpack(program, packages)
             .with_context(|| format!("{program} is needed, and could not be fetched"))
     })
+}
+
+/// The directory in which PostgreSQL's packages are unpacked. Installing them would start a server.
+pub fn postgresql() -> Result<PathBuf> {
+    let directory = unpacked().join("postgresql");
+    if !directory.exists() {
+        crate::run(apt_get_as_root().arg("update"))?;
+        let needs = crate::output(
+            Command::new("apt-cache")
+                .args(["depends", "postgresql"])
+                .env("LC_ALL", "C"),
+        )?;
+        let version = (needs.lines())
+            .find_map(|line| line.trim().strip_prefix("Depends: postgresql-"))
+            .context("apt has no PostgreSQL")?;
+        let packages = ["postgresql", "postgresql-client"].map(|it| format!("{it}-{version}"));
+        fs::rename(extract(&packages)?.path().join("files"), &directory)?;
+    }
+    Ok(directory)
 }
 
 pub fn install_for_benchmarks() -> Result<()> {
@@ -152,29 +179,34 @@ fn unpack(program: &str, packages: &[&str]) -> Result<()> {
         .iter()
         .find(is_offered)
         .with_context(|| format!("apt has no {}", packages.join(" or ")))?;
+    Ok(fs::rename(
+        extract(&[package.to_string()])?
+            .path()
+            .join("files/usr/bin")
+            .join(program),
+        unpacked().join(program),
+    )?)
+}
+
+/// A directory that has the packages' contents in `files`.
+fn extract(packages: &[String]) -> Result<tempfile::TempDir> {
     fs::create_dir_all(unpacked())?;
     let scratch = tempfile::tempdir_in(unpacked())?;
     crate::run(
         Command::new("apt-get")
-            .args(["download", package])
+            .arg("download")
+            .args(packages)
             .current_dir(&scratch),
     )?;
-    let archive = scratch
-        .path()
-        .read_dir()?
-        .next()
-        .context("apt downloaded nothing")??
-        .path();
-    crate::run(
-        Command::new("dpkg-deb")
-            .arg("--extract")
-            .arg(archive)
-            .arg(scratch.path().join("files")),
-    )?;
-    Ok(fs::rename(
-        scratch.path().join("files/usr/bin").join(program),
-        unpacked().join(program),
-    )?)
+    for archive in Vec::from_iter(scratch.path().read_dir()?) {
+        crate::run(
+            Command::new("dpkg-deb")
+                .arg("--extract")
+                .arg(archive?.path())
+                .arg(scratch.path().join("files")),
+        )?;
+    }
+    Ok(scratch)
 }
 
 fn apt_get_as_root() -> Command {

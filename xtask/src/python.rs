@@ -1,5 +1,7 @@
-//! Lints the Python files, except the older ones that `unlinted-python.txt` lists.
+//! Installs the tools that come from PyPI, and lints the Python files, except the older ones that
+//! `unlinted-python.txt` lists.
 
+use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::Result;
@@ -11,18 +13,29 @@ const UNLINTED: &str = include_str!("../unlinted-python.txt");
 /// The versions are exact, because a newer linter could fail a commit that has not changed.
 const LINTERS: [&str; 2] = ["ruff==0.17.9", "mypy==2.5.0"];
 
-pub fn lint() -> Result<()> {
+const SCHEMATHESIS: &str = "schemathesis==4.32.5";
+
+/// Installs packages once, and returns their directory.
+fn install(requirements: &[&str]) -> Result<PathBuf> {
     packages::install_pip()?;
-    let linters = target().join(LINTERS.join("+").replace("==", "-"));
-    if !linters.exists() {
+    let directory = target().join(requirements.join("+").replace("==", "-"));
+    if !directory.exists() {
         let install = ["-m", "pip", "install", "--quiet", "--target"];
         run(Command::new("python3")
             .args(install)
-            .arg(&linters)
-            .args(LINTERS))?;
+            .arg(&directory)
+            .args(requirements))?;
     }
+    Ok(directory)
+}
 
-    let files = output(Command::new("git").args(["ls-files", "*.py", ":!next"]))?;
+pub fn schemathesis() -> Result<PathBuf> {
+    install(&[SCHEMATHESIS])
+}
+
+pub fn lint() -> Result<()> {
+    let linters = install(&LINTERS)?;
+    let files = output(Command::new("git").args(["ls-files", "*.py"]))?;
     let is_linted = |file: &&str| !UNLINTED.lines().any(|unlinted| unlinted == *file);
     for linter in [
         "ruff check --no-cache",

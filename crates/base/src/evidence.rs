@@ -44,25 +44,16 @@ pub enum Misbehaviour {
     /// Certain: a signature or a secret failed its check.
     #[error("showed a forged record, secret or proof")]
     Forgery,
-    /// Uncertain: the server's disk may have lost the version, with no lie.
-    #[error("reported an older version than one that it had acknowledged")]
+    /// Uncertain: the server's disk may have lost the data, with no lie.
+    #[error("withholds or has lost data that it signed for")]
     Forgot,
-    /// Uncertain: the version's holders may have lost their disks one after another.
-    #[error("reported a committed version of which the other members have no trace")]
-    Invented,
-    /// Uncertain: the writer that carried the tags may have spoiled them.
-    #[error("gave tags that other members reject")]
-    BadTags,
     /// Uncertain: the server may merely be down.
     #[error("does not answer")]
     Silent,
     /// Certain: a writer's piece failed the server's check.
     #[error("sent a fragment that does not match its seal")]
     InconsistentWrite,
-    /// Certain: reconstructing a fragment showed that its writer had sealed another hash for it.
-    #[error("sealed an invalid hash")]
-    InvalidHash,
-    /// Uncertain, but liars among the servers can have spoiled no more than f of a Commit's tags.
+    /// Uncertain, but liars among the servers can have spoiled no more than f of an entry's tags.
     #[error("showed forged or replayed tags")]
     ForgedTags,
     /// Certain: a correct client checks each call against its grant.
@@ -71,7 +62,7 @@ pub enum Misbehaviour {
     /// Uncertain: the client may not have heard of the revocation yet.
     #[error("wrote under a grant that was revoked")]
     Fenced,
-    /// Uncertain: the client may have crashed many times over.
+    /// Uncertain: an earlier user may have left more at this server than the holder can know.
     #[error("fills its quota with writes that it never commits")]
     OverQuota,
     /// Uncertain: the client may have been paused or cut off. The network layer finds this, and not
@@ -81,23 +72,18 @@ pub enum Misbehaviour {
     /// Uncertain: the server may be overloaded, or the network to it may be.
     #[error("keeps answering long after the other members")]
     Slow,
-    /// Uncertain: the server may have missed writes, or whole writes may overtake the request.
-    #[error("keeps reporting other versions than the other members")]
+    /// Uncertain: the server may have missed writes, and be about to rebuild them.
+    #[error("keeps lacking data that the other members have")]
     Outvoted,
-    /// Uncertain: the client's writes may have stalled, because it cannot reach a quorum.
-    #[error("holds much of a server's budget with writes that it has not committed")]
-    Crowding,
 }
 
 impl Misbehaviour {
     /// Whether this proves a fault, because no correct node ever does it.
     pub fn is_certain(self) -> bool {
-        use Misbehaviour::{
-            FalseFragment, Forgery, InconsistentWrite, InvalidHash, Malformed, Unauthorized,
-        };
+        use Misbehaviour::{FalseFragment, Forgery, InconsistentWrite, Malformed, Unauthorized};
         matches!(
             self,
-            Malformed | FalseFragment | Forgery | InconsistentWrite | InvalidHash | Unauthorized
+            Malformed | FalseFragment | Forgery | InconsistentWrite | Unauthorized
         )
     }
 
@@ -108,11 +94,8 @@ impl Misbehaviour {
             Self::FalseFragment => "false_fragment",
             Self::Forgery => "forgery",
             Self::Forgot => "forgot",
-            Self::Invented => "invented",
-            Self::BadTags => "bad_tags",
             Self::Silent => "silent",
             Self::InconsistentWrite => "inconsistent_write",
-            Self::InvalidHash => "invalid_hash",
             Self::ForgedTags => "forged_tags",
             Self::Unauthorized => "unauthorized",
             Self::Fenced => "fenced",
@@ -120,7 +103,6 @@ impl Misbehaviour {
             Self::Flooding => "flooding",
             Self::Slow => "slow",
             Self::Outvoted => "outvoted",
-            Self::Crowding => "crowding",
         }
     }
 }

@@ -15,14 +15,6 @@ pub use memo::remember_curve_operations;
 pub use server::{Endpoint, ServerId};
 pub use signed::{BadRecord, Record, Signed, Verified};
 
-/// The suffix of this build's protocol and disk format names, which keeps a crash-only build from
-/// mixing with a real one.
-pub const VARIANT: &str = if cfg!(feature = "crash-only") {
-    "+crash-only"
-} else {
-    ""
-};
-
 /// Declares an id or a counter with a type of its own, so that one cannot be passed for another.
 #[macro_export]
 macro_rules! number {

@@ -24,35 +24,44 @@
 //! # Ok(()) }
 //! ```
 //!
-//! A request never times out: while too many servers are away, it waits. An open volume does not
-//! need the manager.
+//! A request never times out: while too many servers are away, it waits. While no manager runs,
+//! reads go on, and so do writes until the volume's spare quota is used up.
 //!
-//! There are three layers, and each may be used by itself:
+//! There are two layers:
 //!
-//! - [`disk`] turns bytes into calls on the protocol, with no sockets, clock or threads.
-//! - [`network`] drives that over TLS, inside the caller's event loop.
-//! - [`Runtime`], [`Node`] and [`Volume`] give that loop a thread, and get credentials from the
-//!   manager.
+//! - A [`Network`](network::Network) runs volumes inside the caller's event loop. One thread owns a
+//!   volume, and the others see it as an [`Attachment`]. Whatever blocks or takes long goes to the
+//!   [`Helpers`].
+//! - [`Runtime`], [`Node`] and [`Volume`] give that loop a thread, and follow the manager.
 
-pub mod disk;
-mod grant_refresher;
+mod alarm;
+mod attachment;
+mod counters;
+mod mailbox;
 mod mutex;
 pub mod network;
 mod node;
 mod open_error;
-mod renewal;
+mod opening;
+mod poll;
+mod pool;
+mod rate_limit;
 pub mod reporter;
 mod runtime;
-mod stalled_links;
-mod takeover;
+mod uplink;
 mod volume;
 mod wait_reporter;
+mod watch;
 
-pub use disk::{Counters, Data, Error, Reply, Request, Span};
+pub use alarm::Alarm;
+pub use attachment::Attachment;
+pub use counters::add_counters;
+pub use mailbox::Mailbox;
 pub use node::Node;
 pub use open_error::OpenError;
-pub use renewal::renew;
+pub use poll::poll;
 pub use runtime::Runtime;
 pub use stonework_map::{Access, ServerId};
-pub use takeover::attachment_for;
+pub use stonework_volume::{Counters, Data, Difference, Error, Progress, Reply, Request, Span};
+pub use uplink::{Helpers, Uplink};
 pub use volume::{Pending, Volume};

@@ -1,147 +1,232 @@
-//! [`Disks`] over the network, inside the caller's event loop.
+//! One thread's volumes, inside the caller's event loop.
 //!
-//! `Disks` only produces and consumes messages. This module carries them over TLS links, dials a
-//! server when there is first something to send to it, and tells `Disks` which links are down. Any
-//! message may be dropped, because the protocol retransmits.
+//! A [`Handle`](stonework_volume::Handle) does no I/O. This module gives it all that it needs: links to the servers, a way to
+//! the manager for its petitions, and other threads for its sealing.
+//!
+//! **Invariant.** Every request ends exactly once, and every petition gets a verdict. The thread
+//! waits for neither.
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
-use std::sync::{Arc, LazyLock};
-use std::task::{Wake, Waker};
-use std::time::{Duration, Instant, SystemTime};
+use std::rc::Rc;
+use std::sync::mpsc::Receiver;
+use std::task::Waker;
+use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
-use stonework_map::{NodeKey, PublicKey, ServerId};
-use stonework_net::{self as net, LinkId, Links, Options};
-use stonework_protocol::wire::{self, MAX_MESSAGE_BYTES, Message, PROTOCOL_NAME, Response};
-use stonework_protocol::{Accusation, Clock, Misbehaviour, Suspect};
+use stonework_links::ServerLinks;
+use stonework_map::{Credentials, Declined, Petition, ServerId, Suspect};
+use stonework_task::{Context, Driver, PetitionId, Task, Time, first};
+use stonework_volume::{Counters, Error, Progress, Reply, Request, Resources};
 
-use crate::disk::{Attachment, Counters, Disks, Event, Request, RequestId};
+use crate::attachment::{Attachment, RELEASE_TIMEOUT, Stage, Subject};
+use crate::counters::add_counters;
+use crate::mailbox::{Mailbox, Message};
+use crate::opening::Opening;
+use crate::rate_limit::RateLimiter;
 use crate::reporter::Reporter;
-use crate::stalled_links::StalledLinks;
+use crate::uplink::Uplink;
 
-/// All threads count time from one moment, since they share each volume's limits.
-static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+/// The pause before a refresh that no manager has answered is repeated.
+const REFRESH_PAUSE: Duration = Duration::from_millis(500);
+
+/// Names a request until it ends.
+pub type RequestId = u64;
+
+/// A request that has ended, and its result.
+pub type Ended = (RequestId, Result<Reply, Error>);
+
+/// A [`Network`] that can still move to the thread that will own it.
+pub struct NetworkBuilder {
+    links: ServerLinks,
+    uplink: Uplink,
+    waker: Waker,
+    mailbox: Mailbox,
+    inbox: Receiver<(Attachment, Message)>,
+    memory_bytes: usize,
+}
+
+impl NetworkBuilder {
+    /// The sockets are registered in the poll of `registry`, under tokens whose highest bit is set.
+    /// `waker` must cause a turn. The volumes share about `memory_bytes` for their caches and their
+    /// unpacked writes.
+    pub fn new(
+        registry: &mio::Registry,
+        uplink: &Uplink,
+        waker: Waker,
+        memory_bytes: usize,
+    ) -> io::Result<Self> {
+        let (mailbox, inbox) = Mailbox::new(waker.clone());
+        Ok(Self {
+            links: ServerLinks::new(registry, uplink.key(), Instant::now())?,
+            uplink: uplink.clone(),
+            waker,
+            mailbox,
+            inbox,
+            memory_bytes,
+        })
+    }
+
+    /// How any thread opens volumes on the network.
+    pub fn mailbox(&self) -> Mailbox {
+        self.mailbox.clone()
+    }
+
+    /// The numbers of its sets of links, one of which each of its tokens contains.
+    pub(crate) fn set_numbers(&self) -> [usize; 2] {
+        self.links.set_numbers()
+    }
+
+    /// Binds the network to this thread.
+    pub fn build(self) -> Network {
+        let (uplink, waker) = (self.uplink.clone(), self.waker);
+        let driver = Driver::with_offload(uplink.manager_key(), rand::random(), move |job| {
+            let waker = waker.clone();
+            uplink.compute(job, || waker.wake());
+        });
+        Network {
+            volumes: FxHashMap::default(),
+            resources: Resources::new(driver.context(), self.memory_bytes),
+            driver,
+            links: self.links,
+            reporter: self.uplink.reporter(),
+            uplink: self.uplink,
+            inbox: self.inbox,
+            avoided: BTreeSet::new(),
+            last_id: 0,
+            new_requests: Vec::new(),
+            timers: BTreeSet::new(),
+            outbox: Rc::default(),
+            past_counters: Counters::default(),
+        }
+    }
+}
 
 /// One key's volumes and its links to their servers, on one thread.
 ///
-/// Each turn of the loop polls until [`Network::poll_timeout`], passes the poll's events to
+/// Each turn of the loop [polls](crate::poll) until [`Network::poll_timeout`], passes the poll's events to
 /// [`Network::handle_event`], starts the requests at hand, calls [`Network::turn`] once, and drains
-/// [`Network::poll_event`]. At most [`WINDOW_BYTES`](crate::disk::WINDOW_BYTES) of each volume are
-/// in flight; further requests wait here, and the caller bounds their number.
+/// [`Network::poll_result`]. The caller bounds the number of requests.
 pub struct Network {
-    disks: Disks,
-    links: Links,
-    stalled_links: StalledLinks,
-    reporter: Option<Reporter>,
-    origin: Instant,
-    /// The servers that `disks` believes to be out of reach.
-    down: BTreeSet<ServerId>,
+    volumes: FxHashMap<Subject, HeldVolume>,
+    resources: Resources,
+    driver: Driver,
+    links: ServerLinks,
+    uplink: Uplink,
+    reporter: Reporter,
+    inbox: Receiver<(Attachment, Message)>,
     avoided: BTreeSet<ServerId>,
-    /// A buffer for the encoded message, without its payload.
-    head: Vec<u8>,
-    /// For each server that this turn has had a message for, its link, or `None` if the turn's
-    /// messages for that server are dropped.
-    routes: FxHashMap<ServerId, Option<LinkId>>,
+    last_id: RequestId,
+    /// These wait for the turn, in which the time is set and the mailbox is read first.
+    new_requests: Vec<(RequestId, Attachment, Request, Progress)>,
+    /// When to look at a volume again. An entry may outlast its reason.
+    timers: BTreeSet<(Time, Subject)>,
+    outbox: Rc<RefCell<Outbox>>,
+    /// The counters of the links, and of the holders that are gone.
+    past_counters: Counters,
 }
 
-/// Lets another thread's [`Disks`] interrupt a poll.
-pub fn poll_waker(waker: Arc<mio::Waker>) -> Waker {
-    struct Interrupt(Arc<mio::Waker>);
-    impl Wake for Interrupt {
-        fn wake(self: Arc<Self>) {
-            // The wake fails only if the poll is gone, and then nobody waits.
-            let _ = self.0.wake();
+/// What the tasks tell their network.
+#[derive(Default)]
+struct Outbox {
+    results: VecDeque<Ended>,
+    /// The attachments whose holders have ended or are given up, and why.
+    ended: Vec<(Attachment, Error)>,
+    /// Counts the requests that have succeeded.
+    counters: Counters,
+}
+
+impl Outbox {
+    fn deliver(&mut self, id: RequestId, is_trim: bool, result: Result<Reply, Error>) {
+        match result {
+            Ok(Reply::Read { rounds, .. }) => {
+                self.counters.reads += 1;
+                self.counters.read_rounds += u64::from(rounds);
+            }
+            Ok(Reply::Done) if is_trim => self.counters.trims += 1,
+            Ok(Reply::Done) => self.counters.writes += 1,
+            _ => {}
+        }
+        self.results.push_back((id, result));
+    }
+}
+
+struct HeldVolume {
+    attachment: Attachment,
+    opening: Rc<Opening>,
+    limiter: RateLimiter<(RequestId, Progress)>,
+    /// When to ask for the newest credentials, if the manager has news.
+    refresh_at: Option<Time>,
+    is_refreshing: bool,
+    /// Whether the next refresh of a standby is to be its takeover.
+    wants_takeover: bool,
+    /// The handle's last claim, whose verdict does not yet fence an earlier opening.
+    claim: Option<PetitionId>,
+    _observer: Task<()>,
+    release: Option<Task<()>>,
+}
+
+impl HeldVolume {
+    fn want_takeover(&mut self, now: Time) {
+        if !std::mem::replace(&mut self.wants_takeover, true) {
+            self.refresh_at = Some(now);
         }
     }
-    Arc::new(Interrupt(waker)).into()
+}
+
+impl Drop for HeldVolume {
+    fn drop(&mut self) {
+        self.opening.handle.end(Error::Closed);
+        self.attachment.note_end(Error::Closed);
+        self.attachment.advance(Stage::Gone);
+    }
 }
 
 impl Network {
-    /// The sockets are registered in the poll of `registry`, under tokens whose highest bit is set.
-    /// `waker` must cause a turn.
-    pub fn new(
-        registry: &mio::Registry,
-        key: &NodeKey,
-        reporter: Reporter,
-        waker: Waker,
-    ) -> io::Result<Self> {
-        let network =
-            Self::without_reporter(registry, key, reporter.manager().manager_key(), waker)?;
-        Ok(Self {
-            reporter: Some(reporter),
-            ..network
-        })
+    /// Starts a request in the next turn. The attachment must have been opened on this network.
+    pub fn start(&mut self, attachment: &Attachment, request: Request) -> RequestId {
+        self.attempt(attachment, request, Progress::default())
     }
 
-    /// Like [`Network::new`], for a key from which the manager takes no accusations.
-    pub fn without_reporter(
-        registry: &mio::Registry,
-        key: &NodeKey,
-        manager: PublicKey,
-        waker: Waker,
-    ) -> io::Result<Self> {
-        Ok(Self {
-            disks: Disks::new(manager, rand::random(), waker),
-            links: Links::new(
-                registry,
-                key,
-                Options::new(PROTOCOL_NAME, MAX_MESSAGE_BYTES),
-            )?,
-            stalled_links: StalledLinks::default(),
-            reporter: None,
-            origin: *ORIGIN,
-            down: BTreeSet::new(),
-            avoided: BTreeSet::new(),
-            head: Vec::new(),
-            routes: FxHashMap::default(),
-        })
+    /// Like [`Self::start`], for a write that may be tried again after [`Error::Full`], with the same `progress`.
+    pub fn attempt(
+        &mut self,
+        attachment: &Attachment,
+        request: Request,
+        progress: Progress,
+    ) -> RequestId {
+        self.last_id += 1;
+        (self.new_requests).push((self.last_id, attachment.clone(), request, progress));
+        self.last_id
     }
 
-    /// Reads the clocks. One reading serves for all the requests that are started together.
-    pub fn clock(&self) -> Clock {
-        let wall = SystemTime::now()
-            .duration_since(SystemTime::UNIX_EPOCH)
-            .unwrap_or_default();
-        Clock {
-            now: self.origin.elapsed(),
-            wall_ns: wall.as_nanos() as u64,
+    /// The requests that wait for their volumes' rate limits. The admin wants that wait, so it is no hang.
+    pub fn rate_limited(&self) -> impl Iterator<Item = RequestId> {
+        self.volumes
+            .values()
+            .flat_map(|it| it.limiter.waiting().map(|&(id, _)| id))
+    }
+
+    /// Ends a write as full if it waits for the manager to find room, and `is_unwanted` agrees.
+    pub fn withdraw(
+        &mut self,
+        attachment: &Attachment,
+        write: &Request,
+        is_unwanted: impl FnOnce() -> bool,
+    ) {
+        if let Some(holder) = self
+            .held(attachment)
+            .and_then(|it| it.opening.handle.holder())
+        {
+            holder.withdraw(write, is_unwanted);
         }
-    }
-
-    /// See [`Disks::set_wait_for_room`].
-    pub fn set_wait_for_room(&mut self, wait: Duration) {
-        self.disks.set_wait_for_room(wait);
-    }
-
-    /// See [`Disks::stop_waiting_for_room`].
-    pub fn stop_waiting_for_room(&mut self, id: RequestId) {
-        self.disks.stop_waiting_for_room(id);
-    }
-
-    /// See [`Disks::open`].
-    pub fn open(&mut self, attachment: &Attachment) {
-        self.disks.open(attachment, self.clock());
-    }
-
-    /// See [`Disks::start`].
-    pub fn start(&mut self, attachment: &Attachment, request: Request, clock: Clock) -> RequestId {
-        self.disks.start(attachment, request, clock)
     }
 
     /// Treats exactly these servers as unreachable from now on.
     pub fn avoid(&mut self, servers: BTreeSet<ServerId>) {
-        let before = std::mem::replace(&mut self.avoided, servers);
-        let clock = self.clock();
-        for &server in self.avoided.difference(&before) {
-            self.disks.handle_link_down(server, clock);
-        }
-        for &server in before
-            .difference(&self.avoided)
-            .filter(|server| !self.down.contains(server))
-        {
-            self.disks.handle_link_up(server, clock);
-        }
+        self.links.avoid(&self.driver, servers.clone());
+        self.avoided = servers;
     }
 
     /// Takes note of an event from the poll. Returns false if it is for some other socket.
@@ -152,162 +237,319 @@ impl Network {
     /// Takes what has arrived and advances every request, so that results need not wait for the
     /// rest of the turn.
     pub fn receive(&mut self) {
-        self.handle_input();
-    }
-
-    fn handle_input(&mut self) -> Instant {
-        let clock = self.clock();
-        let now = self.origin + clock.now;
-        while let Some(event) = self.links.poll_event(now) {
-            self.handle_link_event(event, clock);
+        self.links.receive(&self.driver, Instant::now());
+        while let Ok((attachment, message)) = self.inbox.try_recv() {
+            self.handle_message(attachment, message);
         }
-        self.disks.advance(clock);
-        now
+
+        let now = self.context().now();
+        while let Some(&(_, volume)) = self.timers.first().filter(|(due, _)| *due <= now) {
+            self.timers.pop_first();
+            self.advance(volume);
+        }
+
+        let mut new_requests = std::mem::take(&mut self.new_requests);
+        for (id, attachment, request, progress) in new_requests.drain(..) {
+            if let Some(error) = attachment.ended() {
+                (self.outbox.borrow_mut().results).push_back((id, Err(error)));
+                continue;
+            }
+            // The message that opens the attachment came before any request, and has been read.
+            let held = self
+                .held(&attachment)
+                .expect("it is open here until it ends");
+            held.limiter.push((id, progress), request);
+            self.advance(attachment.subject());
+        }
+        self.new_requests = new_requests;
+
+        self.driver.run();
+        self.remove_ended_holders();
     }
 
     /// Takes what has arrived, advances every request, and writes each socket once.
     pub fn turn(&mut self) {
-        let now = self.handle_input();
-        self.routes.clear();
-        while let Some((server, request)) = self.disks.poll_request() {
-            self.send(server, request, now);
-        }
-        self.links.flush(now);
-    }
-
-    /// The caller's turn began at `began`, and is over. See [`Disks::handle_turn`].
-    pub fn end_turn(&mut self, began: Instant) {
+        self.receive();
         let now = Instant::now();
-        self.disks.handle_turn(now - began, now - self.origin);
-    }
+        self.links.send(&self.driver, now);
+        let before = std::mem::replace(&mut self.past_counters.messages, self.links.sent());
+        self.past_counters.batches += u64::from(before < self.links.sent());
+        self.send_petitions();
 
-    /// Queues a message, or drops it if its server is avoided, away or stalled.
-    fn send(&mut self, server: ServerId, request: wire::Request, now: Instant) {
-        let reach = || {
-            if self.avoided.contains(&server) {
-                return None;
-            }
-            let link = self.links.reach(self.disks.endpoint(server)?)?;
-            self.stalled_links
-                .has_room(&self.links, link, now)
-                .then_some(link)
-        };
-        let route = *self.routes.entry(server).or_insert_with(reach);
-        if let Some(link) = route {
-            self.head.clear();
-            let tail = request.encode(&mut self.head);
-            let _ = self.links.send(link, &self.head, tail);
+        while let Some(accusation) = self.driver.poll_accusation() {
+            let endpoint = match accusation.suspect {
+                Suspect::Server(server) if self.avoided.contains(&server) => continue,
+                Suspect::Server(server) => self.driver.endpoint(server),
+                Suspect::Caller(_) => None,
+            };
+            self.reporter.accuse(accusation, endpoint.as_deref(), now);
         }
     }
 
-    /// The next event. Accusations go to the [`Reporter`] instead.
-    pub fn poll_event(&mut self) -> Option<Event> {
-        loop {
-            match self.disks.poll_event()? {
-                Event::Accused(accusation) => self.accuse(accusation),
-                event => return Some(event),
-            }
-        }
+    /// The next request that has ended.
+    pub fn poll_result(&mut self) -> Option<Ended> {
+        self.outbox.borrow_mut().results.pop_front()
     }
 
     /// When the next turn is due if the poll reports nothing. It may be in the past.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let disks = self
-            .disks
-            .poll_timeout()
-            .and_then(|due| self.origin.checked_add(due));
-        [disks, self.links.poll_timeout()]
-            .into_iter()
-            .flatten()
-            .min()
+        let own = (self.timers.first()).and_then(|&(due, _)| self.links.instant_at(due));
+        let links = self.links.poll_timeout(&self.driver);
+        own.into_iter().chain(links).min()
     }
 
     /// What has been done so far.
     pub fn counters(&self) -> Counters {
-        self.disks.counters()
+        let present = self
+            .volumes
+            .values()
+            .map(|held| held.opening.handle.counters());
+        let own = add_counters(self.past_counters, self.outbox.borrow().counters);
+        present.fold(own, add_counters)
     }
 
-    /// The number of this set of links, which each of its tokens contains.
-    pub(crate) fn link_set_number(&self) -> usize {
-        self.links.set_number()
+    fn context(&self) -> &Context {
+        self.driver.context()
     }
 
-    fn handle_link_event(&mut self, event: net::Event, clock: Clock) {
-        match event {
-            net::Event::Frame {
-                server: Some(server),
-                frame,
-                ..
-            } if !self.avoided.contains(&server) => match Response::decode(frame) {
-                Ok(response) => self.disks.handle_response(server, response, clock),
-                Err(_) => self.accuse(malformed(server)),
+    fn held(&mut self, attachment: &Attachment) -> Option<&mut HeldVolume> {
+        let held = self.volumes.get_mut(&attachment.subject());
+        held.filter(|held| held.attachment.is(attachment))
+    }
+
+    fn handle_message(&mut self, attachment: Attachment, message: Message) {
+        let (volume, now) = (attachment.subject(), self.context().now());
+        match (message, self.held(&attachment)) {
+            (Message::Open, _) => self.open(attachment),
+            (Message::Verdict(id, verdict), _) => self.handle_verdict(&attachment, id, verdict),
+            (_, None) => return,
+            (Message::Changed, Some(held)) => match attachment.ended() {
+                Some(error) => return self.remove(volume, error),
+                None => {
+                    let credentials = attachment.credentials();
+                    held.limiter.set_limits(credentials.volume.limits);
+                    held.opening.handle.update(credentials);
+                }
             },
-            // `disks` hears only of links that come back. Messages that were sent while a link was
-            // first being made have waited in its queue, and need not be sent again.
-            net::Event::Up {
-                server: Some(server),
-                ..
-            } if self.down.contains(&server) => {
-                self.down.remove(&server);
-                tracing::debug!("server {server} is within reach again");
-                if !self.avoided.contains(&server) {
-                    self.disks.handle_link_up(server, clock);
+            (Message::Stale, Some(held)) => held.refresh_at = Some(now),
+            (Message::TakeOver, Some(held)) => held.want_takeover(now),
+            (Message::Close, Some(_)) => self.release(volume),
+        }
+        self.advance(volume);
+    }
+
+    fn open(&mut self, attachment: Attachment) {
+        let (volume, credentials) = (attachment.subject(), attachment.credentials());
+        self.remove(volume, Error::Fenced);
+
+        let limiter = RateLimiter::new(credentials.volume.limits);
+        let key = self.uplink.key().clone().into();
+        let opening = Opening::start(&self.resources, key, &attachment);
+
+        let observed = opening.clone();
+        let (opened, outbox) = (attachment.clone(), self.outbox.clone());
+        let observer = self.context().spawn(async move {
+            let opening = async {
+                // This counts as a request, so after its claim it would make a standby ask for the log.
+                let ready = observed.handle.ready();
+                observed.handle.claimed().await;
+                opened.note_claim();
+                if ready.await.is_ok() {
+                    opened.advance(Stage::Ready);
+                }
+                std::future::pending().await
+            };
+            let ended = first(opening, observed.handle.ended());
+            let voided = async {
+                observed.handle.voided(opened.id()).await;
+                Error::Fenced
+            };
+            let reason = first(ended, voided).await;
+            outbox.borrow_mut().ended.push((opened, reason));
+        });
+        let held = HeldVolume {
+            attachment,
+            opening,
+            limiter,
+            refresh_at: None,
+            is_refreshing: false,
+            wants_takeover: false,
+            claim: None,
+            _observer: observer,
+            release: None,
+        };
+        self.volumes.insert(volume, held);
+    }
+
+    fn release(&mut self, volume: Subject) {
+        let context = self.context().clone();
+        let outbox = self.outbox.clone();
+        let Some(held) = self.volumes.get_mut(&volume) else {
+            return;
+        };
+        let abandoned = held.limiter.drain().map(|(id, _)| (id, Err(Error::Closed)));
+        outbox.borrow_mut().results.extend(abandoned);
+
+        let (release, attachment) = (held.opening.handle.release(), held.attachment.clone());
+        held.release = Some(self.driver.context().spawn(async move {
+            context.timeout(RELEASE_TIMEOUT, release).await;
+            outbox.borrow_mut().ended.push((attachment, Error::Closed));
+        }));
+    }
+
+    /// Starts whatever is due for the volume, and sets a timer for the rest.
+    fn advance(&mut self, volume: Subject) {
+        let context = self.driver.context();
+        let Some(held) = self.volumes.get_mut(&volume) else {
+            return;
+        };
+
+        while let Some(((id, progress), request)) = held.limiter.poll(context.now()) {
+            if held.opening.needs_takeover(&request) {
+                held.want_takeover(context.now());
+            }
+            let (opening, outbox) = (held.opening.clone(), self.outbox.clone());
+            let deliver = async move {
+                let is_trim = matches!(request, Request::Trim { .. });
+                let result = opening.attempt(request, progress).await;
+                outbox.borrow_mut().deliver(id, is_trim, result);
+            };
+            context.spawn(deliver).detach();
+        }
+        self.timers
+            .extend(held.limiter.poll_timeout().map(|due| (due, volume)));
+
+        match held.refresh_at.filter(|_| !held.is_refreshing) {
+            Some(due) if due <= context.now() => {
+                (held.refresh_at, held.is_refreshing) = (None, true);
+                if held.wants_takeover && held.attachment.is_standby() {
+                    send_takeover(&self.uplink, &held.attachment);
+                } else {
+                    send_petition(&self.uplink, &held.attachment, None, Petition::Refresh);
                 }
             }
-            net::Event::Down {
-                error: net::Error::Idle,
-                ..
-            } => {}
-            // A silent link is dialled again, but its server does not count as down. Otherwise a
-            // liar's silence would never be reported.
-            net::Event::Down {
-                server: Some(server),
-                error: net::Error::Silent,
-                ..
-            } => {
-                tracing::info!(
-                    server_id = server.0,
-                    "server {server} answers nothing, so it is dialled again"
-                );
-            }
-            net::Event::Down {
-                server: Some(server),
-                error,
-                ..
-            } => {
-                if matches!(error, net::Error::FrameTooLong { .. }) {
-                    self.accuse(malformed(server));
-                }
-                let was_up = self.down.insert(server);
-                if was_up && let Some(endpoint) = self.disks.endpoint(server) {
-                    let address = &endpoint.address;
-                    tracing::info!(
-                        server_id = server.0,
-                        address,
-                        %error,
-                        "server {server} is out of reach"
-                    );
-                }
-                self.disks.handle_link_down(server, clock);
-            }
-            _ => {}
+            due => self.timers.extend(due.map(|due| (due, volume))),
         }
     }
 
-    fn accuse(&mut self, accusation: Accusation) {
-        if let Suspect::Server(server) = accusation.suspect
-            && let Some(endpoint) = self.disks.endpoint(server)
-            && !self.avoided.contains(&server)
-            && let Some(reporter) = &mut self.reporter
-        {
-            reporter.accuse(accusation, endpoint, Instant::now());
+    fn send_petitions(&mut self) {
+        while let Some((id, volume, petition)) = self.driver.poll_petition() {
+            let snapshot = match petition {
+                Petition::RefreshSnapshot(id) => Some(id),
+                _ => None,
+            };
+            match self.volumes.get_mut(&(volume, snapshot)) {
+                Some(held) => {
+                    if let Petition::Claim { .. } = petition {
+                        held.claim = Some(id);
+                    }
+                    send_petition(&self.uplink, &held.attachment, Some(id), petition)
+                }
+                None => self.driver.handle_verdict(id, Err(Declined::Detached)),
+            }
         }
+    }
+
+    fn handle_verdict(
+        &mut self,
+        attachment: &Attachment,
+        id: Option<PetitionId>,
+        verdict: Result<Credentials, Declined>,
+    ) {
+        if let Ok(credentials) = &verdict {
+            attachment.note_credentials(credentials);
+        }
+        if let Some(id) = id {
+            self.driver.handle_verdict(id, verdict.clone());
+            let claim = self.held(attachment).and_then(|held| held.claim);
+            if claim != Some(id) || verdict.is_err() {
+                attachment.advance(Stage::Petitioned);
+            }
+        }
+
+        let now = self.context().now();
+        let Some(held) = self.held(attachment) else {
+            return;
+        };
+        held.is_refreshing &= id.is_some();
+        match verdict {
+            Ok(credentials) => {
+                (held.limiter).set_limits(attachment.credentials().volume.limits);
+                if id.is_none() {
+                    held.opening.handle.update(credentials);
+                    if !held.attachment.is_standby() {
+                        held.opening.handle_takeover();
+                    }
+                }
+            }
+            Err(Declined::Detached) => self.remove(attachment.subject(), Error::Fenced),
+            Err(_) if held.release.is_some() => self.remove(attachment.subject(), Error::Closed),
+            Err(_) if id.is_none() => held.refresh_at = Some(now + REFRESH_PAUSE),
+            Err(_) => {}
+        }
+    }
+
+    fn remove_ended_holders(&mut self) {
+        loop {
+            let Some((attachment, reason)) = self.outbox.borrow_mut().ended.pop() else {
+                return;
+            };
+            if self.held(&attachment).is_some() {
+                self.remove(attachment.subject(), reason);
+            }
+        }
+    }
+
+    /// Ends the volume's holder, if it has one, and all its requests.
+    fn remove(&mut self, volume: Subject, reason: Error) {
+        let Some(mut held) = self.volumes.remove(&volume) else {
+            return;
+        };
+        if held.attachment.note_end(reason) {
+            let name = held.attachment.name();
+            tracing::warn!(volume = name, error = %reason, "volume {name} is closed");
+        }
+        let reason = held.attachment.ended().unwrap_or(reason);
+
+        held.opening.handle.end(reason);
+        self.driver.run();
+        let abandoned = held.limiter.drain().map(|(id, _)| (id, Err(reason)));
+        self.outbox.borrow_mut().results.extend(abandoned);
+        self.past_counters = add_counters(self.past_counters, held.opening.handle.counters());
+
+        // The volume's next holder must not have this one's petitions sent in its name.
+        drop(held);
+        self.send_petitions();
     }
 }
 
-fn malformed(server: ServerId) -> Accusation {
-    Accusation {
-        suspect: Suspect::Server(server),
-        misbehaviour: Misbehaviour::Malformed,
-    }
+fn send_petition(
+    uplink: &Uplink,
+    attachment: &Attachment,
+    id: Option<PetitionId>,
+    petition: Petition,
+) {
+    let attachment = attachment.clone();
+    uplink.call_aside(move |manager| {
+        let verdict = manager.petition(attachment.id(), attachment.volume(), petition);
+        let verdict = verdict.map_err(|error| {
+            tracing::debug!(volume = attachment.name(), %error, "a petition has failed");
+            error.declined()
+        });
+        attachment.post(Message::Verdict(id, verdict));
+    });
+}
+
+fn send_takeover(uplink: &Uplink, attachment: &Attachment) {
+    let attachment = attachment.clone();
+    uplink.call_aside(move |manager| {
+        let verdict = manager.take_over(attachment.id(), attachment.volume());
+        match &verdict {
+            Ok(_) => attachment.note_takeover(),
+            Err(error) => {
+                tracing::debug!(volume = attachment.name(), %error, "a takeover has failed")
+            }
+        }
+        attachment.post(Message::Verdict(None, verdict.map_err(|it| it.declined())));
+    });
 }

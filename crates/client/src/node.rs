@@ -1,23 +1,28 @@
 //! A node: one key that the manager knows, and the volumes that are opened with it.
 
 use std::path::Path;
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use stonework_control::{self as control, ManagerAddress, ManagerClient, NodeConfig};
 use stonework_map::{NodeKey, ServerId};
+use stonework_volume::Counters;
 
-use crate::disk::Counters;
-use crate::grant_refresher::{ManagedAttachment, ManagerConnection};
+use crate::attachment::Stage;
 use crate::open_error::OpenError;
-use crate::runtime::{NodeHandle, Runtime, RuntimeCommand};
-use crate::takeover::attachment_for;
+use crate::runtime::{NodeHandle, Runtime, RuntimeCommand, on_any_io_thread};
+use crate::uplink::Uplink;
 use crate::volume::Volume;
+use crate::watch::Watch;
+
+/// An opening waits this long for its first petition, which is longer than any call on the manager.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(180);
 
 /// A key that the manager knows, with its own connections to servers. Clones share them.
 #[derive(Clone)]
 pub struct Node {
     handle: Arc<NodeHandle>,
-    connection: Arc<ManagerConnection>,
+    watch: Watch,
 }
 
 impl Node {
@@ -38,36 +43,35 @@ impl Node {
         manager: ManagerAddress,
     ) -> Result<Self, OpenError> {
         let manager = ManagerClient::new(key.clone(), manager);
-        let reporter = runtime.accusation_sender().reporter(&manager);
-        let connection = Arc::new(ManagerConnection::new(manager));
+        let uplink = Uplink::new(runtime.helpers(), key, manager);
         Ok(Self {
-            handle: Arc::new(runtime.add(&key, reporter, connection.clone())?),
-            connection,
+            handle: Arc::new(runtime.add(uplink)?),
+            watch: Watch::default(),
         })
     }
 
     /// Opens a volume that is attached to this node, in place of any earlier opening by this node.
     ///
-    /// An exclusive attachment fences whoever opened it before. Its requests wait until that is
-    /// done. A standby fences the holder at its first write. A reader, a standby or a sharer waits
-    /// here until the generation is closed.
+    /// That fences whoever opened it before. Requests wait until the earlier holder's log is closed.
+    ///
+    /// `VOL@SNAP` opens an attached snapshot, for reading. That does not affect the users of the volume.
     pub fn open(&self, volume: &str) -> Result<Volume, OpenError> {
-        let opened = self.connection.call(|manager| manager.open(volume))?;
-        let attachment = attachment_for(&opened, &self.connection.manager);
-        let managed = Arc::new(ManagedAttachment {
-            attachment,
-            connection: self.connection.clone(),
-            opened: Mutex::new(opened),
-        });
+        let NodeHandle {
+            uplink, mailbox, ..
+        } = &*self.handle;
+        let found = uplink.call(|manager| manager.find(volume))?;
+        let attachment = mailbox.open(&found.attachment, found.credentials);
+        let volume = Volume::new(self.handle.clone(), attachment.clone());
+        self.watch.add(uplink, &attachment)?;
 
-        self.handle.keep_renewed(&managed);
-        self.handle
-            .send_command(RuntimeCommand::Open(managed.attachment.clone()));
-        Ok(Volume::new(self.handle.clone(), managed))
+        // Of two openings, one after the other, the second must be the one that stays.
+        if !on_any_io_thread() {
+            attachment.wait_for(Stage::Petitioned, OPEN_TIMEOUT);
+        }
+        Ok(volume)
     }
 
-    /// Treats exactly these servers as unreachable, for all later requests. [`Volume::servers_at`]
-    /// names them.
+    /// Treats exactly these servers as unreachable, for all later requests.
     pub fn avoid(&self, servers: impl IntoIterator<Item = ServerId>) {
         self.handle
             .send_command(RuntimeCommand::Avoid(servers.into_iter().collect()));

@@ -4,19 +4,20 @@
 //! thread that does I/O, nor flood the log or the manager.
 //!
 //! **Rule.** Every misbehaviour is counted, but the same accusation is made only now and then. A
-//! thread of its own takes accusations to the manager, through a bounded queue.
+//! thread of its own takes accusations to the manager, through a bounded queue. A server may lie
+//! only once, so the thread keeps each certain accusation until a manager has taken it. Any other counts
+//! only if it keeps being made.
 //!
-//! **Invariant.** No reply depends on an accusation, so any accusation may be dropped.
+//! **Invariant.** No reply depends on an accusation, so nothing waits for one.
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::mpsc::{self, SyncSender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use stonework_control::ManagerClient;
-use stonework_map::Endpoint;
-use stonework_protocol::Accusation;
+use stonework_map::{Accusation, Endpoint};
 
 use crate::mutex::lock;
 
@@ -25,6 +26,9 @@ const REPEAT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// An accusation that does not fit is dropped. A server that goes on misbehaving is accused again.
 const MAX_QUEUED_ACCUSATIONS: usize = 256;
+
+/// The pause before a failed call is repeated doubles from this up to [`REPEAT_INTERVAL`].
+const MIN_RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// When each accusation was last made. There are only so many servers and misbehaviours.
 #[derive(Default)]
@@ -41,6 +45,36 @@ impl RecentAccusations {
             self.0.insert(accusation, now);
         }
         due
+    }
+}
+
+/// Delivers what comes through the queue, until that is closed. `deliver` says whether it has succeeded.
+fn carry<M>(queue: Receiver<(M, Accusation)>, mut deliver: impl FnMut(&mut M, Accusation) -> bool) {
+    let (mut undelivered, mut pause) = (HashMap::new(), Duration::MAX);
+    loop {
+        match queue.recv_timeout(pause) {
+            Ok((mut manager, accusation)) => {
+                if !deliver(&mut manager, accusation) {
+                    if accusation.misbehaviour.is_certain() {
+                        undelivered.insert(accusation, manager);
+                        pause = MIN_RETRY_PAUSE;
+                    }
+                    continue;
+                }
+            }
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+
+        let mut has_failed = false;
+        undelivered.retain(|&accusation, manager| {
+            has_failed = has_failed || !deliver(manager, accusation);
+            has_failed
+        });
+        pause = match has_failed {
+            true => pause.saturating_mul(2).min(REPEAT_INTERVAL),
+            false => Duration::MAX,
+        };
     }
 }
 
@@ -61,11 +95,11 @@ impl AccusationSender {
         std::thread::Builder::new()
             .name("accusations".into())
             .spawn(move || {
-                for (mut manager, accusation) in accusations {
-                    if let Err(error) = manager.accuse(&[accusation]) {
-                        tracing::debug!("cannot pass on an accusation: {error}");
-                    }
-                }
+                carry(accusations, |manager, accusation| {
+                    (manager.accuse(&[accusation]))
+                        .inspect_err(|it| tracing::debug!("cannot pass on an accusation: {it}"))
+                        .is_ok()
+                })
             })?;
         Ok(Self {
             queue,
@@ -97,11 +131,13 @@ pub struct Reporter {
 }
 
 impl Reporter {
-    pub(crate) fn manager(&self) -> &ManagerClient {
-        &self.manager
-    }
-
-    pub(crate) fn accuse(&mut self, accusation: Accusation, suspect: &Endpoint, now: Instant) {
+    /// `endpoint` is the suspect's, if that is a server.
+    pub(crate) fn accuse(
+        &mut self,
+        accusation: Accusation,
+        endpoint: Option<&Endpoint>,
+        now: Instant,
+    ) {
         *lock(&self.accusation_sender.counts)
             .entry(accusation)
             .or_default() += 1;
@@ -113,19 +149,56 @@ impl Reporter {
 
         // All reporters share one log, so a line is not repeated for each of them.
         let is_to_log = lock(&self.accusation_sender.logged).try_record(accusation, now);
-        if is_to_log {
-            let server_id = suspect.server.0;
-            let address = &suspect.address;
-            let misbehaviour = accusation.misbehaviour;
-            tracing::warn!(
-                server_id,
-                kind = misbehaviour.label(),
-                "server {server_id} at {address} {misbehaviour}"
-            );
+        let misbehaviour = accusation.misbehaviour;
+        let kind = misbehaviour.label();
+        match endpoint {
+            _ if !is_to_log => {}
+            Some(Endpoint {
+                server, address, ..
+            }) => {
+                tracing::warn!(
+                    server_id = server.0,
+                    kind,
+                    "server {server} at {address} {misbehaviour}"
+                );
+            }
+            None => tracing::warn!(kind, "a volume's earlier holder {misbehaviour}"),
         }
         let _ = self
             .accusation_sender
             .queue
             .try_send((self.manager.clone(), accusation));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stonework_map::{Misbehaviour, ServerId, Suspect};
+
+    use super::*;
+
+    #[test]
+    fn lies_that_were_told_while_the_manager_was_away_are_reported() {
+        let lies = [1, 2].map(|server| Accusation {
+            suspect: Suspect::Server(ServerId(server)),
+            misbehaviour: Misbehaviour::FalseFragment,
+        });
+        let ((queue, accusations), (manager, heard)) = (mpsc::channel(), mpsc::channel());
+        let mut calls = 0;
+        let thread = std::thread::spawn(move || {
+            carry(accusations, |(), accusation| {
+                calls += 1;
+                calls > 3 && manager.send(accusation).is_ok()
+            })
+        });
+
+        lies.iter().for_each(|&lie| queue.send(((), lie)).unwrap());
+        let mut reported = lies.map(|_| heard.recv_timeout(Duration::from_secs(120)).unwrap());
+        reported.sort();
+        assert_eq!(reported, lies);
+
+        drop(queue);
+        thread.join().unwrap();
+        assert!(heard.recv().is_err(), "a lie was reported twice");
     }
 }

@@ -12,30 +12,40 @@
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 use std::task::{Wake, Waker};
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
-use stonework_map::{NodeKey, ServerId, VolumeId};
+use stonework_map::ServerId;
 use stonework_net::Links;
+use stonework_volume::{Counters, Error, Reply, Request};
 
-use crate::disk::{Attachment, Counters, Error, Event, Reply, Request, RequestId};
-use crate::grant_refresher::{GrantRefresher, ManagedAttachment, ManagerConnection, NodeId};
-use crate::network::Network;
-use crate::reporter::{AccusationSender, Reporter};
-use crate::wait_reporter::{WaitReporter, WaitSender};
+use crate::alarm::Alarm;
+use crate::attachment::Attachment;
+use crate::mailbox::Mailbox;
+use crate::network::{Network, NetworkBuilder, RequestId};
+use crate::uplink::{Helpers, Uplink};
+use crate::wait_reporter::WaitReporter;
 
+/// What one node's volumes may take for their caches and their unpacked writes.
+const NODE_MEMORY_BYTES: usize = 256 << 20;
+
+/// How often to look for requests that hang.
 const INSPECT_INTERVAL: Duration = Duration::from_millis(500);
 
 const WAKER: mio::Token = mio::Token(0);
 
+/// Names a node within its runtime.
+type NodeId = usize;
+
 pub(crate) type ReplyCallback = Box<dyn FnOnce(Result<Reply, Error>) + Send>;
 
 pub(crate) enum RuntimeCommand {
-    Open(Attachment),
+    Add(Box<NetworkBuilder>, WaitReporter),
     Start(Attachment, Request, ReplyCallback),
     Avoid(BTreeSet<ServerId>),
     Count(Sender<Counters>),
@@ -46,8 +56,8 @@ pub(crate) enum RuntimeCommand {
 /// One thread that does the I/O of any number of [`Node`](crate::Node)s, each with its own key and
 /// connections.
 ///
-/// Three more threads, nearly always asleep, talk to the manager for them. All end with the last
-/// clone, node and volume.
+/// A few more threads talk to the manager and seal segments for them, and a node has one of its own
+/// while it has a volume open. All end with the last clone, node and volume.
 #[derive(Clone)]
 pub struct Runtime(Arc<Handle>);
 
@@ -55,13 +65,11 @@ struct Handle {
     /// Each volume bounds its requests in this queue. Every other command comes from a call of the
     /// program, or announces a message in a node's mailbox.
     commands: Sender<(NodeId, RuntimeCommand)>,
-    waker: WakeOnDrop,
+    alarm: WakeOnDrop,
     registry: mio::Registry,
-    new_nodes: Sender<(Network, Arc<WaitReporter>)>,
+    last_node: AtomicUsize,
     thread: ThreadId,
-    accusation_sender: AccusationSender,
-    grant_refresher: GrantRefresher,
-    wait_sender: WaitSender,
+    helpers: Helpers,
 }
 
 thread_local! {
@@ -75,26 +83,24 @@ pub(crate) fn on_any_io_thread() -> bool {
 }
 
 /// Dropped after the sender of commands, so that the thread wakes to find that no more will come.
-struct WakeOnDrop(Arc<mio::Waker>);
+struct WakeOnDrop(Arc<Alarm>);
 
 impl Drop for WakeOnDrop {
     fn drop(&mut self) {
-        let _ = self.0.wake();
+        self.0.wake_by_ref();
     }
 }
 
-/// Asks for a turn of one node, whose id is known only after the waker has been made.
+/// Asks for a turn of one node.
 struct NodeWaker {
     runtime: Weak<Handle>,
-    node: OnceLock<NodeId>,
+    node: NodeId,
 }
 
 impl Wake for NodeWaker {
     fn wake(self: Arc<Self>) {
-        if let Some(handle) = self.runtime.upgrade()
-            && let Some(&node) = self.node.get()
-        {
-            Runtime(handle).send_command(node, RuntimeCommand::Turn);
+        if let Some(handle) = self.runtime.upgrade() {
+            Runtime(handle).send_command(self.node, RuntimeCommand::Turn);
         }
     }
 }
@@ -103,64 +109,54 @@ impl Runtime {
     /// Starts the threads.
     pub fn new() -> io::Result<Self> {
         let poll = mio::Poll::new()?;
-        let waker = Arc::new(mio::Waker::new(poll.registry(), WAKER)?);
+        let alarm = Arc::new(Alarm::new(poll.registry(), WAKER)?);
         let registry = poll.registry().try_clone()?;
         let (commands, inbox) = mpsc::channel();
-        let (new_nodes, arrivals) = mpsc::channel();
-        let accusation_sender = AccusationSender::start()?;
-        let grant_refresher = GrantRefresher::start()?;
-        let wait_sender = WaitSender::start()?;
+        let helpers = Helpers::start()?;
 
-        let driver = Driver {
-            poll,
-            _waker: waker.clone(),
-            inbox,
-            arrivals,
-            grant_refresher: grant_refresher.clone(),
-            nodes: FxHashMap::default(),
-            timers: BTreeSet::new(),
-            due: BTreeSet::new(),
+        let own_alarm = alarm.clone();
+        let run = move || {
+            IS_IO_THREAD.set(true);
+            let event_loop = EventLoop {
+                poll,
+                alarm: own_alarm,
+                inbox,
+                nodes: FxHashMap::default(),
+                link_sets: FxHashMap::default(),
+                timers: BTreeSet::new(),
+                due: BTreeSet::new(),
+            };
+            event_loop.run();
         };
         let thread = thread::Builder::new()
             .name("stonework-io".into())
-            .spawn(|| {
-                IS_IO_THREAD.set(true);
-                driver.run()
-            })?
-            .thread()
-            .id();
+            .spawn(run)?;
 
         Ok(Self(Arc::new(Handle {
             commands,
-            waker: WakeOnDrop(waker),
+            alarm: WakeOnDrop(alarm),
             registry,
-            new_nodes,
-            thread,
-            accusation_sender,
-            grant_refresher,
-            wait_sender,
+            last_node: AtomicUsize::new(0),
+            thread: thread.thread().id(),
+            helpers,
         })))
     }
 
-    pub(crate) fn add(
-        &self,
-        key: &NodeKey,
-        reporter: Reporter,
-        connection: Arc<ManagerConnection>,
-    ) -> io::Result<NodeHandle> {
-        let waker = Arc::new(NodeWaker {
-            runtime: Arc::downgrade(&self.0),
-            node: OnceLock::new(),
-        });
-        let network = Network::new(&self.0.registry, key, reporter, Waker::from(waker.clone()))?;
-        let node = *waker.node.get_or_init(|| network.link_set_number());
-        self.0
-            .new_nodes
-            .send((network, self.0.wait_sender.reporter(connection)))
-            .map_err(|_| io::Error::other("the runtime's thread has ended"))?;
+    pub(crate) fn add(&self, uplink: Uplink) -> io::Result<NodeHandle> {
+        let node = self.0.last_node.fetch_add(1, Ordering::Relaxed);
+        let runtime = Arc::downgrade(&self.0);
+        let waker = Waker::from(Arc::new(NodeWaker { runtime, node }));
+        let builder = NetworkBuilder::new(&self.0.registry, &uplink, waker, NODE_MEMORY_BYTES)?;
+        let mailbox = builder.mailbox();
+        self.send_command(
+            node,
+            RuntimeCommand::Add(builder.into(), WaitReporter::new(&uplink)),
+        );
         Ok(NodeHandle {
             runtime: self.clone(),
             id: node,
+            uplink,
+            mailbox,
         })
     }
 
@@ -168,7 +164,7 @@ impl Runtime {
     fn send_command(&self, node: NodeId, command: RuntimeCommand) {
         let sent = self.0.commands.send((node, command));
         if sent.is_ok() && !self.is_current() {
-            let _ = self.0.waker.0.wake();
+            self.0.alarm.0.wake_by_ref();
         }
     }
 
@@ -177,8 +173,8 @@ impl Runtime {
         thread::current().id() == self.0.thread
     }
 
-    pub(crate) fn accusation_sender(&self) -> &AccusationSender {
-        &self.0.accusation_sender
+    pub(crate) fn helpers(&self) -> &Helpers {
+        &self.0.helpers
     }
 }
 
@@ -187,6 +183,8 @@ impl Runtime {
 pub(crate) struct NodeHandle {
     runtime: Runtime,
     id: NodeId,
+    pub uplink: Uplink,
+    pub mailbox: Mailbox,
 }
 
 impl NodeHandle {
@@ -196,10 +194,6 @@ impl NodeHandle {
 
     pub fn on_io_thread(&self) -> bool {
         self.runtime.is_current()
-    }
-
-    pub fn keep_renewed(&self, managed: &Arc<ManagedAttachment>) {
-        self.runtime.0.grant_refresher.add(self.id, managed);
     }
 }
 
@@ -212,65 +206,60 @@ impl Drop for NodeHandle {
 /// A node as the I/O thread sees it.
 struct HostedNode {
     network: Network,
-    wait_reporter: Arc<WaitReporter>,
+    link_sets: [usize; 2],
+    wait_reporter: WaitReporter,
     requests: FxHashMap<RequestId, WaitingRequest>,
-    /// When to look for requests that are overdue, while there are any requests.
+    /// When to look for requests that hang, while there are any requests.
     inspect_at: Option<Instant>,
     timer: Option<Instant>,
 }
 
 struct WaitingRequest {
     done: ReplyCallback,
-    volume: VolumeId,
     /// How many inspections have found it waiting.
     inspections: u32,
 }
 
 impl HostedNode {
-    /// The volumes whose requests have waited so long that their records may be out of date. A
-    /// server would say so, but every server that the records name may have gone. The longest wait
-    /// is reported.
-    fn overdue_volumes(&mut self) -> BTreeSet<VolumeId> {
-        let mut overdue = BTreeSet::new();
+    /// Reports the longest wait.
+    fn inspect_requests(&mut self) {
         if self.requests.is_empty() {
             self.inspect_at = None;
-            return overdue;
+            return;
         }
         let now = Instant::now();
-        let inspect_at = *self.inspect_at.get_or_insert(now + INSPECT_INTERVAL);
-        if inspect_at <= now {
-            self.inspect_at = Some(now + INSPECT_INTERVAL);
-            for waiting in self.requests.values_mut() {
-                waiting.inspections = waiting.inspections.saturating_add(1);
-                // The intervals double, so that an outage of servers does not flood the manager.
-                if waiting.inspections > 1 && waiting.inspections.is_power_of_two() {
-                    overdue.insert(waiting.volume);
-                }
-            }
-
-            // The first inspection may have come at once.
-            let inspections = self.requests.values().map(|it| it.inspections - 1).max();
-            let wait = INSPECT_INTERVAL * inspections.unwrap_or(0);
-            self.wait_reporter.handle_wait(wait, now);
+        if *self.inspect_at.get_or_insert(now + INSPECT_INTERVAL) > now {
+            return;
         }
-        overdue
+        self.inspect_at = Some(now + INSPECT_INTERVAL);
+
+        for id in self.network.rate_limited() {
+            self.requests.entry(id).and_modify(|it| it.inspections = 0);
+        }
+        // A request's first inspection may have come at once, and so does not count.
+        let mut inspections = 0;
+        for waiting in self.requests.values_mut() {
+            inspections = inspections.max(waiting.inspections);
+            waiting.inspections = waiting.inspections.saturating_add(1);
+        }
+        self.wait_reporter
+            .handle_wait(INSPECT_INTERVAL * inspections, now);
     }
 }
 
-struct Driver {
+struct EventLoop {
     poll: mio::Poll,
-    /// Keeps the waker open. If it were closed, the poll would lose its last wake-up.
-    _waker: Arc<mio::Waker>,
+    alarm: Arc<Alarm>,
     inbox: Receiver<(NodeId, RuntimeCommand)>,
-    arrivals: Receiver<(Network, Arc<WaitReporter>)>,
-    grant_refresher: GrantRefresher,
     nodes: FxHashMap<NodeId, HostedNode>,
+    /// The node of each set of links.
+    link_sets: FxHashMap<usize, NodeId>,
     timers: BTreeSet<(Instant, NodeId)>,
     /// The nodes that get the next turn. The others cost nothing.
     due: BTreeSet<NodeId>,
 }
 
-impl Driver {
+impl EventLoop {
     fn run(mut self) {
         let mut events = mio::Events::with_capacity(1024);
         loop {
@@ -285,18 +274,14 @@ impl Driver {
             } else {
                 Some(now)
             };
-            match self.poll.poll(
-                &mut events,
-                next.map(|due| due.saturating_duration_since(now)),
-            ) {
-                Err(error) if error.kind() != io::ErrorKind::Interrupted => {
-                    return tracing::error!("cannot wait for the network: {error}");
-                }
-                _ => {}
+            let timeout = next.map(|due| due.saturating_duration_since(now));
+            if let Err(error) = crate::poll(&mut self.poll, &mut events, timeout) {
+                return tracing::error!("cannot wait for the network: {error}");
             }
 
             for event in &events {
-                if let Some(node) = Links::set_number_of(event.token())
+                if let Some(set) = Links::set_number_of(event.token())
+                    && let Some(&node) = self.link_sets.get(&set)
                     && let Some(hosted) = self.nodes.get_mut(&node)
                 {
                     hosted.network.handle_event(event);
@@ -318,6 +303,7 @@ impl Driver {
 
     /// Executes the queued commands. Returns false once every sender has been dropped.
     fn handle_commands(&mut self) -> bool {
+        self.alarm.acknowledge();
         loop {
             match self.inbox.try_recv() {
                 Ok((node, command)) => self.execute(node, command),
@@ -327,54 +313,49 @@ impl Driver {
     }
 
     fn execute(&mut self, node: NodeId, command: RuntimeCommand) {
-        // A new node is sent before its first command, so it is among the arrivals by now.
-        if !self.nodes.contains_key(&node) {
-            let hosted = |network, wait_reporter| HostedNode {
-                network,
-                wait_reporter,
-                requests: FxHashMap::default(),
-                inspect_at: None,
-                timer: None,
-            };
-            self.nodes.extend(
-                self.arrivals
-                    .try_iter()
-                    .map(|(network, waits)| (network.link_set_number(), hosted(network, waits))),
-            );
-        }
-        let Some(hosted) = self.nodes.get_mut(&node) else {
-            return;
-        };
         self.due.insert(node);
+        match (command, self.nodes.get_mut(&node)) {
+            (RuntimeCommand::Add(builder, wait_reporter), _) => {
+                let link_sets = builder.set_numbers();
+                self.link_sets.extend(link_sets.map(|set| (set, node)));
+                let hosted = HostedNode {
+                    network: builder.build(),
+                    link_sets,
+                    wait_reporter,
+                    requests: FxHashMap::default(),
+                    inspect_at: None,
+                    timer: None,
+                };
+                self.nodes.insert(node, hosted);
+            }
+            (RuntimeCommand::Start(attachment, request, done), Some(hosted)) => {
+                let id = hosted.network.start(&attachment, request);
+                let inspections = 0;
+                hosted
+                    .requests
+                    .insert(id, WaitingRequest { done, inspections });
+            }
+            (RuntimeCommand::Avoid(servers), Some(hosted)) => hosted.network.avoid(servers),
+            (RuntimeCommand::Count(sender), Some(hosted)) => {
+                let _ = sender.send(hosted.network.counters());
+            }
+            (RuntimeCommand::Remove, Some(_)) => self.remove(node),
+            (RuntimeCommand::Turn, _) | (_, None) => {}
+        }
+    }
 
-        match command {
-            RuntimeCommand::Open(attachment) => hosted.network.open(&attachment),
-            RuntimeCommand::Start(attachment, request, done) => {
-                let id = hosted
-                    .network
-                    .start(&attachment, request, hosted.network.clock());
-                hosted.requests.insert(
-                    id,
-                    WaitingRequest {
-                        done,
-                        volume: attachment.volume(),
-                        inspections: 0,
-                    },
-                );
-            }
-            RuntimeCommand::Avoid(servers) => hosted.network.avoid(servers),
-            RuntimeCommand::Count(sender) => drop(sender.send(hosted.network.counters())),
-            RuntimeCommand::Turn => {}
-            RuntimeCommand::Remove => {
-                // The node's volumes have ended, and this turn tells their callers so.
-                self.turn(node);
-                if let Some(HostedNode {
-                    timer: Some(timer), ..
-                }) = self.nodes.remove(&node)
-                {
-                    self.timers.remove(&(timer, node));
-                }
-            }
+    /// The node's volumes have ended, though one that was closed on this thread may be amid its release.
+    fn remove(&mut self, node: NodeId) {
+        self.turn(node);
+        let hosted = self.nodes.remove(&node).expect("a node is removed once");
+        for set in hosted.link_sets {
+            self.link_sets.remove(&set);
+        }
+        if let Some(timer) = hosted.timer {
+            self.timers.remove(&(timer, node));
+        }
+        for waiting in hosted.requests.into_values() {
+            (waiting.done)(Err(Error::Closed));
         }
     }
 
@@ -383,31 +364,13 @@ impl Driver {
             return;
         };
         hosted.network.turn();
-
-        let mut to_renew: Vec<VolumeId> = Vec::new();
-        while let Some(event) = hosted.network.poll_event() {
-            match event {
-                Event::Ended(request, result) => {
-                    let waiting = hosted.requests.remove(&request);
-                    (waiting.expect("a request ends exactly once").done)(result);
-                }
-                Event::Revoked(volume)
-                | Event::GenerationClosed(volume)
-                | Event::GenerationExhausted(volume) => to_renew.push(volume),
-                Event::WaitsForRoom(_)
-                | Event::Ready(_)
-                | Event::Closed(..)
-                | Event::Accused(_) => {}
-            }
+        while let Some((request, result)) = hosted.network.poll_result() {
+            let waiting = hosted.requests.remove(&request);
+            (waiting.expect("a request ends exactly once").done)(result);
         }
-        to_renew
-            .into_iter()
-            .chain(hosted.overdue_volumes())
-            .for_each(|volume| self.grant_refresher.hurry(node, volume));
+        hosted.inspect_requests();
 
-        let timer = hosted
-            .network
-            .poll_timeout()
+        let timer = (hosted.network.poll_timeout())
             .into_iter()
             .chain(hosted.inspect_at)
             .min();

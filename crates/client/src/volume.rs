@@ -9,11 +9,10 @@ use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
-use stonework_control::RefusalKind;
-use stonework_map::{Access, Credentials, ServerId};
+use stonework_map::{Access, Credentials, Declined, Petition, PinId, ServerId};
+use stonework_volume::{Difference, Error, Reply, Request, Span};
 
-use crate::disk::{Error, Reply, Request, Span};
-use crate::grant_refresher::ManagedAttachment;
+use crate::attachment::Attachment;
 use crate::mutex::lock;
 use crate::open_error::OpenError;
 use crate::runtime::{NodeHandle, RuntimeCommand, on_any_io_thread};
@@ -30,13 +29,22 @@ pub struct Volume(Arc<Inner>);
 
 struct Inner {
     node: Arc<NodeHandle>,
-    managed: Arc<ManagedAttachment>,
+    attachment: Attachment,
     in_flight: Arc<InFlightBytes>,
+}
+
+impl Inner {
+    fn close(&self) {
+        self.attachment.close();
+        if !on_any_io_thread() {
+            Attachment::await_releases([&self.attachment]);
+        }
+    }
 }
 
 impl Drop for Inner {
     fn drop(&mut self) {
-        self.managed.attachment.end(Error::Closed);
+        self.close();
     }
 }
 
@@ -76,44 +84,39 @@ impl Drop for Charge {
 }
 
 impl Volume {
-    pub(crate) fn new(node: Arc<NodeHandle>, managed: Arc<ManagedAttachment>) -> Self {
+    pub(crate) fn new(node: Arc<NodeHandle>, attachment: Attachment) -> Self {
         Self(Arc::new(Inner {
             node,
-            managed,
+            attachment,
             in_flight: Arc::default(),
         }))
     }
 
-    /// The volume's size when it was opened or last [refreshed](Volume::refresh).
+    /// The volume's size, as the manager last gave it.
     pub fn size_bytes(&self) -> u64 {
-        self.credentials().volume.size_bytes
+        self.0.attachment.size_bytes()
     }
 
-    /// The unit of atomicity, and the least that a shared attachment may write.
+    /// The size of request that the volume prefers.
     pub fn block_bytes(&self) -> u32 {
         self.credentials().volume.block_bytes
     }
 
     /// How the volume is attached.
     pub fn access(&self) -> Access {
-        self.0.managed.attachment.access()
+        self.0.attachment.access()
     }
 
     /// The volume's signed records, as the manager last gave them.
     pub fn credentials(&self) -> Credentials {
-        self.0.managed.attachment.credentials()
+        self.0.attachment.credentials()
     }
 
-    /// The servers that hold the byte at `offset`, by position, as the manager last gave them.
-    pub fn servers_at(&self, offset: u64) -> Vec<ServerId> {
-        let Credentials { volume, groups, .. } = self.credentials();
-        let id = volume.group_of(volume.block_at(offset).extent.index);
-        let group = groups.iter().find(|group| group.id == id);
-        group
-            .iter()
-            .flat_map(|group| &group.members)
-            .map(|shard| shard.endpoint.server)
-            .collect()
+    /// The servers that a small write at this offset goes to, in the order of their positions. They are
+    /// the members of the volume's log, whatever the offset is.
+    pub fn servers_at(&self, _offset: u64) -> Vec<ServerId> {
+        let volume = self.credentials().volume;
+        volume.log.members.iter().map(|seat| seat.server).collect()
     }
 
     /// Reads any range. What was never written reads as zeros.
@@ -127,7 +130,7 @@ impl Volume {
         }
     }
 
-    /// Writes, and returns once the data is durable. A shared attachment must write whole blocks.
+    /// Writes, and returns once the data is durable.
     pub fn write(&self, offset: u64, data: impl Into<Bytes>) -> Result<(), Error> {
         self.call(Request::Write {
             offset,
@@ -146,6 +149,25 @@ impl Volume {
         match self.call(Request::Status { offset, length })? {
             Reply::Status(spans) => Ok(spans),
             other => unreachable!("a status was answered with {other:?}"),
+        }
+    }
+
+    /// Tells what has changed since an older snapshot, in the range or in a first part of it. Each run has its
+    /// length in bytes.
+    pub fn difference(
+        &self,
+        offset: u64,
+        length: u64,
+        since: PinId,
+    ) -> Result<Vec<(u64, Difference)>, Error> {
+        match self.call(Request::Difference {
+            offset,
+            length,
+            since,
+            with_status: false,
+        })? {
+            Reply::Difference { runs, .. } => Ok(runs),
+            other => unreachable!("a difference was answered with {other:?}"),
         }
     }
 
@@ -186,7 +208,7 @@ impl Volume {
     ) {
         let Inner {
             node,
-            managed,
+            attachment,
             in_flight,
         } = &*self.0;
         let weight_bytes = REQUEST_OVERHEAD_BYTES + request.data_bytes().min(MAX_IN_FLIGHT_BYTES);
@@ -197,26 +219,36 @@ impl Volume {
             done(result);
         };
         node.send_command(RuntimeCommand::Start(
-            managed.attachment.clone(),
+            attachment.clone(),
             request,
             Box::new(done),
         ));
     }
 
     /// Asks the manager for the newest records, such as a new size. This also happens by itself,
-    /// once a minute.
+    /// soon after they change.
     pub fn refresh(&self) -> Result<(), OpenError> {
-        match self.0.managed.renew() {
-            // The records come with the grant that the volume is waiting for.
-            Err(error) if error.refusal() == Some(RefusalKind::Closing) => Ok(()),
-            result => Ok(result?),
-        }
+        let Inner {
+            node, attachment, ..
+        } = &*self.0;
+        let (id, volume) = (attachment.id(), attachment.volume());
+        let credentials = (node.uplink)
+            .call(|manager| manager.petition(id, volume, Petition::Refresh))
+            .inspect_err(|error| {
+                if error.declined() == Declined::Detached {
+                    attachment.end(Error::Fenced);
+                }
+            })?;
+        attachment.update(&credentials);
+        Ok(())
     }
 
     /// Ends every request in progress or to come with [`Error::Closed`]. Writes among them may yet
     /// take effect.
+    ///
+    /// It waits up to about two seconds to release the volume, which spares its next user a close.
     pub fn close(&self) {
-        self.0.managed.attachment.end(Error::Closed);
+        self.0.close();
     }
 }
 

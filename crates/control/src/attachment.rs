@@ -1,43 +1,54 @@
 //! What a gateway or a library client hears of its volumes.
 //!
-//! The manager never calls a node, so a node watches the list of its [`Attachments`]. To use one,
-//! the node opens it, and gets the signed records that servers will ask to see. A
-//! [`SignedOpenAttachment`] is only a claim until its signatures have been checked, which is the
-//! one way to make an [`OpenAttachment`] from it.
+//! The manager never calls a node, so a node watches the list of its [`Attachments`]. An attachment
+//! is the right to send [petitions](crate::ManagerClient::petition) about one volume, each of which
+//! is answered with the signed records that servers will ask to see.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stonework_map::{
-    Access, BadRecord, Credentials, Grant, Group, PublicKey, Signed, Volume, VolumeId,
-};
+use stonework_map::{Access, Credentials, PinId, SignedCredentials, VolumeId};
 
-use crate::{AttachmentId, Capability};
+use crate::{AttachmentId, Capability, Role};
 
 /// A volume that the admin has attached to this node.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Attachment {
-    /// A new id calls for [`open`](crate::ManagerClient::open); an id that is no longer listed has
-    /// been detached.
+    /// An id that is no longer listed has been detached.
     pub id: AttachmentId,
     /// The volume.
     pub volume: VolumeId,
-    /// The volume's name.
+    /// The snapshot, if that is what is attached.
+    pub snapshot: Option<PinId>,
+    /// The volume's name, or `VOL@SNAP`.
     pub name: String,
     /// The secret by which a gateway's NBD clients open the attachment.
     pub capability: Capability,
     /// What the node may do.
     pub access: Access,
-    /// The node only reads for now, and may [take over](crate::ManagerClient::take_over).
+    /// The node only reads for now, and may take the volume over.
     pub is_standby: bool,
-    /// Rises with the volume's record and those of its groups. One above
-    /// [`OpenAttachment::revision`] calls for [`refresh`](crate::ManagerClient::refresh).
-    pub revision: u64,
-    /// The volume's current generation is closed. Until then, only an exclusive holder can get a
-    /// new grant.
-    pub is_closed: bool,
-    /// For a holder: it must collect garbage whenever this changes to anything but 0.
-    pub collection: u64,
-    /// The attachment is exclusive and no process has it open, so opening it fences nobody.
+    /// A hash of the volume's generation, groups, size, limits and demands. When it changes, the
+    /// holder needs a [`Refresh`](stonework_map::Petition::Refresh). Commits leave it as it is.
+    pub news: u64,
+    /// An NBD client that was told a smaller size than this is to be hung up on, so that it connects again.
+    pub reconnect_below_bytes: u64,
+    /// No process of this node has the volume open, so opening it deposes none of them.
     pub is_unopened: bool,
+    /// Lets the node claim the attachment from a manager that has forgotten it.
+    pub proof: Proof,
+}
+
+/// The manager's note to itself that it has made an attachment.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proof {
+    /// The node's name.
+    pub node: String,
+    /// The node's role.
+    pub role: Role,
+    /// The attachment was valid in the generation and the [epoch of grants](stonework_map::Grants::epoch)
+    /// of this record.
+    pub revision: u64,
+    /// A MAC of these, the attachment and the node's key, under a secret of the manager's.
+    pub tag: [u8; 32],
 }
 
 /// All of a node's attachments.
@@ -62,78 +73,29 @@ impl Attachments {
 pub struct Serving {
     /// The attachment that the node has opened.
     pub attachment: AttachmentId,
-    /// The [`Attachment::revision`] of the records that the node has for it.
+    /// Its volume, for a restored manager that lacks the attachment.
+    pub volume: VolumeId,
+    /// The revision of the volume's record by which the node works.
     pub revision: u64,
+    /// How much of [`Attachment::reconnect_below_bytes`] is in force.
+    pub reconnects_below_bytes: u64,
     /// Where a guest finds the volume. It includes the [`Capability`].
     pub uri: Option<String>,
 }
 
-/// An [`OpenAttachment`] as it travels.
+/// A [`FoundAttachment`] as it travels.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SignedOpenAttachment {
-    /// The attachment that was opened.
+#[allow(missing_docs, reason = "see `FoundAttachment`")]
+pub struct SignedAttachment {
     pub attachment: Attachment,
-    /// The volume's record.
-    pub volume: Signed<Volume>,
-    /// The caller's grant.
-    pub grant: Signed<Grant>,
-    /// Each of the volume's groups.
-    pub groups: Vec<Signed<Group>>,
+    pub credentials: SignedCredentials,
 }
 
-/// An attachment in use.
+/// All that a node needs to begin to open a volume.
 #[derive(Clone, Debug)]
-pub struct OpenAttachment {
-    /// The attachment that was opened.
-    pub attachment: AttachmentId,
-    /// The volume's name.
-    pub name: String,
-    /// The secret by which a gateway's NBD clients open the attachment.
-    pub capability: Capability,
-    /// The [`Attachment::revision`] as of which the credentials are up to date.
-    pub revision: u64,
-    /// The credentials allow only reading, but the node may [take
-    /// over](crate::ManagerClient::take_over).
-    pub is_standby: bool,
-    /// See [`Attachment::is_closed`].
-    pub is_closed: bool,
-    /// See [`Attachment::collection`].
-    pub collection: u64,
-    /// All that the node needs to use the volume.
+pub struct FoundAttachment {
+    /// The node's attachment.
+    pub attachment: Attachment,
+    /// The volume's newest credentials.
     pub credentials: Credentials,
-}
-
-impl SignedOpenAttachment {
-    /// Checks every signature.
-    pub fn verify(self, manager: &PublicKey) -> Result<OpenAttachment, BadRecord> {
-        let credentials = Credentials {
-            volume: self.volume.verify(manager)?,
-            grant: self.grant.verify(manager)?,
-            groups: self
-                .groups
-                .into_iter()
-                .map(|group| group.verify(manager))
-                .collect::<Result<_, _>>()?,
-        };
-        let Attachment {
-            id,
-            name,
-            capability,
-            revision,
-            is_standby,
-            is_closed,
-            collection,
-            ..
-        } = self.attachment;
-        Ok(OpenAttachment {
-            attachment: id,
-            name,
-            capability,
-            revision,
-            is_standby,
-            is_closed,
-            collection,
-            credentials,
-        })
-    }
 }

@@ -55,10 +55,7 @@ pub enum ConfigError {
     )]
     Read(PathBuf, io::Error),
     /// The file has a wrong, missing or unknown field.
-    #[error(
-        "the configuration file {0} is not valid: {1}\n\
-         hint: correct it, or check that it is the file of the right role"
-    )]
+    #[error("the configuration file {0} is not valid: {1}\nhint: {hint}", hint = hint_for(.1))]
     Invalid(PathBuf, Box<toml::de::Error>),
 }
 
@@ -66,6 +63,19 @@ pub enum ConfigError {
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     let text = fs::read_to_string(path).map_err(|error| ConfigError::Read(path.into(), error))?;
     toml::from_str(&text).map_err(|error| ConfigError::Invalid(path.into(), Box::new(error)))
+}
+
+/// Text that was copied from a web page can look right, and then the parser's message does not help.
+fn hint_for(error: &toml::de::Error) -> &'static str {
+    // The message quotes the line.
+    match error.to_string() {
+        line if line.contains("```") => "remove the lines with ```, which are Markdown",
+        line if line.contains(['\u{a0}', '\u{200b}', '\u{202f}']) => {
+            "the line has a no-break or invisible space; type it anew"
+        }
+        line if line.contains(['“', '”', '‘', '’']) => "use straight quotes",
+        _ => "correct it, or check that it is the file of the right role",
+    }
 }
 
 /// What `path` means when it is written in `config_file`.

@@ -10,45 +10,66 @@ mod attachment;
 mod capability;
 mod client;
 mod config;
+mod enrolment;
 mod file;
 mod handshakes;
 mod heartbeat;
 mod key_file;
 pub mod message;
+pub mod name;
 mod new_cluster;
 mod overview;
 mod recovery;
 mod refusal;
+mod revocation;
 mod revocation_list;
-mod size;
+mod snapshot;
 mod status;
+mod tenancy;
 mod token;
 mod traffic;
+pub mod units;
 mod view;
+mod volume_usage;
+mod waiting;
 
 pub use address::{ManagerAddress, has_port};
-pub use attachment::{Attachment, Attachments, OpenAttachment, Serving, SignedOpenAttachment};
+pub use attachment::{Attachment, Attachments, FoundAttachment, Proof, Serving, SignedAttachment};
 pub use capability::Capability;
 pub use client::{Error, ManagerClient};
 pub use config::{ConfigError, NodeConfig, beside, read_toml};
+pub use enrolment::Enrolment;
 pub use file::{create_file, rename_file, replace_file};
-pub use heartbeat::{Cursor, Garbage, HeartbeatReport, ManagerCommands, ScrubProgress, Usage};
+pub use heartbeat::{
+    Abridger, HeartbeatReport, ManagerCommands, ScrubProgress, SignedRecord, Usage,
+};
 pub use key_file::{
     KeyFileError, create_key, destroy_key, load_key, load_or_create_key, replace_key,
 };
 pub use new_cluster::NewClusterMark;
-pub use overview::{GatewayLoad, Load, Overview, RequestRate};
-pub use recovery::{AttachmentProof, RecordId, RecordPage, Recovered, RevisionProof, SignedRecord};
-pub use refusal::{Refusal, RefusalKind};
+pub use overview::{DatabaseSpace, GatewayLoad, Load, Overview, RequestRate};
+pub use recovery::Recovered;
+pub use refusal::{Failure, Refusal, RefusalKind};
+pub use revocation::Revocation;
 pub use revocation_list::Revocations;
-pub use size::{BadSize, Size};
+pub use snapshot::{
+    SnapshotName, SnapshotState, SnapshotView, is_temporary_snapshot_name, temporary_snapshot_name,
+};
 pub use status::{
     Confidence, Health, MoveView, ScrubView, ServerCounts, Space, Status, SuspectView,
 };
 pub use stonework_base::Histogram;
-pub use stonework_map::{AttachmentId, Revocation};
+pub use stonework_map::AttachmentId;
+pub use tenancy::{
+    Allowance, ApiSecret, ApiTokenView, BearerRequest, Scope, SelectedHealth, Selection,
+    TENANT_SEPARATOR, TenancyRequest, TenantView, tenant_of,
+};
 pub use token::{BadToken, Invitation, Joined, Kind, Purpose, Token, TokenSecret};
 pub use traffic::{RequestStats, Traffic};
+pub use units::{BadAmount, NewSize, Rate, Size};
 pub use view::{
-    AttachmentView, NodeView, Placement, Role, ServerState, ServerView, VolumeSpec, VolumeView,
+    AttachmentView, NodeView, ParentView, Placement, Role, ServerState, ServerView, VolumeSpec,
+    VolumeView,
 };
+pub use volume_usage::{Available, VolumeIo, VolumeLoad, VolumeUsage};
+pub use waiting::Waiting;

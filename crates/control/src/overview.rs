@@ -4,7 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
-use crate::{ServerView, Status};
+use crate::{Available, ServerView, Status, VolumeLoad, VolumeUsage};
 
 /// The cluster at a glance.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -21,6 +21,38 @@ pub struct Overview {
     pub busiest: Vec<GatewayLoad>,
     /// All gateways together, in each of the last seconds. The latest comes last.
     pub history: Vec<Load>,
+    /// The space of all volumes together.
+    pub usage: VolumeUsage,
+    /// How much more guests can write, for the default code and each other one that is in use.
+    pub available: Vec<Available>,
+    /// A few volumes, the busiest first.
+    pub busiest_volumes: Vec<VolumeLoad>,
+    /// A few volumes, the one that stores most first.
+    pub largest_volumes: Vec<VolumeLoad>,
+    /// Every volume. Only the manager's metrics have this list.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub volumes: Vec<VolumeLoad>,
+    /// How many volumes have lost acknowledged writes. Only the manager's metrics have this number, and
+    /// the status has a note on each.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub volumes_with_losses: u64,
+    /// The room of the manager's database, which is also only for the metrics.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub database_space: Option<DatabaseSpace>,
+}
+
+/// The disk of the manager's database, or the quota of etcd.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DatabaseSpace {
+    /// Whether the database is etcd.
+    pub is_etcd: bool,
+    /// What the database could still grow by.
+    pub free_bytes: u64,
+    /// The size of the disk or the quota.
+    pub capacity_bytes: u64,
 }
 
 /// One gateway's word on its work.

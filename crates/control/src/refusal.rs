@@ -3,6 +3,9 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+use crate::Error;
 
 /// Why the manager refuses, for programs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -17,7 +20,7 @@ pub enum RefusalKind {
     Exists,
     /// The volume is attached, or the server holds data.
     InUse,
-    /// The volume is not attached to the caller, or a later open has taken over from it.
+    /// The volume is not attached to the caller.
     NotAttached,
     /// There are too few servers or failure domains.
     NoPlacement,
@@ -26,15 +29,11 @@ pub enum RefusalKind {
     /// This manager cannot reach its database, and has done nothing. From a client: none was found
     /// to lead in time.
     NotLeader,
-    /// The manager may have lost some of the node's attachments, and wants an
-    /// [`AttachmentProof`](crate::AttachmentProof) of each.
+    /// The manager has been restored, and does not know the caller's attachment. Ask again.
     Forgotten,
     /// This manager has done nothing, but it reaches the database: another leads, or one of them
     /// soon will.
     Standby,
-    /// A reader, a standby or a sharer must wait until the volume's generation is closed, and then
-    /// ask again.
-    Closing,
     /// What the request concerns has changed since its sender looked, so nothing was done.
     Overtaken,
     /// The caller is a server that has been removed, and must destroy its key.
@@ -44,6 +43,37 @@ pub enum RefusalKind {
     /// The change is made, or the one that frees a name is, but too few servers have it on their
     /// disks. Ask again.
     Unconfirmed,
+    /// The API token is valid, but does not allow this.
+    Forbidden,
+    /// The tenant would have more than it is allowed.
+    OverQuota,
+    /// The tenant makes changes faster than it is allowed. Ask again.
+    TooFast,
+    /// The API token has used this idempotency key for another request.
+    KeyReused,
+}
+
+impl RefusalKind {
+    /// The word that programs outside Stonework match on. It never changes, and kinds that call for
+    /// the same reaction share one.
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::Unauthorized | Self::Removed => "unauthorized",
+            Self::Invalid => "invalid",
+            Self::NotFound => "not_found",
+            Self::Exists => "exists",
+            Self::InUse | Self::OldRecords => "in_use",
+            Self::NotAttached => "not_attached",
+            Self::NoPlacement => "no_room",
+            Self::Unavailable | Self::NotLeader | Self::Forgotten | Self::Standby => "unavailable",
+            Self::Overtaken => "conflict",
+            Self::Unconfirmed => "unconfirmed",
+            Self::Forbidden => "forbidden",
+            Self::OverQuota => "over_quota",
+            Self::TooFast => "too_fast",
+            Self::KeyReused => "key_reused",
+        }
+    }
 }
 
 /// Why the manager refuses, and what to do about it.
@@ -55,6 +85,8 @@ pub struct Refusal {
     pub message: String,
     /// What to do.
     pub hint: Option<String>,
+    /// What the request asks for is true already, so a sender that repeats itself may go on.
+    pub is_done_already: bool,
 }
 
 impl Refusal {
@@ -64,6 +96,15 @@ impl Refusal {
             kind,
             message: message.into(),
             hint: None,
+            is_done_already: false,
+        }
+    }
+
+    /// Says that what the request asks for is true already.
+    pub fn done_already(self) -> Self {
+        Self {
+            is_done_already: true,
+            ..self
         }
     }
 
@@ -86,3 +127,38 @@ impl fmt::Display for Refusal {
 }
 
 impl std::error::Error for Refusal {}
+
+/// Any error, as it is shown to programs in JSON.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Failure {
+    /// See [`Error::code`].
+    pub code: &'static str,
+    /// What happened.
+    pub message: String,
+    /// What to do.
+    pub hint: Option<String>,
+    /// See [`Refusal::is_done_already`].
+    pub done_already: bool,
+}
+
+impl Failure {
+    /// `text` is a message, which may be followed by lines that begin with `hint: `.
+    pub fn new(code: &'static str, text: &str) -> Self {
+        let mut parts = text.split("\nhint: ").map(String::from);
+        Self {
+            code,
+            message: parts.next().unwrap_or_default(),
+            hint: parts.reduce(|first, next| format!("{first}; {next}")),
+            done_already: false,
+        }
+    }
+}
+
+impl From<&Error> for Failure {
+    fn from(error: &Error) -> Self {
+        Self {
+            done_already: matches!(error, Error::Refused(it) if it.is_done_already),
+            ..Self::new(error.code(), &error.to_string())
+        }
+    }
+}

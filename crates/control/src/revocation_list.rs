@@ -1,15 +1,14 @@
 //! The revocations that one server keeps for the manager.
 //!
 //! A manager that is restored from a back-up would accept a key that was revoked after the back-up
-//! was taken. So every server keeps every revocation, and shows them to a recovering manager before
-//! any other record.
+//! was taken. So every server keeps every revocation, and shows them to a manager that lacks some.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use stonework_map::{Signed, Verified};
 
-use crate::{HeartbeatReport, RecordId, Revocation, SignedRecord};
+use crate::{HeartbeatReport, Revocation, SignedRecord};
 
 /// By revision.
 #[derive(Clone, Debug, Default)]
@@ -36,28 +35,15 @@ impl Revocations {
         self.0.values()
     }
 
-    /// Adds the newest revocation to a report. In a recovery, the revocations also take the place
-    /// of the report's page of records, until all have been shown.
-    pub fn show_in(&self, report: &mut HeartbeatReport) {
+    /// Adds the newest revocation to a report, after the page that the manager has
+    /// [asked for](crate::ManagerCommands::wanted_revocations_after).
+    pub fn show_in(&self, report: &mut HeartbeatReport, wanted_after: Option<u64>) {
         report.revoked_through = self.0.keys().next_back().copied().unwrap_or(0);
-        report.newest.extend(
-            self.iter()
-                .next_back()
-                .cloned()
-                .map(SignedRecord::Revocation),
-        );
-        if let Some(page) = &mut report.record_page
-            && let RecordId::Revocation(after) = page.after
-            && let mut rest = self
-                .0
-                .range((Bound::Excluded(after), Bound::Unbounded))
-                .peekable()
-            && rest.peek().is_some()
-        {
-            page.records = rest
-                .take(Revocation::PAGE)
-                .map(|(_, it)| SignedRecord::Revocation(it.signed().clone()))
-                .collect();
-        }
+        let page = wanted_after.into_iter().flat_map(|after| {
+            let rest = self.0.range((Bound::Excluded(after), Bound::Unbounded));
+            rest.take(Revocation::PAGE).map(|(_, it)| it.signed())
+        });
+        let shown = page.chain(self.iter().next_back()).cloned();
+        report.shown.extend(shown.map(SignedRecord::Revocation));
     }
 }

@@ -5,8 +5,7 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use stonework_map::GroupId;
-use stonework_protocol::Misbehaviour;
+use stonework_map::{GroupId, Misbehaviour};
 
 /// The cluster in one word.
 #[derive(
@@ -195,7 +194,6 @@ impl Confidence {
             Misbehaviour::Silent
             | Misbehaviour::Slow
             | Misbehaviour::Outvoted
-            | Misbehaviour::Crowding
             | Misbehaviour::Flooding => Self::Slow,
             _ if misbehaviour.is_certain() => Self::Certain,
             _ => Self::Likely,

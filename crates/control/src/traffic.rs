@@ -1,7 +1,12 @@
 //! Requests as gateways see them: how many, how large, and how long they took.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use stonework_base::Histogram;
+use stonework_map::AttachmentId;
+
+use crate::VolumeIo;
 
 /// The finished requests of one kind.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -42,4 +47,6 @@ pub struct Traffic {
     pub writes: RequestStats,
     /// The age of its oldest unfinished request.
     pub oldest_request_ms: u32,
+    /// The part that each busy attachment has had.
+    pub volumes: BTreeMap<AttachmentId, VolumeIo>,
 }

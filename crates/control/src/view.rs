@@ -4,7 +4,9 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use stonework_map::{Access, Code, Generation, GroupId, Limits, PublicKey, ServerId, VolumeId};
+use stonework_map::{Access, Code, GroupId, Limits, PublicKey, ServerId, VolumeId};
+
+use crate::{VolumeIo, VolumeUsage};
 
 /// What an admin chooses about a new volume.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -19,7 +21,7 @@ pub struct VolumeSpec {
     pub code: Code,
 }
 
-/// What else bears on the choice of a new volume's groups, which it keeps for life.
+/// The optional choices about a new volume. Most bear on its first groups.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Placement {
     /// The volume goes in the groups of the volumes that are attached to this node, as far as the
@@ -28,6 +30,8 @@ pub struct Placement {
     /// The volume gets as many groups as a volume of this size would, if that is larger than its
     /// own.
     pub grow_to_bytes: u64,
+    /// The rate limits that it begins with.
+    pub limits: Limits,
 }
 
 impl Placement {
@@ -35,7 +39,7 @@ impl Placement {
     pub fn near(node: &str) -> Self {
         Self {
             near: Some(node.into()),
-            grow_to_bytes: 0,
+            ..Self::default()
         }
     }
 }
@@ -54,10 +58,9 @@ pub struct VolumeView {
     /// The volume's code.
     pub code: Code,
     /// The generation of its writers.
-    pub generation: Generation,
-    /// Enough servers have said that they hold the volume's newest record, so that no writer of an
-    /// earlier generation can finish a write. Of several openings in a row, only the first one's
-    /// record counts, so the holder's own earlier processes may not be fenced yet.
+    pub generation: u64,
+    /// No writer of an earlier generation can finish a write any more: its log is closed, or enough
+    /// of the log's members have said that they hold the fence.
     pub fence_holds: bool,
     /// The volume's rate limits.
     pub limits: Limits,
@@ -65,6 +68,23 @@ pub struct VolumeView {
     pub groups: Vec<GroupId>,
     /// Who may use it.
     pub attachments: Vec<AttachmentView>,
+    /// The volume's space.
+    pub usage: VolumeUsage,
+    /// What the volume's guests do at present.
+    pub io_per_second: VolumeIo,
+    /// Set if it is a clone that has not been flattened.
+    pub parent: Option<ParentView>,
+}
+
+/// The snapshot whose blocks a clone shares.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ParentView {
+    /// The snapshot's volume, unless that has been deleted.
+    pub volume: Option<String>,
+    /// As `VOLUME@SNAPSHOT`, unless that has been deleted.
+    pub snapshot: Option<String>,
+    /// How far into the clone a flattening has come, if one is under way.
+    pub flattened_bytes: Option<u64>,
 }
 
 /// One node's right to a volume.
@@ -164,6 +184,8 @@ pub struct ServerView {
     pub address: Option<String>,
     /// What the admin wants of the server.
     pub state: ServerState,
+    /// How much longer it is in maintenance, if it is.
+    pub maintenance_seconds: Option<u64>,
     /// Whether it is reporting.
     pub up: bool,
     /// The groups that it is a member of.
@@ -180,12 +202,13 @@ pub struct ServerView {
     pub free_bytes: u64,
     /// Whether it refuses new data.
     pub full: bool,
-    /// Versions held above a committed one.
+    /// The blocks' worth of entries that it holds in logs.
     pub pending_versions: u64,
-    /// Versions held below a committed one.
+    /// Always 0, since no server keeps old versions of a block.
+    #[borsh(skip)]
     pub recent_versions: u64,
     /// Bytes rebuilt from its peers, since its start.
     pub rebuilt_bytes: u64,
-    /// Pieces and records that its store lost, since its start.
+    /// Parts and rows that its store lost, since its start.
     pub damaged: u64,
 }

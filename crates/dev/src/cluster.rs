@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use stonework_control::{
-    self as control, ManagerAddress, ManagerClient, NodeConfig, RefusalKind, VolumeSpec,
+    self as control, ManagerAddress, ManagerClient, NodeConfig, RefusalKind, VolumeSpec, Waiting,
     load_or_create_key, read_toml,
 };
 use stonework_map::{Access, PublicKey};
@@ -26,7 +26,7 @@ use crate::node::write_toml;
 use crate::readiness::{
     POLL_INTERVAL, START_TIMEOUT, await_listening, is_listening, serves_reads, wait_for,
 };
-use crate::settings::{FIRST_PORT, METRICS_OFFSET, WEB_PORT};
+use crate::settings::{API_PORT, FIRST_PORT, METRICS_OFFSET, WEB_PORT};
 use crate::stopping::{kill, stop_all};
 use crate::{Node, Process, Role, Settings, Shape, Signal, VOLUME, wait_until};
 
@@ -164,6 +164,15 @@ impl Cluster {
         Some(format!("{scheme}://{}/", web.get("listen")?.as_str()?))
     }
 
+    /// The base URL of the manager's HTTP API, and the certificate to trust for it.
+    pub fn api(&self) -> Option<(String, PathBuf)> {
+        let config = self.manager().config;
+        let api = read_toml::<Table>(&config).ok()?.remove("api")?;
+        let certificate = control::beside(&config, api.get("certificate_file")?.as_str()?.as_ref());
+        let url = format!("https://{}/v1", api.get("listen")?.as_str()?);
+        Some((url, certificate.canonicalize().ok()?))
+    }
+
     /// The manager.
     pub fn manager(&self) -> Node {
         self.node_at(
@@ -269,6 +278,20 @@ impl Cluster {
         write_toml(&self.directory.join(SETTINGS_FILE), &self.settings)
     }
 
+    /// Makes a self-signed certificate, and returns the `[api]` table that names it.
+    fn set_up_api(&self) -> Result<Table> {
+        let host = self.settings.host;
+        let made = rcgen::generate_simple_self_signed([host.to_string()])?;
+        let (certificate, key) = (made.cert.pem(), made.signing_key.serialize_pem());
+        let mut table = Table::from_iter([("listen".into(), format!("{host}:{API_PORT}").into())]);
+        for (name, pem, mode) in [("certificate", certificate, 0o644), ("key", key, 0o600)] {
+            let path = format!("keys/api-{name}.pem");
+            control::replace_file(&self.directory.join(&path), pem.as_bytes(), mode)?;
+            table.insert(format!("{name}_file"), format!("../{path}").into());
+        }
+        Ok(table)
+    }
+
     /// Writes the keys and configurations that do not exist yet. Paths in them are relative, so
     /// that the directory can be moved.
     fn write_missing_files(&self) -> Result<()> {
@@ -297,6 +320,7 @@ impl Cluster {
             table.insert("listen".into(), listen(node));
             table.insert("metrics".into(), node.metrics.to_string().into());
             if node.role == Role::Manager {
+                table.insert("api".into(), self.set_up_api()?.into());
                 let listen = format!("{}:{WEB_PORT}", self.settings.host);
                 table.insert(
                     "web".into(),
@@ -317,6 +341,12 @@ impl Cluster {
                     table.insert("manager".into(), Value::try_from(&manager)?)
                 }
             };
+            // A server that started before its neighbours had their directories would claim their
+            // share of the file system, and the first volume would be placed by those claims.
+            let is_new = |path: &&PathBuf| node.role == Role::Server && !path.exists();
+            if let Some(path) = node.data_dir.as_ref().filter(is_new) {
+                stonework_store::reserve_directory(path)?;
+            }
             write_toml(&node.config, &table)?;
         }
         Ok(())
@@ -365,12 +395,12 @@ impl Cluster {
             found => found?,
         };
         // An attachment that an admin has made or changed is left as it is.
-        let access = if self.settings.gateways > 1 {
-            Access::Shared
-        } else {
-            Access::Exclusive
-        };
         if volume.attachments.is_empty() {
+            let access = if self.settings.gateways > 1 {
+                Access::Shared
+            } else {
+                Access::Exclusive
+            };
             for gateway in self.gateways() {
                 admin.attach(VOLUME, &gateway.name, access, false)?;
             }
@@ -454,6 +484,7 @@ impl Cluster {
     /// Lets a caller use the volume as soon as `start` returns, if the cluster is in a state to
     /// serve it.
     fn await_gateways(&self) {
+        let _waiting = Waiting::because("the gateways have yet to serve a read");
         let deadline = Instant::now() + SERVE_TIMEOUT;
         let stopped = self
             .servers()

@@ -5,6 +5,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use stonework_control::Waiting;
 use stonework_nbd::Probe;
 
 use crate::{Node, VOLUME, wait_until};
@@ -40,6 +41,7 @@ pub(crate) fn wait_for(
     what: &str,
     mut done: impl FnMut() -> Result<bool>,
 ) -> Result<()> {
+    let _waiting = Waiting::because(format!("for {what}"));
     let is_done = wait_until(START_TIMEOUT, POLL_INTERVAL, || {
         let is_done = done();
         // A node that has stopped explains more than any error of `done`, so it is reported first.

@@ -17,6 +17,7 @@ pub(crate) const MAX_SERVERS: u16 = 2000;
 pub(crate) const METRICS_OFFSET: u16 = 3000;
 /// The page's port, which those of the gateways' metrics follow.
 pub(crate) const WEB_PORT: u16 = 27000;
+pub(crate) const API_PORT: u16 = 26443;
 
 /// The options of `stonework dev up`. An option that is left out takes its default in a new
 /// cluster, and stays as it is in an existing one.

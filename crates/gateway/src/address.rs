@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
-use stonework_control::{ManagerAddress, OpenAttachment};
+use stonework_control::{Attachment, ManagerAddress};
 
 use crate::sockets::Sockets;
 
@@ -43,9 +43,9 @@ impl Address {
     }
 
     /// The attachment's URI. There is none while the attachment's own socket is missing.
-    pub fn uri(&self, opened: &OpenAttachment, requires_tls: bool) -> Option<String> {
+    pub fn uri(&self, listed: &Attachment, requires_tls: bool) -> Option<String> {
         let scheme = if requires_tls { "nbds" } else { "nbd" };
-        let export = opened.capability.export_name();
+        let export = listed.capability.export_name();
         let unix = |path: &Path| {
             format!(
                 "{scheme}+unix:///{export}?socket={}",
@@ -53,7 +53,7 @@ impl Address {
             )
         };
         match self {
-            Self::OwnSocket(sockets) => sockets.path(opened.attachment).map(|path| unix(&path)),
+            Self::OwnSocket(sockets) => sockets.path(listed.id).map(|path| unix(&path)),
             Self::Tcp(address) => Some(format!("{scheme}://{address}/{export}")),
             Self::SharedSocket(path) => Some(unix(path)),
         }

@@ -5,7 +5,7 @@
 //! volumes.
 //!
 //! **Rule.** A connection reads its next request only while its volume has room. A volume may take
-//! a quarter of the *shared* budget, and pass that by one request. Once the shared budget is used
+//! its share of the *shared* budget, and pass that by one request. Once the shared budget is used
 //! up, a volume that holds little may draw on the *reserve*. A request that fits into neither is
 //! [taken in parts](crate::parts). A connection that holds nothing may take a block even if the
 //! volume's other connections have used up its share, since those may be stalled.
@@ -19,10 +19,13 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
-use stonework_client::disk::Request;
+use stonework_client::Request;
 use stonework_nbd::MAX_PAYLOAD_BYTES;
 
 const MAX_RESERVED_BYTES: u64 = 1 << 20;
+
+/// A share that holds the largest request, which may wait for room on full disks, and others beside it.
+const AMPLE_SHARE_BYTES: u64 = MAX_PAYLOAD_BYTES as u64 / 2 * 3;
 
 /// What is set aside for each volume: a request of the largest block.
 const SET_ASIDE_BYTES: u64 = (64 << 10) + REQUEST_OVERHEAD_BYTES;
@@ -31,7 +34,7 @@ const SET_ASIDE_BYTES: u64 = (64 << 10) + REQUEST_OVERHEAD_BYTES;
 const REQUEST_OVERHEAD_BYTES: u64 = 1 << 10;
 
 /// A tiny request counts as much as one of the smallest block. It has no buffer whose allowance could
-/// cover its bookkeeping, which takes several KiB if the request crosses the end of an extent.
+/// cover its bookkeeping, which takes a few KiB.
 const MIN_WEIGHT_BYTES: u64 = (4 << 10) + REQUEST_OVERHEAD_BYTES;
 
 /// A volume with this many writes in hand takes no more from a connection that has any. Each new write
@@ -57,7 +60,7 @@ impl Kind {
             Request::Read { .. } => Self::Read,
             Request::Write { .. } => Self::Write,
             Request::Trim { .. } => Self::Trim,
-            Request::Status { .. } => Self::Status,
+            Request::Status { .. } | Request::Difference { .. } => Self::Status,
         }
     }
 
@@ -95,6 +98,12 @@ impl Budget {
             reserve_bytes,
             held_bytes: AtomicU64::new(0),
         })
+    }
+
+    /// A quarter of the shared budget, or an ample share if that leaves two of the largest requests.
+    fn share_bytes(&self) -> u64 {
+        let spare_bytes = (self.shared_bytes).saturating_sub(2 * u64::from(MAX_PAYLOAD_BYTES));
+        (self.shared_bytes / 4).max(spare_bytes.min(AMPLE_SHARE_BYTES))
     }
 
     /// How many volumes the reserve has a block for.
@@ -167,7 +176,7 @@ impl Account {
     /// has no room. That goes on until the volume is well past what one request can take it to.
     pub fn has_room_for_idle(&self) -> bool {
         let limit_bytes =
-            self.budget.shared_bytes / 4 + u64::from(MAX_PAYLOAD_BYTES) + MAX_RESERVED_BYTES;
+            self.budget.share_bytes() + u64::from(MAX_PAYLOAD_BYTES) + MAX_RESERVED_BYTES;
         self.held_bytes.load(Ordering::Relaxed) < limit_bytes
             && self.budget.held_bytes.load(Ordering::Relaxed) < self.budget.shared_bytes
     }
@@ -217,7 +226,7 @@ impl Account {
         let held_here = self.held_bytes.load(Ordering::Relaxed);
         shared_bytes
             .saturating_sub(total)
-            .min((shared_bytes / 4).saturating_sub(held_here))
+            .min(self.budget.share_bytes().saturating_sub(held_here))
             .max(reserved_bytes.saturating_sub(held_here))
     }
 
@@ -250,6 +259,13 @@ mod tests {
 
         accounts[0].adjust(16 << 20, 0);
         assert_eq!(accounts[4].room_bytes(), 16 << 20);
+    }
+
+    #[test]
+    fn the_largest_write_leaves_its_volume_room_in_a_default_gateway() {
+        let account = Account::new(Budget::new(124 << 20, 59 << 20));
+        assert!(account.take_all(Kind::Write.weight_of(MAX_PAYLOAD_BYTES.into())));
+        assert!(account.room_bytes() > 15 << 20);
     }
 
     #[test]

@@ -12,24 +12,21 @@
 use std::io;
 use std::time::{Duration, Instant};
 
+use stonework_net::Spinner;
+
 const MAX_SPIN: Duration = Duration::from_micros(200);
 /// A worker spins only while waits are this short on average.
 const SHORT_WAIT: Duration = Duration::from_micros(120);
-/// With fewer cores, spinning would take one from the guest or the server that the worker waits
-/// for.
-const MIN_CORES: usize = 4;
 
 pub(crate) struct BusyPoll {
-    has_spare_cores: bool,
+    spinner: Spinner,
     average_wait: Duration,
 }
 
 impl BusyPoll {
     pub fn new() -> Self {
-        let has_spare_cores =
-            std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= MIN_CORES);
         Self {
-            has_spare_cores,
+            spinner: Spinner::default(),
             average_wait: 8 * MAX_SPIN,
         }
     }
@@ -43,28 +40,25 @@ impl BusyPoll {
         requests: usize,
     ) -> io::Result<Instant> {
         let began = Instant::now();
-        let may_spin = self.has_spare_cores && requests <= 1 && self.average_wait < SHORT_WAIT;
-        let mut now = began;
-        loop {
-            let is_spinning = may_spin && now - began < MAX_SPIN && due.is_none_or(|due| now < due);
-            let timeout = if is_spinning { Some(now) } else { due }
-                .map(|due| due.saturating_duration_since(now));
-            match poll.poll(events, timeout) {
-                Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
-                _ => now = Instant::now(),
-            }
-
-            if !is_spinning || !events.is_empty() {
-                // A wait with several requests counts as long, so that the worker does not begin to
-                // spin whenever a burst ends.
-                let waited = if requests <= 1 {
-                    (now - began).min(8 * MAX_SPIN)
-                } else {
-                    2 * SHORT_WAIT
-                };
-                self.average_wait = (7 * self.average_wait + waited) / 8;
-                return Ok(now);
-            }
+        let may_spin = requests <= 1 && self.average_wait < SHORT_WAIT;
+        let end = due.into_iter().fold(began + MAX_SPIN, Instant::min);
+        if !(may_spin && self.spinner.spin(poll, events, end)?) {
+            stonework_client::poll(
+                poll,
+                events,
+                due.map(|due| due.saturating_duration_since(Instant::now())),
+            )?;
         }
+
+        // A wait with several requests counts as long, so that the worker does not begin to spin
+        // whenever a burst ends.
+        let now = Instant::now();
+        let waited = if requests <= 1 {
+            (now - began).min(8 * MAX_SPIN)
+        } else {
+            2 * SHORT_WAIT
+        };
+        self.average_wait = (7 * self.average_wait + waited) / 8;
+        Ok(now)
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use rustls::ServerConfig;
 use serde::{Deserialize, Serialize};
-use stonework_control::{ConfigError, ManagerAddress, beside, read_toml};
+use stonework_control::{ConfigError, ManagerAddress, beside, read_toml, units};
 use stonework_nbd::TlsPolicy;
 use stonework_net::pem;
 
@@ -19,6 +19,11 @@ pub const DEFAULT_SOCKET_DIR: &str = "/run/stonework";
 /// Each worker has its own link to every server, and a host's cores belong to its guests.
 const MAX_WORKERS_BY_DEFAULT: usize = 8;
 
+/// Fewer workers make larger batches, and so take less CPU time for the same load (journal 1951). A
+/// host therefore gets a worker for each core only up to this many, and beyond that for a share of them.
+const FEW_WORKERS: usize = 4;
+const CORES_PER_WORKER: usize = 4;
+
 /// The memory of the least gateway, without its worker and its shared budget: the allocator's spare
 /// pages, the buffers of [`MIN_CONNECTIONS`], and [`MIN_RESERVE_BYTES`].
 const PROCESS_BYTES: u64 = 384 << 20;
@@ -26,9 +31,11 @@ const MIN_CONNECTIONS: usize = 256;
 const MIN_RESERVE_BYTES: u64 = 32 << 20;
 /// What each further connection can keep.
 const CONNECTION_BYTES: u64 = 100 << 10;
-/// A worker's own memory: the pieces and TLS records in flight, the queues of servers that have
-/// stalled, and the blocks cached for partial writes.
+/// A worker's least memory: [`MIN_VOLUME_BYTES`], the columns and TLS records in flight, and the
+/// queues of servers that have stalled.
 const WORKER_BYTES: u64 = 96 << 20;
+/// The least that a worker's volumes share, for their caches and their unpacked writes.
+const MIN_VOLUME_BYTES: u64 = 32 << 20;
 /// A request takes up to this many times what it is charged, in buffers that are partly used or not
 /// yet given back.
 const REQUEST_OVERHEAD_FACTOR: u64 = 2;
@@ -75,12 +82,13 @@ pub struct Config {
     pub state_dir: Option<PathBuf>,
     /// Where to serve Prometheus's metrics, to whoever asks. By default, nowhere.
     pub metrics: Option<SocketAddr>,
-    /// The threads that serve. By default, one for each core up to 8, as far as `memory_bytes`
-    /// allows. One without connections takes no CPU.
+    /// The threads that serve. By default, a quarter of the cores but from 4 to 8, as far as the cores and
+    /// `memory_bytes` allow. Each volume is served by one of them, and one without volumes takes no CPU.
     pub workers: Option<usize>,
     /// The memory that the process keeps within, by making clients wait: 2 GiB by default, and 512
     /// MiB at least. The systemd unit's `MemoryMax` must be raised with it.
     #[serde(default = "default_memory_bytes")]
+    #[serde(deserialize_with = "units::bytes")]
     pub memory_bytes: u64,
     /// With this many connections, a new one evicts one from whoever has most. By default, 4,096.
     /// The gateway takes fewer if `memory_bytes` does not allow for so many.
@@ -89,6 +97,7 @@ pub struct Config {
     /// How long a write to a new block waits for room on full disks, before it fails with ENOSPC.
     /// By default 20 s, which is less than a Linux guest allows a SCSI command.
     #[serde(default = "default_wait_for_room_seconds")]
+    #[serde(deserialize_with = "units::seconds")]
     pub wait_for_room_seconds: u64,
     /// The manager.
     pub manager: ManagerAddress,
@@ -185,7 +194,8 @@ impl Config {
         Ok(config)
     }
 
-    pub(crate) fn check(&self) -> Result<(), Error> {
+    /// Refuses settings with which the node would not start.
+    pub fn check(&self) -> Result<(), Error> {
         let problem = if !(1..=64).contains(&self.worker_count()) {
             "`workers` must be from 1 to 64, since a server takes only so many links from \
              one node"
@@ -201,7 +211,7 @@ impl Config {
         {
             "`client_ca_file` keeps nobody out unless `require` is true"
         } else {
-            return Ok(());
+            return self.tls.iter().try_for_each(|it| it.load().map(drop));
         };
         Err(Error::Config(problem))
     }
@@ -213,22 +223,22 @@ impl Config {
             .or(has_no_other_way.then_some(Path::new(DEFAULT_SOCKET_DIR)))
     }
 
-    pub(crate) fn state_dir(&self) -> PathBuf {
-        (self.state_dir.clone())
-            .or_else(|| std::env::var_os("STATE_DIRECTORY").map(PathBuf::from))
-            .unwrap_or_else(|| self.key_file.with_extension("state"))
-    }
-
     pub(crate) fn requires_tls(&self) -> bool {
         self.tls_policy() == TlsPolicy::Required
     }
 
     pub(crate) fn worker_count(&self) -> usize {
-        let cores = || std::thread::available_parallelism().map_or(1, usize::from);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let affordable = (self.memory_bytes.saturating_sub(PROCESS_BYTES) / 2 / WORKER_BYTES)
             .clamp(1, MAX_WORKERS_BY_DEFAULT as u64);
-        self.workers
-            .unwrap_or_else(|| cores().min(affordable as usize))
+        let useful = cores.min(FEW_WORKERS).max(cores / CORES_PER_WORKER);
+        self.workers.unwrap_or(useful.min(affordable as usize))
+    }
+
+    /// Whether `memory_bytes` leaves about 250 MiB for what only saves time: memory that is touched
+    /// ahead of its use, and many threads that call the manager.
+    pub fn has_ample_memory(&self) -> bool {
+        self.memory_bytes >= 1 << 30
     }
 
     fn min_memory_bytes(&self) -> u64 {
@@ -238,7 +248,7 @@ impl Config {
     }
 
     /// The memory beyond the least. Further connections get up to half of it, the reserve gets a
-    /// sixteenth, and the shared budget gets the rest.
+    /// sixteenth, and the volumes and the shared budget get half of the rest each.
     fn spare_bytes(&self) -> u64 {
         self.memory_bytes.saturating_sub(self.min_memory_bytes())
     }
@@ -253,12 +263,25 @@ impl Config {
         MIN_RESERVE_BYTES + self.spare_bytes() / 16 / REQUEST_OVERHEAD_FACTOR
     }
 
+    fn rest_bytes(&self) -> u64 {
+        let connections = self.connection_limit().saturating_sub(MIN_CONNECTIONS) as u64;
+        self.spare_bytes() - self.spare_bytes() / 16 - connections * CONNECTION_BYTES
+    }
+
     /// The [shared budget](crate::budget) for requests and replies.
     pub(crate) fn request_bytes(&self) -> u64 {
-        let connections = self.connection_limit().saturating_sub(MIN_CONNECTIONS) as u64;
-        let rest_bytes =
-            self.spare_bytes() - self.spare_bytes() / 16 - connections * CONNECTION_BYTES;
-        MIN_REQUEST_BYTES + rest_bytes / REQUEST_OVERHEAD_FACTOR
+        MIN_REQUEST_BYTES + self.rest_bytes() / 2 / REQUEST_OVERHEAD_FACTOR
+    }
+
+    pub(crate) fn state_dir(&self) -> PathBuf {
+        (self.state_dir.clone())
+            .or_else(|| std::env::var_os("STATE_DIRECTORY").map(PathBuf::from))
+            .unwrap_or_else(|| self.key_file.with_extension("state"))
+    }
+
+    /// What the volumes of one worker share, for their caches and their unpacked writes.
+    pub(crate) fn volume_bytes(&self) -> usize {
+        (MIN_VOLUME_BYTES + self.rest_bytes() / 2 / self.worker_count() as u64) as usize
     }
 
     pub(crate) fn tls_policy(&self) -> TlsPolicy {

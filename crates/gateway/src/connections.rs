@@ -158,13 +158,19 @@ pub(crate) struct ConnectionPermit {
 }
 
 impl ConnectionPermit {
-    /// Counts the connection as the attachment's, and says whether it may have large buffers. For
-    /// that, the attachment must be within its fair share.
-    pub fn assign(&mut self, attachment: AttachmentId) -> bool {
+    /// Whether the connection has been chosen to give way.
+    pub fn is_evicted(&self) -> bool {
+        let table = self.connections.table();
+        !(table.owners.get(&self.owner)).is_some_and(|open| open.contains_key(&self.token))
+    }
+
+    /// Counts the connection as the attachment's, whose worker takes it over, and says whether it may
+    /// have large buffers. For that, the attachment must be within its fair share.
+    pub fn assign(&mut self, attachment: AttachmentId, worker: usize) -> bool {
         let mut table = self.connections.table();
-        let Some(worker) = table.remove(self.owner, self.token) else {
+        if table.remove(self.owner, self.token).is_none() {
             return false;
-        };
+        }
         self.owner = Some(attachment);
         self.has_large_buffers = table.insert(self.owner, self.token, worker) <= FAIR_CONNECTIONS
             && table.large_count < MAX_LARGE_CONNECTIONS;
@@ -190,7 +196,7 @@ mod tests {
         let connections = Arc::<Connections>::default();
         let open = |attachment| {
             let mut permit = connections.admit(0, Source::SharedSocket);
-            permit.assign(AttachmentId(attachment)).then_some(permit)
+            permit.assign(AttachmentId(attachment), 0).then_some(permit)
         };
         let mut large: Vec<_> = (0..1000).filter_map(open).collect();
         assert_eq!(large.len(), MAX_LARGE_CONNECTIONS);
@@ -207,7 +213,7 @@ mod tests {
         let (negotiating, attached) = open.split_at_mut(2);
         let within_share = attached
             .iter_mut()
-            .map(|permit| permit.assign(AttachmentId(1)));
+            .map(|permit| permit.assign(AttachmentId(1), 0));
         assert_eq!(
             within_share.filter(|&is_within| is_within).count(),
             FAIR_CONNECTIONS

@@ -11,56 +11,99 @@
 //! it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
-use stonework_client::disk::{Attachment, Error};
-use stonework_control::{self as control, AttachmentId, OpenAttachment};
-use stonework_map::{Access, VolumeId};
+use stonework_client::{Attachment, Error, Request};
+use stonework_control::{self as control, AttachmentId, VolumeIo};
+use stonework_map::{Access, Pin, PinId, Volume};
+use stonework_nbd::DirtyBitmap;
 
 use crate::budget::{Account, Budget};
 use crate::disconnects::{Claims, Path};
 use crate::ledger::Ledger;
-use crate::opening::{Opening, State};
 
 pub(crate) const TOO_MANY_VOLUMES: &str =
     "the gateway has as many volumes as its `memory_bytes` allows; raise that, or detach one";
 
 /// An open volume.
 pub(crate) struct Export {
-    pub id: AttachmentId,
-    pub name: String,
     pub block_bytes: usize,
-    pub opening: Opening,
+    pub attachment: Attachment,
+    /// The worker that owns the volume, and so serves all its connections.
+    pub worker: usize,
     pub account: Account,
     pub claims: Claims,
+    /// Only its worker adds to this, and other threads read it about once a second.
+    io: Mutex<VolumeIo>,
     /// Only a shared attachment has one.
     pub ledger: Option<Ledger>,
+    reconnects_below_bytes: AtomicU64,
 }
 
 impl Export {
+    /// A client that was told a smaller size is hung up on at its next request.
+    pub fn reconnects_below_bytes(&self) -> u64 {
+        self.reconnects_below_bytes.load(Ordering::SeqCst)
+    }
+
+    /// Raises that, but only once a client that comes back would be told as much.
+    pub fn reconnect_below(&self, size_bytes: u64) {
+        if size_bytes <= self.attachment.size_bytes() {
+            (self.reconnects_below_bytes).fetch_max(size_bytes, Ordering::SeqCst);
+        }
+    }
+
+    /// Counts a request that has succeeded.
+    pub fn count(&self, request: &Request) {
+        let io = &mut *lock(&self.io);
+        let (requests, bytes) = match request {
+            Request::Read { .. } => (&mut io.reads, &mut io.read_bytes),
+            Request::Write { .. } => (&mut io.writes, &mut io.written_bytes),
+            _ => return,
+        };
+        *requests += 1;
+        *bytes += request.data_bytes();
+    }
+
     /// The export as a client that connects now sees it. NBD has no way to tell a client that is
     /// already connected of a new size.
     pub fn describe(&self, path: Path) -> stonework_nbd::Export {
-        let attachment = self.opening.attachment();
-        let (volume, access) = (attachment.credentials().volume, attachment.access());
+        let (volume, access) = (
+            self.attachment.credentials().volume,
+            self.attachment.access(),
+        );
         stonework_nbd::Export {
-            size_bytes: volume.size_bytes,
+            size_bytes: self.attachment.size_bytes(),
             read_only: access == Access::ReadOnly,
             // A sharer's second copy may come on another connection before the first is seen to end.
             multi_connection: path == Path::Direct && access != Access::Shared,
-            // A sharer can write only whole blocks. But a client that is told so may read, patch and
-            // rewrite a block, and so silently undo another sharer's write. It must get an error.
+            // A sharer can write only whole sectors. But a client that is told so may read, patch and
+            // rewrite a sector, and so silently undo another sharer's write. It must get an error.
             minimum_block_bytes: 1,
             preferred_block_bytes: volume.block_bytes,
+            dirty_bitmaps: self
+                .attachment
+                .snapshot()
+                .map_or(Vec::new(), |id| dirty_bitmaps(&volume, id)),
         }
     }
 }
 
+/// A snapshot has a bitmap for each older one, of what has changed since that.
+fn dirty_bitmaps(volume: &Volume, snapshot: PinId) -> Vec<DirtyBitmap> {
+    let bitmap = |pin: &Pin| DirtyBitmap {
+        name: pin.name.clone(),
+        id: pin.id.0,
+    };
+    let older = volume.snapshots().take_while(|pin| pin.id != snapshot);
+    older.map(bitmap).collect()
+}
+
 pub(crate) enum Lookup {
     Open(Arc<Export>),
-    /// The volume is attached and not yet open, or the manager has yet to say what is attached, or
+    /// The attachment is not yet claimed, or the manager has yet to say what is attached, or
     /// which volume has the name.
     Opening,
     /// There is no such export. The text is for the client's user.
@@ -70,17 +113,16 @@ pub(crate) enum Lookup {
 /// An attachment, and its export once it is open.
 struct Entry {
     id: AttachmentId,
-    volume: VolumeId,
     name: String,
     export: Option<Arc<Export>>,
-    /// The attachment is not to be opened, for lack of memory.
-    is_refused: bool,
+    /// Why the attachment is not to be opened.
+    refusal: Option<&'static str>,
 }
 
 impl Entry {
     fn is_usable(&self) -> bool {
-        let is_live = |export: &Arc<Export>| !export.opening.has_ended();
-        self.export.as_ref().map_or(!self.is_refused, is_live)
+        let is_live = |export: &Arc<Export>| export.attachment.ended().is_none();
+        self.export.as_ref().map_or(self.refusal.is_none(), is_live)
     }
 }
 
@@ -134,68 +176,70 @@ impl Exports {
         export_of: impl Fn(AttachmentId) -> Option<Arc<Export>>,
     ) {
         let (allowed, refused) = self.split_at_limit(list, |id| export_of(id).is_some());
-        let entry = |listed: &control::Attachment, is_refused| {
+        let entry = |listed: &control::Attachment, refusal: Option<_>| {
             let entry = Entry {
                 id: listed.id,
-                volume: listed.volume,
                 name: listed.name.clone(),
                 export: export_of(listed.id),
-                is_refused,
+                refusal,
             };
             (key_of(&listed.capability.export_name()), entry)
         };
-        let allowed = allowed.into_iter().map(|it| entry(it, false));
-        let refused = refused.into_iter().map(|it| entry(it, true));
+        let allowed = allowed.into_iter().map(|it| entry(it, None));
+        let refused = refused
+            .into_iter()
+            .map(|it| entry(it, Some(TOO_MANY_VOLUMES)));
         *self.table() = Some(allowed.chain(refused).collect());
     }
 
-    /// Offers an attachment that has just been opened. It replaces whichever attachment was listed
-    /// for the same volume, which may be an older one.
+    /// Offers a listed attachment that has just been opened on this worker.
     pub fn insert(
         &self,
-        opened: &OpenAttachment,
+        listed: &control::Attachment,
         attachment: Attachment,
+        worker: usize,
         ledger: Option<Ledger>,
     ) -> Arc<Export> {
-        let (id, volume) = (opened.attachment, opened.credentials.volume.id);
-        let name = opened.name.clone();
-        let account = Account::new(self.budget.clone());
-        let block_bytes = opened.credentials.volume.block_len();
         let export = Arc::new(Export {
-            id,
-            name: name.clone(),
-            block_bytes,
-            opening: Opening::new(attachment),
-            account,
+            block_bytes: attachment.credentials().volume.block_bytes as usize,
+            attachment,
+            worker,
+            account: Account::new(self.budget.clone()),
             claims: Claims::new(*lock(&self.retired_at)),
             ledger,
+            io: Mutex::default(),
+            reconnects_below_bytes: AtomicU64::new(0),
         });
-
-        let mut table = self.table();
-        let table = table.get_or_insert_default();
-        table.retain(|_, entry| entry.volume != volume);
-        table.insert(
-            key_of(&opened.capability.export_name()),
-            Entry {
-                id,
-                volume,
-                name,
-                export: Some(export.clone()),
-                is_refused: false,
-            },
-        );
+        let entry = Entry {
+            id: listed.id,
+            name: listed.name.clone(),
+            export: Some(export.clone()),
+            refusal: None,
+        };
+        let key = key_of(&listed.capability.export_name());
+        self.table().get_or_insert_default().insert(key, entry);
         export
     }
 
     /// Ends an export. That must come before another is made for its volume.
     pub fn retire(&self, export: &Export, reason: Error) {
-        export.opening.end(reason);
+        export.attachment.end(reason);
         *lock(&self.retired_at) = Some(Instant::now());
     }
 
     /// How many attachments are on offer.
     pub fn count(&self) -> usize {
         self.offered().len()
+    }
+
+    /// Each open attachment, with its volume's name and all its I/O so far.
+    pub fn io(&self) -> Vec<(AttachmentId, String, VolumeIo)> {
+        let io = |it: &Entry| Some((it.id, it.name.clone(), *lock(&it.export.as_ref()?.io)));
+        self.table()
+            .iter()
+            .flat_map(Table::values)
+            .filter_map(io)
+            .collect()
     }
 
     pub fn offered(&self) -> BTreeSet<AttachmentId> {
@@ -255,32 +299,29 @@ impl Exports {
 
         match entry
             .filter(|entry| only.is_none_or(|only| entry.id == only))
-            .map(|entry| (&entry.export, entry.is_refused))
+            .map(|entry| (&entry.export, entry.refusal))
         {
             None => Lookup::Missing(
                 "no attachment has this address; use the URI that `volume attach` prints".into(),
             ),
-            Some((None, true)) => Lookup::Missing(TOO_MANY_VOLUMES.into()),
-            Some((None, false)) => Lookup::Opening,
-            Some((Some(export), _)) => match export.opening.state() {
-                State::Open(_) => Lookup::Open(export.clone()),
-                State::Suspended => Lookup::Opening,
-                State::Ended(reason) => Lookup::Missing(reason.to_string()),
+            Some((None, Some(refusal))) => Lookup::Missing(refusal.into()),
+            Some((None, None)) => Lookup::Opening,
+            Some((Some(export), _)) => match export.attachment.ended() {
+                None if export.attachment.is_claimed() => Lookup::Open(export.clone()),
+                None => Lookup::Opening,
+                Some(reason) => Lookup::Missing(reason.to_string()),
             },
         }
     }
 
-    /// Ends every export, because the gateway is stopping.
+    /// Ends every export, because the gateway is stopping, and waits briefly for the volumes' releases.
     pub fn close(&self) {
         self.closed.store(true, Ordering::SeqCst);
-        for export in self
-            .table()
-            .iter()
-            .flat_map(Table::values)
-            .filter_map(|entry| entry.export.as_ref())
-        {
-            export.opening.end(Error::Closed);
-        }
+        let attachments: Vec<_> = (self.table().iter().flat_map(Table::values))
+            .filter_map(|entry| Some(entry.export.as_ref()?.attachment.clone()))
+            .collect();
+        attachments.iter().for_each(Attachment::close);
+        Attachment::await_releases(&attachments);
     }
 
     pub fn is_closed(&self) -> bool {

@@ -7,10 +7,16 @@
 //!
 //! **Rule.** Before a write starts, its [`Fingerprint`] goes into the attachment's *ledger*, which is
 //! a file. A reply may be lost, so the entry stays until the client shows that it has the reply: it
-//! uses the request's cookie again, or says that it is leaving. A write that matches an entry from
-//! before its connection's first write, or of a connection that has been lost, is refused. It takes
-//! that entry's place, since the refusal may be lost too. A new write that happens to match is
-//! refused as well, once.
+//! uses the request's cookie again, or says that it is leaving. A write that matches another
+//! connection's entry is refused, since the gateway may not have seen that connection end. It takes
+//! the entry's place, since the refusal may be lost too. A new write that happens to match is
+//! refused as well.
+//!
+//! A client that repeats a refused write normally means a new one. But a QEMU with `werror=stop`
+//! hides the error from its guest: it stops, flushes, and sends a third copy when it is continued. So
+//! a refusal that a flush has followed *stands*, and the next copy is refused too, even if it has been
+//! merged with its neighbours. That ends when the client reads those bytes or writes others to them,
+//! which no guest does while it awaits the write.
 //!
 //! The file is synced only when it is opened and closed. So a crash of the host loses entries, and
 //! from then on the attachment takes no write of a client that may have outlived the host.
@@ -25,7 +31,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use stonework_client::disk::Request;
+use stonework_client::Request;
 use stonework_control::{Attachment, Capability};
 
 /// A full ledger forgets its oldest entry. It has room for all the requests of one connection.
@@ -35,8 +41,11 @@ const MAX_ENTRIES: usize = 2048;
 /// writes have been answered. QEMU has at most 16 requests in flight, and Linux 128.
 const MAX_ANSWERED_WRITES: usize = 256;
 
-/// A client sends its second copies before it has made this many other writes on its new connection.
+/// A client sends its second copies before it has made this many other writes since its connection was lost.
 const MAX_SUSPECT_WRITES: u64 = 1 << 16;
+
+/// QEMU stops its guest before that has made this many writes since a refusal.
+const MAX_WRITES_AFTER_REFUSAL: u64 = 1024;
 
 /// The smallest block. The first part of a write in [parts](crate::parts) has at least so much.
 const FINGERPRINTED_BYTES: usize = 4096;
@@ -49,17 +58,23 @@ const CLOSED: u64 = 0;
 
 /// Equal for the two copies of a write.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Fingerprint(u64);
+struct Fingerprint(u64);
 
 impl Fingerprint {
-    /// The request is a write or a trim of these bytes, or the first part of one.
-    pub fn of(bytes: &Range<u64>, request: &Request) -> Self {
+    /// Of what a write or a trim does to these of its bytes. The request may be only the first part of a
+    /// write, and then cannot tell of the later ones.
+    fn of(bytes: &Range<u64>, request: &Request) -> Option<Self> {
         let mut hasher = blake3::Hasher::new();
         hasher.update(encode([bytes.start, bytes.end]).as_flattened());
-        if let Request::Write { data, .. } = request {
-            hasher.update(&data[..data.len().min(FINGERPRINTED_BYTES)]);
+        if let Request::Write { offset, data } = request {
+            let start = (bytes.start - offset) as usize;
+            let end = start + FINGERPRINTED_BYTES.min((bytes.end - bytes.start) as usize);
+            if start > 0 && end > data.len() {
+                return None;
+            }
+            hasher.update(&data[start..end.min(data.len())]);
         }
-        Self(shorten(hasher.finalize()))
+        Some(Self(shorten(hasher.finalize())))
     }
 }
 
@@ -68,7 +83,8 @@ impl Fingerprint {
 pub(crate) enum Doubt {
     #[error(
         "it may have taken effect before its client reconnected, and another sharer may have \
-         replaced it since"
+         replaced it since; if QEMU has stopped its guest at this error, restart it with \
+         `werror=report`"
     )]
     MayBeResent,
     #[error(
@@ -163,6 +179,7 @@ struct LedgerFile {
     entries: BTreeMap<u64, Entry>,
     free_rows: Vec<usize>,
     last_number: u64,
+    connections: u64,
     has_lost_entries: bool,
     is_closed: bool,
 }
@@ -170,15 +187,18 @@ struct LedgerFile {
 struct Entry {
     row: usize,
     fingerprint: Fingerprint,
-    /// The ledger's last number when the write's connection was lost, if this process has seen that.
+    /// The number of the write's connection, or 0 for one of an earlier process.
+    connection: u64,
+    /// The ledger's last number when the write's connection was lost, or else when the file was opened.
     lost_at: Option<u64>,
 }
 
 impl Entry {
-    fn new(row: usize, fingerprint: Fingerprint) -> Self {
+    fn new(row: usize, fingerprint: Fingerprint, connection: u64) -> Self {
         Self {
             row,
             fingerprint,
+            connection,
             lost_at: None,
         }
     }
@@ -210,12 +230,17 @@ impl Ledger {
         {
             match number {
                 0 => free_rows.push(row),
-                _ => drop(entries.insert(number, Entry::new(row, Fingerprint(fingerprint)))),
+                _ => drop(entries.insert(number, Entry::new(row, Fingerprint(fingerprint), 0))),
             }
+        }
+        let last_number = entries.keys().next_back().copied().unwrap_or(0);
+        for entry in entries.values_mut() {
+            entry.lost_at = Some(last_number);
         }
         Ok(Self(Arc::new(Mutex::new(LedgerFile {
             file,
-            last_number: entries.keys().next_back().copied().unwrap_or(0),
+            last_number,
+            connections: 0,
             entries,
             free_rows,
             has_lost_entries,
@@ -226,7 +251,12 @@ impl Ledger {
 
 impl LedgerFile {
     /// Returns the entry's number. The entry takes the row of the one that it `replaces`, if any.
-    fn add(&mut self, fingerprint: Fingerprint, replaces: Option<u64>) -> io::Result<u64> {
+    fn add(
+        &mut self,
+        fingerprint: Fingerprint,
+        connection: u64,
+        replaces: Option<u64>,
+    ) -> io::Result<u64> {
         if self.is_closed {
             return Err(io::Error::other("the gateway is stopping"));
         }
@@ -246,7 +276,8 @@ impl LedgerFile {
             Some(number) => drop(self.entries.remove(&number)),
             None => drop(self.free_rows.pop()),
         }
-        self.entries.insert(number, Entry::new(row, fingerprint));
+        self.entries
+            .insert(number, Entry::new(row, fingerprint, connection));
         self.last_number = number;
         Ok(number)
     }
@@ -279,49 +310,120 @@ struct UnconfirmedWrite {
     number: u64,
 }
 
+/// A refused write whose error may not have reached the guest. Its entry outlasts its cookie.
+struct Refusal {
+    /// The number of its entry.
+    number: u64,
+    bytes: Range<u64>,
+    fingerprint: Fingerprint,
+    stands: bool,
+}
+
+impl Refusal {
+    /// Whether this stands, and may be all or a part of the write of these bytes.
+    fn forbids(&self, bytes: &Range<u64>, request: &Request) -> bool {
+        self.stands
+            && bytes.start <= self.bytes.start
+            && self.bytes.end <= bytes.end
+            && Fingerprint::of(&self.bytes, request).is_none_or(|it| it == self.fingerprint)
+    }
+}
+
 /// One connection's part in the rule. Its entries stay when it is dropped.
 pub(crate) struct ResendGuard {
     ledger: Ledger,
     may_outlive_host: bool,
-    /// The number of the last entry before this connection's first write.
-    last_earlier_number: Option<u64>,
-    writes: u64,
+    connection: u64,
     unanswered: VecDeque<UnconfirmedWrite>,
     answered: VecDeque<UnconfirmedWrite>,
+    refusals: Vec<Refusal>,
 }
 
 impl ResendGuard {
     pub fn new(ledger: Ledger, may_outlive_host: bool) -> Self {
+        let connection = {
+            let mut file = lock(&ledger.0);
+            file.connections += 1;
+            file.connections
+        };
         Self {
             ledger,
             may_outlive_host,
-            last_earlier_number: None,
-            writes: 0,
+            connection,
             unanswered: VecDeque::new(),
             answered: VecDeque::new(),
+            refusals: Vec::new(),
         }
     }
 
     /// Says whether a write may start now. Call `handle_reply` for it in either case.
-    pub fn admit(&mut self, cookie: u64, fingerprint: Fingerprint) -> Result<(), Doubt> {
+    ///
+    /// The request is a write or a trim of these bytes, or the first part of one.
+    pub fn admit(
+        &mut self,
+        cookie: u64,
+        bytes: &Range<u64>,
+        request: &Request,
+    ) -> Result<(), Doubt> {
+        let fingerprint = Fingerprint::of(bytes, request).expect("a write has its first bytes");
         let mut ledger = lock(&self.ledger.0);
         if ledger.has_lost_entries && self.may_outlive_host {
             return Err(Doubt::EntriesLost);
         }
 
-        self.writes += 1;
-        let last_earlier_number = *self.last_earlier_number.get_or_insert(ledger.last_number);
-        let may_be_resent = |number, entry: &Entry| {
-            number <= last_earlier_number && self.writes <= MAX_SUSPECT_WRITES
-                || (entry.lost_at).is_some_and(|it| ledger.last_number - it < MAX_SUSPECT_WRITES)
+        let may_be_resent = |entry: &Entry| {
+            entry.connection != self.connection
+                && (entry.lost_at).is_none_or(|it| ledger.last_number - it < MAX_SUSPECT_WRITES)
         };
         let first_copy = ledger.entries.iter().find_map(|(&number, entry)| {
-            (entry.fingerprint == fingerprint && may_be_resent(number, entry)).then_some(number)
+            (entry.fingerprint == fingerprint && may_be_resent(entry)).then_some(number)
         });
 
-        let number = ledger.add(fingerprint, first_copy)?;
+        let number = ledger.add(fingerprint, self.connection, first_copy)?;
         (self.unanswered).push_back(UnconfirmedWrite { cookie, number });
-        first_copy.map_or(Ok(()), |_| Err(Doubt::MayBeResent))
+        drop(ledger);
+
+        let is_new =
+            first_copy.is_none() && !self.refusals.iter().any(|it| it.forbids(bytes, request));
+        self.end_refusals(|it| {
+            it.number + MAX_WRITES_AFTER_REFUSAL < number
+                || it.fingerprint == fingerprint
+                || is_new && overlap(&it.bytes, bytes)
+        });
+        if is_new {
+            return Ok(());
+        }
+        self.refusals.push(Refusal {
+            number,
+            bytes: bytes.clone(),
+            fingerprint,
+            stands: false,
+        });
+        Err(Doubt::MayBeResent)
+    }
+
+    pub fn handle_flush(&mut self) {
+        self.refusals.iter_mut().for_each(|it| it.stands = true);
+    }
+
+    pub fn handle_read(&mut self, bytes: &Range<u64>) {
+        self.end_refusals(|it| overlap(&it.bytes, bytes));
+    }
+
+    fn end_refusals(&mut self, is_over: impl Fn(&Refusal) -> bool) {
+        for refusal in Vec::from_iter(self.refusals.extract_if(.., |it| is_over(it))) {
+            let mut unconfirmed = self.unanswered.iter().chain(&self.answered);
+            if unconfirmed.all(|it| it.number != refusal.number) {
+                lock(&self.ledger.0).remove(refusal.number);
+            }
+        }
+    }
+
+    /// The client has the write's reply.
+    fn confirm(&self, write: UnconfirmedWrite) {
+        if self.refusals.iter().all(|it| it.number != write.number) {
+            lock(&self.ledger.0).remove(write.number);
+        }
     }
 
     /// The reply to the write with this cookie has been queued.
@@ -330,34 +432,48 @@ impl ResendGuard {
         if self.answered.len() > MAX_ANSWERED_WRITES
             && let Some(oldest) = self.answered.pop_front()
         {
-            lock(&self.ledger.0).remove(oldest.number);
+            self.confirm(oldest);
         }
     }
 
     /// A request of any kind has come with this cookie.
     pub fn handle_request(&mut self, cookie: u64) {
         if let Some(write) = take(&mut self.answered, cookie) {
-            lock(&self.ledger.0).remove(write.number);
+            self.confirm(write);
         }
     }
 
     /// The connection takes no further request, so its client may turn to one that is already open.
     pub fn handle_loss(&mut self) {
+        let numbers = self.take_numbers();
         let ledger = &mut *lock(&self.ledger.0);
-        for write in self.answered.drain(..).chain(self.unanswered.drain(..)) {
-            if let Some(entry) = ledger.entries.get_mut(&write.number) {
+        for number in numbers {
+            if let Some(entry) = ledger.entries.get_mut(&number) {
                 entry.lost_at = Some(ledger.last_number);
             }
         }
     }
 
-    /// The client has said that it is leaving, and so will send nothing again.
+    /// The client has said that it is leaving, and so will send nothing again. But a guest that has
+    /// stopped at a refusal may be saved and restored.
     pub fn handle_disconnect(&mut self) {
-        let mut ledger = lock(&self.ledger.0);
-        for write in self.answered.drain(..).chain(self.unanswered.drain(..)) {
-            ledger.remove(write.number);
+        self.end_refusals(|it| !it.stands);
+        for write in Vec::from_iter(self.answered.drain(..).chain(self.unanswered.drain(..))) {
+            self.confirm(write);
         }
+        self.handle_loss();
     }
+
+    /// The numbers of all this connection's entries.
+    fn take_numbers(&mut self) -> Vec<u64> {
+        let writes = self.answered.drain(..).chain(self.unanswered.drain(..));
+        let refused = self.refusals.drain(..).map(|it| it.number);
+        writes.map(|it| it.number).chain(refused).collect()
+    }
+}
+
+fn overlap(a: &Range<u64>, b: &Range<u64>) -> bool {
+    a.start < b.end && b.start < a.end
 }
 
 fn take(writes: &mut VecDeque<UnconfirmedWrite>, cookie: u64) -> Option<UnconfirmedWrite> {
@@ -403,10 +519,16 @@ mod tests {
         ResendGuard::new(ledger.clone(), true)
     }
 
+    /// `data` is all that is written to these bytes, or its first part.
+    fn admit(client: &mut ResendGuard, cookie: u64, bytes: Range<u64>, data: &'static str) -> bool {
+        let (offset, data) = (bytes.start, data.into());
+        (client.admit(cookie, &bytes, &Request::Write { offset, data })).is_ok()
+    }
+
     /// Plays a write up to its reply, and says whether it was made.
-    fn write(client: &mut ResendGuard, cookie: u64, fingerprint: u64) -> bool {
+    fn write(client: &mut ResendGuard, cookie: u64, offset: u64) -> bool {
         client.handle_request(cookie);
-        let is_admitted = client.admit(cookie, Fingerprint(fingerprint)).is_ok();
+        let is_admitted = admit(client, cookie, offset..offset + 1, "x");
         client.handle_reply(cookie);
         is_admitted
     }
@@ -422,6 +544,64 @@ mod tests {
         assert!(write(&mut client, 3, 7));
         client.handle_request(3);
         assert!(write(&mut connect(&host.start_gateway(BOOT)), 1, 7));
+    }
+
+    /// QEMU has got the error for a second copy, and has stopped its guest.
+    fn stopped_qemu(host: &Host) -> ResendGuard {
+        assert!(write(&mut connect(&host.start_gateway(BOOT)), 1, 7));
+        let mut qemu = connect(&host.start_gateway(BOOT));
+        assert!(!write(&mut qemu, 1, 7) && write(&mut qemu, 1, 8));
+        qemu.handle_flush();
+        qemu
+    }
+
+    #[test]
+    fn a_qemu_that_is_continued_is_refused_each_time() {
+        let host = Host::new();
+        let mut qemu = stopped_qemu(&host);
+        for _ in 0..3 {
+            qemu.handle_read(&(8..9));
+            assert!(
+                !write(&mut qemu, 1, 7),
+                "a promise is broken: a write took effect twice"
+            );
+            qemu.handle_request(1);
+            qemu.handle_flush();
+        }
+        assert!(!write(&mut connect(&host.start_gateway(BOOT)), 1, 7));
+    }
+
+    #[test]
+    fn a_qemu_that_is_saved_and_restored_is_refused() {
+        let host = Host::new();
+        stopped_qemu(&host).handle_disconnect();
+        let mut restored = connect(&host.start_gateway(BOOT));
+        assert!(!write(&mut restored, 1, 7) && write(&mut restored, 1, 8));
+    }
+
+    #[test]
+    fn a_third_copy_is_refused_amid_its_neighbours() {
+        for data in ["axb", "a"] {
+            let mut qemu = stopped_qemu(&Host::new());
+            assert!(
+                !admit(&mut qemu, 2, 6..9, data) && !write(&mut qemu, 1, 7),
+                "a promise is broken: a write took effect twice"
+            );
+        }
+    }
+
+    #[test]
+    fn a_guest_that_has_gone_on_may_repeat_its_refused_write() {
+        let ways: [fn(&mut ResendGuard); 3] = [
+            |guest| guest.handle_read(&(0..8)),
+            |guest| assert!(admit(guest, 2, 7..9, "yx")),
+            |guest| assert!((0..MAX_WRITES_AFTER_REFUSAL).all(|_| write(guest, 1, 8))),
+        ];
+        for go_on in ways {
+            let mut guest = stopped_qemu(&Host::new());
+            go_on(&mut guest);
+            assert!(write(&mut guest, 1, 7));
+        }
     }
 
     #[test]
@@ -441,11 +621,11 @@ mod tests {
     }
 
     #[test]
-    fn equal_writes_are_made_by_connections_that_work_side_by_side_or_after_a_disconnect() {
+    fn an_equal_write_is_made_only_on_the_same_connection_or_after_a_disconnect() {
         let ledger = Host::new().start_gateway(BOOT);
         let (mut one, mut other) = (connect(&ledger), connect(&ledger));
         assert!(write(&mut one, 1, 1) && write(&mut other, 1, 2));
-        assert!(write(&mut one, 2, 7) && write(&mut one, 3, 7) && write(&mut other, 2, 7));
+        assert!(write(&mut one, 2, 7) && write(&mut one, 3, 7) && !write(&mut other, 2, 7));
 
         one.handle_disconnect();
         other.handle_disconnect();
@@ -456,7 +636,7 @@ mod tests {
     fn a_stalled_write_is_remembered_however_many_overtake_it() {
         let host = Host::new();
         let mut old = connect(&host.start_gateway(BOOT));
-        old.admit(0, Fingerprint(0)).unwrap();
+        assert!(admit(&mut old, 0, 0..1, "x"));
         let last = 2 * MAX_ENTRIES as u64;
         assert!((1..=last).all(|cookie| write(&mut old, cookie, cookie)));
 

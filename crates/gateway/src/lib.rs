@@ -6,13 +6,13 @@
 //!   manager ◀── watcher ──▶ exports
 //! ```
 //!
-//! A worker is one thread with one poll. It has its own NBD connections, its own protocol state and
-//! its own links to servers, so a small request stays on the thread that read it. Only large
-//! requests are offloaded to other workers. Workers share each volume's
-//! [`Attachment`](stonework_client::disk::Attachment), and the budget of memory.
+//! A worker is one thread with one poll, and has its own links to servers. Each volume belongs to one
+//! worker. A connection negotiates on any worker, and then moves to its volume's, so a request never
+//! leaves the thread that read it. Workers share the budget of memory, and the helpers that seal
+//! segments and call the manager.
 //!
 //! A guest's request goes from `session.rs`, which parses and admits it, through `worker.rs` to
-//! [`stonework_client::disk`], and its reply comes back the same way. A takeover begins in
+//! [`stonework_client::network`], and its reply comes back the same way. A takeover begins in
 //! `watcher.rs`, which opens each attachment that the manager lists.
 
 mod address;
@@ -23,17 +23,15 @@ mod connections;
 mod disconnects;
 mod error;
 mod exports;
-#[cfg(test)]
-mod fence_tests;
 mod ledger;
 mod listener;
 mod metrics;
 mod metrics_report;
-mod offload;
-mod opening;
 mod parts;
 mod readiness;
 mod session;
+#[cfg(test)]
+mod session_tests;
 mod socket;
 mod sockets;
 mod watcher;
@@ -44,7 +42,7 @@ mod worker_pool;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use stonework_client::reporter::AccusationSender;
+use stonework_client::{Helpers, Uplink};
 use stonework_control::{ManagerClient, load_key};
 
 use budget::Budget;
@@ -58,8 +56,8 @@ pub use sockets::MAX_SOCKET_DIR_BYTES;
 use watcher::Watcher;
 use worker_pool::WorkerPool;
 
-/// Runs a gateway until `shutdown` is set. Requests in progress then go unanswered, so their
-/// clients send them again.
+/// Runs a gateway until `shutdown` is set. The requests in progress then get a few seconds to end.
+/// Any others go unanswered, so their clients send them again.
 pub fn run(config: Config, shutdown: Arc<AtomicBool>) -> Result<(), Error> {
     config.check()?;
     let key = load_key(&config.key_file)?;
@@ -80,22 +78,25 @@ pub fn run(config: Config, shutdown: Arc<AtomicBool>) -> Result<(), Error> {
         wait_for_room: std::time::Duration::from_secs(config.wait_for_room_seconds),
     });
 
-    let accusation_sender = AccusationSender::start()?;
-    let pool = WorkerPool::start(config.worker_count(), &key, &context, || {
-        accusation_sender.reporter(&manager)
-    })?;
+    let helpers = match config.has_ample_memory() {
+        true => Helpers::start()?,
+        false => Helpers::start_frugal()?,
+    };
+    let uplink = Uplink::new(&helpers, key.clone(), manager.clone());
+    let pool = WorkerPool::start(&config, &uplink, &context)?;
     let serve_metrics = |address| {
         metrics_report::serve(
             address,
             pool.workers(),
             exports.clone(),
-            accusation_sender.clone(),
+            helpers.accusations().clone(),
         )
     };
     let _metrics = config.metrics.map(serve_metrics).transpose()?;
     let ledgers = Arc::new(Ledgers::new(config.state_dir()));
     let watcher = Watcher::new(
         manager,
+        key.public(),
         exports.clone(),
         ledgers.clone(),
         pool.workers(),
@@ -105,6 +106,7 @@ pub fn run(config: Config, shutdown: Arc<AtomicBool>) -> Result<(), Error> {
     .start()?;
 
     let result = listener.run(&config, &pool, &shutdown, || watcher.is_finished());
+    pool.wind_down();
     exports.close();
     drop(pool);
     ledgers.close();

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use stonework_client::disk::{Counters, Error, Reply, Request};
+use stonework_client::{Counters, Error, Reply, Request};
 use stonework_control::RequestStats;
 use stonework_observe::SharedSnapshot;
 
@@ -18,6 +18,8 @@ pub(crate) struct RequestStart {
     kind: u8,
     bytes: u32,
     pub started_at: Instant,
+    /// When it was last seen to wait for its rate limit, or else when it started.
+    pub admitted_at: Instant,
 }
 
 impl RequestStart {
@@ -26,12 +28,13 @@ impl RequestStart {
             Request::Read { .. } => 0,
             Request::Write { .. } => 1,
             Request::Trim { .. } => 2,
-            Request::Status { .. } => 3,
+            Request::Status { .. } | Request::Difference { .. } => 3,
         };
         Self {
             kind,
             bytes: request.data_bytes() as u32,
             started_at: now,
+            admitted_at: now,
         }
     }
 }
@@ -41,7 +44,7 @@ impl RequestStart {
 pub(crate) struct Stats {
     pub requests: [RequestStats; KINDS.len()],
     pub failures: BTreeMap<&'static str, u64>,
-    pub calls: Counters,
+    pub holders: Counters,
     pub unfinished: u64,
     pub oldest_started_at: Option<Instant>,
 }
@@ -74,6 +77,7 @@ impl Metrics {
         let reason = match error {
             Error::Full => "full",
             Error::Refused => "refused",
+            Error::Invalid => "corrupt",
             Error::Closed | Error::Fenced => "detached",
             _ => "invalid",
         };
@@ -91,16 +95,16 @@ impl Metrics {
 
     pub fn publish<'a>(
         &mut self,
-        calls: Counters,
+        holders: Counters,
         unfinished: impl Iterator<Item = &'a RequestStart>,
     ) {
         let mut stats = Stats {
-            calls,
+            holders,
             ..self.stats.clone()
         };
         for start in unfinished {
-            let oldest = stats.oldest_started_at.get_or_insert(start.started_at);
-            *oldest = start.started_at.min(*oldest);
+            let oldest = stats.oldest_started_at.get_or_insert(start.admitted_at);
+            *oldest = start.admitted_at.min(*oldest);
             stats.unfinished += 1;
         }
 

@@ -15,11 +15,14 @@
 use std::io;
 use std::ops::Range;
 
-use stonework_client::disk::{Reply, Request};
+use stonework_client::{Reply, Request};
 use stonework_nbd::{Connection, Failure, Ticket};
 
 use crate::budget::Kind;
 use crate::disconnects::WriteRecord;
+
+/// The most zeros that are written at once.
+pub(crate) const MAX_ZEROS_BYTES: u64 = 32 << 20;
 
 /// What the session must do next for a request in parts.
 pub(crate) enum Step {
@@ -43,6 +46,8 @@ pub(crate) struct Parts {
     /// The length of the part of a write whose data is on its way, or 0.
     arriving_bytes: u64,
     has_begun: bool,
+    /// Whether this is a write of zeros, for which the client sends no data.
+    is_zeroing: bool,
     /// What the session is charged for the part in hand.
     part_weight_bytes: Option<u64>,
     /// A write's record, between its parts.
@@ -61,9 +66,18 @@ impl Parts {
             rest: bytes,
             arriving_bytes: 0,
             has_begun: false,
+            is_zeroing: false,
             part_weight_bytes: None,
             record: None,
             failure: None,
+        }
+    }
+
+    /// A write of zeros that must take space.
+    pub fn zeroing(ticket: Ticket, bytes: Range<u64>, block_bytes: u64) -> Self {
+        Self {
+            is_zeroing: true,
+            ..Self::new(Kind::Write, ticket, bytes, block_bytes)
         }
     }
 
@@ -107,7 +121,11 @@ impl Parts {
         let length = if self.arriving_bytes > 0 {
             self.arriving_bytes
         } else {
-            let room_bytes = take_up_to(self.kind.weight_of(rest_bytes));
+            let wanted_bytes = match self.is_zeroing {
+                true => rest_bytes.min(MAX_ZEROS_BYTES),
+                false => rest_bytes,
+            };
+            let room_bytes = take_up_to(self.kind.weight_of(wanted_bytes));
             let length = self.kind.length_within(room_bytes, self.block_bytes);
             let end = (offset + length) / self.block_bytes * self.block_bytes;
             if length < rest_bytes {
@@ -120,6 +138,7 @@ impl Parts {
             Kind::Read => Request::Read { offset, length },
             Kind::Trim => Request::Trim { offset, length },
             Kind::Status => unreachable!("a status is cut short instead"),
+            Kind::Write if self.is_zeroing => write_of_zeros(offset, length),
             Kind::Write => {
                 self.arriving_bytes = length;
                 let Some(data) = nbd.take_payload(length as usize) else {
@@ -141,7 +160,7 @@ impl Parts {
 
     /// A client expects no reply to a write that it is still sending, even if that has failed.
     fn end(&mut self, nbd: &mut Connection) -> Step {
-        while self.kind == Kind::Write && !self.rest.is_empty() {
+        while self.kind == Kind::Write && !self.is_zeroing && !self.rest.is_empty() {
             match nbd.take_payload(self.block_bytes as usize) {
                 Some(dropped) => self.rest.start += dropped.len() as u64,
                 None => return Step::ReadSocket,
@@ -177,6 +196,11 @@ impl Parts {
         }
         Ok(())
     }
+}
+
+pub(crate) fn write_of_zeros(offset: u64, length: u64) -> Request {
+    let data = vec![0; length as usize].into();
+    Request::Write { offset, data }
 }
 
 #[cfg(test)]
@@ -267,7 +291,7 @@ mod tests {
     fn a_read_that_fails_after_its_reply_has_begun_gets_no_other_bytes_for_its_data() {
         let (mut nbd, mut parts) = begin(CMD_READ, 0, 8192);
         assert_eq!(next_part(&mut parts, &mut nbd), Some(0..4096));
-        let mut data = stonework_client::disk::Data::default();
+        let mut data = stonework_client::Data::default();
         data.0.push(vec![1; 4096].into());
         let first = Ok(Reply::Read { data, rounds: 1 });
         parts.handle_result(first, None, &mut nbd).unwrap();

@@ -7,32 +7,47 @@
 //! new requests together, and then writes the sockets. So batches form by themselves under load.
 //!
 //! **Invariant.** Every request that a session has handed over comes back to that session exactly
-//! once, whichever worker has executed it. A session is kept until all its requests have come back.
+//! once. A session is kept until all its requests have come back.
 
-use std::collections::BTreeSet;
-use std::io;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use mio::Token;
 use rustc_hash::FxHashMap;
-use stonework_client::disk::{Attachment, Error, Event, Reply, Request, RequestId};
-use stonework_client::network::{Network, poll_waker};
-use stonework_client::reporter::Reporter;
-use stonework_map::NodeKey;
+use stonework_client::network::{Network, RequestId};
+use stonework_client::{Error, Progress, Reply, Request};
 
 use crate::busy_poll::BusyPoll;
 use crate::connections::{ConnectionPermit, WAKER};
 use crate::metrics::{Metrics, RequestStart};
-use crate::offload::{OffloadPolicy, least_busy};
-use crate::session::{Session, SessionContext, log_dropped_client};
+use crate::session::{RequestTicket, Session, SessionContext, log_dropped_client};
 use crate::socket::{Socket, Stream};
-use crate::worker_handle::{InFlightRequest, WorkerCommand, WorkerHandle};
+use crate::worker_handle::{WorkerCommand, WorkerHandle, WorkerSeed};
 
 /// The fewest reads that are worth two frames to each server.
 const MIN_READS_TO_SPLIT: usize = 24;
+
+/// A guest that gets ENOSPC is paused, or remounts its file system read-only, so even a passing refusal
+/// is an outage. A write that finds the disks full is therefore tried again at this interval, for the
+/// configured time.
+const ROOM_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The manager gets `wait_for_room`, but within these bounds, to find room for a write whose client has gone.
+const MIN_ROOM_PATIENCE: Duration = Duration::from_secs(1);
+const MAX_ROOM_PATIENCE: Duration = Duration::from_secs(5);
+
+/// What the worker keeps of a request until it ends, so that the reply finds its way back.
+struct InFlightRequest {
+    session: Token,
+    ticket: RequestTicket,
+    start: RequestStart,
+    /// When it first found the disks full.
+    refused_at: Option<Instant>,
+    progress: Progress,
+}
 
 struct SessionEntry {
     session: Session,
@@ -54,50 +69,45 @@ pub(crate) struct Worker {
     /// Tokens are never reused.
     sessions: FxHashMap<Token, SessionEntry>,
     in_flight_requests: FxHashMap<RequestId, InFlightRequest>,
-    offload: OffloadPolicy,
+    /// The writes that have found the disks full, in the order of their next attempts.
+    waiting_for_room: VecDeque<(Instant, InFlightRequest)>,
+    /// When the requests in flight are next searched for writes that nobody wants.
+    review_at: Instant,
     /// The new requests of this turn: the reads, and all others. Both are empty between turns.
-    new_reads: Vec<(Request, InFlightRequest)>,
-    new_others: Vec<(Request, InFlightRequest)>,
+    new_reads: Vec<InFlightRequest>,
+    new_others: Vec<InFlightRequest>,
     /// The sessions that take part in this turn. The others cost nothing.
     active: Vec<Token>,
     timers: BTreeSet<(Instant, Token)>,
     metrics: Metrics,
+    is_winding_down: bool,
 }
 
 impl Worker {
     pub fn new(
         index: usize,
         workers: Arc<[WorkerHandle]>,
-        poll: mio::Poll,
-        commands: Receiver<WorkerCommand>,
+        seed: WorkerSeed,
         context: Arc<SessionContext>,
-        key: &NodeKey,
-        reporter: Reporter,
-    ) -> io::Result<Self> {
-        let mut network = Network::new(
-            poll.registry(),
-            key,
-            reporter,
-            poll_waker(workers[index].waker.clone()),
-        )?;
-        network.set_wait_for_room(context.wait_for_room);
-
-        Ok(Self {
+    ) -> Self {
+        Self {
             metrics: Metrics::new(workers[index].stats.clone()),
             index,
             workers,
-            poll,
-            commands,
+            poll: seed.poll,
+            commands: seed.commands,
             context,
-            network,
+            network: seed.network.build(),
             sessions: FxHashMap::default(),
             in_flight_requests: FxHashMap::default(),
-            offload: OffloadPolicy::default(),
+            waiting_for_room: VecDeque::new(),
+            review_at: Instant::now(),
             new_reads: Vec::new(),
             new_others: Vec::new(),
             active: Vec::new(),
             timers: BTreeSet::new(),
-        })
+            is_winding_down: false,
+        }
     }
 
     pub fn run(mut self) {
@@ -129,6 +139,8 @@ impl Worker {
     fn poll_timeout(&self) -> Option<Instant> {
         let timeouts = [
             self.timers.first().map(|&(due, _)| due),
+            self.waiting_for_room.front().map(|&(due, _)| due),
+            (!self.in_flight_requests.is_empty()).then_some(self.review_at),
             self.network.poll_timeout(),
             self.metrics.poll_timeout(),
         ];
@@ -148,11 +160,14 @@ impl Worker {
         self.network.turn();
         self.handle_results(now);
         self.end_session_turns(now);
-        self.network.end_turn(now);
 
         let is_to_publish = self.metrics.end_turn(now);
         if is_to_publish {
-            let unfinished = self.in_flight_requests.values().map(|it| &it.start);
+            for id in self.network.rate_limited() {
+                (self.in_flight_requests.entry(id)).and_modify(|it| it.start.admitted_at = now);
+            }
+            let waiting = self.waiting_for_room.iter().map(|(_, in_flight)| in_flight);
+            let unfinished = (self.in_flight_requests.values().chain(waiting)).map(|it| &it.start);
             self.metrics.publish(self.network.counters(), unfinished);
         }
     }
@@ -175,6 +190,32 @@ impl Worker {
             }
             self.activate(token);
         }
+        while let Some((_, write)) = self.waiting_for_room.pop_front_if(|(due, _)| *due <= now) {
+            self.start([write]);
+        }
+        if self.review_at <= now {
+            self.review_at = now + ROOM_RETRY_INTERVAL;
+            self.withdraw_unwanted_writes(now);
+        }
+    }
+
+    /// A write is not refused while the manager wins space back for it, which can take minutes. The next
+    /// connection must not wait that long for a client that has gone.
+    fn withdraw_unwanted_writes(&mut self, now: Instant) {
+        let patience = (self.context.wait_for_room).clamp(MIN_ROOM_PATIENCE, MAX_ROOM_PATIENCE);
+        for InFlightRequest {
+            session,
+            ticket,
+            start,
+            ..
+        } in self.in_flight_requests.values()
+        {
+            if start.started_at + patience <= now
+                && let Some(attachment) = self.sessions[session].session.attachment()
+            {
+                (self.network).withdraw(attachment, &ticket.request, || ticket.is_unwanted());
+            }
+        }
     }
 
     /// Breaks if the worker is to stop.
@@ -188,15 +229,17 @@ impl Worker {
                         session.evict();
                     }
                 }
-                WorkerCommand::Open(attachment) => self.network.open(&attachment),
-                WorkerCommand::ExportsChanged => self.handle_exports_changed(),
-                WorkerCommand::Execute(attachment, request, in_flight) => {
-                    let id = self
-                        .network
-                        .start(&attachment, request, self.network.clock());
-                    self.in_flight_requests.insert(id, in_flight);
+                WorkerCommand::Adopt(token, mut session) => {
+                    session.arrive(self.index, self.poll.registry());
+                    self.insert(token, *session);
                 }
-                WorkerCommand::Finish(in_flight, result) => self.finish(in_flight, result, now),
+                WorkerCommand::ExportsChanged => self.handle_exports_changed(),
+                WorkerCommand::WindDown => {
+                    self.is_winding_down = true;
+                    for token in Vec::from_iter(self.sessions.keys().copied()) {
+                        self.activate(token);
+                    }
+                }
                 WorkerCommand::Stop => return ControlFlow::Break(()),
             }
         }
@@ -207,23 +250,26 @@ impl Worker {
         let token = permit.token;
         match Socket::register(stream, self.poll.registry(), token) {
             Ok(socket) => {
-                let session = Session::new(socket, permit, &self.context, now);
-                self.sessions.insert(
-                    token,
-                    SessionEntry {
-                        session,
-                        timer: None,
-                        is_active: false,
-                        is_counted: true,
-                    },
-                );
-                self.activate(token);
+                let session = Session::new(socket, permit, self.index, &self.context, now);
+                self.insert(token, session);
             }
             Err(error) => {
                 self.workers[self.index].remove_connection();
                 log_dropped_client(&error);
             }
         }
+    }
+
+    /// The session must be in the count of this worker's connections.
+    fn insert(&mut self, token: Token, session: Session) {
+        let entry = SessionEntry {
+            session,
+            timer: None,
+            is_active: false,
+            is_counted: true,
+        };
+        self.sessions.insert(token, entry);
+        self.activate(token);
     }
 
     /// Has the session take part in this turn.
@@ -236,50 +282,32 @@ impl Worker {
         Some(&mut entry.session)
     }
 
-    /// Reads the active sessions' requests, and starts or offloads each.
+    /// Reads the active sessions' requests, and starts them.
     fn receive_requests(&mut self, now: Instant) {
         if self.active.is_empty() {
             return;
         }
-        let clock = self.network.clock();
         let mut reads = std::mem::take(&mut self.new_reads);
         let mut others = std::mem::take(&mut self.new_others);
-        self.offload.begin_turn();
 
         for &token in &self.active {
             let Some(entry) = self.sessions.get_mut(&token) else {
                 continue;
             };
-            let mut route = |attachment: &Attachment, request: Request, ticket| {
+            if self.is_winding_down {
+                entry.session.wind_down();
+            }
+            let mut route = |ticket: RequestTicket| {
                 let in_flight = InFlightRequest {
-                    worker: self.index,
                     session: token,
+                    start: RequestStart::new(&ticket.request, now),
                     ticket,
-                    start: RequestStart::new(&request, now),
-                    load_bytes: self.offload.load_of(&request),
+                    refused_at: None,
+                    progress: Progress::default(),
                 };
-
-                if in_flight.load_bytes > 0 {
-                    let other_requests = self.in_flight_requests.len() + reads.len() + others.len();
-                    let may_offload = self.offload.begin_large_request(other_requests);
-                    let target = if may_offload && !attachment.is_flow_limited(clock.now) {
-                        least_busy(&self.workers, self.index)
-                    } else {
-                        self.index
-                    };
-
-                    self.workers[target].add_load(in_flight.load_bytes);
-                    if target != self.index {
-                        let command =
-                            WorkerCommand::Execute(attachment.clone(), request, in_flight);
-                        return self.workers[target].send(command);
-                    }
-                }
-
-                self.offload.note_kept(&request);
-                match request {
-                    Request::Read { .. } => reads.push((request, in_flight)),
-                    _ => others.push((request, in_flight)),
+                match in_flight.ticket.request {
+                    Request::Read { .. } => reads.push(in_flight),
+                    _ => others.push(in_flight),
                 }
             };
             entry.session.receive(&self.context, now, &mut route);
@@ -298,80 +326,40 @@ impl Worker {
         self.new_others = others;
     }
 
-    fn start(&mut self, requests: impl ExactSizeIterator<Item = (Request, InFlightRequest)>) {
-        if requests.len() == 0 {
-            return;
-        }
-        let clock = self.network.clock();
-        for (request, in_flight) in requests {
+    fn start(&mut self, requests: impl IntoIterator<Item = InFlightRequest>) {
+        for in_flight in requests {
             let session = &self.sessions[&in_flight.session].session;
-            let attachment = session
-                .attachment()
-                .expect("a session with requests has a volume");
-            let id = self.network.start(attachment, request, clock);
+            let attachment = session.attachment();
+            let attachment = attachment.expect("a session with requests has a volume");
+            let request = in_flight.ticket.request.clone();
+            let id = (self.network).attempt(attachment, request, in_flight.progress.clone());
             self.in_flight_requests.insert(id, in_flight);
         }
     }
 
     fn handle_results(&mut self, now: Instant) {
-        while let Some(event) = self.network.poll_event() {
-            match event {
-                Event::Ended(request, result) => {
-                    let in_flight = self.in_flight_requests.remove(&request);
-                    let in_flight = in_flight.expect("a request ends exactly once");
-                    self.metrics.record(&in_flight.start, &result, now);
-                    if in_flight.load_bytes > 0 {
-                        self.workers[self.index].remove_load(in_flight.load_bytes);
-                    }
-
-                    if in_flight.worker == self.index {
-                        self.finish(in_flight, result, now);
-                    } else {
-                        self.workers[in_flight.worker]
-                            .send(WorkerCommand::Finish(in_flight, result));
-                    }
-                }
-                Event::WaitsForRoom(request) => {
-                    if self.in_flight_requests[&request].ticket.is_unwanted() {
-                        self.network.stop_waiting_for_room(request);
-                    }
-                }
-                Event::Closed(volume, reason) => {
-                    // The first worker has every volume open, so it alone logs this.
-                    if self.index == 0 && reason == Error::Fenced {
-                        tracing::warn!(
-                            volume_id = volume.0,
-                            "volume {volume} was fenced; the gateway opens it again if that was \
-                             the steward's doing"
-                        );
-                    } else if self.index == 0 && reason != Error::Closed {
-                        tracing::warn!(
-                            volume_id = volume.0,
-                            error = %reason,
-                            "volume {volume} is closed"
-                        );
-                    }
-                }
-                Event::Revoked(volume) => {
-                    tracing::info!(
-                        volume_id = volume.0,
-                        "volume {volume} waits for a new grant from the manager"
-                    )
-                }
-                // The watcher asks the attachments what there is to report.
-                Event::GenerationClosed(_)
-                | Event::GenerationExhausted(_)
-                | Event::Ready(_)
-                | Event::Accused(_) => {}
-            }
+        while let Some((id, result)) = self.network.poll_result() {
+            let in_flight = self.in_flight_requests.remove(&id);
+            self.finish(in_flight.expect("a request ends exactly once"), result, now);
         }
     }
 
-    /// Gives a result to the session that the request came from.
-    fn finish(&mut self, in_flight: InFlightRequest, result: Result<Reply, Error>, now: Instant) {
-        if in_flight.load_bytes > 0 {
-            self.offload.end_large_request();
+    /// Gives a result to the session that the request came from, unless it is to wait for room.
+    fn finish(
+        &mut self,
+        mut in_flight: InFlightRequest,
+        result: Result<Reply, Error>,
+        now: Instant,
+    ) {
+        if matches!(result, Err(Error::Full))
+            && now - *in_flight.refused_at.get_or_insert(now) < self.context.wait_for_room
+            && !in_flight.ticket.is_unwanted()
+            && !in_flight.progress.is_in_doubt()
+        {
+            return (self.waiting_for_room).push_back((now + ROOM_RETRY_INTERVAL, in_flight));
         }
+
+        self.metrics.record(&in_flight.start, &result, now);
         let session = self.activate(in_flight.session);
         let session = session.expect("a session outlasts its requests");
         session.finish(in_flight.ticket, result, now);
@@ -395,7 +383,8 @@ impl Worker {
         }
     }
 
-    /// Sends each active session's replies, sets its timer, and removes it if it has finished.
+    /// Sends each active session's replies, sets its timer, and removes it if it has finished or
+    /// belongs to another worker.
     fn end_session_turns(&mut self, now: Instant) {
         for token in self.active.drain(..) {
             let Some(entry) = self.sessions.get_mut(&token) else {
@@ -404,7 +393,11 @@ impl Worker {
             entry.is_active = false;
             entry.session.send(&self.context, now);
 
-            let due = entry.session.poll_timeout();
+            let destination = entry.session.destination();
+            let due = entry
+                .session
+                .poll_timeout()
+                .filter(|_| destination.is_none());
             if due != entry.timer {
                 if let Some(old) = entry.timer {
                     self.timers.remove(&(old, token));
@@ -419,6 +412,12 @@ impl Worker {
             }
             if entry.session.is_finished() {
                 self.sessions.remove(&token);
+            } else if let Some(owner) = destination {
+                let mut session = self.sessions.remove(&token).expect("it is there").session;
+                session.leave(self.poll.registry());
+                self.workers[owner].add_connection();
+                self.workers[self.index].remove_connection();
+                self.workers[owner].send(WorkerCommand::Adopt(token, session.into()));
             }
         }
     }

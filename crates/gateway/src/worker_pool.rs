@@ -1,12 +1,13 @@
-//! All the workers, and which of them gets a connection.
+//! All the workers, and which of them negotiates with a new connection.
 
 use std::io;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
-use stonework_client::reporter::Reporter;
-use stonework_map::NodeKey;
+use stonework_client::Uplink;
 
+use crate::config::Config;
 use crate::connections::{Connections, Source};
 use crate::exports::Exports;
 use crate::session::SessionContext;
@@ -14,10 +15,10 @@ use crate::socket::Stream;
 use crate::worker::Worker;
 use crate::worker_handle::{WorkerCommand, WorkerHandle};
 
-/// The first connections get a worker each, up to this number. Later ones share those workers, and
-/// a further worker is used only when each has [`CONNECTIONS_PER_WORKER`].
-const MIN_WORKERS_IN_USE: usize = 4;
-const CONNECTIONS_PER_WORKER: usize = 8;
+/// A request that has not ended this long after the gateway was told to stop waits for servers that are
+/// away, or for a client that takes no replies.
+const MAX_WIND_DOWN: Duration = Duration::from_secs(5);
+const WIND_DOWN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// While this many evicted connections have yet to be closed by their workers, no more are
 /// accepted.
@@ -33,18 +34,16 @@ pub(crate) struct WorkerPool {
 
 impl WorkerPool {
     pub fn start(
-        count: usize,
-        key: &NodeKey,
+        config: &Config,
+        uplink: &Uplink,
         context: &Arc<SessionContext>,
-        reporter: impl Fn() -> Reporter,
     ) -> io::Result<Self> {
         let mut workers = Vec::new();
-        let mut polls = Vec::new();
-        for _ in 0..count {
-            let poll = mio::Poll::new()?;
-            let (handle, inbox) = WorkerHandle::new(&poll)?;
+        let mut seeds = Vec::new();
+        for _ in 0..config.worker_count() {
+            let (handle, seed) = WorkerHandle::new(uplink, config.volume_bytes())?;
             workers.push(handle);
-            polls.push((poll, inbox));
+            seeds.push(seed);
         }
 
         let mut pool = Self {
@@ -53,21 +52,11 @@ impl WorkerPool {
             exports: context.exports.clone(),
             threads: Vec::new(),
         };
-        for (index, (poll, inbox)) in polls.into_iter().enumerate() {
-            let worker = Worker::new(
-                index,
-                pool.workers(),
-                poll,
-                inbox,
-                context.clone(),
-                key,
-                reporter(),
-            )?;
-            pool.threads.push(
-                thread::Builder::new()
-                    .name(format!("worker-{index}"))
-                    .spawn(|| worker.run())?,
-            );
+        for (index, seed) in seeds.into_iter().enumerate() {
+            let (workers, context) = (pool.workers(), context.clone());
+            let thread = thread::Builder::new().name(format!("worker-{index}"));
+            let run = move || Worker::new(index, workers, seed, context).run();
+            pool.threads.push(thread.spawn(run)?);
         }
         Ok(pool)
     }
@@ -100,15 +89,12 @@ impl WorkerPool {
         true
     }
 
-    /// Gives a connection to the worker that has fewest, among as few workers as will do. A worker
-    /// that is not used dials no server, and those that are used send fuller frames.
+    /// Gives a connection to the worker that has fewest, until its client has chosen a volume.
     pub fn hand_over(&self, stream: Stream, source: Source) {
-        let needed = MIN_WORKERS_IN_USE.max(1 + self.connections() / CONNECTIONS_PER_WORKER);
         if let Some((worker, handle)) = self
             .workers
             .iter()
             .enumerate()
-            .take(needed)
             .min_by_key(|(_, handle)| handle.connections())
         {
             handle.add_connection();
@@ -116,6 +102,17 @@ impl WorkerPool {
                 stream,
                 self.connections.admit(worker, source),
             ));
+        }
+    }
+
+    /// Lets the connections answer the requests that they have in hand, and waits for that a while.
+    pub fn wind_down(&self) {
+        for handle in self.workers.iter() {
+            handle.send(WorkerCommand::WindDown);
+        }
+        let began = Instant::now();
+        while self.connections.count() > 0 && began.elapsed() < MAX_WIND_DOWN {
+            thread::sleep(WIND_DOWN_POLL_INTERVAL);
         }
     }
 

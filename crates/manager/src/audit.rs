@@ -5,14 +5,48 @@
 //! lines have a log target of their own, which the rate limiter lets through, and which does not
 //! depend on the module that writes them.
 
+use std::cell::RefCell;
+
 /// The log target of the lines that record what admins did. A log must never drop them.
 pub const AUDIT_TARGET: &str = "stonework_manager::audit";
+
+thread_local! {
+    static ACTOR: RefCell<Option<String>> = const { RefCell::new(None) };
+}
+
+/// While this lives, the lines that this thread writes name its actor.
+#[must_use]
+pub(crate) struct Acting {
+    is_outermost: bool,
+}
+
+/// A request causes lines deep inside the registry, which need not know who asked. So the actor is
+/// set once, where the request enters. If one is set already, it stays.
+pub(crate) fn act_as(actor: String) -> Acting {
+    ACTOR.with_borrow_mut(|current| {
+        let is_outermost = current.is_none();
+        current.get_or_insert(actor);
+        Acting { is_outermost }
+    })
+}
+
+impl Drop for Acting {
+    fn drop(&mut self) {
+        if self.is_outermost {
+            ACTOR.set(None);
+        }
+    }
+}
+
+pub(crate) fn actor() -> String {
+    ACTOR.with_borrow(|it| it.as_deref().unwrap_or("the manager").into())
+}
 
 /// Writes a line of the audit trail. The first argument is the level, and the rest are those of
 /// [`tracing::event!`].
 macro_rules! audit {
     ($level:ident, $($line:tt)+) => {
-        tracing::event!(target: $crate::audit::AUDIT_TARGET, tracing::Level::$level, $($line)+)
+        tracing::event!(target: $crate::audit::AUDIT_TARGET, tracing::Level::$level, by = $crate::audit::actor(), $($line)+)
     };
 }
 pub(crate) use audit;

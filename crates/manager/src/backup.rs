@@ -139,7 +139,7 @@ pub fn restore(config: &Config, file: &Path) -> Result<Contents, BackupError> {
     state.begin_recovery();
     let changes: std::collections::BTreeMap<_, _> = as_changes(rows)
         .into_iter()
-        .chain(state.take_changes(false))
+        .chain(state.take_changes())
         .collect();
     database.commit(&Vec::from_iter(changes))?;
     database.resign();

@@ -5,9 +5,12 @@ use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use stonework_control::{ConfigError, beside, read_toml};
+use stonework_api::ApiConfig;
+use stonework_control::{ConfigError, beside, read_toml, units};
 use stonework_map::PublicKey;
 
+use crate::database::Etcd;
+use crate::service::Error;
 use crate::web::WebConfig;
 
 /// The manager's TOML file. Paths are relative to it.
@@ -24,15 +27,17 @@ pub struct Config {
     pub admins: Vec<PublicKey>,
     /// How long a server may be down before it is replaced.
     #[serde(default = "default_grace_seconds")]
+    #[serde(deserialize_with = "units::seconds")]
     pub grace_seconds: u64,
-    /// How much longer than that a member may hold up its group without making progress, before it
-    /// is replaced there.
+    /// How much longer than that a joining member may make no progress, before the former one is no
+    /// longer kept for it.
     #[serde(default = "default_stall_seconds")]
+    #[serde(deserialize_with = "units::seconds")]
     pub stall_seconds: u64,
-    /// How long a volume's holder may be out of touch while its unfinished writes lie on the
-    /// servers, before the steward fences it to remove them. Keep it above 90 s if programs use the
-    /// library, which calls the manager that seldom.
+    /// How long a volume's holder may be out of touch, or fail to commit when it is told to, before
+    /// the steward deposes it and closes its log.
     #[serde(default = "default_holder_grace_seconds")]
+    #[serde(deserialize_with = "units::seconds")]
     pub holder_grace_seconds: u64,
     /// While more servers than this are down, none is replaced: the fault is likelier to be in the
     /// network or the power than in their disks. The default is one server in twenty, and at least
@@ -56,6 +61,9 @@ pub struct Config {
     /// The web page. By default, there is none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub web: Option<WebConfig>,
+    /// The HTTP API. By default, there is none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub api: Option<ApiConfig>,
 }
 
 /// The `[etcd]` table.
@@ -76,6 +84,7 @@ pub struct EtcdConfig {
     pub key_file: Option<PathBuf>,
     /// How long the leader may be silent before another manager takes over.
     #[serde(default = "default_takeover_seconds")]
+    #[serde(deserialize_with = "units::seconds")]
     pub takeover_seconds: NonZeroU16,
     /// Whether the leader has etcd drop its history, of all keys, once that is some minutes old.
     #[serde(default = "default_compact")]
@@ -132,7 +141,16 @@ impl Config {
             etcd: None,
             metrics: None,
             web: None,
+            api: None,
         }
+    }
+
+    /// Refuses what a start would refuse, short of opening the database and the ports.
+    pub fn check(&self) -> Result<(), Error> {
+        self.web.as_ref().map(WebConfig::load).transpose()?;
+        self.api.as_ref().map(ApiConfig::tls).transpose()?;
+        self.etcd.as_ref().map(Etcd::new).transpose()?;
+        Ok(())
     }
 
     /// Reads the file, and resolves its paths.
@@ -160,6 +178,10 @@ impl Config {
                 .into_iter()
                 .flatten()
                 .for_each(|file| *file = beside(path, file));
+        }
+        if let Some(api) = &mut config.api {
+            api.certificate_file = beside(path, &api.certificate_file);
+            api.key_file = beside(path, &api.key_file);
         }
         Ok(Self {
             key_file: beside(path, &config.key_file),

@@ -1,79 +1,52 @@
-//! When a change is *confirmed*: it is in force at the servers, and no manager on an old copy can
-//! undo it.
+//! When a change is *confirmed*: it is in force at the servers, and not only in the manager's database.
 //!
-//! The manager responds to a change as soon as its own database has it. The servers go on serving
-//! by the old record until they hear of the new one, and if the database is lost meanwhile, so is
-//! the change. So a command that takes a right away asks until its change is confirmed.
+//! The servers go on by the old record until they hear of the new one. So a command that takes a right
+//! away asks until its change is confirmed.
 //!
-//! **Rule.** 3f+1 members of a group must say that they have the change on their disks. Then 2f+1
-//! do have it, and any m members include one of those. A Commit and a read need m members, and so
-//! does a later manager before it signs. A joiner does not count, since a client or a manager with
-//! an old record of the group would not ask it.
-//!
-//! They must have it *at one moment*, or servers that are faulty in turn would add up to more than f:
-//! one may say so, lose its disk, and catch up before any other has the change. So each must say it
-//! both before and after that moment, on one link. Whoever catches up later hears one of the 2f+1.
+//! **Rule.** 3f+1 members must say that they have the change on their disks. Then 2f+1 do have it, so
+//! no quorum of the log can acknowledge a write without it, and a restored manager finds it.
 //!
 //! These are pure functions of the registry and of the servers' reports.
 
-use std::time::Instant;
-
 use stonework_control::{Refusal, RefusalKind, Revocation};
-use stonework_map::{Group, GroupId, PublicKey, ServerId, VolumeId};
+use stonework_map::{Code, PublicKey, ServerId, VolumeId};
 
+use crate::heartbeats::Heartbeats;
 use crate::liveness::{Liveness, ServerLiveness};
-use crate::registry::{Principal, Registry, ServerEntry, members, unusable_key};
-use crate::staleness;
+use crate::registry::{Principal, Registry, log_members, members};
 
-/// Whether enough members of the group have had a change at one moment. `since` tells from when on a
-/// server has said that it has it.
-pub(crate) fn has_quorum(
-    registry: &Registry,
+fn has_quorum(
     liveness: &Liveness,
-    group: GroupId,
-    since: impl Fn(&ServerLiveness) -> Option<Instant>,
+    code: Code,
+    servers: impl Iterator<Item = ServerId>,
+    has_it: impl Fn(ServerId, &ServerLiveness) -> bool,
 ) -> bool {
-    let entry = &registry.groups[&group];
-    let group = entry.record.claim();
-    let settled = members(group).filter(|server| !entry.joiners.contains(server));
-    let having: Vec<_> = settled
-        .filter_map(|it| Some((&liveness[it], since(&liveness[it])?)))
-        .collect();
-    having.iter().any(|&(_, moment)| {
-        let witnesses = (having.iter())
-            .filter(|(server, since)| *since <= moment && server.has_answered_call(moment));
-        witnesses.count() > 3 * group.code.faults()
-    })
+    let having = servers.filter(|&id| {
+        liveness
+            .get(id)
+            .is_some_and(|it| it.is_up() && has_it(id, it))
+    });
+    having.count() > 3 * code.faults()
 }
 
-/// The revision that a server must report for the manager to know that it has the volume's record.
-/// It is `None` while the manager may not be sending that record.
-pub(crate) fn awaited_revision(registry: &Registry, id: VolumeId) -> Option<u64> {
-    // What a server has received in an earlier term may be of another history.
-    let revision = registry.volume(id).revision.max(registry.meta.term);
-    (registry.may_sign() && !registry.lost_values.contains_key(&id)).then_some(revision)
-}
-
-/// Whether the volume's newest record is confirmed in all its groups.
-pub(crate) fn is_confirmed(registry: &Registry, liveness: &Liveness, id: VolumeId) -> bool {
-    awaited_revision(registry, id).is_some_and(|it| is_durable_through(registry, liveness, id, it))
-}
-
-/// The same, but for the records of repeated openings. A host can have those signed faster than the
-/// servers confirm them, and must not thereby hold up a command against another host.
+/// Whether no host whose attachment has ended can finish a write any more.
 pub(crate) fn fence_holds(registry: &Registry, liveness: &Liveness, id: VolumeId) -> bool {
-    let revision = registry.fence_revision(id).max(registry.meta.term);
-    awaited_revision(registry, id).is_some() && is_durable_through(registry, liveness, id, revision)
-}
-
-fn is_durable_through(
-    registry: &Registry,
-    liveness: &Liveness,
-    id: VolumeId,
-    revision: u64,
-) -> bool {
-    let mut groups = registry.volume(id).groups.iter();
-    groups.all(|&group| has_quorum(registry, liveness, group, |it| it.durable_since(revision)))
+    let entry = &registry.volumes[&id];
+    let volume = &entry.record;
+    let has_it = |_, server: &ServerLiveness| {
+        server
+            .volume(id)
+            .is_some_and(|it| it.revision >= entry.fenced_at)
+    };
+    // An old copy of the state may lack an attachment, and would find nothing to fence.
+    registry.is_current()
+        && !registry.unchecked().contains(&id)
+        && !entry.needs_fence
+        && entry.wanted_rollback.is_none()
+        && entry.ended_attachments.is_empty()
+        && !entry.needs_new_epoch()
+        && (volume.log.id.0 > entry.fenced_at
+            || has_quorum(liveness, volume.code, log_members(volume), has_it))
 }
 
 /// Refuses if the state is from before the change with this idempotency key. Such a state would
@@ -83,182 +56,164 @@ pub(crate) fn check_change(registry: &Registry, key: u128) -> Result<(), Refusal
     is_kept.then_some(()).ok_or_else(|| lost("change"))
 }
 
-/// Whether a deleted volume that had this name may yet come back.
-pub(crate) fn has_unconfirmed_deletion(
-    registry: &Registry,
-    liveness: &Liveness,
-    name: &str,
-) -> bool {
-    let is_named = |id: &&VolumeId| {
-        registry.volumes[id].name == name || registry.volume(**id).naming.is_of(name)
-    };
-    let mut kept = registry.kept_volumes().iter().filter(is_named);
-    registry.deletions.keys().any(|id| is_named(&id))
-        || kept.any(|&id| registry.volume(id).deleted && !is_confirmed(registry, liveness, id))
+/// Refuses unless the volume's record has its name. A record is signed only once the volume's log has
+/// its proposal, so a restored manager finds it.
+pub(crate) fn check_name(registry: &Registry, name: &str, id: VolumeId) -> Result<(), Refusal> {
+    registry.check_current()?;
+    if registry.find_volume(name) != Ok(id) {
+        let message = format!(
+            "the volume is not named {name} any more: the manager has lost the change, or another command has undone it"
+        );
+        return Err(
+            Refusal::new(RefusalKind::Overtaken, message).hint("see `stonework volume list`")
+        );
+    }
+    if registry.volumes[&id].is_being_renamed() {
+        return Err(unconfirmed(&format!(
+            "{name} has its new name, but too few servers have confirmed that, so the old one could be \
+             back if the manager's database were lost now"
+        )));
+    }
+    Ok(())
 }
 
-/// Refuses unless the volume is deleted for good, and so is any other that had its name.
+/// Refuses unless the volume is deleted for good.
 pub(crate) fn check_deletion(
     registry: &Registry,
     liveness: &Liveness,
     id: VolumeId,
 ) -> Result<(), Refusal> {
-    let Some(entry) = registry.volumes.get(&id) else {
-        return Err(unknown_outcome());
-    };
-    if !registry.is_deleted(id) {
-        // Until a live record of this term is confirmed, a deletion that the state lacks may yet be obeyed.
-        if registry.volume(id).revision >= registry.meta.term
-            && is_confirmed(registry, liveness, id)
-            && staleness::check_volume(registry, liveness, id).is_ok()
-        {
-            let message = "the deletion is not in force: the manager has lost it";
-            return Err(Refusal::new(RefusalKind::Overtaken, message).hint("run the command again"));
-        }
+    let entry = registry.volumes.get(&id).ok_or_else(unknown_outcome)?;
+    let (name, volume) = (&entry.name, &entry.record);
+    if entry.needs_relearning {
         return Err(unconfirmed(&format!(
-            "the manager has lost track of the deletion of {}, and its outcome is unknown until it \
-             has recovered and the servers have reported",
-            entry.name
+            "the manager has lost track of the deletion of {name}, and its outcome is unknown until the \
+             servers have answered"
         )));
     }
-    if is_confirmed(registry, liveness, id)
-        && !has_unconfirmed_deletion(registry, liveness, &entry.name)
-    {
+    if !entry.is_deleted {
+        let message = "the deletion is not in force: the manager has lost it";
+        return Err(Refusal::new(RefusalKind::Overtaken, message).hint("run the command again"));
+    }
+
+    // A server that has discarded a volume no longer reports it, but neither did it before it had one.
+    let has_it = |_, server: &ServerLiveness| match server.volume(id) {
+        Some(status) => status.revision >= volume.revision,
+        None if volume.is_remnant() => false,
+        None => (liveness.deleted_at(id)).is_none_or(|at| server.has_spoken_since(at)),
+    };
+    if !entry.awaits_deletion() && has_quorum(liveness, volume.code, log_members(volume), has_it) {
         return Ok(());
     }
     Err(unconfirmed(&format!(
-        "{} is deleted, but that is not safe yet: too few servers have confirmed it, so a host may \
-         still use the volume, and it would be back if the manager's database were lost now",
-        entry.name
+        "{name} is deleted, but that is not safe yet: too few servers have confirmed it, so a host may \
+         still use the volume, and it could be back if the manager's database were lost now"
     )))
 }
 
-/// Refuses unless the key is refused for good.
-pub(crate) fn check_revocation(
-    registry: &Registry,
-    liveness: &Liveness,
-    key: &PublicKey,
-) -> Result<(), Refusal> {
-    let (name, server) = match (registry.retired_keys.get(key), registry.principal(key)) {
-        (Some(retired), _) => (&retired.name, retired.server),
-        // A server that was revoked before is listed under a key that nobody has.
-        (_, Some(&Principal::Server(id))) if registry.is_revoked(id) => {
-            (&registry.servers[&id].name, Some(id))
+/// The parts of the manager that say how far revocations have come.
+#[derive(Clone, Copy)]
+pub(crate) struct Revoked<'a> {
+    pub(crate) registry: &'a Registry,
+    pub(crate) liveness: &'a Liveness,
+    pub(crate) heartbeats: &'a Heartbeats,
+}
+
+impl Revoked<'_> {
+    /// Refuses unless the key is refused for good.
+    pub(crate) fn check_key(self, key: &PublicKey) -> Result<(), Refusal> {
+        let registry = self.registry;
+        if !registry.is_current() {
+            return Err(unconfirmed(
+                "the manager is recovering, and has yet to relearn the revocation",
+            ));
         }
-        _ => return Err(lost("revocation")),
-    };
-    // A recovery retires a server's old key on the word of a group's record, under the name in its state.
-    let is_signed = match server.filter(|&id| unusable_key(id) == *key) {
-        Some(id) => registry.unsigned_old_keys(id).is_empty(),
-        None => (registry.revocations.values()).any(|it| it.claim().key == *key),
-    };
-    if !is_signed {
-        return Err(match registry.may_sign() {
-            true => lost("revocation"),
-            false => {
-                unconfirmed("the manager is recovering, and has yet to relearn the revocation")
+        let is_signed = registry
+            .revocations
+            .values()
+            .any(|it| it.claim().key == *key);
+        let (name, server) = match (registry.retired_keys.get(key), registry.principal(key)) {
+            (Some(retired), _) if is_signed => (&retired.name, retired.server),
+            // A server that was revoked before is listed under a key that nobody has.
+            (_, Some(&Principal::Server(id))) if registry.is_revoked(id) => {
+                (&registry.servers[&id].name, Some(id))
             }
-        });
+            _ => return Err(lost("revocation")),
+        };
+        self.check_revocations(name, |it| {
+            it.key == *key || it.name == *name || (server.is_some() && it.server == server)
+        })?;
+        server.map_or(Ok(()), |id| self.check_no_old_key_has_a_seat(id))
     }
-    // The manager may never have known the revoked key. Only the groups' records then shut it out.
-    let is_shut_out = |group: &Group| {
-        let revision = group.revision.max(registry.meta.term);
-        registry.may_sign()
-            && !registry.awaits_renewal(group)
-            && has_quorum(registry, liveness, group.id, |it| {
-                it.durable_since(revision)
-            })
-    };
-    if let Some(id) = server.filter(|&id| unusable_key(id) == *key)
-        && registry.servers.contains_key(&id)
-        && !registry.groups_of(id).all(is_shut_out)
-    {
-        return Err(unconfirmed_revocation(name));
+
+    /// Refuses unless the revocations of the name's keys are confirmed.
+    pub(crate) fn check_old_keys(self, name: &str) -> Result<(), Refusal> {
+        self.check_revocations(name, |it| it.name == name)?;
+        let server = self.registry.find_server(name);
+        server.map_or(Ok(()), |id| self.check_no_old_key_has_a_seat(id))
     }
-    check_revocations(registry, liveness, name, |it| {
-        it.key == *key || it.name == *name || (server.is_some() && it.server == server)
-    })?;
-    server.map_or(Ok(()), |id| check_no_old_key_is_member(registry, id))
-}
 
-/// Refuses unless the revocations of the name's keys are confirmed.
-pub(crate) fn check_old_keys(
-    registry: &Registry,
-    liveness: &Liveness,
-    name: &str,
-) -> Result<(), Refusal> {
-    check_revocations(registry, liveness, name, |it| it.name == name)?;
-    let server = registry.find_server(name);
-    server.map_or(Ok(()), |id| check_no_old_key_is_member(registry, id))
-}
-
-/// A member has its rights from the group's record alone, and a recovery may find a server's new key
-/// in only some of its groups. The manager cannot give that key to the others, since the key that it
-/// has for the server may as well be the older one.
-fn check_no_old_key_is_member(registry: &Registry, server: ServerId) -> Result<(), Refusal> {
-    let Some(ServerEntry { name, .. }) = registry.servers.get(&server) else {
-        return Ok(());
-    };
-    let is_old = |key| key != unusable_key(server) && registry.retired_keys.contains_key(&key);
-    let mut endpoints = (registry.groups_of(server).flat_map(Group::shards)).map(|it| &it.endpoint);
-    if !endpoints.any(|it| it.server == server && is_old(it.key)) {
-        return Ok(());
+    /// A member has its rights from the group's record alone, and a group changes one seat at a time.
+    fn check_no_old_key_has_a_seat(self, server: ServerId) -> Result<(), Refusal> {
+        let Some(entry) = self.registry.servers.get(&server) else {
+            return Ok(());
+        };
+        let mut seats = self
+            .registry
+            .groups_of(server)
+            .flat_map(|group| &group.members);
+        if !seats.any(|it| it.endpoint.server == server && it.endpoint.key != entry.key) {
+            return Ok(());
+        }
+        Err(unconfirmed(&format!(
+            "an old key of {} is still a member of some groups, which must first end another replacement",
+            entry.name
+        )))
     }
-    let message = format!(
-        "an old key of {name} is still a member of some groups: a recovery has found only a part of \
-         the change"
-    );
-    Err(
-        Refusal::new(RefusalKind::Unconfirmed, message).hint(format!(
-            "if that lasts, give {name} another new key, or run `stonework revoke {name}`"
-        )),
-    )
-}
 
-/// Refuses unless these revocations are confirmed in every group. A restore may have forgotten some
-/// of their keys' grants, so the manager cannot tell which groups matter.
-fn check_revocations(
-    registry: &Registry,
-    liveness: &Liveness,
-    name: &str,
-    is_meant: impl Fn(&Revocation) -> bool,
-) -> Result<(), Refusal> {
-    let mut revocations = registry.revocations.iter();
-    let Some((&revision, _)) = revocations.rfind(|(_, it)| is_meant(it.claim())) else {
-        return Ok(());
-    };
-    let since = |server: &ServerLiveness| {
-        server.revoked_since(revision).filter(|_| {
-            server.has_promised(registry.meta.term)
-                && (liveness.relearned_at.max(server.paged_at))
-                    .is_none_or(|moment| server.has_spoken_since(moment))
-        })
-    };
-    let is_confirmed = if registry.groups.is_empty() {
-        // A cluster that is being set up has no quorum, and no grant to refuse. A server is stopped
-        // for the change of its own key.
-        let others = (registry.servers.iter())
-            .filter(|(_, entry)| entry.address.is_some() && entry.name != name);
-        let (having, lacking): (Vec<_>, Vec<_>) =
-            others.partition(|&(&id, _)| since(&liveness[id]).is_some());
-        lacking.is_empty() || having.len() > lacking.len()
-    } else {
-        let mut groups = registry.groups.keys();
-        groups.all(|&group| has_quorum(registry, liveness, group, since))
-    };
-    // A recovery leaves no trace on the servers, by which a copy would notice that it lacks what was relearned.
-    if is_confirmed && registry.may_sign() {
-        return Ok(());
+    /// Refuses unless these revocations are confirmed in every group. A restore may have forgotten
+    /// what their keys have held, so the manager cannot tell which groups matter.
+    fn check_revocations(
+        self,
+        name: &str,
+        is_meant: impl Fn(&Revocation) -> bool,
+    ) -> Result<(), Refusal> {
+        let Self {
+            registry,
+            liveness,
+            heartbeats,
+        } = self;
+        let Some((&revision, _)) = registry
+            .revocations
+            .iter()
+            .rfind(|(_, it)| is_meant(it.claim()))
+        else {
+            return Ok(());
+        };
+        let has_it = |id, server: &ServerLiveness| {
+            server.revoked_through >= revision && heartbeats.has_sent_revocations(registry, id)
+        };
+        let is_confirmed = if registry.groups.is_empty() {
+            // A cluster that is being set up has no quorum, and no volume to guard. A server is stopped
+            // for the change of its own key.
+            let others =
+                (registry.servers.iter()).filter(|(_, it)| it.address.is_some() && it.name != name);
+            let (having, lacking): (Vec<_>, Vec<_>) =
+                others.partition(|&(&id, _)| has_it(id, &liveness[id]));
+            lacking.is_empty() || having.len() > lacking.len()
+        } else {
+            (registry.all_groups())
+                .all(|group| has_quorum(liveness, group.code, members(group), has_it))
+        };
+        if is_confirmed {
+            return Ok(());
+        }
+        Err(unconfirmed(&format!(
+            "the manager refuses the old key of {name}, but that is not safe yet: too few servers have \
+             confirmed it, so the key may still work there, and would be good again if the manager's \
+             database were lost now"
+        )))
     }
-    Err(unconfirmed_revocation(name))
-}
-
-fn unconfirmed_revocation(name: &str) -> Refusal {
-    unconfirmed(&format!(
-        "the manager refuses the old key of {name}, but that is not safe yet: too few servers have \
-         confirmed it, so the key may still work there, and would be good again if the manager's \
-         database were lost now"
-    ))
 }
 
 pub(crate) fn unknown_outcome() -> Refusal {
@@ -277,22 +232,4 @@ fn lost(change: &str) -> Refusal {
         "the manager has lost the {change}, so its outcome is unknown: it takes effect if a server has it"
     );
     Refusal::new(RefusalKind::Overtaken, message).hint("run the command again")
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::Instant;
-
-    use super::*;
-    use crate::registry::tests::with_volume;
-
-    #[test]
-    fn a_second_revocation_of_a_server_waits_for_the_first() {
-        let (mut registry, ..) = with_volume();
-        let liveness = Liveness::new(&registry, Instant::now());
-        registry.revoke_server(ServerId(1));
-        let listed = registry.servers[&ServerId(1)].key;
-        let refusal = check_revocation(&registry, &liveness, &listed).unwrap_err();
-        assert_eq!(refusal.kind, RefusalKind::Unconfirmed);
-    }
 }

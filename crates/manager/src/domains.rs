@@ -23,3 +23,8 @@ pub(crate) fn identity(name: &str) -> String {
     }
     identity
 }
+
+/// Whether two spellings mean the same failure domain.
+pub fn is_same_domain(a: &str, b: &str) -> bool {
+    identity(a) == identity(b)
+}

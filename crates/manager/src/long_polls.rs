@@ -39,9 +39,10 @@ impl<T> LongPolls<T> {
         self.owed.insert(link);
     }
 
-    pub(crate) fn handle_link_down(&mut self, link: Link) {
+    /// Returns the request that was held.
+    pub(crate) fn handle_link_down(&mut self, link: Link) -> Option<T> {
         self.owed.remove(&link);
-        self.release(link);
+        self.release(link)
     }
 
     pub(crate) fn owes(&self, link: Link) -> bool {
@@ -53,6 +54,10 @@ impl<T> LongPolls<T> {
         self.held.insert(link, (until, request));
         self.deadlines.insert((until, link));
         debug_assert_eq!(self.held.len(), self.deadlines.len());
+    }
+
+    pub(crate) fn held_mut(&mut self, link: Link) -> Option<&mut T> {
+        self.held.get_mut(&link).map(|(_, request)| request)
     }
 
     /// Brings the deadline of the link's request forward to `until`, if a request is held and is

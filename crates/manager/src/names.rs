@@ -5,7 +5,8 @@
 
 use std::ops::Bound;
 
-use stonework_control::{Refusal, RefusalKind};
+pub(crate) use stonework_control::name::{check, quoted};
+use stonework_control::{Refusal, RefusalKind, SnapshotName, TENANT_SEPARATOR};
 
 /// Begins the name of whatever a recovery has found without one.
 pub(crate) const UNNAMED: &str = "recovered-";
@@ -13,29 +14,8 @@ pub(crate) const UNNAMED: &str = "recovered-";
 /// Begins the name of such a volume. Its id follows.
 pub(crate) const UNNAMED_VOLUME: &str = "recovered-volume-";
 
-const MAX_NAME_BYTES: usize = 63;
-
 /// The most names that a message lists.
 const MAX_LISTED: usize = 5;
-
-/// Refuses a name that would need quoting in a shell, a path or a URI.
-pub(crate) fn check(kind: &str, name: &str) -> Result<(), Refusal> {
-    let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
-    if name.len() <= MAX_NAME_BYTES
-        && name.bytes().all(allowed)
-        && name.starts_with(|first: char| first.is_ascii_alphanumeric())
-    {
-        return Ok(());
-    }
-    Err(Refusal::new(
-        RefusalKind::Invalid,
-        format!("{} is not a valid name for a {kind}", quoted(name)),
-    )
-    .hint(format!(
-        "use up to {MAX_NAME_BYTES} letters, digits, '-', '_' and '.', beginning with a letter or \
-         a digit"
-    )))
-}
 
 /// Also refuses a name that a recovery may need for another volume.
 pub(crate) fn check_volume(name: &str) -> Result<(), Refusal> {
@@ -43,15 +23,15 @@ pub(crate) fn check_volume(name: &str) -> Result<(), Refusal> {
         let message = format!("names that begin with {UNNAMED} are kept for what a recovery finds");
         return Err(Refusal::new(RefusalKind::Invalid, message).hint("choose another name"));
     }
-    check("volume", name)
+    match name.split_once(TENANT_SEPARATOR) {
+        Some((tenant, name)) => check("tenant", tenant).and(check("volume", name)),
+        None => check("volume", name),
+    }
 }
 
-/// A name that a caller sent, made safe to repeat.
-pub(crate) fn quoted(name: &str) -> String {
-    format!(
-        "{:?}",
-        name.chars().take(2 * MAX_NAME_BYTES).collect::<String>()
-    )
+/// A tenant's name begins those of its volumes.
+pub(crate) fn check_tenant(name: &str) -> Result<(), Refusal> {
+    check("tenant", name).and(check_volume(name))
 }
 
 pub(crate) fn not_found(kind: &str, name: &str) -> Refusal {
@@ -60,6 +40,28 @@ pub(crate) fn not_found(kind: &str, name: &str) -> Refusal {
         format!("there is no {kind} named {}", quoted(name)),
     )
     .hint(format!("`stonework {kind} list` shows them all"))
+}
+
+pub(crate) fn no_snapshot(SnapshotName { volume, snapshot }: &SnapshotName) -> Refusal {
+    let message = format!("{volume} has no snapshot named {}", quoted(snapshot));
+    Refusal::new(RefusalKind::NotFound, message)
+        .hint(format!("`stonework snap ls {volume}` shows them all"))
+}
+
+pub(crate) fn check_is_no_snapshot(name: &str) -> Result<(), Refusal> {
+    if name.parse::<SnapshotName>().is_err() {
+        return Ok(());
+    }
+    let message = format!(
+        "{} names a snapshot, and this command takes a volume",
+        quoted(name)
+    );
+    Err(Refusal::new(RefusalKind::Invalid, message).hint("see `stonework snap --help`"))
+}
+
+/// The volume's part of `VOL` or `VOL@SNAP`.
+pub(crate) fn volume_of(name: &str) -> &str {
+    name.split_once('@').map_or(name, |(volume, _)| volume)
 }
 
 pub(crate) fn nobody_named(name: &str) -> Refusal {

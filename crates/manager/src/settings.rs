@@ -6,6 +6,9 @@ use std::time::Duration;
 /// data.
 pub(crate) const SHARDS_PER_SERVER: usize = 12;
 
+/// So many volumes take a tick about 10 ms to [review](crate::upkeep), and 40,000 then have their turn in 20 s.
+pub(crate) const REVIEWS_PER_TICK: usize = 1024;
+
 /// All but the last field are documented in [`Config`](crate::Config).
 #[derive(Clone, Debug)]
 pub(crate) struct Settings {
@@ -18,4 +21,5 @@ pub(crate) struct Settings {
     /// In a small cluster, a server of the usual size joins no new group once it has this many
     /// shards under one code. Only a simulation changes it.
     pub(crate) shards_per_server: usize,
+    pub(crate) reviews_per_tick: usize,
 }

@@ -1,18 +1,19 @@
 //! The manager's decisions for a simulator, which brings the clock and the network.
 //!
-//! A model of the manager would only share its author's beliefs about when a move is safe. So the
-//! simulator runs this very state machine, over a database in memory.
+//! A model of the manager would only share its author's beliefs about when a record is safe. So a
+//! simulator runs this very state machine, over a database in memory, beside a
+//! [`Steward`](crate::Steward).
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use stonework_control::message::{Request, Response};
-use stonework_map::{Group, NodeKey, PublicKey, Signed, Volume};
-use stonework_steward::{StewardCommand, StewardReport};
+use stonework_map::{Credentials, Group, NodeKey, PublicKey, ServerId, Verified, VolumeStatus};
 
 use crate::manager::Manager;
 use crate::registry::State;
 use crate::settings::Settings;
+use crate::steward::{StewardCommand, StewardReport};
 
 /// What a simulator may choose about its manager.
 #[derive(Clone, Copy, Debug)]
@@ -24,35 +25,108 @@ pub struct SimulatedSettings {
     pub holder_grace: Duration,
     /// No group is founded on a server that has this many shards. A few keep a run short.
     pub shards_per_server: usize,
+    /// So many volumes are reviewed twice a second. With a few, a small cluster waits as a fleet does.
+    pub reviews_per_tick: usize,
+}
+
+/// The rows of a simulated manager's database, as of one moment.
+#[derive(Clone, Debug, Default)]
+pub struct DatabaseCopy(BTreeMap<Vec<u8>, Vec<u8>>);
+
+/// How a database has come to a manager.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Provenance {
+    /// The manager cannot tell it from its own: it is that, or a snapshot of a disk or of etcd.
+    Snapshot,
+    /// Its directory was copied.
+    Copy,
+    /// `manager restore` has made it.
+    Backup,
 }
 
 /// A manager without sockets, a clock or a disk. Its own key is also its admin's.
 pub struct Simulated {
     manager: Manager,
     key: NodeKey,
+    admins: Vec<PublicKey>,
     settings: SimulatedSettings,
-    rows: BTreeMap<Vec<u8>, Vec<u8>>,
+    rows: DatabaseCopy,
+    /// When the wall clock showed 1970.
+    origin: Instant,
+    commands: Vec<StewardCommand>,
+    are_vote_checks_paused: bool,
 }
 
 impl Simulated {
-    /// Starts with an empty database.
+    /// Starts a new cluster.
     pub fn new(key: NodeKey, settings: SimulatedSettings, now: Instant) -> Self {
-        let rows = BTreeMap::new();
-        Self {
-            manager: start(&rows, key.clone(), settings, 0, now),
+        let state = State::of_new_cluster(key.public());
+        let admins = vec![key.public()];
+        let manager = start(state, &key, &admins, settings, Duration::ZERO, now);
+        let mut simulated = Self {
+            manager,
             key,
+            admins,
             settings,
-            rows,
-        }
+            rows: DatabaseCopy::default(),
+            origin: now,
+            commands: Vec::new(),
+            are_vote_checks_paused: false,
+        };
+        simulated.advance(now);
+        simulated
     }
 
-    /// Forgets all that is not committed, and every link. `seed` must be fresh.
-    pub fn restart(&mut self, seed: u64, now: Instant) {
-        self.manager = start(&self.rows, self.key.clone(), self.settings, seed, now);
+    /// Adds an admin to the manager's file, which it reads at its next start.
+    pub fn list_admin(&mut self, key: PublicKey) {
+        self.admins.push(key);
+    }
+
+    /// Stops or resumes the threads that check the votes of commits.
+    pub fn pause_vote_checks(&mut self, are_paused: bool) {
+        self.are_vote_checks_paused = are_paused;
+    }
+
+    /// Sets the wall clock back to 1970.
+    pub fn reset_wall_clock(&mut self, now: Instant) {
+        self.origin = now;
+    }
+
+    /// All that has been committed.
+    pub fn copy(&self) -> DatabaseCopy {
+        self.rows.clone()
+    }
+
+    /// Forgets all that is not committed, and every link. The caller starts a new steward.
+    pub fn restart(&mut self, now: Instant) {
+        self.start_on(self.copy(), Provenance::Snapshot, now);
+    }
+
+    /// The same on another database.
+    pub fn start_on(&mut self, copy: DatabaseCopy, provenance: Provenance, now: Instant) {
+        let rows = Vec::from_iter(copy.0.clone());
+        let mut state =
+            State::load(&rows, self.key.public()).expect("the rows are this manager's own");
+        match provenance {
+            Provenance::Snapshot => {}
+            Provenance::Copy => state.doubt(&self.admins),
+            Provenance::Backup => state.begin_recovery(),
+        }
+        self.manager = start(
+            state,
+            &self.key,
+            &self.admins,
+            self.settings,
+            now - self.origin,
+            now,
+        );
+        self.rows = copy;
+        self.commands.clear();
     }
 
     /// Takes a request on a link that is owed no answer.
     pub fn handle_request(&mut self, link: u64, key: PublicKey, request: Request, now: Instant) {
+        self.manager.set_wall_clock(now - self.origin);
         self.manager.handle_request(link, key, request, now);
     }
 
@@ -67,33 +141,35 @@ impl Simulated {
         self.manager.change_key(name, key, now)
     }
 
-    /// Does the work that is due, commits it, and returns the responses to send.
-    pub fn advance(&mut self, now: Instant) -> Vec<(u64, Response)> {
-        self.manager.advance(now);
-
-        let (changes, responses) = self.manager.take_outputs();
-        for (key, value) in changes {
-            match value {
-                Some(value) => self.rows.insert(key, value),
-                None => self.rows.remove(&key),
-            };
-        }
-        responses
+    /// Takes what the steward has to tell.
+    pub fn handle_steward_report(&mut self, report: StewardReport, now: Instant) {
+        self.manager.set_wall_clock(now - self.origin);
+        self.manager.handle_steward_report(report, now);
     }
 
-    /// Names the steward's key. Until then, and again after each restart, there is no steward.
-    pub fn set_steward(&mut self, key: PublicKey) {
-        self.manager.set_steward(key);
+    /// Does the work that is due, commits it, and returns the responses to send.
+    pub fn advance(&mut self, now: Instant) -> Vec<(u64, Response)> {
+        if !self.are_vote_checks_paused {
+            for check in self.manager.take_vote_checks() {
+                self.manager.handle_vote_check(check.run());
+            }
+        }
+        self.manager.advance(now);
+
+        let outputs = self.manager.take_outputs();
+        for (key, value) in outputs.changes {
+            match value {
+                Some(value) => self.rows.0.insert(key, value),
+                None => self.rows.0.remove(&key),
+            };
+        }
+        self.commands.extend(outputs.commands);
+        outputs.responses
     }
 
     /// What the steward is to do, after [`Simulated::advance`].
     pub fn take_steward_commands(&mut self) -> Vec<StewardCommand> {
-        self.manager.take_steward_commands()
-    }
-
-    /// Takes what came of such an order.
-    pub fn handle_steward_report(&mut self, report: StewardReport, now: Instant) {
-        self.manager.handle_steward_report(report, now);
+        std::mem::take(&mut self.commands)
     }
 
     /// When to call [`Simulated::advance`] if nothing else happens.
@@ -101,38 +177,37 @@ impl Simulated {
         self.manager.poll_timeout()
     }
 
+    /// What the manager takes to be the server's last word on its volumes, in the order of their ids.
+    pub fn reported(&self, server: ServerId) -> Vec<VolumeStatus> {
+        let mut statuses = Vec::from_iter(self.manager.views().liveness[server].volumes().cloned());
+        statuses.sort_by_key(|it| it.volume);
+        statuses
+    }
+
     /// The newest record of each group.
-    pub fn groups(&self) -> impl Iterator<Item = &Signed<Group>> {
+    pub fn groups(&self) -> impl Iterator<Item = &Verified<Group>> {
         self.manager
             .registry()
             .groups
             .values()
-            .map(|entry| &entry.record)
+            .map(|record| &record.0)
     }
 
-    /// The newest record of each volume.
-    pub fn volumes(&self) -> impl Iterator<Item = &Signed<Volume>> {
-        self.manager
-            .registry()
-            .volumes
-            .values()
-            .map(|entry| &entry.record)
+    /// The newest credentials of each volume, deleted or not.
+    pub fn volumes(&self) -> impl Iterator<Item = Credentials> {
+        let registry = self.manager.registry();
+        registry.volumes.keys().map(|&id| registry.credentials(id))
     }
 }
 
 fn start(
-    rows: &BTreeMap<Vec<u8>, Vec<u8>>,
-    key: NodeKey,
+    state: State,
+    key: &NodeKey,
+    admins: &[PublicKey],
     given: SimulatedSettings,
-    seed: u64,
+    wall_clock: Duration,
     now: Instant,
 ) -> Manager {
-    let rows: Vec<_> = rows.clone().into_iter().collect();
-    let state = if rows.is_empty() {
-        State::of_new_cluster(key.public())
-    } else {
-        State::load(&rows, key.public()).expect("the rows are this manager's own")
-    };
     let settings = Settings {
         grace: given.grace,
         stall: given.grace,
@@ -141,8 +216,7 @@ fn start(
         moves_per_server: 2,
         max_provisioned_percent: None,
         shards_per_server: given.shards_per_server,
+        reviews_per_tick: given.reviews_per_tick,
     };
-    let admins = [key.public()];
-
-    Manager::new(state, key, &admins, settings, seed, now)
+    Manager::new(state, key.clone(), admins, settings, wall_clock, now)
 }

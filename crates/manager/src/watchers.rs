@@ -23,16 +23,24 @@ const MAX_OPENING_TIME: Duration = Duration::from_secs(10);
 const MAX_LATENESS: Duration = Duration::from_secs(10);
 const MAX_URI_BYTES: usize = 512;
 
+/// See [`Serving`].
+struct Progress {
+    revision: u64,
+    reconnects_below_bytes: u64,
+}
+
 #[derive(Default)]
 struct Watcher {
     /// The links on which the node has watched, and by when each should be heard from again.
     links: BTreeMap<Link, Instant>,
     /// What the node last said that it serves, and at which URI.
     serving: BTreeMap<AttachmentId, Option<String>>,
+    /// The attachments that it has said it serves, now or earlier.
+    ever_served: BTreeSet<AttachmentId>,
+    /// How far it last said that it has come in each of those, if it has watched at all.
+    progress: Option<BTreeMap<AttachmentId, Progress>>,
     /// Since when it has been saying of each of its other attachments that it does not serve it.
     unserved_since: BTreeMap<AttachmentId, Instant>,
-    /// The revision of each attachment's records that the node last said it has.
-    revisions: BTreeMap<AttachmentId, u64>,
     /// The link on which it said what it serves.
     serving_link: Link,
     /// When its next watch is due.
@@ -67,8 +75,15 @@ impl Watchers {
             .filter(|serving| attachments.contains(&serving.attachment));
 
         let watcher = self.by_node.entry(node.into()).or_default();
-        let revisions = own.clone().map(|it| (it.attachment, it.revision));
-        watcher.revisions.extend(revisions);
+        let progress = |it: Serving| Progress {
+            revision: it.revision,
+            reconnects_below_bytes: it.reconnects_below_bytes,
+        };
+        watcher.progress = Some(
+            own.clone()
+                .map(|it| (it.attachment, progress(it)))
+                .collect(),
+        );
         watcher.serving = own
             .map(|serving| (serving.attachment, serving.uri.filter(is_printable)))
             .collect();
@@ -78,15 +93,10 @@ impl Watchers {
         watcher.unserved_since = unserved
             .map(|id| (*id, *watcher.unserved_since.get(id).unwrap_or(&now)))
             .collect();
+        watcher.ever_served.extend(watcher.serving.keys());
         watcher.serving_link = link;
         watcher.expected_at = Some(until);
         watcher.links.insert(link, until + MAX_SILENCE);
-    }
-
-    /// The node says that it has this revision of the records of an attachment of its own.
-    pub(crate) fn note_revision(&mut self, node: &str, attachment: AttachmentId, revision: u64) {
-        let watcher = self.by_node.entry(node.into()).or_default();
-        watcher.revisions.insert(attachment, revision);
     }
 
     pub(crate) fn note_max_volumes(&mut self, node: &str, max_volumes: Option<u32>) {
@@ -98,14 +108,34 @@ impl Watchers {
         Some(self.by_node.get(node)?.max_volumes? as usize)
     }
 
+    /// Whether the node has said that it works by this revision or a later one, or not at all.
+    pub(crate) fn has_heard(&self, node: &str, attachment: AttachmentId, revision: u64) -> bool {
+        self.has_reached(node, attachment, |it| it.revision >= revision)
+    }
+
+    /// Whether the node has said that it serves no client that was told less than this size.
+    pub(crate) fn reconnects_below(
+        &self,
+        node: &str,
+        attachment: AttachmentId,
+        bytes: u64,
+    ) -> bool {
+        self.has_reached(node, attachment, |it| it.reconnects_below_bytes >= bytes)
+    }
+
+    fn has_reached(
+        &self,
+        node: &str,
+        attachment: AttachmentId,
+        is_far: impl Fn(&Progress) -> bool,
+    ) -> bool {
+        let progress = self.by_node.get(node).and_then(|it| it.progress.as_ref());
+        progress.is_some_and(|it| it.get(&attachment).is_none_or(is_far))
+    }
+
     /// Whether the node has sent this process a watch, which names its limit.
     pub(crate) fn has_watched(&self, node: &str) -> bool {
         (self.by_node.get(node)).is_some_and(|it| it.expected_at.is_some())
-    }
-
-    /// The revision of the attachment's records that its node has told this process that it has.
-    pub(crate) fn revision(&self, node: &str, attachment: AttachmentId) -> Option<u64> {
-        self.by_node.get(node)?.revisions.get(&attachment).copied()
     }
 
     pub(crate) fn handle_link_down(&mut self, node: &str, link: Link) {
@@ -140,6 +170,10 @@ impl Watchers {
             unserved.map(move |(&id, &since)| (node.as_str(), id, now - since))
         });
         all.filter(move |&(node, _, time)| time >= MAX_OPENING_TIME && self.is_up(node, now))
+    }
+
+    pub(crate) fn has_served(&self, node: &str, attachment: AttachmentId) -> bool {
+        (self.by_node.get(node)).is_some_and(|it| it.ever_served.contains(&attachment))
     }
 
     pub(crate) fn is_up(&self, node: &str, now: Instant) -> bool {
@@ -184,8 +218,8 @@ impl Watchers {
     pub(crate) fn forget_attachment(&mut self, node: &str, attachment: AttachmentId) {
         if let Some(watcher) = self.by_node.get_mut(node) {
             watcher.serving.remove(&attachment);
+            watcher.ever_served.remove(&attachment);
             watcher.unserved_since.remove(&attachment);
-            watcher.revisions.remove(&attachment);
         }
     }
 
@@ -218,7 +252,9 @@ mod tests {
         let [own, foreign] = [1, 2].map(AttachmentId);
         let serving = [own, foreign].map(|attachment| Serving {
             attachment,
+            volume: stonework_map::VolumeId(1),
             revision: 1,
+            reconnects_below_bytes: 0,
             uri: Some("bad\nuri".into()),
         });
         let mut watchers = Watchers::default();

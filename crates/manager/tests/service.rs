@@ -1,20 +1,17 @@
 //! The manager on a real socket and a real database.
 
 use std::io::Write;
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use stonework_control::message::{self, PROTOCOL, Request, Response};
-use stonework_control::{
-    HeartbeatReport, ManagerAddress, ManagerClient, RefusalKind, Role, SignedRecord, VolumeSpec,
-    load_or_create_key,
-};
+use stonework_control::message::{self, PROTOCOL, Response};
+use stonework_control::{ManagerAddress, ManagerClient, RefusalKind, Role, load_or_create_key};
 use stonework_manager::{Config, Service};
-use stonework_map::{Access, Code, NodeKey};
+use stonework_map::NodeKey;
 use stonework_net::Connection;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -75,97 +72,6 @@ impl Running {
     }
 }
 
-/// Makes the volume `v`, and attaches it to the gateway. Returns the admin's client.
-fn attach_a_volume(manager: &Running) -> ManagerClient {
-    let mut admin = manager.client(ADMIN);
-    let mut servers: Vec<_> = (0..6).map(|number| manager.client(number)).collect();
-    for number in 0..6 {
-        admin
-            .add_server(
-                &format!("s{number}"),
-                key(number).public(),
-                &format!("rack-{number}"),
-            )
-            .unwrap();
-    }
-    let spec = VolumeSpec {
-        name: "v".into(),
-        size_bytes: 16 << 40,
-        block_bytes: 4096,
-        code: Code::default(),
-    };
-    // On a busy machine a server's one report may be too old by the time that the volume is made.
-    while admin.create_volume(spec.clone()).is_err() {
-        for server in &mut servers {
-            server
-                .heartbeat(HeartbeatReport {
-                    address: "host:1".into(),
-                    ..HeartbeatReport::default()
-                })
-                .unwrap();
-        }
-    }
-    admin
-        .add_node("g", key(GATEWAY).public(), Role::Gateway)
-        .unwrap();
-    admin.attach("v", "g", Access::Exclusive, false).unwrap();
-    admin
-}
-
-#[test]
-fn generations_rise_across_a_restart() {
-    let directory = tempfile::tempdir().unwrap();
-    let manager = Running::start(directory.path());
-    let mut admin = attach_a_volume(&manager);
-    let first = manager.client(GATEWAY).open("v").unwrap();
-    manager.stop();
-    assert!(
-        admin
-            .list_volumes()
-            .unwrap_err()
-            .to_string()
-            .contains("cannot reach the manager")
-    );
-
-    let manager = Running::start(directory.path());
-    // Until the servers have reported, it cannot tell its directory from an old copy.
-    assert_eq!(
-        manager.client(GATEWAY).open("v").unwrap_err().refusal(),
-        Some(RefusalKind::Unavailable)
-    );
-    let promise = |number| {
-        let mut server = manager.client(number);
-        let mut report = HeartbeatReport {
-            address: "host:1".into(),
-            ..HeartbeatReport::default()
-        };
-        let proof = server.heartbeat(report.clone()).unwrap().revision_proof;
-        report
-            .newest
-            .extend(proof.map(stonework_control::SignedRecord::RevisionProof));
-        server.heartbeat(report.clone()).unwrap();
-        (server, report)
-    };
-    // Promises count only if they hold at one moment, so each server must show its own again.
-    let mut servers: Vec<_> = (0..6).map(promise).collect();
-    for _ in 0..2 {
-        for (server, report) in &mut servers {
-            server.heartbeat(report.clone()).unwrap();
-        }
-    }
-    let second = manager.client(GATEWAY).open("v").unwrap();
-    assert!(second.credentials.grant.generation > first.credentials.grant.generation);
-    assert_eq!(
-        manager
-            .client(GATEWAY)
-            .refresh(&first)
-            .unwrap_err()
-            .refusal(),
-        Some(RefusalKind::NotAttached)
-    );
-    manager.stop();
-}
-
 #[test]
 fn a_second_manager_and_another_key_are_refused() {
     let directory = tempfile::tempdir().unwrap();
@@ -202,7 +108,7 @@ fn a_database_in_another_format_is_refused_and_left_as_it_is() {
         drop(rows);
         transaction.commit().unwrap();
     };
-    rename_row(b"meta 7", b"meta 99");
+    rename_row(b"meta 8", b"meta 7");
     let refusal = Service::start(config(directory.path(), "manager.key"))
         .err()
         .unwrap()
@@ -211,7 +117,7 @@ fn a_database_in_another_format_is_refused_and_left_as_it_is() {
         refusal.contains("not in a format that this release knows\nhint: "),
         "{refusal}"
     );
-    rename_row(b"meta 99", b"meta 7");
+    rename_row(b"meta 7", b"meta 8");
     let manager = Running::start(directory.path());
     assert_eq!(manager.client(ADMIN).list_nodes().unwrap().len(), 1);
     manager.stop();
@@ -289,82 +195,7 @@ fn unknown_peers_and_garbage_get_nothing_and_harm_nothing() {
     manager.stop();
 }
 
-/// Starts a relay that does not tell its clients when the other end closes. Returns its address.
-fn start_relay_that_hides_closes(target: String) -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    std::thread::spawn(move || {
-        let mut kept_open = Vec::new();
-        for near in listener.incoming().flatten() {
-            let far = TcpStream::connect(&target).unwrap();
-            for (from, to) in [(&near, &far), (&far, &near)] {
-                let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
-                std::thread::spawn(move || std::io::copy(&mut from, &mut to));
-            }
-            kept_open.push(near);
-        }
-    });
-    address
-}
-
-#[test]
-fn a_request_after_a_proof_does_not_wait_for_the_manager_to_close_the_link() {
-    let directory = tempfile::tempdir().unwrap();
-    let manager = Running::start(directory.path());
-    attach_a_volume(&manager);
-    let opened = manager.client(GATEWAY).open("v").unwrap();
-
-    let relay = start_relay_that_hides_closes(manager.address.addresses[0].clone());
-    let address = ManagerAddress {
-        addresses: vec![relay],
-        ..manager.address.clone()
-    };
-    let mut unknown = ManagerClient::new(key(9), address).with_timeout(TIMEOUT);
-    for _ in 0..2 {
-        let error = unknown
-            .prove_attachment(&opened, Role::Gateway)
-            .unwrap_err();
-        assert_eq!(error.refusal(), Some(RefusalKind::NotAttached), "{error}");
-    }
-    manager.stop();
-}
-
-/// N605: the first report has a record that names its server.
-#[test]
-fn a_server_that_a_recovery_has_just_found_is_heard_again_on_the_same_link() {
-    let directory = tempfile::tempdir().unwrap();
-    let manager = Running::start(directory.path());
-    attach_a_volume(&manager);
-    let opened = manager.client(GATEWAY).open("v").unwrap();
-    manager.stop();
-    std::fs::remove_dir_all(directory.path().join("data")).unwrap();
-    let manager = Running::start(directory.path());
-
-    let group = opened.credentials.groups[0].signed().clone();
-    let report = message::encode(&Request::Heartbeat(Box::new(HeartbeatReport {
-        address: "host:1".into(),
-        newest: vec![SignedRecord::Group(group)],
-        ..HeartbeatReport::default()
-    })));
-    let ManagerAddress {
-        addresses,
-        key: peer,
-    } = &manager.address;
-    // On a busy machine the manager may close a stranger's link before its first request.
-    let mut link = loop {
-        let mut link =
-            Connection::connect(&addresses[0], &key(0), peer, PROTOCOL, TIMEOUT).unwrap();
-        if link.send(&report).is_ok() && link.receive(1 << 20).is_ok() {
-            break link;
-        }
-    };
-    link.send(&report).unwrap();
-    let response: Response = message::decode(&link.receive(1 << 20).unwrap()).unwrap();
-    response.unwrap();
-    manager.stop();
-}
-
-/// N1435. On etcd, the first of these managers is a standby that was started too early.
+/// On etcd, the first of these managers is a standby that was started too early.
 #[test]
 fn a_new_cluster_keeps_no_row_of_a_manager_that_found_the_database_empty() {
     let directory = tempfile::tempdir().unwrap();
@@ -372,7 +203,8 @@ fn a_new_cluster_keeps_no_row_of_a_manager_that_found_the_database_empty() {
     load_or_create_key(&directory.path().join("manager.key")).unwrap();
     let manager = Running::start(directory.path());
     // The response follows the commit of the start.
-    manager.client(ADMIN).list_servers().unwrap();
+    let refused = manager.client(ADMIN).list_servers().unwrap_err();
+    assert_eq!(refused.refusal(), Some(RefusalKind::Unavailable));
     manager.stop();
 
     mark.set().unwrap();

@@ -1,29 +1,47 @@
-//! The records that the manager signs: groups, volumes, grants and revocations.
+//! The records that the manager signs, and the changes that may be asked of them.
 //!
 //! The manager is never on the data path, and clients and servers must go on while it is away. So
 //! all that it decides is put into signed records, which anyone may pass on and anyone can check. A
-//! [`Group`] says which servers hold some data, a [`Volume`] says which groups hold a volume, and a
-//! [`Grant`] says who may use it.
+//! [`Group`] says which servers hold some segments. A [`Volume`] says who may write, where the log
+//! is, and what the last commit was. Only a volume's record frees space.
 //!
-//! A liar can replay an old record, but cannot forge one. Groups and volumes therefore carry a
-//! revision, and a node keeps the highest that it has seen.
+//! A liar can replay an old record, but cannot forge one. Records therefore carry a revision, and a
+//! node keeps the highest that it has seen.
 
+mod ancestry;
+mod catalog;
+mod certificate;
+mod credentials;
 mod group;
+mod heartbeat;
 mod ids;
-mod revocation;
+mod petition;
+mod pin;
+mod sharing;
 mod volume;
 
-pub use group::{Group, Shard};
+pub use ancestry::{Ancestor, Ancestry};
+pub use catalog::{CatalogChange, CatalogRoot, Line};
+pub use certificate::{Certificate, Certified, GoodSignatures, SeatSignature, Statement};
+pub use credentials::{Credentials, Demands, SignedCredentials};
+pub use group::{Former, Group, Seat};
+pub use heartbeat::{Admission, MemberCounters, MemberReport, Orders, ShareStatus, VolumeStatus};
 pub use ids::{
-    AttachmentId, BlockId, DiskId, Epoch, ExtentId, Generation, GrantId, GroupId, VolumeId,
+    AttachmentId, DiskId, Epoch, Generation, GroupId, Incarnation, LogId, Mark, PinId, SegmentId,
+    Start, Term, VolumeId,
 };
-pub use revocation::Revocation;
+pub use petition::{Afterwards, Commit, Declined, Petition, VotedCatalog};
+pub use pin::{Pin, Pinned};
+pub use sharing::{Claim, Grant, Grants, Mode, SECTOR_BYTES, SharedRoom, Sharing};
 pub use stonework_base::{
-    BadKey, BadRecord, Endpoint, NodeKey, PublicKey, Record, ServerId, Signed, Verified,
-    remember_curve_operations,
+    Accusation, BadKey, BadRecord, Endpoint, Misbehaviour, NodeKey, PublicKey, Record, ServerId,
+    Signed, Suspect, Verified,
 };
-pub use stonework_seal::{Code, Position, VARIANT};
-pub use volume::{
-    Access, Credentials, EXTENT_BYTES, Grant, GrantedAttachment, Limits, MAX_BLOCKS_IN_EXTENT,
-    Naming, Volume,
+pub use stonework_seal::{
+    BLOCK_BYTES, Code, Digest, LogCode, MAX_PART_ROWS, MAX_SEGMENT_BLOCKS, Parts, Position, Rows,
+    Shape,
 };
+pub use volume::{Access, Limits, Log, LogSeat, LostMembers, Proposal, Share, User, View, Volume};
+
+/// What one part takes on each member's disk, however few rows it has. Quotas count parts.
+pub const SLOT_BYTES: u64 = ((MAX_PART_ROWS + 1) * BLOCK_BYTES) as u64;

@@ -240,8 +240,18 @@ impl Connection {
     ///
     /// They are merged, and cut to what the client asked for. There must be at least one.
     pub fn reply_status(&mut self, ticket: Ticket, extents: impl IntoIterator<Item = Extent>) {
+        self.reply_dirty_status(ticket, extents, []);
+    }
+
+    /// The same, with consecutive runs of the bitmap too: each one's length, and whether it is dirty.
+    pub fn reply_dirty_status(
+        &mut self,
+        ticket: Ticket,
+        extents: impl IntoIterator<Item = Extent>,
+        runs: impl IntoIterator<Item = (u64, bool)>,
+    ) {
         if let Some((transmission, output)) = self.replier() {
-            transmission.reply_status(ticket, extents, output);
+            transmission.reply_status(ticket, extents, runs, output);
         }
     }
 

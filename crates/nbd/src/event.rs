@@ -19,7 +19,7 @@ pub enum TlsPolicy {
 }
 
 /// A block device, as clients see it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Export {
     /// The size of the device.
     pub size_bytes: u64,
@@ -33,6 +33,17 @@ pub struct Export {
     pub minimum_block_bytes: u32,
     /// The smallest request that is served efficiently.
     pub preferred_block_bytes: u32,
+    /// The bitmaps that a client can select.
+    pub dirty_bitmaps: Vec<DirtyBitmap>,
+}
+
+/// Tells which parts of an export have changed since some earlier time.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DirtyBitmap {
+    /// Clients know the bitmap as the metadata context `qemu:dirty-bitmap:NAME`.
+    pub name: String,
+    /// What the driver knows the bitmap by.
+    pub id: u64,
 }
 
 impl Export {
@@ -44,6 +55,7 @@ impl Export {
             multi_connection: true,
             minimum_block_bytes: 512,
             preferred_block_bytes: 4096,
+            dirty_bitmaps: Vec::new(),
         }
     }
 }
@@ -119,7 +131,7 @@ pub enum Command {
         offset: u64,
         /// Up to 4 GiB.
         length_bytes: u32,
-        /// Whether the client would like the space to stay allocated.
+        /// Whether the range must be allocated afterwards, as after a write.
         no_hole: bool,
     },
     /// Answer with [`reply_status`](crate::Connection::reply_status), for the range or any first
@@ -129,6 +141,18 @@ pub enum Command {
         offset: u64,
         /// Up to 4 GiB.
         length_bytes: u32,
+    },
+    /// The same, from a client that has selected a bitmap. Answer with
+    /// [`reply_dirty_status`](crate::Connection::reply_dirty_status).
+    DirtyStatus {
+        /// The first byte.
+        offset: u64,
+        /// Up to 4 GiB.
+        length_bytes: u32,
+        /// A [`DirtyBitmap::id`].
+        bitmap: u64,
+        /// Whether the client also wants holes told from data.
+        with_allocation: bool,
     },
 }
 
@@ -156,7 +180,8 @@ impl Ticket {
 pub struct Extent {
     /// A multiple of the export's minimum block size.
     pub length_bytes: u64,
-    /// If false, the extent takes no space and reads as zeros. It is always safe to say true.
+    /// If false, the extent takes no space and reads as zeros. If true, no write to it may fail
+    /// with [`Failure::NoSpace`].
     pub allocated: bool,
 }
 
@@ -174,6 +199,8 @@ pub enum Failure {
     NoSpace = 28,
     /// `EOVERFLOW`.
     Overflow = 75,
+    /// `ENOTSUP`.
+    NotSupported = 95,
     /// `ESHUTDOWN`.
     ShuttingDown = 108,
 }

@@ -35,6 +35,7 @@
 
 mod buffers;
 mod connection;
+mod contexts;
 mod event;
 mod negotiation;
 mod probe;
@@ -43,6 +44,7 @@ pub mod wire;
 
 pub use connection::Connection;
 pub use event::{
-    Command, Event, Export, Extent, Failure, MAX_PAYLOAD_BYTES, Ticket, TlsPolicy, Violation,
+    Command, DirtyBitmap, Event, Export, Extent, Failure, MAX_PAYLOAD_BYTES, Ticket, TlsPolicy,
+    Violation,
 };
 pub use probe::Probe;

@@ -3,10 +3,11 @@
 use bytes::{Buf, BufMut};
 
 use crate::buffers::{Input, Output};
+use crate::contexts::{Contexts, Queries};
 use crate::event::Step;
-use crate::transmission::{ALLOCATION_CONTEXT_ID, Transmission};
+use crate::transmission::Transmission;
 use crate::wire::*;
-use crate::{Event, Export, MAX_PAYLOAD_BYTES, TlsPolicy, Violation};
+use crate::{DirtyBitmap, Event, Export, MAX_PAYLOAD_BYTES, TlsPolicy, Violation};
 
 const OPTION_HEADER_BYTES: usize = 16;
 /// Room for the longest name, and for many more queries than any client sends.
@@ -19,17 +20,28 @@ pub(crate) struct Negotiation {
     encrypted: bool,
     omit_padding: bool,
     structured: bool,
-    /// The export for which the client selected `base:allocation`.
-    allocation_of: Option<String>,
+    /// The metadata contexts that the client has selected, and for which export.
+    selected: Option<(String, Contexts)>,
 }
 
 /// What must come next, from the client or from the driver.
 enum Awaiting {
     Flags,
     Header,
-    Data { option: u32, length_bytes: u32 },
+    Data {
+        option: u32,
+        length_bytes: u32,
+    },
     List,
-    Lookup { option: u32, name: String },
+    Lookup {
+        option: u32,
+        name: String,
+    },
+    Bitmaps {
+        option: u32,
+        name: String,
+        queries: Queries,
+    },
     Refusal(String),
 }
 
@@ -50,7 +62,7 @@ impl Negotiation {
             encrypted: false,
             omit_padding: false,
             structured: false,
-            allocation_of: None,
+            selected: None,
         }
     }
 
@@ -106,7 +118,7 @@ impl Negotiation {
                     Err(refusal) => self.refuse(option, refusal, output),
                 }
             }
-            Awaiting::List | Awaiting::Lookup { .. } => Ok(Step::Wait),
+            Awaiting::List | Awaiting::Lookup { .. } | Awaiting::Bitmaps { .. } => Ok(Step::Wait),
             Awaiting::Refusal(ref reason) => Err(Violation::ExportRefused(reason.clone())),
         }
     }
@@ -119,7 +131,7 @@ impl Negotiation {
     ) -> Result<Step, Violation> {
         match option {
             OPT_EXPORT_NAME => return Err(Violation::ExportRefused(reason.into())),
-            OPT_SET_META_CONTEXT => self.allocation_of = None,
+            OPT_SET_META_CONTEXT => self.selected = None,
             _ => {}
         }
         reply(output, option, kind, &[reason.as_bytes()]);
@@ -165,7 +177,7 @@ impl Negotiation {
                 Step::Again
             }
             OPT_LIST_META_CONTEXT | OPT_SET_META_CONTEXT => {
-                self.match_contexts(option, data, output)?
+                return self.match_contexts(option, data, output);
             }
             _ => {
                 return Err(Refusal(
@@ -202,12 +214,12 @@ impl Negotiation {
         }
         // What was agreed in the clear may have been forged.
         self.structured = false;
-        self.allocation_of = None;
+        self.selected = None;
         self.encrypted = true;
         Ok(Step::Emit(Event::StartTls))
     }
 
-    /// Lists or selects metadata contexts. The only one is `base:allocation`.
+    /// Lists or selects metadata contexts.
     fn match_contexts(
         &mut self,
         option: u32,
@@ -223,29 +235,51 @@ impl Negotiation {
         }
 
         let name = export_name(take_string(&mut data)?)?;
-        let queries = data.try_get_u32().map_err(|_| MALFORMED)?;
-        let mut matched = listing && queries == 0;
-        for _ in 0..queries {
-            let query = take_string(&mut data)?;
-            matched |= query == BASE_ALLOCATION || (listing && query == b"base:");
+        let count = data.try_get_u32().map_err(|_| MALFORMED)?;
+        let mut queries = Queries::new(listing, count);
+        for _ in 0..count {
+            queries.add(take_string(&mut data)?);
         }
         if !data.is_empty() {
             return Err(MALFORMED);
         }
 
-        if matched {
-            let id = if listing { 0 } else { ALLOCATION_CONTEXT_ID };
+        if !queries.depend_on_export() {
+            self.answer_queries(option, name, &queries, &[], output);
+            return Ok(Step::Again);
+        }
+        let event = Event::Lookup {
+            name: name.clone(),
+            opening: false,
+        };
+        self.awaiting = Awaiting::Bitmaps {
+            option,
+            name,
+            queries,
+        };
+        Ok(Step::Emit(event))
+    }
+
+    fn answer_queries(
+        &mut self,
+        option: u32,
+        name: String,
+        queries: &Queries,
+        bitmaps: &[DirtyBitmap],
+        output: &mut Output,
+    ) {
+        let contexts = queries.answer(bitmaps, |id, context| {
             reply(
                 output,
                 option,
                 REP_META_CONTEXT,
-                &[&id.to_be_bytes(), BASE_ALLOCATION],
-            );
+                &[&id.to_be_bytes(), context],
+            )
+        });
+        if option == OPT_SET_META_CONTEXT {
+            self.selected = Some((name, contexts));
         }
-        if !listing {
-            self.allocation_of = matched.then_some(name);
-        }
-        Ok(Step::Again)
+        reply(output, option, REP_ACK, &[]);
     }
 
     pub fn handle_list(
@@ -274,11 +308,24 @@ impl Negotiation {
         lookup: Result<Export, String>,
         output: &mut Output,
     ) -> Option<Transmission> {
-        let Awaiting::Lookup { option, ref name } = self.awaiting else {
-            return None;
+        let (option, name) = match std::mem::replace(&mut self.awaiting, Awaiting::Header) {
+            Awaiting::Lookup { option, name } => (option, name),
+            Awaiting::Bitmaps {
+                option,
+                name,
+                queries,
+            } => {
+                let bitmaps = lookup.map(|it| it.dirty_bitmaps).unwrap_or_default();
+                self.answer_queries(option, name, &queries, &bitmaps, output);
+                return None;
+            }
+            other => {
+                self.awaiting = other;
+                return None;
+            }
         };
-        let reports_status = self.allocation_of.as_ref() == Some(name);
-        self.awaiting = Awaiting::Header;
+        let selected = self.selected.as_ref().filter(|(export, _)| *export == name);
+        let contexts = selected.map(|&(_, contexts)| contexts).unwrap_or_default();
 
         let export = match lookup {
             Ok(export) => export,
@@ -293,7 +340,7 @@ impl Negotiation {
             }
         };
         self.describe(option, &export, output);
-        (option != OPT_INFO).then(|| Transmission::new(export, self.structured, reports_status))
+        (option != OPT_INFO).then(|| Transmission::new(export, self.structured, contexts))
     }
 
     /// Sends the export's size, flags and block sizes, in the form that `option` calls for.

@@ -7,14 +7,17 @@
 use bytes::{Buf, BufMut, Bytes};
 
 use crate::buffers::{Input, Output};
+use crate::contexts::{ALLOCATION_CONTEXT_ID, BITMAP_CONTEXT_ID, Contexts};
 use crate::event::Step;
 use crate::wire::*;
 use crate::{Command, Event, Export, Extent, Failure, MAX_PAYLOAD_BYTES, Ticket, Violation};
 
-pub(crate) const ALLOCATION_CONTEXT_ID: u32 = 1;
 const REQUEST_BYTES: usize = 28;
 /// A client that wants more asks again from where the reply ends.
 const MAX_EXTENTS: usize = 1 << 16;
+
+/// A shorter zeroing is no faster than a write.
+const MIN_FAST_ZERO_BYTES: u64 = 64 << 10;
 
 /// How every simple reply begins: its magic, and the high bytes of its error, which are zero.
 const SIMPLE_START: [u8; 7] = {
@@ -22,17 +25,23 @@ const SIMPLE_START: [u8; 7] = {
     [a, b, c, d, 0, 0, 0]
 };
 
-/// How every chunk begins: its magic, and its flags, since no reply has a second chunk.
+/// How the last chunk of every reply begins: its magic, and its flags.
 const CHUNK_START: [u8; 6] = {
     let [a, b, c, d] = STRUCTURED_REPLY_MAGIC.to_be_bytes();
     let [e, f] = REPLY_FLAG_DONE.to_be_bytes();
     [a, b, c, d, e, f]
 };
 
+/// Only a status for two contexts has another chunk.
+const EARLIER_CHUNK_START: [u8; 6] = {
+    let [a, b, c, d, ..] = CHUNK_START;
+    [a, b, c, d, 0, 0]
+};
+
 pub(crate) struct Transmission {
     export: Export,
     structured: bool,
-    reports_status: bool,
+    contexts: Contexts,
     /// A write whose payload is still arriving. A refused one is answered only after its payload
     /// has gone by, since clients do not expect a reply to what they are still sending.
     arriving: Option<(Ticket, Validity)>,
@@ -44,11 +53,14 @@ pub(crate) struct Transmission {
 type Validity = Result<(), (Failure, &'static str)>;
 
 impl Transmission {
-    pub fn new(export: Export, structured: bool, reports_status: bool) -> Self {
+    pub fn new(export: Export, structured: bool, contexts: Contexts) -> Self {
         Self {
-            export,
+            export: Export {
+                dirty_bitmaps: Vec::new(),
+                ..export
+            },
             structured,
-            reports_status,
+            contexts,
             arriving: None,
             untaken_bytes: 0,
         }
@@ -124,6 +136,14 @@ impl Transmission {
                 length_bytes,
                 no_hole: ticket.flags & CMD_FLAG_NO_HOLE != 0,
             },
+            (CMD_BLOCK_STATUS, _) if let Some(bitmap) = self.contexts.bitmap => {
+                Command::DirtyStatus {
+                    offset,
+                    length_bytes,
+                    bitmap,
+                    with_allocation: self.contexts.allocation,
+                }
+            }
             (CMD_BLOCK_STATUS, _) => Command::BlockStatus {
                 offset,
                 length_bytes,
@@ -157,7 +177,7 @@ impl Transmission {
             CMD_READ if self.structured => CMD_FLAG_DF,
             CMD_READ | CMD_WRITE | CMD_FLUSH | CMD_TRIM | CMD_CACHE => 0,
             CMD_WRITE_ZEROES => CMD_FLAG_NO_HOLE | CMD_FLAG_FAST_ZERO,
-            CMD_BLOCK_STATUS if self.reports_status => CMD_FLAG_REQ_ONE,
+            CMD_BLOCK_STATUS if self.contexts != Contexts::default() => CMD_FLAG_REQ_ONE,
             CMD_BLOCK_STATUS => return Err((Failure::Invalid, "no metadata context was selected")),
             _ => return Err((Failure::Invalid, "this server does not know the command")),
         };
@@ -187,6 +207,11 @@ impl Transmission {
                 Failure::Invalid
             };
             Err((failure, "the request passes the end of the export"))
+        } else if flags & CMD_FLAG_NO_HOLE != 0 && flags & CMD_FLAG_FAST_ZERO != 0 {
+            Err((
+                Failure::NotSupported,
+                "allocating is no faster than writing",
+            ))
         } else if length == 0
             || !(offset | length).is_multiple_of(self.export.minimum_block_bytes.into())
         {
@@ -194,9 +219,18 @@ impl Transmission {
                 Failure::Invalid,
                 "the request is empty, or not aligned to the minimum block size",
             ))
+        } else if flags & CMD_FLAG_FAST_ZERO != 0 && !self.zeroes_quickly(offset, length) {
+            Err((Failure::NotSupported, "a write would be as fast"))
         } else {
             Ok(())
         }
+    }
+
+    /// Zeroing spares only the data of whole blocks, and a few of those cost no more than the round trip.
+    fn zeroes_quickly(&self, offset: u64, length: u64) -> bool {
+        let block_bytes = u64::from(self.export.preferred_block_bytes);
+        let blocks = ((offset + length) / block_bytes).saturating_sub(offset.div_ceil(block_bytes));
+        blocks * block_bytes >= MIN_FAST_ZERO_BYTES
     }
 
     pub fn reply_done(&self, ticket: Ticket, output: &mut Output) {
@@ -210,7 +244,9 @@ impl Transmission {
     }
 
     pub fn send_byte_ahead(&self, output: &mut Output) -> bool {
-        let start: &[u8] = if self.structured {
+        let start: &[u8] = if self.contexts.bitmap.is_some() {
+            &CHUNK_START[..5]
+        } else if self.structured {
             &CHUNK_START
         } else {
             &SIMPLE_START
@@ -257,35 +293,24 @@ impl Transmission {
         &self,
         ticket: Ticket,
         extents: impl IntoIterator<Item = Extent>,
+        bitmap: impl IntoIterator<Item = (u64, bool)>,
         output: &mut Output,
     ) {
-        let max_extents = if ticket.flags & CMD_FLAG_REQ_ONE != 0 {
-            1
-        } else {
-            MAX_EXTENTS
-        };
-        let mut merged: Vec<Extent> = Vec::new();
-        let mut left_bytes = u64::from(ticket.length_bytes);
-        for Extent {
-            length_bytes,
-            allocated,
-        } in extents
-        {
-            let length_bytes = length_bytes.min(left_bytes);
-            left_bytes -= length_bytes;
-            if let Some(last) = merged.last_mut().filter(|last| last.allocated == allocated) {
-                last.length_bytes += length_bytes;
-            } else if length_bytes > 0 && merged.len() == max_extents {
-                break;
-            } else if length_bytes > 0 {
-                merged.push(Extent {
-                    length_bytes,
-                    allocated,
-                });
-            }
+        let holes = extents
+            .into_iter()
+            .map(|it| (it.length_bytes, !it.allocated));
+        let mut chunks = Vec::new();
+        if self.contexts.allocation {
+            chunks.push((
+                ALLOCATION_CONTEXT_ID,
+                STATE_HOLE | STATE_ZERO,
+                merge(&ticket, holes),
+            ));
         }
-
-        if ticket.kind != CMD_BLOCK_STATUS || merged.is_empty() {
+        if self.contexts.bitmap.is_some() {
+            chunks.push((BITMAP_CONTEXT_ID, STATE_DIRTY, merge(&ticket, bitmap)));
+        }
+        if ticket.kind != CMD_BLOCK_STATUS || chunks.iter().any(|(.., runs)| runs.is_empty()) {
             return self.reply_failure(
                 ticket,
                 Failure::Io,
@@ -293,20 +318,25 @@ impl Transmission {
                 output,
             );
         }
-        chunk_header(
-            output,
-            &ticket,
-            REPLY_TYPE_BLOCK_STATUS,
-            4 + 8 * merged.len(),
-        );
-        output.tail.put_u32(ALLOCATION_CONTEXT_ID);
-        for extent in merged {
-            output.tail.put_u32(extent.length_bytes as u32);
-            output.tail.put_u32(if extent.allocated {
-                0
+
+        for (index, (id, state, runs)) in chunks.iter().enumerate() {
+            let start = if index + 1 == chunks.len() {
+                CHUNK_START
             } else {
-                STATE_HOLE | STATE_ZERO
-            });
+                EARLIER_CHUNK_START
+            };
+            begin_chunk(
+                output,
+                &start,
+                &ticket,
+                REPLY_TYPE_BLOCK_STATUS,
+                4 + 8 * runs.len(),
+            );
+            output.tail.put_u32(*id);
+            for &(length_bytes, is_set) in runs {
+                output.tail.put_u32(length_bytes as u32);
+                output.tail.put_u32(if is_set { *state } else { 0 });
+            }
         }
     }
 
@@ -340,6 +370,29 @@ fn parse(mut header: &[u8]) -> Result<Ticket, Violation> {
     })
 }
 
+/// Joins the neighbouring runs that are alike, and cuts them to what the client has asked for.
+fn merge(ticket: &Ticket, runs: impl IntoIterator<Item = (u64, bool)>) -> Vec<(u64, bool)> {
+    let max_runs = if ticket.flags & CMD_FLAG_REQ_ONE != 0 {
+        1
+    } else {
+        MAX_EXTENTS
+    };
+    let mut merged: Vec<(u64, bool)> = Vec::new();
+    let mut left_bytes = u64::from(ticket.length_bytes);
+    for (length_bytes, is_set) in runs {
+        let length_bytes = length_bytes.min(left_bytes);
+        left_bytes -= length_bytes;
+        if let Some(last) = merged.last_mut().filter(|last| last.1 == is_set) {
+            last.0 += length_bytes;
+        } else if length_bytes > 0 && merged.len() == max_runs {
+            break;
+        } else if length_bytes > 0 {
+            merged.push((length_bytes, is_set));
+        }
+    }
+    merged
+}
+
 fn returns_data(ticket: &Ticket) -> bool {
     matches!(ticket.kind, CMD_READ | CMD_BLOCK_STATUS)
 }
@@ -361,7 +414,11 @@ fn simple_header(output: &mut Output, ticket: &Ticket, error: u8) {
 }
 
 fn chunk_header(output: &mut Output, ticket: &Ticket, kind: u16, length: usize) {
-    begin_header(output, &CHUNK_START);
+    begin_chunk(output, &CHUNK_START, ticket, kind, length);
+}
+
+fn begin_chunk(output: &mut Output, start: &[u8], ticket: &Ticket, kind: u16, length: usize) {
+    begin_header(output, start);
     output.tail.put_u16(kind);
     output.tail.put_u64(ticket.cookie);
     output.tail.put_u32(length as u32);

@@ -73,4 +73,7 @@ pub const BASE_ALLOCATION: &[u8] = b"base:allocation";
 pub const STATE_HOLE: u32 = 1 << 0;
 pub const STATE_ZERO: u32 = 1 << 1;
 
+pub const DIRTY_BITMAP: &[u8] = b"qemu:dirty-bitmap:";
+pub const STATE_DIRTY: u32 = 1 << 0;
+
 pub const MAX_STRING_BYTES: usize = 4096;

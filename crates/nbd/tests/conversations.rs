@@ -4,7 +4,7 @@ use bytes::{Buf, Bytes};
 use rand::{Rng, SeedableRng};
 use stonework_nbd::wire::*;
 use stonework_nbd::{
-    Command, Connection, Event, Export, Extent, Failure, Ticket, TlsPolicy, Violation,
+    Command, Connection, DirtyBitmap, Event, Export, Extent, Failure, Ticket, TlsPolicy, Violation,
 };
 
 const SIZE_BYTES: u64 = 1 << 30;
@@ -149,7 +149,28 @@ fn a_bad_request_gets_its_error_and_the_stream_stays_in_step() {
         (CMD_WRITE, 0, 0, (32 << 20) + 512, Failure::Invalid),
         (CMD_WRITE, 0, 100, 512, Failure::Invalid),
         (CMD_WRITE, CMD_FLAG_NO_HOLE, 0, 512, Failure::Invalid),
+        (
+            CMD_WRITE_ZEROES,
+            CMD_FLAG_NO_HOLE | CMD_FLAG_FAST_ZERO,
+            0,
+            512,
+            Failure::NotSupported,
+        ),
         (CMD_WRITE_ZEROES, 0, SIZE_BYTES, 512, Failure::NoSpace),
+        (
+            CMD_WRITE_ZEROES,
+            CMD_FLAG_FAST_ZERO,
+            0,
+            4096,
+            Failure::NotSupported,
+        ),
+        (
+            CMD_WRITE_ZEROES,
+            CMD_FLAG_FAST_ZERO,
+            512,
+            64 << 10,
+            Failure::NotSupported,
+        ),
         (CMD_READ, 0, u64::MAX - 511, 1024, Failure::Invalid),
         (CMD_READ, 0, 0, 0, Failure::Invalid),
         (CMD_READ, 0, 0, 64 << 20, Failure::Invalid),
@@ -445,4 +466,66 @@ fn a_client_that_negotiates_and_never_reads_is_owed_little() {
         assert_eq!(client.send(&option_bytes(1000, b"")), None);
     }
     assert!(client.server.output_bytes() < 8 << 10);
+}
+
+#[test]
+fn a_status_for_allocation_and_a_bitmap_has_a_chunk_for_each() {
+    let bitmap = |(name, id): (&str, u64)| DirtyBitmap {
+        name: name.into(),
+        id,
+    };
+    let export = Export {
+        dirty_bitmaps: [("mon", 7), ("tue", 8)].map(bitmap).into(),
+        ..Export::new(SIZE_BYTES)
+    };
+    let mut client = Client::greeted(TlsPolicy::Off);
+    client.option(OPT_STRUCTURED_REPLY, b"");
+    let queries = [
+        BASE_ALLOCATION,
+        b"qemu:dirty-bitmap:sun",
+        b"qemu:dirty-bitmap:tue",
+    ];
+    let data = [
+        string(b"disk"),
+        vec![0, 0, 0, 3],
+        queries.map(string).concat(),
+    ];
+    assert_eq!(client.option(OPT_SET_META_CONTEXT, &data.concat()), []);
+    client.server.handle_lookup(Ok(export.clone()));
+    assert_eq!(
+        client.option_replies(),
+        [REP_META_CONTEXT, REP_META_CONTEXT, REP_ACK]
+    );
+    client.open(export);
+
+    let event = client.send(&request_bytes(CMD_BLOCK_STATUS, 0, 0, 4096));
+    let Some(Event::Request {
+        ticket,
+        command:
+            Command::DirtyStatus {
+                bitmap: 8,
+                with_allocation: true,
+                ..
+            },
+    }) = event
+    else {
+        panic!("{event:?}");
+    };
+    while client.server.send_byte_ahead() {}
+    let hole = Extent {
+        length_bytes: 8192,
+        allocated: false,
+    };
+    client
+        .server
+        .reply_dirty_status(ticket, [hole], [(512, true)]);
+
+    let mut reply = client.output();
+    let status = u32::from(REPLY_TYPE_BLOCK_STATUS);
+    for (flags_and_type, rest) in [(status, [1, 4096, 3]), (1 << 16 | status, [2, 512, 1])] {
+        let header = [STRUCTURED_REPLY_MAGIC, flags_and_type, !0, !0, 12];
+        assert_eq!(header.map(|_| reply.get_u32()), header);
+        assert_eq!(rest.map(|_| reply.get_u32()), rest);
+    }
+    assert!(reply.is_empty());
 }

@@ -1,4 +1,4 @@
-//! A host that begins handshakes with a busy server, and ends none (S8).
+//! A host that begins handshakes with a busy server, and ends none.
 //!
 //! The server's clock is simulated, so its turns are long however fast the machine is.
 
@@ -179,7 +179,7 @@ fn hosts_that_flood_from_32_addresses_keep_no_other_host_out() {
     });
 }
 
-/// N872. The same flood, but no address has enough handshakes to give way.
+/// The same flood, but no address has enough handshakes to give way.
 #[test]
 #[should_panic(expected = "the flood has filled the backlog")]
 fn hosts_that_flood_from_256_addresses_keep_no_other_host_out() {

@@ -12,6 +12,7 @@
 //! - [`Links`] is any number of non-blocking connections inside the caller's [`mio::Poll`], for the
 //!   data path.
 //! - [`Connection`] is one blocking connection, for calls to the manager.
+//! - [`Spinner`] keeps such a loop awake for input that is about to come.
 //! - [`tls`] has the rustls configurations that both use.
 //! - [`pem`] has a configuration with ordinary certificates, for the ports that outsiders reach.
 
@@ -33,6 +34,7 @@ mod record;
 mod resolver;
 mod socket;
 mod sources;
+mod spinner;
 #[cfg(test)]
 mod tests;
 pub mod tls;
@@ -45,6 +47,7 @@ pub use links::{Event, Links};
 pub use options::Options;
 pub use read_half::{ReadHalf, Scratch};
 pub use socket::raise_descriptor_limit;
+pub use spinner::Spinner;
 
 /// The bytes that give a frame's length.
 pub const LENGTH_BYTES: usize = 4;

@@ -20,8 +20,8 @@ const MIN_SHARED_BYTES: usize = 256;
 const MIN_DIRECT_BYTES: usize = 8 << 10;
 /// An empty queue keeps no more room than this.
 const KEPT_BYTES: usize = 4 << 10;
-/// The most system calls for one link in one flush.
-const MAX_WRITES_PER_FLUSH: usize = 4;
+/// The most that one link sends in one flush. Small requests on the thread's other links wait meanwhile.
+const MAX_FLUSH_BYTES: usize = 96 << 10;
 
 /// What a link has to send. Frames stay unencrypted until the socket has room, so a stalled peer
 /// costs no CPU.
@@ -89,28 +89,25 @@ impl Outbox {
         let Some(encrypter) = encrypter else {
             return Ok(true);
         };
-        for _ in 0..MAX_WRITES_PER_FLUSH {
-            let mut filled = 0;
-            while self.unencrypted_bytes > 0 && scratch.len() - filled >= MAX_ENCRYPTED_BYTES {
-                filled += self.encrypt_next(encrypter, &mut scratch[filled..])?;
-            }
-            if filled == 0 {
-                self.copied.shrink_to(KEPT_BYTES);
-                self.shared
-                    .shrink_to(KEPT_BYTES / size_of::<(usize, Bytes)>());
-                break;
-            }
-
-            let written = write(socket, &scratch[..filled])?;
-            if written > 0 {
-                self.progress_at = Some(now);
-            }
-            if written < filled {
-                self.encrypted = scratch[written..filled].to_vec();
-                return Ok(false);
-            }
+        let (mut filled, room) = (0, scratch.len().min(MAX_FLUSH_BYTES));
+        while self.unencrypted_bytes > 0 && room - filled >= MAX_ENCRYPTED_BYTES {
+            filled += self.encrypt_next(encrypter, &mut scratch[filled..])?;
         }
-        Ok(true)
+        if self.unencrypted_bytes == 0 {
+            self.copied.shrink_to(KEPT_BYTES);
+            self.shared
+                .shrink_to(KEPT_BYTES / size_of::<(usize, Bytes)>());
+        }
+        if filled == 0 {
+            return Ok(true);
+        }
+
+        let written = write(socket, &scratch[..filled])?;
+        if written > 0 {
+            self.progress_at = Some(now);
+        }
+        self.encrypted = scratch[written..filled].to_vec();
+        Ok(written == filled)
     }
 
     fn copy(&mut self, bytes: &[u8]) {

@@ -182,6 +182,27 @@ fn frames_of_every_size_arrive_in_order_under_the_senders_key() {
 }
 
 #[test]
+fn links_that_a_bounded_flush_has_left_out_cause_another_turn_and_then_go_first() {
+    let mut pair = Pair::new();
+    let Endpoint { address, key, .. } = pair.endpoint.clone();
+    let dialled = [(); 3].map(|()| pair.caller.connect(&address, &key));
+    pair.run_until(|pair| pair.at_caller.len() == dialled.len());
+
+    let (links, now) = (&mut pair.caller, Instant::now());
+    for expected in [dialled, dialled].concat() {
+        for link in dialled {
+            links.send(link, b"column", Bytes::new()).unwrap();
+        }
+        links.flush_about(1, now);
+
+        let is_written = |link: &LinkId| links.queued_bytes(*link) == 0;
+        let written = Vec::from_iter(dialled.into_iter().filter(is_written));
+        assert_eq!(written, [expected]);
+        assert!(links.poll_timeout().is_some_and(|due| due <= now));
+    }
+}
+
+#[test]
 fn links_that_are_read_on_another_thread_deliver_every_frame_in_order_and_then_end() {
     let mut pair = Pair::new();
     let sent = SIZES.map(pattern);

@@ -21,7 +21,7 @@ use rustls::{
     CertificateError, ClientConfig, CommonState, DigitallySignedStruct, ServerConfig,
     SignatureScheme,
 };
-use stonework_base::{NodeKey, PublicKey, VARIANT};
+use stonework_base::{NodeKey, PublicKey};
 
 use crate::Error;
 
@@ -103,8 +103,7 @@ impl Identity {
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
                 self.0.clone(),
             )));
-        // A crash-only build reaches no real node.
-        config.alpn_protocols = vec![format!("{protocol}{VARIANT}").into()];
+        config.alpn_protocols = vec![protocol.into()];
         config.resumption = Resumption::disabled();
         config.enable_secret_extraction = true;
         Arc::new(config)
@@ -118,9 +117,7 @@ impl Identity {
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(
                 self.0.clone(),
             )));
-        // The plain name lets the lab's tools manage a crash-only cluster. Its data protocol has
-        // another name anyway.
-        config.alpn_protocols = vec![format!("{protocol}{VARIANT}").into(), protocol.into()];
+        config.alpn_protocols = vec![protocol.into()];
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
         config.enable_secret_extraction = true;

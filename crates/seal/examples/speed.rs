@@ -1,119 +1,113 @@
-//! Prints what each call of the data path costs for one block, in nanoseconds.
+//! Prints what each call of the data path costs on one core, in microseconds.
 //!
 //!     cargo run --release -p stonework-seal --example speed
 
-use std::{hint::black_box, ops::Range, time::Instant};
+use std::hint::black_box;
+use std::time::Instant;
 
-use rand::Rng;
-use stonework_seal::{Code, Offer, Sealed, Wanted};
+use bytes::Bytes;
+use mimalloc::MiMalloc;
+use stonework_seal::*;
 
-/// The best of many short trials, since other work on the machine only ever adds time.
-fn measure_ns(blocks: usize, mut call: impl FnMut()) -> f64 {
-    const CALLS: usize = 20;
+/// The system's allocator gives a segment's columns back to the kernel, and faults them in again.
+#[global_allocator]
+static ALLOCATOR: MiMalloc = MiMalloc;
+
+/// Prints the best of many short trials, since other work on the machine only ever adds time.
+fn measure<T>(name: &str, bytes: usize, mut call: impl FnMut() -> T) {
+    let calls = ((1 << 20) / bytes.max(BLOCK_BYTES)).max(1);
     let trial = |_| {
         let start = Instant::now();
-        (0..CALLS).for_each(|_| call());
-        start.elapsed().as_nanos() as f64 / (CALLS * blocks) as f64
+        (0..calls).for_each(|_| drop(black_box(call())));
+        start.elapsed().as_secs_f64() * 1e6 / calls as f64
     };
-    (0..100).map(trial).fold(f64::INFINITY, f64::min)
+    let micros = (0..200).map(trial).fold(f64::INFINITY, f64::min);
+    println!(
+        "  {name:34}{micros:9.2} us{:7.1} GB/s",
+        bytes as f64 / micros / 1e3
+    );
 }
 
-/// For each block, what each server keeps. Those at `liars` spoil all but the first byte.
-fn kept(code: Code, sealed: &Sealed, liars: Range<usize>) -> Vec<Vec<Vec<u8>>> {
-    let whole_len = sealed.pieces[0].len() / sealed.digests.len();
-    let keep = |block: usize, at: usize| {
-        let mut piece = code.cut(
-            at as u8,
-            &sealed.pieces[at][block * whole_len..][..whole_len],
-            <[u8]>::to_vec,
+fn entries(code: LogCode, data: &[u8]) {
+    println!("{0}+{0}", code.data());
+    for bytes in [BLOCK_BYTES + 32, 64 << 10] {
+        let payload = [&data[..bytes]];
+        let (seal, fragments) = EntrySeal::new(code, &payload);
+        measure(&format!("seal an entry of {bytes} bytes"), bytes, || {
+            EntrySeal::new(code, &payload)
+        });
+        measure("check a fragment of it", fragments[5].len(), || {
+            seal.check(code, 5, fragments[5].clone()).unwrap()
+        });
+    }
+}
+
+fn segments(code: Code, data: &[Bytes; 1]) {
+    let shape = Shape::new(code, MAX_PART_ROWS, MAX_SEGMENT_BLOCKS).unwrap();
+    let sealed = SealedSegment::new(b"name", shape, data);
+    let check = |at: u8| {
+        sealed.columns[usize::from(at)]
+            .check(b"name", shape, at)
+            .unwrap()
+    };
+    let images = (0..code.width() as u8).map(|at| check(at).parts.remove(0));
+    let images: Vec<_> = images.collect();
+    let part = Part {
+        descriptor: sealed.descriptor,
+        shape,
+        number: 0,
+    };
+
+    let serve = |column: u8, count: usize| {
+        let (image, rows) = (&images[usize::from(column)], Rows::first(count));
+        let (proof, leaves) = (
+            prove(&image.proof, rows).unwrap(),
+            image.leaves.slice(..count * BLOCK_BYTES),
         );
-        piece[1..]
-            .iter_mut()
-            .for_each(|byte| *byte ^= u8::from(liars.contains(&at)));
-        piece
-    };
-    (0..sealed.digests.len())
-        .map(|block| (0..code.width()).map(|at| keep(block, at)).collect())
-        .collect()
-}
-
-fn offers(kept: &[Vec<Vec<u8>>], positions: Range<usize>) -> Vec<Vec<Offer<'_>>> {
-    let offers = kept.iter().map(|pieces| {
-        positions.clone().map(|at| Offer {
-            position: at as u8,
-            piece: &pieces[at],
-        })
-    });
-    offers.map(Iterator::collect).collect()
-}
-
-fn print_row(code: Code, block_len: usize, count: usize) {
-    let mut blocks = vec![0; block_len * count];
-    rand::rng().fill(&mut blocks[..]);
-    let sealed = code.seal(block_len, &blocks);
-    let data = code.data();
-    let width = code.width();
-    let faults = code.faults();
-    let mut row = vec![
-        measure_ns(count, || drop(black_box(code.seal(block_len, &blocks)))),
-        measure_ns(count, || {
-            code.check(block_len, data as u8, &sealed.digests, &sealed.pieces[data])
+        move || {
+            part.check_leaves(column, rows, &proof, leaves.clone())
                 .unwrap()
-        }),
-        measure_ns(count, || {
-            let wholes = sealed.pieces[width - 1].chunks(code.whole_piece_len(block_len));
-            wholes.for_each(|whole| code.cut(width as u8 - 1, whole, |piece| _ = black_box(piece)));
-        }),
-    ];
-    let honest = kept(code, &sealed, 0..0);
-    let spoiled = kept(code, &sealed, data - faults..data);
-    for (kept, positions) in [
-        (&honest, 0..data),
-        (&honest, width - data..width),
-        (&spoiled, 0..width),
-    ] {
-        let offers = offers(kept, positions);
-        let wanted: Vec<_> = sealed
-            .digests
-            .iter()
-            .zip(&offers)
-            .map(|(&digest, offers)| Wanted { digest, offers })
-            .collect();
-        row.push(measure_ns(count, || {
-            assert!(code.recover(block_len, &wanted, &mut blocks)[0].recovered)
-        }));
-    }
-    for positions in [0..data + faults, faults..width] {
-        let offers = offers(&honest, positions);
-        row.push(measure_ns(count, || {
-            assert!(
-                offers
-                    .iter()
-                    .zip(blocks.chunks_mut(block_len))
-                    .all(|(offers, block)| code.decode_unanimous(offers, block))
-            );
-        }));
-    }
-    let cells: String = row.iter().map(|ns| format!(" {ns:.0} |")).collect();
-    println!("| {code} | {} KiB | {count} |{cells}", block_len >> 10);
+        }
+    };
+    let others = 1..=code.data() as u8;
+    let row: Vec<_> = others.clone().map(|column| serve(column, 1)()).collect();
+    let rebuild = || {
+        let offer = |at: u8| {
+            part.check_image(at, images[usize::from(at)].clone())
+                .unwrap()
+        };
+        let offers: Vec<_> = others.clone().map(offer).collect();
+        part.recover(&offers).unwrap().image(0)
+    };
+
+    println!(
+        "{code}: {} bytes of evidence, {} of stored proof, {} for one leaf",
+        sealed.columns[0].evidence.len(),
+        images[0].proof.len(),
+        prove(&images[0].proof, Rows(1)).unwrap().len(),
+    );
+    measure("seal 4 MiB", data[0].len(), || {
+        SealedSegment::new(b"name", shape, data)
+    });
+    measure("check a column", sealed.columns[0].leaves.len(), || {
+        check(5)
+    });
+    measure("prove a leaf", BLOCK_BYTES, || {
+        prove(&images[0].proof, Rows(1))
+    });
+    measure("check a leaf", BLOCK_BYTES, serve(0, 1));
+    measure("check 16 leaves", 16 * BLOCK_BYTES, serve(0, 16));
+    measure("decode a leaf", BLOCK_BYTES, || {
+        part.decode(0, &row).unwrap()
+    });
+    measure("check m images and rebuild one", 16 * BLOCK_BYTES, rebuild);
 }
 
 fn main() {
-    println!(
-        "| code | block | run | seal | check | cut | recover | the same, 2f lost | f lie | \
-         unanimous | the same, f lost |"
-    );
-    println!("|---|---|---|---|---|---|---|---|---|---|---|");
-    for code in [Code::ALL[0], Code::ALL[2]] {
-        for (block_len, count) in [
-            (4096, 1),
-            (4096, 4),
-            (4096, 16),
-            (16384, 1),
-            (65536, 1),
-            (65536, 16),
-        ] {
-            print_row(code, block_len, count);
-        }
-    }
+    let mut data = vec![0; MAX_SEGMENT_BLOCKS * BLOCK_BYTES];
+    blake3::Hasher::new().finalize_xof().fill(&mut data);
+    let data = [Bytes::from(data)];
+    entries(Code::ALL[0].log(), &data[0]);
+    entries(Code::ALL[3].log(), &data[0]);
+    Code::ALL.into_iter().for_each(|code| segments(code, &data));
 }

@@ -14,7 +14,7 @@ pub(crate) const SYMBOL_LEN: usize = 16;
 pub(crate) const DOT_IDENTITY: Symbol = 0xc2 << 120 | 1;
 
 /// Reads the symbols of `bytes`.
-pub(crate) fn symbols(bytes: &[u8]) -> impl Iterator<Item = Symbol> {
+pub(crate) fn symbols(bytes: &[u8]) -> impl ExactSizeIterator<Item = Symbol> {
     bytes
         .as_chunks()
         .0
@@ -41,6 +41,15 @@ pub(crate) fn exponent(row: usize, column: usize) -> u32 {
 pub(crate) fn polyval(point: Symbol, bytes: &[u8]) -> Symbol {
     let mut state = Polyval::new_with_init_block(&point.to_le_bytes().into(), 0);
     state.update_padded(bytes);
+    Symbol::from_le_bytes(state.finalize().into())
+}
+
+/// POLYVAL of some bytes whose POLYVAL is `so_far`, followed by the symbols of `rest`.
+pub(crate) fn resume_polyval(point: Symbol, so_far: Symbol, rest: &[u8]) -> Symbol {
+    let (first, rest) = rest.split_first_chunk().expect("the rest has a symbol");
+    let mut state = Polyval::new_with_init_block(&point.to_le_bytes().into(), 0);
+    state.update_padded(&(so_far ^ Symbol::from_le_bytes(*first)).to_le_bytes());
+    state.update_padded(rest);
     Symbol::from_le_bytes(state.finalize().into())
 }
 

@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use stonework_control::message::MAX_ACCUSATIONS;
+use stonework_map::{Accusation, Misbehaviour, Suspect};
 use stonework_observe::MisbehaviourCounts;
-use stonework_protocol::{Accusation, Misbehaviour, Suspect};
 
 /// The limit on the entries against callers. Servers are few, so entries against them always find
 /// room.
@@ -136,7 +136,6 @@ fn log(accusation: &Accusation, times: u64) {
 #[cfg(test)]
 mod tests {
     use stonework_map::{PublicKey, ServerId};
-    use stonework_protocol::Misbehaviour;
 
     use super::*;
 

@@ -7,18 +7,16 @@
 //! **Rule.** A link that has had enough is *paused*: its socket is not read, so a flood waits in
 //! its sender's memory and not in the server's. There are two limits.
 //!
-//! - **Memory.** A link is *charged* for each request, from its arrival until everything that the
-//!   store had been given by then is durable. It is also charged for each response until the kernel
+//! - **Memory.** A link is *charged* for each request, from its arrival until the member has
+//!   answered it. It is also charged for each response until the kernel
 //!   takes it. A link is paused while its charges are at its limit.
 //! - **Time.** Each key has a *share* of every turn, however many links it has. Once the key has
 //!   used its share, its links are *deferred* to the next turn.
 //!
-//! Keys cost nothing to make. So all *unknown peers*, whose keys belong to no member and have shown
-//! no good grant, count as one key for both limits. A link stops being one of them as soon as it
-//! has shown a grant.
+//! Keys cost nothing to make. So all *unknown peers*, whose keys no record here names, count as one
+//! key for both limits. A link stops being one of them as soon as it has shown such a record.
 //!
-//! **Invariant.** Every charge ends. The charge for a request does not wait for a response, because
-//! the member may drop the request.
+//! **Invariant.** Every charge ends, because the member answers every request.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, HashMap, VecDeque};
@@ -27,11 +25,9 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
-use stonework_map::PublicKey;
+use stonework_map::{BLOCK_BYTES, PublicKey, SLOT_BYTES};
 use stonework_net::{LinkId, Links};
-use stonework_protocol::member::CheckedPieces;
-use stonework_protocol::storage::Sequence;
-use stonework_protocol::wire::RequestBody;
+use stonework_wire::{Ask, Body, MAX_MESSAGE_BYTES, Named};
 
 use crate::config::{Limits, seconds};
 
@@ -44,40 +40,43 @@ const OVERLOADED_LINK_BYTES: usize = 64 << 10;
 /// A stalled link with fewer unread bytes than this has probably lost its peer, and is no flood.
 const FLOOD_BYTES: usize = 1 << 20;
 
-/// The memory or the work that a request may cause, in bytes. The block size is not known here, so
-/// the estimate errs on the high side.
-pub(crate) fn cost_bytes(body: &RequestBody, frame_bytes: usize) -> usize {
+/// An unknown peer's longest frame, which has room for any column with its records.
+const UNKNOWN_PEER_FRAME_BYTES: usize = 2 << 20;
+const MAX_LONG_FRAMES_PER_KEY: usize = 8;
+
+/// The memory or the work that a request may cause, in bytes.
+pub(crate) fn cost_bytes(body: &Body, frame_bytes: usize) -> usize {
     const SMALL_BYTES: usize = 1 << 10;
-    const PIECE_BYTES: usize = 17 << 10;
-    const LARGE_BYTES: usize = 320 << 10;
 
     let caused = match body {
-        RequestBody::Read {
-            run,
-            with_pieces: true,
+        Body::Show | Body::Append { .. } | Body::Confirm { .. } | Body::Put { .. } => SMALL_BYTES,
+        // All the leaves between the first and the last are read.
+        Body::Get { rows, .. } => {
+            let (first, last) = (rows.iter().next(), rows.iter().last());
+            (usize::from(last.unwrap_or(0) - first.unwrap_or(0)) + 2) * BLOCK_BYTES
         }
-        | RequestBody::SparedRead {
-            run,
-            with_pieces: true,
-            ..
-        } => PIECE_BYTES * usize::from(run.count),
-        RequestBody::Read { run, .. } | RequestBody::SparedRead { run, .. } => {
-            SMALL_BYTES * usize::from(run.count)
-        }
-        RequestBody::Fetch { wanted, .. } => PIECE_BYTES * wanted.len(),
-        RequestBody::Prepare { version, .. } | RequestBody::Commit { version, .. } => {
-            SMALL_BYTES * version.digests.len()
-        }
-        RequestBody::Vouch { version, .. } => PIECE_BYTES * version.digests.len(),
-        RequestBody::Authorize(_)
-        | RequestBody::Scan { .. }
-        | RequestBody::ListPending { .. }
-        | RequestBody::ListAbandoned { .. }
-        | RequestBody::AnnounceIncarnation { .. }
-        | RequestBody::ListDigests { .. }
-        | RequestBody::ListVersions { .. } => LARGE_BYTES,
+        Body::GetPart { .. }
+        | Body::GetNode { .. }
+        | Body::Propose(_)
+        | Body::Promise { .. }
+        | Body::DropEntries { .. }
+        | Body::FreeLitter { .. }
+        | Body::Records => SLOT_BYTES as usize,
+        Body::Shared { ask, .. } => match ask {
+            Ask::Time | Ask::Store { .. } | Ask::Collect(_) => SMALL_BYTES,
+            Ask::Highest { sectors, .. } => {
+                let sectors = sectors
+                    .end
+                    .saturating_sub(sectors.start)
+                    .min(Ask::MAX_RUNS as u64);
+                Ask::max_enclosed_bytes(sectors) + sectors as usize * size_of::<Named>()
+            }
+            Ask::Fetch(_) => SLOT_BYTES as usize,
+        },
+        Body::Fetch { .. } => 700 << 10,
+        Body::List { .. } | Body::Amend { .. } => MAX_MESSAGE_BYTES / 2,
     };
-    frame_bytes + caused.clamp(SMALL_BYTES, LARGE_BYTES)
+    frame_bytes + caused
 }
 
 /// What all the links of one key use together, or those of all unknown peers.
@@ -121,13 +120,11 @@ struct UnknownPeer {
 /// One link's charges.
 struct LinkAccount {
     key: PublicKey,
-    /// The charges for its requests that are queued, being served, or waiting for a sync.
+    /// The charges for its requests that have not been answered.
     request_bytes: usize,
     /// The size of the responses in the link's queue, as last seen.
     response_bytes: usize,
     key_usage: Rc<KeyUsage>,
-    /// A receive worker's proofs for the Prepares that the link has yet to deliver.
-    checked: VecDeque<CheckedPieces>,
     /// Whether the link's charges are at its limit.
     paused: bool,
     /// Whether the link is in [`AdmissionControl::watched`].
@@ -168,14 +165,8 @@ pub(crate) struct AdmissionControl {
     /// The links that [`AdmissionControl::settle`] has to look at: those that were active in this
     /// turn, are paused, or have responses queued.
     watched: Vec<LinkId>,
-    /// The charges for the requests that the member was given in this turn.
-    started: Vec<(LinkId, usize)>,
-    /// The charges that end when the store is durable up to a sequence number, in order.
-    unsynced: VecDeque<(Sequence, LinkId, usize)>,
     /// The sum of all charges.
     total_bytes: usize,
-    /// The part of the total that is for requests, and not for responses.
-    request_bytes: usize,
     /// The links whose key has used its share of this turn, in the order in which they will resume.
     deferred: Vec<LinkId>,
     turn: u64,
@@ -190,17 +181,14 @@ impl AdmissionControl {
             unknown_peers: BTreeMap::new(),
             all_unknown_peers: Rc::default(),
             watched: Vec::new(),
-            started: Vec::new(),
-            unsynced: VecDeque::new(),
             total_bytes: 0,
-            request_bytes: 0,
             deferred: Vec::new(),
             turn: 0,
         }
     }
 
     /// Opens an account for a link, and closes any link that must make way for it. `knows` says
-    /// whether a key belongs to a member or has shown a grant.
+    /// whether a record here names a key.
     pub(crate) fn admit(
         &mut self,
         (link, key): (LinkId, PublicKey),
@@ -212,6 +200,7 @@ impl AdmissionControl {
         let key_usage = if knows(&key) {
             self.usage_of_key(&key)
         } else {
+            links.limit_frames(link, UNKNOWN_PEER_FRAME_BYTES);
             self.unknown_peers.insert(
                 link,
                 UnknownPeer {
@@ -235,7 +224,6 @@ impl AdmissionControl {
             request_bytes: 0,
             response_bytes: 0,
             key_usage,
-            checked: VecDeque::new(),
             paused: false,
             watched: false,
         };
@@ -283,18 +271,12 @@ impl AdmissionControl {
         self.accounts.get(&link).map(|account| account.key)
     }
 
-    /// Whether the link's charges have reached its limit.
-    pub(crate) fn is_paused(&self, link: LinkId) -> bool {
-        self.accounts
-            .get(&link)
-            .is_some_and(|account| account.paused)
-    }
-
-    /// Whether the link's key belongs to no member and has shown no grant. If the key has become
+    /// Whether no record here names the link's key. If the key has become
     /// known, this also moves the link's charges from the unknown peers to that key.
     pub(crate) fn is_unknown_peer(
         &mut self,
         link: LinkId,
+        links: &mut Links,
         knows: impl FnOnce(&PublicKey) -> bool,
     ) -> bool {
         if !self.unknown_peers.contains_key(&link) {
@@ -307,6 +289,7 @@ impl AdmissionControl {
 
         let key_usage = self.usage_of_key(&key);
         self.unknown_peers.remove(&link);
+        links.limit_frames(link, MAX_MESSAGE_BYTES);
         let account = self
             .accounts
             .get_mut(&link)
@@ -316,13 +299,6 @@ impl AdmissionControl {
         key_usage.bytes.update(|sum| sum + bytes);
         account.key_usage = key_usage;
         false
-    }
-
-    /// Closes every link of a key.
-    pub(crate) fn close_key(&mut self, key: &PublicKey, links: &mut Links) {
-        for link in self.by_key.get(key).cloned().unwrap_or_default() {
-            self.close(link, links);
-        }
     }
 
     pub(crate) fn close(&mut self, link: LinkId, links: &mut Links) {
@@ -344,25 +320,27 @@ impl AdmissionControl {
         }
     }
 
-    /// Keeps a receive worker's proofs until the link delivers their Prepares.
-    pub(crate) fn keep_checked(&mut self, link: LinkId, checked: VecDeque<CheckedPieces>) {
-        if let Some(account) = self.accounts.get_mut(&link) {
-            account.checked = checked;
+    /// A frame is charged only once it has wholly come. So this closes a link that is in the middle of one
+    /// that is longer than any column, if too many of its key's are.
+    pub(crate) fn limit_long_frames(&mut self, link: LinkId, links: &mut Links) {
+        let is_long = |link: &&LinkId| links.reserved_bytes(**link) > UNKNOWN_PEER_FRAME_BYTES;
+        if is_long(&&link)
+            && let Some(key) = self.key(link)
+            && self.by_key[&key].iter().filter(is_long).count() > MAX_LONG_FRAMES_PER_KEY
+        {
+            self.close(link, links);
         }
     }
 
-    /// The proof for these pieces, if a receive worker has made one.
-    pub(crate) fn take_checked(&mut self, link: LinkId, pieces: &[u8]) -> Option<CheckedPieces> {
-        self.accounts
-            .get_mut(&link)?
-            .checked
-            .pop_front_if(|checked| checked.is_of(pieces))
+    pub(crate) fn close_links_of(&mut self, key: &PublicKey, links: &mut Links) {
+        while let Some(&link) = self.by_key.get(key).and_then(VecDeque::front) {
+            self.close(link, links);
+        }
     }
 
-    /// Charges for a request that has arrived. [`start`](Self::start) must follow, now or later.
+    /// Charges for a request that has arrived. [`discharge`](Self::discharge) must follow.
     pub(crate) fn charge(&mut self, link: LinkId, bytes: usize, links: &mut Links) {
         self.total_bytes += bytes;
-        self.request_bytes += bytes;
         let limits = self.limits;
         let total_bytes = self.total_bytes;
         let Some(account) = self.watch(link) else {
@@ -375,12 +353,11 @@ impl AdmissionControl {
         }
     }
 
-    /// Notes that a request that was charged for has been given to the member, or has left for a
-    /// queue with a budget of its own. Its charge ends with the next sync.
-    pub(crate) fn start(&mut self, link: LinkId, bytes: usize) {
-        match self.started.last_mut() {
-            Some((last, sum)) if *last == link => *sum += bytes,
-            _ => self.started.push((link, bytes)),
+    /// Ends the charge for a request. Its response, which is about to be queued, is charged instead.
+    pub(crate) fn discharge(&mut self, link: LinkId, bytes: usize) {
+        self.total_bytes -= bytes;
+        if let Some(account) = self.watch(link) {
+            account.set_bytes(account.request_bytes - bytes, account.response_bytes);
         }
     }
 
@@ -418,24 +395,8 @@ impl AdmissionControl {
         }
     }
 
-    /// The charges for all requests that have arrived and are not done.
-    pub(crate) fn request_bytes(&self) -> usize {
-        self.request_bytes
-    }
-
-    /// Whether some key has used its share of this turn.
-    pub(crate) fn is_any_deferred(&self) -> bool {
-        !self.deferred.is_empty()
-    }
-
-    /// Notes that a response has been queued on a link.
-    pub(crate) fn note_response(&mut self, link: LinkId) {
-        self.watch(link);
-    }
-
-    /// Ends a turn, after the links have been flushed. It lifts the charges that are over, and
-    /// resumes the links that may be read again.
-    pub(crate) fn settle(&mut self, written: Sequence, durable: Sequence, links: &mut Links) {
+    /// Ends a turn, after the links have been flushed. It resumes the links that may be read again.
+    pub(crate) fn settle(&mut self, links: &mut Links) {
         self.turn += 1;
         for link in self.deferred.drain(..) {
             links.set_paused(
@@ -445,24 +406,6 @@ impl AdmissionControl {
                     .is_some_and(|account| account.paused),
             );
         }
-
-        // The requests of this turn are charged until all that the store has been given is durable.
-        self.unsynced.extend(
-            self.started
-                .drain(..)
-                .map(|(link, bytes)| (written, link, bytes)),
-        );
-        while let Some((_, link, bytes)) = self
-            .unsynced
-            .pop_front_if(|(sequence, ..)| *sequence <= durable)
-        {
-            self.total_bytes -= bytes;
-            self.request_bytes -= bytes;
-            if let Some(account) = self.accounts.get_mut(&link) {
-                account.set_bytes(account.request_bytes - bytes, account.response_bytes);
-            }
-        }
-        debug_assert!(self.request_bytes <= self.total_bytes);
 
         // Responses are charged for as long as they are in their link's queue.
         self.watched.retain(|&link| {
@@ -533,7 +476,7 @@ impl AdmissionControl {
         links: &mut Links,
         knows: impl Fn(&PublicKey) -> bool,
     ) {
-        if self.is_unknown_peer(link, knows) {
+        if self.is_unknown_peer(link, links, knows) {
             self.close(link, links);
         }
     }
@@ -562,7 +505,7 @@ mod tests {
         Links::new(poll.registry(), &key, Options::new("test", 1)).unwrap()
     }
 
-    /// Sends requests on a link, one in each turn and none of them synced, until it is no longer
+    /// Sends requests on a link, one in each turn and none of them answered, until it is no longer
     /// read.
     fn flood(admission: &mut AdmissionControl, links: &mut Links, link: u64, key: u8) -> usize {
         let link = LinkId(link);
@@ -575,8 +518,7 @@ mod tests {
         );
         while !admission.accounts[&link].paused {
             admission.charge(link, REQUEST_BYTES, links);
-            admission.start(link, REQUEST_BYTES);
-            admission.settle(1, 0, links);
+            admission.settle(links);
         }
         admission.accounts[&link].request_bytes
     }
@@ -599,13 +541,13 @@ mod tests {
             .into_iter()
             .for_each(|link| admission.spend(LinkId(link), TURN_TIME / 2, 0, links));
         assert_eq!(admission.deferred, [2, 0, 1].map(LinkId));
-        admission.settle(0, 0, links);
+        admission.settle(links);
         admission.spend(LinkId(3), TURN_TIME / 2, 0, links);
         assert_eq!(admission.deferred, []);
     }
 
     #[test]
-    fn all_unknown_peers_have_one_share_and_one_budget_until_they_show_a_grant() {
+    fn all_unknown_peers_have_one_share_and_one_budget_until_they_show_a_record() {
         let poll = mio::Poll::new().unwrap();
         let links = &mut links(&poll);
         let mut admission = AdmissionControl::new(Limits::default());
@@ -619,7 +561,7 @@ mod tests {
             );
             admission.charge(LinkId(key.into()), REQUEST_BYTES, links);
         }
-        assert!(!admission.is_unknown_peer(LinkId(3), |_| true));
+        assert!(!admission.is_unknown_peer(LinkId(3), links, |_| true));
         assert_eq!(admission.all_unknown_peers.bytes.get(), 3 * REQUEST_BYTES);
 
         [0, 3, 1]
@@ -660,20 +602,25 @@ mod tests {
     }
 
     #[test]
-    fn a_flood_on_many_links_slows_only_its_own_key_and_its_charges_end_with_the_sync() {
+    fn a_flood_on_many_links_slows_only_its_own_key_and_its_charges_end_with_the_answers() {
         let poll = mio::Poll::new().unwrap();
         let limits = Limits::default();
         let links = &mut links(&poll);
         let mut admission = AdmissionControl::new(limits);
-        let taken: usize = (0..100)
+        let mut charges: Vec<_> = (0..100)
             .map(|link| flood(&mut admission, links, link, 1))
-            .sum();
+            .collect();
+        let taken: usize = charges.iter().sum();
         assert!(taken <= limits.total_bytes / 4 + 100 * REQUEST_BYTES);
         assert_eq!(flood(&mut admission, links, 100, 2), limits.link_bytes);
 
         (0..50).for_each(|link| admission.close(LinkId(link), links));
         assert_eq!(admission.total_bytes, taken + limits.link_bytes);
-        admission.settle(1, 1, links);
+        charges.push(limits.link_bytes);
+        for (link, bytes) in (0..).zip(charges) {
+            admission.discharge(LinkId(link), bytes);
+        }
+        admission.settle(links);
         assert_eq!(admission.total_bytes, 0);
         assert!(
             admission

@@ -4,12 +4,14 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use stonework_control::{ConfigError, ManagerAddress, beside, has_port, read_toml};
-use stonework_protocol::member::Settings;
+use serde::{Deserialize, Deserializer, Serialize};
+use stonework_control::{ConfigError, ManagerAddress, beside, has_port, read_toml, units};
 use stonework_store::Options;
 
 use crate::error::Error;
+
+/// The smallest journal, and room for a hundred parts.
+const MIN_CAPACITY_BYTES: u64 = 16 << 20;
 
 /// A server's configuration. Its name and its failure domain are given to the manager, when it is
 /// added.
@@ -48,12 +50,19 @@ pub struct Config {
     /// The `[store]` table.
     #[serde(default, skip_serializing_if = "is_default")]
     pub store: StoreConfig,
-    /// The `[protocol]` table.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub protocol: ProtocolConfig,
+    /// The `[protocol]` table is obsolete, and a file that has one is refused.
+    #[doc(hidden)]
+    #[serde(default, skip_serializing, deserialize_with = "refuse_protocol")]
+    pub protocol: (),
     /// The `[limits]` table.
     #[serde(default, skip_serializing_if = "is_default")]
     pub limits: Limits,
+}
+
+fn refuse_protocol<'de, D: Deserializer<'de>>(_: D) -> Result<(), D::Error> {
+    Err(serde::de::Error::custom(
+        "the [protocol] table is obsolete, since the manager now gives each volume its quotas; remove it",
+    ))
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -77,7 +86,7 @@ impl Config {
             mount_point: None,
             manager,
             store: StoreConfig::default(),
-            protocol: ProtocolConfig::default(),
+            protocol: (),
             limits: Limits::default(),
         }
     }
@@ -95,7 +104,8 @@ impl Config {
         })
     }
 
-    pub(crate) fn check(&self) -> Result<(), Error> {
+    /// Refuses settings with which the node would not start.
+    pub fn check(&self) -> Result<(), Error> {
         let refuse = |problem: String, hint| Err(Error::Config { problem, hint });
         match &self.advertise {
             Some(address) if !has_port(address) => {
@@ -125,22 +135,24 @@ impl Config {
             );
         }
 
-        let protocol = &self.protocol;
+        if let Some(bytes) = self
+            .store
+            .capacity_bytes
+            .filter(|&bytes| bytes < MIN_CAPACITY_BYTES)
+        {
+            return refuse(
+                format!(
+                    "`store.capacity_bytes` is {bytes}, which leaves too little beside the journal"
+                ),
+                "raise it to 134217728 (128 MiB) or more, or leave it out to use the whole disk",
+            );
+        }
+
         let limits = &self.limits;
         let positive = [
             (
                 "store.scrub_every_seconds",
                 self.store.scrub_every_seconds.into(),
-            ),
-            ("protocol.quota_bytes", protocol.quota_bytes),
-            ("protocol.total_pending_bytes", protocol.total_pending_bytes),
-            (
-                "protocol.abandoned_after_seconds",
-                protocol.abandoned_after_seconds.into(),
-            ),
-            (
-                "protocol.compare_every_seconds",
-                protocol.compare_every_seconds.into(),
             ),
             ("limits.link_bytes", limits.link_bytes as u64),
             ("limits.total_bytes", limits.total_bytes as u64),
@@ -170,10 +182,14 @@ impl Config {
 pub struct StoreConfig {
     /// The most that the store may take of its file system. By default, all of it.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "units::bytes")]
     pub capacity_bytes: Option<u64>,
-    /// The most memory for cached fragments and records.
+    /// The most memory for cached proofs. A small read takes one disk operation if its part's
+    /// proof is cached, and two if not.
+    #[serde(deserialize_with = "units::bytes")]
     pub cache_bytes: u64,
     /// The time over which the scrub in the background reads everything.
+    #[serde(deserialize_with = "units::seconds")]
     pub scrub_every_seconds: u32,
 }
 
@@ -209,81 +225,48 @@ impl StoreConfig {
     }
 }
 
-/// The protocol's limits and intervals. None of them affects what a response says. The manager sets
-/// the throttle on rebuilding.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields, default)]
-pub struct ProtocolConfig {
-    /// The uncommitted bytes that one client may have here on one volume. All of its clients
-    /// together may have twice that.
-    pub quota_bytes: u64,
-    /// The uncommitted bytes of all volumes together.
-    pub total_pending_bytes: u64,
-    /// The bytes of overwritten versions kept for one volume's readers.
-    pub recent_bytes: u64,
-    /// The age at which an uncommitted write counts as abandoned.
-    pub abandoned_after_seconds: u32,
-    /// The pause between cycles of anti-entropy, when nothing calls for one. It grows with the
-    /// number of extents beyond 100,000.
-    pub compare_every_seconds: u32,
-}
-
-impl Default for ProtocolConfig {
-    fn default() -> Self {
-        let settings = Settings::default();
-        Self {
-            quota_bytes: settings.quota_bytes,
-            total_pending_bytes: settings.total_pending_bytes,
-            recent_bytes: settings.recent_bytes,
-            abandoned_after_seconds: settings.abandoned_after.as_secs() as u32,
-            compare_every_seconds: settings.anti_entropy_interval.as_secs() as u32,
-        }
-    }
-}
-
-impl ProtocolConfig {
-    pub(crate) fn settings(&self) -> Settings {
-        Settings {
-            quota_bytes: self.quota_bytes,
-            total_pending_bytes: self.total_pending_bytes,
-            recent_bytes: self.recent_bytes,
-            abandoned_after: seconds(self.abandoned_after_seconds),
-            anti_entropy_interval: seconds(self.compare_every_seconds),
-            ..Settings::default()
-        }
-    }
-}
-
 /// What callers may take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Limits {
     /// A link is not read while its requests in progress and its unread responses take this much
     /// memory.
+    #[serde(deserialize_with = "units::bytes")]
     pub link_bytes: usize,
     /// While all links together take this much, or one key's a quarter of it, each of them may have
     /// only one large request in progress.
+    #[serde(deserialize_with = "units::bytes")]
     pub total_bytes: usize,
-    /// The most memory for writes that wait while the store is congested. One key may take half of
-    /// it.
+    /// The most memory for requests that wait while the store is busy. A key may take only as much
+    /// as it leaves free. More are refused, and their senders try again.
+    #[serde(deserialize_with = "units::bytes")]
     pub waiting_write_bytes: usize,
     /// A key's oldest link is closed when it has more than this many.
     pub links_per_key: usize,
-    /// The most links of unknown peers, whose keys belong to no member and have shown no grant. The
+    /// The most links of unknown peers, whose keys no record here names. The
     /// oldest link from the address that has the most makes way for a new one.
     pub strangers: usize,
     /// How long the link of an unknown peer may stay.
+    #[serde(deserialize_with = "units::seconds")]
     pub stranger_seconds: u32,
     /// A link that reads none of its responses for this long is closed.
+    #[serde(deserialize_with = "units::seconds")]
     pub unread_seconds: u32,
-    /// The most threads that serve. All but the first only take in large writes, when several links
-    /// send them at once.
+    /// The most threads that serve. All but the first only check and rebuild columns.
     pub threads: usize,
-    /// Whether busy volumes are asked to send less while the server has no room and several volumes
-    /// use it.
+    /// Whether a busy host's reads and writes of segments wait for their turn, so that they do not
+    /// queue at the disk ahead of quiet ones'.
     pub ease_loud_volumes: bool,
-    /// The server has no room when a long queue delays requests by more than this, on average.
-    pub max_queue_delay_microseconds: u32,
+    /// It is obsolete, and a file that has it is refused.
+    #[doc(hidden)]
+    #[serde(skip_serializing, deserialize_with = "refuse_queue_delay")]
+    pub max_queue_delay_microseconds: (),
+}
+
+fn refuse_queue_delay<'de, D: Deserializer<'de>>(_: D) -> Result<(), D::Error> {
+    Err(serde::de::Error::custom(
+        "`limits.max_queue_delay_microseconds` is obsolete, since hosts and volumes now take turns whatever the delay; remove it",
+    ))
 }
 
 impl Default for Limits {
@@ -298,7 +281,7 @@ impl Default for Limits {
             unread_seconds: 10,
             threads: 4,
             ease_loud_volumes: true,
-            max_queue_delay_microseconds: 2000,
+            max_queue_delay_microseconds: (),
         }
     }
 }

@@ -22,7 +22,6 @@ pub enum Error {
         /// What to do.
         hint: &'static str,
     },
-    /// Its port cannot be had.
     #[error(
         "cannot listen on {address}: {cause}\n\
          hint: stop the process that uses this port, or change `listen`"

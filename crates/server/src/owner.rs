@@ -2,8 +2,8 @@
 //!
 //! Three mistakes would go unnoticed by the protocol. A member gives up the data of every group
 //! that does not name its key, so a server that is started on its neighbour's disk would empty it.
-//! Volumes are numbered from 1 in every cluster, so a disk from another cluster would serve that
-//! cluster's data to this one's tenants. And a missing directory counts as an empty disk, so a disk
+//! A disk from another cluster has records that this cluster's manager never signed, and would be
+//! emptied too. And a missing directory counts as an empty disk, so a disk
 //! that is not mounted would be rebuilt onto the file system beneath its mount point.
 //!
 //! So the first start marks the directory with the server's key and the manager's, and the store is

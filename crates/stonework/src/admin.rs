@@ -44,11 +44,14 @@ impl Admin {
     }
 
     pub fn load(&self) -> Result<NodeConfig> {
-        let path = self.config.as_deref().or(Some(Path::new(ADMIN_CONFIG)).filter(|path| path.exists())).context(
+        Ok(NodeConfig::load(self.path()?)?)
+    }
+
+    pub fn path(&self) -> Result<&Path> {
+        self.config.as_deref().or(Some(Path::new(ADMIN_CONFIG)).filter(|path| path.exists())).context(
             "this command needs an admin's configuration file\n\
              hint: run `stonework init` or `join` here, pass --config, or set STONEWORK_CONFIG; a dev cluster's is dev-cluster/admin.toml",
-        )?;
-        Ok(NodeConfig::load(path)?)
+        )
     }
 
     /// Prints `value` as JSON under `--json`, and otherwise with `print_text`.

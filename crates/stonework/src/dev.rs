@@ -217,6 +217,12 @@ fn announce(cluster: &Cluster) -> Result<()> {
     if let Some(url) = cluster.web_url() {
         say!("\nWatch it:\n  {url}");
     }
+    if let Some((url, certificate)) = cluster.api() {
+        say!(
+            "\nCall it:\n  curl --cacert {} {url}/openapi.json",
+            certificate.display()
+        );
+    }
     say!(
         "\nManage it:\n  export STONEWORK_CONFIG={}\n  stonework volume list\n  stonework top",
         cluster.admin_config().display()

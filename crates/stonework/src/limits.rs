@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use stonework_control::{ManagerClient, Size, VolumeView};
+use stonework_control::{ManagerClient, Rate, Size, VolumeView};
 use stonework_map::Limits;
 
 /// A limit that is not given stays as it is.
@@ -16,7 +16,7 @@ pub struct Arguments {
     #[arg(long, value_name = "N", value_parser = |text: &str| parse_limit(text, requests))]
     iops: Option<Limit>,
     /// The limit on bytes a second, read and written together, such as 200M; or `off`
-    #[arg(long, value_name = "SIZE", value_parser = |text: &str| parse_limit(text, bytes))]
+    #[arg(long, value_name = "RATE", value_parser = |text: &str| parse_limit(text, bytes))]
     bandwidth: Option<Limit>,
 }
 
@@ -25,16 +25,17 @@ pub struct Arguments {
 struct Limit(Option<NonZeroU64>);
 
 fn requests(text: &str) -> Result<u64> {
-    text.parse()
+    let thousands = text.strip_suffix(['k', 'K']).map(|it| format!("{it}000"));
+    (thousands.as_deref().unwrap_or(text).parse())
         .context("give a whole number, such as 5000, or `off`")
 }
 
 fn bytes(text: &str) -> Result<u64> {
-    Ok(text.parse::<Size>()?.0)
+    Ok(text.parse::<Rate>()?.0)
 }
 
 fn parse_limit(text: &str, parse: fn(&str) -> Result<u64>) -> Result<Limit> {
-    if text == "off" {
+    if text.eq_ignore_ascii_case("off") {
         return Ok(Limit(None));
     }
     Ok(Limit(Some(NonZeroU64::new(parse(text)?).context(
@@ -43,13 +44,15 @@ fn parse_limit(text: &str, parse: fn(&str) -> Result<u64>) -> Result<Limit> {
 }
 
 impl Arguments {
+    pub fn over(&self, old: Limits) -> Limits {
+        Limits {
+            iops: self.iops.map_or(old.iops, |limit| limit.0),
+            bytes_per_second: self.bandwidth.map_or(old.bytes_per_second, |limit| limit.0),
+        }
+    }
+
     pub fn apply(&self, manager: &mut ManagerClient, volume: VolumeView) -> Result<VolumeView> {
-        let limits = Limits {
-            iops: self.iops.map_or(volume.limits.iops, |limit| limit.0),
-            bytes_per_second: self
-                .bandwidth
-                .map_or(volume.limits.bytes_per_second, |limit| limit.0),
-        };
+        let limits = self.over(volume.limits);
         Ok(if limits == volume.limits {
             volume
         } else {

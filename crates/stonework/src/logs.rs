@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use stonework_manager::AUDIT_TARGET;
-use stonework_protocol::TokenBucket;
+use stonework_task::TokenBucket;
 use tracing::callsite::Identifier;
 use tracing::{Event, Level, Subscriber};
 use tracing_subscriber::filter::Targets;
@@ -162,6 +162,7 @@ mod tests {
             grace: Duration::MAX,
             holder_grace: Duration::ZERO,
             shards_per_server: 1,
+            reviews_per_tick: 1024,
         };
         let mut manager = Simulated::new(admin.clone(), settings, now);
         let call = |manager: &mut Simulated, key, request| {
@@ -232,11 +233,6 @@ mod tests {
                         ..Limits::default()
                     },
                 },
-                AdminRequest::AttachStandby {
-                    volume: name(),
-                    node: name(),
-                    force: false,
-                },
                 AdminRequest::Attach {
                     volume: name(),
                     node: name(),
@@ -290,7 +286,6 @@ mod tests {
             "resized a volume",
             "changed a volume's limits",
             "attached a volume",
-            "a standby has taken over",
             "detached a volume",
             "deleted a volume",
             "changed a key",

@@ -11,9 +11,12 @@ compile_error!(
 );
 
 mod admin;
+mod clones;
+mod config;
 mod dev;
 mod image;
 mod key;
+mod libvirt;
 mod limits;
 mod login;
 mod logs;
@@ -23,26 +26,33 @@ mod memory;
 mod node;
 mod output;
 mod progress;
+mod prompt;
 mod roles;
 mod scrub;
 mod server;
 mod setup;
+mod snap;
 mod status;
+mod stopping;
+mod tenant;
 mod throttle;
 mod token;
 mod top;
+mod upgrade;
+mod usage;
 mod volume;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
+use stonework_control::{Failure, Waiting};
 
 /// Virtual disks that stay right when drives corrupt data and servers lie.
 ///
 /// To try it on this machine: stonework dev up
 #[derive(Parser)]
-#[command(name = "stonework", version = format!("{}{}", env!("CARGO_PKG_VERSION"), stonework_map::VARIANT).leak() as &str)]
+#[command(name = "stonework", version)]
 struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -62,9 +72,17 @@ enum Command {
     Revoke(token::Revoke),
     /// Create, attach and manage volumes
     Volume(volume::Arguments),
+    /// Take, list and delete snapshots
+    Snap(snap::Arguments),
+    /// Set the quotas of tenants, which manage their own volumes through the HTTP API
+    Tenant(tenant::Arguments<tenant::TenantCommand>),
+    /// Make, list and revoke tokens for the HTTP API
+    ApiToken(tenant::Arguments<tenant::TokenCommand>),
     /// Show the cluster's health
     Status(status::Arguments),
-    /// Watch the cluster's health, request rate, latency, suspects and servers
+    /// Show how much more guests can write, and what all volumes use
+    Df(admin::Admin),
+    /// Watch the cluster's health, request rate, latency, suspects, volumes and servers
     Top(top::Arguments),
     /// Have every server check all its data for corruption now
     Scrub(scrub::Arguments),
@@ -75,14 +93,18 @@ enum Command {
     /// Make a node's private key, or show its public key
     #[command(subcommand)]
     Key(key::Command),
+    /// Check a configuration file
+    Config(config::Arguments),
     /// Hash a password for the manager's web page
     Login(login::Arguments),
     /// Back up and restore the manager; or, with only --config, run a manager
     Manager(manager::Arguments),
-    /// Add, list, drain and remove servers; or, with only --config, run a server
+    /// Add, list, maintain, drain and remove servers; or, with only --config, run a server
     Server(server::Arguments),
     /// Run a gateway, which serves volumes over NBD
     Gateway(roles::GatewayArguments),
+    /// Copy the volumes of a cluster of release 0.1 into this one
+    Upgrade(upgrade::Arguments),
     /// Print a script that completes this command in a shell
     Completions {
         /// The shell
@@ -94,6 +116,16 @@ enum Command {
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
+    // A node has its log, and `top` its screen.
+    let has_other_output = match &command {
+        Command::Manager(arguments) => arguments.runs_node(),
+        Command::Server(arguments) => arguments.runs_node(),
+        command => matches!(command, Command::Gateway(_) | Command::Top(_)),
+    };
+    if !has_other_output {
+        Waiting::announce_all();
+    }
+
     match command {
         Command::Dev(arguments) => dev::run(arguments),
         Command::Init(arguments) => setup::init(arguments),
@@ -101,16 +133,22 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Join(arguments) => setup::join(arguments),
         Command::Revoke(arguments) => token::revoke(arguments),
         Command::Volume(arguments) => volume::run(arguments),
+        Command::Snap(arguments) => snap::run(arguments),
+        Command::Tenant(arguments) => tenant::run(arguments),
+        Command::ApiToken(arguments) => tenant::run_token(arguments),
         Command::Status(arguments) => status::run(arguments),
+        Command::Df(admin) => usage::df(&admin),
         Command::Top(arguments) => top::run(arguments),
         Command::Scrub(arguments) => scrub::run(arguments),
         Command::Throttle(arguments) => throttle::run(arguments),
         Command::Node(arguments) => node::run(arguments),
         Command::Key(command) => key::run(command),
+        Command::Config(arguments) => config::run(arguments),
         Command::Login(arguments) => login::run(arguments),
         Command::Manager(arguments) => manager::run(arguments),
         Command::Server(arguments) => server::run(arguments),
         Command::Gateway(arguments) => roles::run_gateway(&arguments.config),
+        Command::Upgrade(arguments) => upgrade::run(arguments),
         Command::Completions { shell } => manual::completions(Arguments::command(), shell),
         Command::Manual { directory } => manual::pages(Arguments::command(), &directory),
     }
@@ -118,11 +156,33 @@ fn run(command: Command) -> anyhow::Result<()> {
 
 fn main() -> ExitCode {
     memory::keep_freed_memory();
-    match run(Arguments::parse().command) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            output::error(&error);
-            ExitCode::FAILURE
+    output::finish(match Arguments::try_parse() {
+        Ok(arguments) => run(arguments.command),
+        Err(mistake) if mistake.use_stderr() => {
+            let text = mistake.to_string();
+            let summary = text.split("\n\n").next().unwrap_or_default();
+            output::json_failure(&Failure::new(
+                "invalid",
+                summary.trim_start_matches("error: "),
+            ));
+            mistake.exit()
+        }
+        Err(help) => {
+            output::note_write(help.print());
+            Ok(())
+        }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_script_may_say_gateway_for_node() {
+        for verb in ["attach", "detach"] {
+            let line = ["stonework", "volume", verb, "web1", "--gateway", "host-42"];
+            assert!(Arguments::try_parse_from(line).is_ok(), "{verb}");
         }
     }
 }

@@ -7,7 +7,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use serde_json::json;
-use stonework_control::{ManagerClient, NodeConfig, Recovered, RefusalKind, load_key};
+use stonework_control::units::parse_seconds;
+use stonework_control::{
+    Error, ManagerClient, NodeConfig, Recovered, RefusalKind, Waiting, load_key,
+};
 use stonework_manager::{Config, Contents};
 use stonework_map::VolumeId;
 
@@ -29,6 +32,12 @@ pub struct Arguments {
     json: bool,
 }
 
+impl Arguments {
+    pub fn runs_node(&self) -> bool {
+        self.command.is_none()
+    }
+}
+
 #[derive(Subcommand)]
 enum Command {
     /// Write the manager's state and private key to a file, whether or not the manager is running
@@ -46,12 +55,12 @@ enum Command {
         /// Resume even if some servers have not sent their records by the end of the wait
         #[arg(long)]
         force: bool,
-        /// The manager's private key. Without it, --force needs most servers, since only they can
-        /// tell whether this admin is revoked. Other admins then wait for those servers
-        #[arg(long, value_name = "FILE", requires = "force")]
+        /// The manager's private key, which vouches for this admin. Without it, most servers must
+        /// have reported, since only they can tell whether an admin is revoked
+        #[arg(long, value_name = "FILE")]
         manager_key: Option<PathBuf>,
         /// How long to wait for the servers' records
-        #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+        #[arg(long, default_value_t = 60, value_name = "TIME", value_parser = parse_seconds)]
         wait: u64,
     },
     /// After a restore, say which volume a name means. Until then, commands refuse the name
@@ -164,10 +173,15 @@ fn describe(contents: &Contents) -> String {
 
 fn resume(manager: &mut ManagerClient, force: bool, wait_seconds: u64) -> Result<Recovered> {
     let started = Instant::now();
+    let waiting = Waiting::because("the servers and hosts have yet to report");
     loop {
         let is_last = started.elapsed().as_secs() >= wait_seconds;
         match manager.resume(force && is_last) {
-            Err(error) if error.refusal() == Some(RefusalKind::Unavailable) && !is_last => {}
+            Err(error) if error.refusal() == Some(RefusalKind::Unavailable) && !is_last => {
+                waiting.update(error)
+            }
+            // The manager has usually been started just before.
+            Err(error @ Error::Unreachable { .. }) if !is_last => waiting.update(error),
             outcome => return Ok(outcome?),
         }
         std::thread::sleep(Duration::from_millis(200));

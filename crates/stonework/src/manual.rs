@@ -10,7 +10,8 @@ use clap_complete::Shell;
 pub fn completions(mut command: Command, shell: Shell) -> Result<()> {
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut command, "stonework", &mut script);
-    Ok(io::stdout().write_all(&script)?)
+    crate::output::note_write(io::stdout().write_all(&script));
+    Ok(())
 }
 
 pub fn pages(command: Command, directory: &Path) -> Result<()> {

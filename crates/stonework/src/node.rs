@@ -3,6 +3,7 @@
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::json;
+use stonework_control::units::parse_seconds;
 use stonework_control::{ManagerClient, NodeView, Role};
 use stonework_map::PublicKey;
 
@@ -41,7 +42,7 @@ enum Command {
         #[arg(long)]
         force: bool,
         /// How long to wait until the servers refuse its writes; 0 does not wait
-        #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+        #[arg(long, default_value_t = 60, value_name = "TIME", value_parser = parse_seconds)]
         wait: u64,
     },
 }

@@ -1,18 +1,47 @@
 //! How commands print tables, JSON and errors.
 
-use std::io::Write;
+use std::fmt;
+use std::io::{self, Write};
+use std::process::ExitCode;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::Serialize;
+use stonework_control::{Error, Failure, Refusal};
 
-/// Like `println!`, but ignores a closed pipe. A command whose output goes to `head` must neither
-/// panic nor stop half way through its work.
+/// The exit status of a command that was refused because what it asks for is true already.
+const DONE_ALREADY: u8 = 3;
+
+static IS_STDOUT_USED: AtomicBool = AtomicBool::new(false);
+static WRITE_ERROR: OnceLock<io::Error> = OnceLock::new();
+
+/// Like `println!`, but a command must not stop half way through its work because it cannot print.
+/// So [`finish`] reports a failed write.
 macro_rules! say {
-    ($($argument:tt)*) => {{
-        use std::io::Write;
-        let _ = writeln!(std::io::stdout(), $($argument)*);
-    }};
+    ($($argument:tt)*) => {
+        $crate::output::write_line(format_args!($($argument)*))
+    };
 }
 pub(crate) use say;
+
+pub fn write_line(line: fmt::Arguments) {
+    claim_stdout();
+    note_write(writeln!(io::stdout(), "{line}"));
+}
+
+/// A closed pipe is no failure: its reader, such as `head`, has all that it wants.
+pub fn note_write(result: io::Result<()>) {
+    if let Err(error) = result
+        && error.kind() != io::ErrorKind::BrokenPipe
+    {
+        let _ = WRITE_ERROR.set(error);
+    }
+}
+
+/// Keeps an error's JSON out of the standard output, which has other contents.
+pub fn claim_stdout() {
+    IS_STDOUT_USED.store(true, Ordering::Relaxed);
+}
 
 pub fn json(value: &impl Serialize) -> anyhow::Result<()> {
     say!("{}", serde_json::to_string_pretty(value)?);
@@ -41,9 +70,51 @@ pub fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item =
     }
 }
 
+/// Says how the command has ended, and returns its exit status.
+pub fn finish(outcome: anyhow::Result<()>) -> ExitCode {
+    let error = match (outcome, WRITE_ERROR.get()) {
+        (Ok(()), None) => return ExitCode::SUCCESS,
+        (Err(error), _) => error,
+        (Ok(()), Some(error)) => anyhow::anyhow!(
+            "cannot write to the standard output: {error}\n\
+             hint: the command has done its work, and only its output is lost"
+        ),
+    };
+    self::error(&error);
+
+    let failure = classify(&error);
+    json_failure(&failure);
+    ExitCode::from(if failure.done_already {
+        DONE_ALREADY
+    } else {
+        1
+    })
+}
+
+/// Under `--json`, prints the failure, unless a result has been printed. It reads the arguments
+/// itself, since the failure may be that they cannot be parsed.
+pub fn json_failure(failure: &Failure) {
+    if std::env::args_os().any(|it| it == "--json") && !IS_STDOUT_USED.load(Ordering::Relaxed) {
+        let _ = json(&serde_json::json!({ "error": failure }));
+    }
+}
+
+/// An error has the code of the refusal or the failed call that is among its causes.
+fn classify(error: &anyhow::Error) -> Failure {
+    let cause = error.chain().find_map(|cause| {
+        let refused = cause.downcast_ref::<Refusal>().cloned().map(Error::from);
+        refused.as_ref().or(cause.downcast_ref()).map(Failure::from)
+    });
+    let (code, done_already) = cause.map_or(("failed", false), |it| (it.code, it.done_already));
+    Failure {
+        done_already,
+        ..Failure::new(code, &describe(error))
+    }
+}
+
 /// Prints an error with its causes, followed by any hints on what to do.
 pub fn error(error: &anyhow::Error) {
-    let _ = writeln!(std::io::stderr(), "{}", describe(error));
+    let _ = writeln!(io::stderr(), "error: {}", describe(error));
 }
 
 fn describe(error: &anyhow::Error) -> String {
@@ -61,7 +132,7 @@ fn describe(error: &anyhow::Error) -> String {
             hints += hint;
         }
     }
-    format!("error: {}{hints}", causes.join(": "))
+    format!("{}{hints}", causes.join(": "))
 }
 
 #[cfg(test)]
@@ -71,7 +142,7 @@ mod tests {
         let error = anyhow::anyhow!("no such file").context("cannot start\nhint: check the path");
         assert_eq!(
             super::describe(&error),
-            "error: cannot start: no such file\nhint: check the path"
+            "cannot start: no such file\nhint: check the path"
         );
     }
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use stonework_control::Error;
+use stonework_control::{Error, Waiting};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const LINE_INTERVAL: Duration = Duration::from_secs(5);
@@ -43,16 +43,18 @@ impl Progress {
 pub fn follow<T>(mut poll: impl FnMut(&mut Progress) -> Result<Option<T>>) -> Result<T> {
     let mut progress = Progress::new();
     let mut answered_at = Instant::now();
+    let mut waiting = None;
     loop {
         match poll(&mut progress) {
             Ok(Some(outcome)) => return Ok(outcome),
-            Ok(None) => answered_at = Instant::now(),
+            Ok(None) => (answered_at, waiting) = (Instant::now(), None),
             Err(error) => {
                 let is_unreachable =
                     matches!(error.downcast_ref(), Some(Error::Unreachable { .. }));
                 if !is_unreachable || answered_at.elapsed() >= MANAGER_TIMEOUT {
                     return Err(error);
                 }
+                waiting.get_or_insert_with(|| Waiting::because(error));
             }
         }
         std::thread::sleep(POLL_INTERVAL);

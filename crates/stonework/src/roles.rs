@@ -40,23 +40,18 @@ pub fn run_server(config: &Path) -> Result<()> {
 }
 
 pub fn run_gateway(config: &Path) -> Result<()> {
-    memory::keep_warm();
     let shutdown = prepare()?;
-    Ok(stonework_gateway::run(
-        stonework_gateway::Config::load(config)?,
-        shutdown,
-    )?)
+    let config = stonework_gateway::Config::load(config)?;
+    if config.has_ample_memory() {
+        memory::keep_warm();
+    }
+    Ok(stonework_gateway::run(config, shutdown)?)
 }
 
 /// Sets up the process's log, limits and signals for a node. Returns the flag that tells the node
 /// to stop.
 fn prepare() -> Result<Arc<AtomicBool>> {
     logs::start()?;
-    if cfg!(feature = "crash-only") {
-        tracing::warn!(
-            "this is the crash-only build, made for measurements: it believes whatever a server says"
-        );
-    }
     if let Err(error) = stonework_net::raise_descriptor_limit() {
         tracing::warn!(%error, "cannot raise the limit on open files, which bounds connections");
     }

@@ -2,7 +2,6 @@
 //! runs one server in the foreground.
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
@@ -13,7 +12,7 @@ use stonework_map::PublicKey;
 use crate::admin::Admin;
 use crate::output::{say, table};
 use crate::progress::follow;
-use crate::roles;
+use crate::{roles, stopping};
 
 #[derive(Args)]
 #[command(arg_required_else_help = true)]
@@ -27,6 +26,12 @@ pub struct Arguments {
     /// Print JSON
     #[arg(long, global = true, display_order = 101)]
     json: bool,
+}
+
+impl Arguments {
+    pub fn runs_node(&self) -> bool {
+        self.command.is_none()
+    }
 }
 
 #[derive(Subcommand)]
@@ -54,19 +59,27 @@ enum Command {
         /// Return at once; `stonework status` shows the progress
         #[arg(long)]
         no_wait: bool,
-        /// Stop draining the server, and let it take its share of the data again
+        /// Stop draining the server, and let it take its share of the data again. This also accepts
+        /// its present size, if it has shrunk
         #[arg(long, conflicts_with = "no_wait")]
         cancel: bool,
     },
     /// Succeed only if these servers can safely be stopped together now, because all other members
     /// of their groups are up, are in sync and have room
-    CanStop {
+    CanStop(stopping::CanStop),
+    /// Say that servers will be down for a while, so that they are not replaced meanwhile
+    #[command(subcommand)]
+    Maintenance(stopping::Maintenance),
+    /// Correct the failure domain of servers. A group that then has two members in one domain
+    /// replaces one of them
+    #[command(alias = "set-rack")]
+    Move {
         /// The servers, such as those of one machine
         #[arg(required = true)]
         names: Vec<String>,
-        /// How long to wait for that to become true
-        #[arg(long, value_name = "SECONDS", default_value_t = 0)]
-        wait: u64,
+        /// The failure domain that they are in, such as a rack
+        #[arg(long, visible_alias = "rack")]
+        domain: String,
     },
     /// Forget a server that has been drained or replaced, once every client has heard of that. The
     /// server then destroys its key
@@ -74,7 +87,10 @@ enum Command {
         /// The server
         name: String,
         /// The server is gone for good: rebuild its data on other servers now, and forget it when
-        /// that is done, without waiting for clients
+        /// that is done, without waiting for clients.
+        ///
+        /// If a volume's log has lost more than f servers, its last writes are taken from
+        /// the remaining ones, which is safe only if none of those lies
         #[arg(long)]
         force: bool,
         /// Wait until the server is replaced and forgotten. That work goes on if this command is
@@ -126,10 +142,17 @@ pub fn run(
         Command::Drain { name, .. } => admin.print(&drain(&mut manager, &name)?, |_| {
             say!("{name} is drained, and can be removed")
         }),
-        Command::CanStop { names, wait } => {
-            wait_until_stoppable(&mut manager, &names, Duration::from_secs(wait))?;
-            admin.print(&json!({ "names": names, "can_stop": true }), |_| {
-                say!("{} can be stopped", names.join(", "))
+        Command::CanStop(arguments) => stopping::can_stop(&admin, &mut manager, arguments),
+        Command::Maintenance(command) => stopping::maintenance(&admin, &mut manager, command),
+        Command::Move { names, domain } => {
+            manager.move_servers(&names, &domain)?;
+            let mut servers = manager.list_servers()?;
+            servers.retain(|it| names.contains(&it.name));
+            admin.print(&servers, |servers| {
+                for server in servers {
+                    say!("{} is in the failure domain {}", server.name, server.domain);
+                }
+                say!("`stonework status --wait-ok 10m` waits for any data that has to move");
             })
         }
         Command::Remove { name, force, wait } => {
@@ -151,40 +174,15 @@ pub fn run(
                     false => {
                         say!(
                             "{name} is being replaced, and will then be removed; \
-                     `stonework status` shows the progress"
+                     `stonework status` shows the progress\n\
+                             where a log has lost more than f servers, its last writes are safe only if \
+                             none of the others lies"
                         )
                     }
                 },
             )
         }
     }
-}
-
-fn wait_until_stoppable(
-    manager: &mut ManagerClient,
-    names: &[String],
-    timeout: Duration,
-) -> Result<()> {
-    // A server that hangs still counts as up for some seconds, so only heartbeats sent since this
-    // command began are believed. Servers send one every second.
-    const REPORT_TIME: Duration = Duration::from_secs(3);
-    let started = Instant::now();
-    let timeout = timeout.max(REPORT_TIME);
-    follow(|progress| {
-        let blockers = manager
-            .blockers_to_stopping(names, started.elapsed().min(REPORT_TIME))?
-            .join(", ");
-        ensure!(
-            blockers.is_empty() || started.elapsed() < timeout,
-            "stopping {} now could stall guests: {blockers}\nhint: give them time with --wait",
-            names.join(", ")
-        );
-        if blockers.is_empty() {
-            return Ok(Some(()));
-        }
-        progress.show(0, &blockers);
-        Ok(None)
-    })
 }
 
 /// Asks again for as long as some client has yet to hear that the server has left.
@@ -262,6 +260,9 @@ fn row(server: &ServerView) -> [String; 8] {
     let mut state = String::from(if server.up { "up" } else { "down" });
     if server.state != ServerState::Active {
         state += &format!(", {}", server.state);
+    }
+    if server.maintenance_seconds.is_some() {
+        state += ", maintenance";
     }
     if server.up && server.full {
         state += ", full";

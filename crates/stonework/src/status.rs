@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
+use stonework_control::units::parse_seconds;
 use stonework_control::{Health, Size, Status, SuspectView};
 
 use crate::admin::Admin;
@@ -16,9 +17,8 @@ const MAX_LISTED: usize = 20;
 
 #[derive(Args)]
 pub struct Arguments {
-    /// Have every server compare its data with its peers' now, and fail unless the health is ok
-    /// within this time
-    #[arg(long, value_name = "SECONDS")]
+    /// Have every server check what it lacks now, and fail unless the health is ok within this time
+    #[arg(long, value_name = "TIME", value_parser = parse_seconds)]
     wait_ok: Option<u64>,
     #[command(flatten)]
     admin: Admin,

@@ -28,10 +28,10 @@ impl FromStr for Rate {
     type Err = <Size as FromStr>::Err;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        Ok(Self(if text == "off" {
+        Ok(Self(if text.eq_ignore_ascii_case("off") {
             None
         } else {
-            Some(text.parse::<Size>()?.0)
+            Some(text.parse::<stonework_control::Rate>()?.0)
         }))
     }
 }

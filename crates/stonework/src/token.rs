@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::json;
+use stonework_control::units::parse_seconds;
 use stonework_control::{Purpose, Role};
 
 use crate::admin::Admin;
@@ -21,8 +22,8 @@ pub struct Arguments {
     #[command(subcommand)]
     command: Command,
     /// How long the token stays valid, such as 15m or 2days
-    #[arg(long, value_name = "TIME", default_value = "1h", value_parser = humantime::parse_duration, global = true)]
-    expires_in: Duration,
+    #[arg(long, value_name = "TIME", default_value = "1h", value_parser = parse_seconds, global = true)]
+    expires_in: u64,
     #[command(flatten)]
     admin: Admin,
 }
@@ -67,10 +68,11 @@ pub fn run(
         Command::Admin(Name { name }) => (name, Purpose::Node(Role::Admin)),
         Command::NewKey(Name { name }) => (name, Purpose::NewKey),
     };
-    let token = admin.connect()?.make_token(&name, purpose, expires_in)?;
+    let token = admin
+        .connect()?
+        .make_token(&name, purpose, Duration::from_secs(expires_in))?;
     let role = token.kind.to_string();
-    let seconds = expires_in.as_secs();
-    let json = json!({ "name": name, "role": role, "token": token.to_string(), "expires_in_seconds": seconds });
+    let json = json!({ "name": name, "role": role, "token": token.to_string(), "expires_in_seconds": expires_in });
     admin.print(&json, |_| say!("{token}"))
 }
 
@@ -84,7 +86,7 @@ pub struct Revoke {
     force: bool,
     /// How long to wait until the servers refuse the key for good; 0 does not wait [default: 60,
     /// or 0 with --force]
-    #[arg(long, value_name = "SECONDS")]
+    #[arg(long, value_name = "TIME", value_parser = parse_seconds)]
     wait: Option<u64>,
     #[command(flatten)]
     admin: Admin,

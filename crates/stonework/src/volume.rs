@@ -7,16 +7,21 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
+use stonework_control::units::parse_seconds;
 use stonework_control::{
-    AttachmentView, Error, ManagerClient, NodeView, Placement, RefusalKind, Role, Size, VolumeSpec,
-    VolumeView,
+    AttachmentView, Error, ManagerClient, NewSize, NodeView, Placement, Refusal, RefusalKind, Role,
+    Size, VolumeSpec, VolumeView, Waiting,
 };
-use stonework_map::{Access, Code};
+use stonework_map::{Access, Code, Limits};
 
 use crate::admin::Admin;
+use crate::clones;
 use crate::image;
+use crate::libvirt;
 use crate::limits;
 use crate::output::{say, table};
+use crate::prompt::Prompt;
+use crate::usage;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -39,20 +44,16 @@ enum Command {
         /// it and up to f may lie
         #[arg(long, default_value = "4+2")]
         code: Code,
-        /// From 4K to 64K. Larger blocks take less space, but make small writes slower
+        /// From 4K to 64K. A write is atomic for each block. Larger blocks save no space
         #[arg(long, value_name = "SIZE", default_value = "4K")]
         block_size: Size,
-        /// The gateway or library client that will use the volume. In a large cluster, the volume
-        /// then shares the servers of that node's other volumes
-        #[arg(long, value_name = "NODE")]
-        near: Option<String>,
-        /// The size that the volume may reach. Growing does not spread a volume over more servers,
-        /// so in a large cluster this gives it enough from the start
-        #[arg(long, value_name = "SIZE")]
-        grow_to: Option<Size>,
         #[command(flatten)]
-        limits: limits::Arguments,
+        placement: PlacementArguments,
     },
+    /// Create a volume with a snapshot's contents. It takes no space until it is written
+    Clone(clones::CloneArguments),
+    /// Copy all that a clone shares with its parent. Its guest carries on
+    Flatten(clones::FlattenArguments),
     /// List the volumes
     List,
     /// Show one volume and its attachments
@@ -60,16 +61,29 @@ enum Command {
         /// The volume
         name: String,
     },
-    /// Grow a volume. A guest sees the new size when it next connects
+    /// Show the space that volumes and their snapshots use
+    Du {
+        /// The volume [default: all]
+        name: Option<String>,
+    },
+    /// Grow a volume, and spread it over more servers if it needs them. A client sees the new size when
+    /// it next connects
     Resize {
         /// The volume
         name: String,
-        /// Its new size
-        #[arg(long)]
-        size: Size,
+        /// Its new size, such as 80G; or how much to add, such as +10G
+        #[arg(long, allow_hyphen_values = true)]
+        size: NewSize,
         /// Grow it even if its servers could not hold it when full
         #[arg(long)]
         force: bool,
+        /// Hang up on the clients that have a smaller size. A QEMU with `reconnect-delay` connects again,
+        /// and then obeys `block_resize`. Any other client loses its disk
+        #[arg(long)]
+        reconnect: bool,
+        /// How long to wait for the gateways to confirm that; 0 does not wait
+        #[arg(long, default_value_t = 60, value_name = "TIME", value_parser = parse_seconds, requires = "reconnect")]
+        wait: u64,
     },
     /// Change a volume's rate limits, even while it is in use. They apply separately to each node
     /// that it is attached to
@@ -80,6 +94,16 @@ enum Command {
         #[command(flatten)]
         limits: limits::Arguments,
     },
+    /// Give a volume another name, even while it is in use. Its URIs stay the same
+    Rename {
+        /// The volume
+        old: String,
+        /// Its new name
+        new: String,
+        /// How long to wait for the servers to confirm that; 0 does not wait
+        #[arg(long, default_value_t = 60, value_name = "TIME", value_parser = parse_seconds)]
+        wait: u64,
+    },
     /// Destroy a volume and all its data. Once this has succeeded, no host can use it, and it
     /// cannot come back
     Delete {
@@ -88,40 +112,69 @@ enum Command {
         /// Delete it even if it is attached
         #[arg(long)]
         force: bool,
+        #[command(flatten)]
+        prompt: Prompt,
         /// How long to wait for the servers to confirm that; 0 does not wait
-        #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+        #[arg(long, default_value_t = 60, value_name = "TIME", value_parser = parse_seconds)]
         wait: u64,
     },
     /// Let a gateway serve a volume, and print its secret URI; or let a library client open it
     Attach(Attach),
     /// Copy a raw image into a volume, skipping blocks of zeros
     Import(image::ImportArguments),
-    /// Copy a volume into a raw image, keeping its holes
+    /// Copy a volume or a snapshot into a raw image, keeping its holes
     Export(image::ExportArguments),
+    /// Write what has changed between two snapshots, in the format of Ceph's `rbd export-diff`
+    ExportDiff(image::ExportDiff),
+    /// Apply such a difference to a volume, and take the snapshot that it ends in
+    ImportDiff(image::ImportDiff),
     /// Detach a volume from one node, or from all. Once this has succeeded, no write that they send
     /// is acknowledged
     Detach {
-        /// The volume
+        /// The volume, or a snapshot as VOL@SNAP
         name: String,
         /// The gateway or library client [default: all of them]
-        #[arg(long, visible_alias = "gateway")]
+        #[arg(long, alias = "gateway")]
         node: Option<String>,
         /// How long to wait for the servers to confirm that; 0 does not wait
-        #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+        #[arg(long, default_value_t = 60, value_name = "TIME", value_parser = parse_seconds)]
         wait: u64,
     },
 }
 
 #[derive(Args)]
+pub struct PlacementArguments {
+    /// The gateway or library client that will use the volume. In a large cluster, the volume
+    /// then shares the servers of that node's other volumes
+    #[arg(long, value_name = "NODE")]
+    near: Option<String>,
+    /// The size that the volume may reach. It gets the servers for that at once, and not as it grows
+    #[arg(long, value_name = "SIZE")]
+    grow_to: Option<Size>,
+    #[command(flatten)]
+    limits: limits::Arguments,
+}
+
+impl From<PlacementArguments> for Placement {
+    fn from(arguments: PlacementArguments) -> Self {
+        Self {
+            near: arguments.near,
+            grow_to_bytes: arguments.grow_to.map_or(0, |size| size.0),
+            limits: arguments.limits.over(Limits::default()),
+        }
+    }
+}
+
+#[derive(Args)]
 struct Attach {
-    /// The volume
+    /// The volume, or a snapshot as VOL@SNAP
     name: String,
     /// The gateway or library client [default: the only gateway]
-    #[arg(long, visible_alias = "gateway")]
+    #[arg(long, alias = "gateway")]
     node: Option<String>,
-    /// What the node may do with the volume
-    #[arg(long, value_enum, default_value_t = Mode::Exclusive)]
-    mode: Mode,
+    /// What the node may do with the volume [default: exclusive, and read-only for a snapshot]
+    #[arg(long, value_enum)]
+    mode: Option<Mode>,
     /// For a live migration: read while the present writer carries on, and take the volume over at
     /// the first write
     #[arg(long, conflicts_with = "mode")]
@@ -130,8 +183,11 @@ struct Attach {
     /// are fenced, so no further write of theirs is acknowledged
     #[arg(long)]
     force: bool,
+    /// In place of the URI, print libvirt's XML for a virtio disk of this name, such as vda
+    #[arg(long, value_name = "DISK", value_parser = libvirt::parse_target)]
+    libvirt: Option<String>,
     /// How long to wait for the gateway to serve the volume, or for a takeover to hold; 0 does not wait
-    #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+    #[arg(long, default_value_t = 60, value_name = "TIME", value_parser = parse_seconds)]
     wait: u64,
 }
 
@@ -139,7 +195,7 @@ struct Attach {
 enum Mode {
     /// Be the only writer
     Exclusive,
-    /// Be one of several writers, of whole blocks
+    /// Be one of several writers, of whole sectors
     Shared,
     /// Only read
     ReadOnly,
@@ -153,9 +209,7 @@ pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
             size,
             code,
             block_size,
-            near,
-            grow_to,
-            limits,
+            placement,
         } => {
             let block_bytes = block_size
                 .0
@@ -168,36 +222,71 @@ pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
                 block_bytes,
                 code,
             };
-            let volume = manager.place_volume(
-                spec,
-                Placement {
-                    near,
-                    grow_to_bytes: grow_to.map_or(0, |size| size.0),
-                },
-            )?;
-            let volume = limits.apply(&mut manager, volume)?;
+            let volume = manager.place_volume(spec, placement.into())?;
             admin.print(&volume, |volume| {
                 say!("created {}: {}", volume.name, describe(volume))
             })
         }
+        Command::Clone(arguments) => clones::clone(&admin, &mut manager, arguments),
+        Command::Flatten(arguments) => clones::flatten(&admin, &mut manager, arguments),
         Command::List => admin.print(&manager.list_volumes()?, |volumes| {
             table(
-                ["NAME", "SIZE", "CODE", "BLOCK", "ATTACHED TO"],
+                [
+                    "NAME",
+                    "SIZE",
+                    "CODE",
+                    "BLOCK",
+                    "USED",
+                    "SNAPSHOTS",
+                    "I/O",
+                    "ATTACHED TO",
+                ],
                 volumes.iter().map(row),
             );
         }),
+        Command::Du { name } => usage::du(&admin, &mut manager, name.as_deref()),
         Command::Show { name } => admin.print(&manager.show_volume(&name)?, show),
-        Command::Resize { name, size, force } => admin
-            .print(&manager.resize_volume(&name, size.0, force)?, |_| {
-                say!("{name} is now {size}")
-            }),
+        Command::Resize {
+            name,
+            size,
+            force,
+            reconnect,
+            wait,
+        } => {
+            let volume = match size {
+                NewSize::Exactly(size) => manager.resize_volume(&name, size.0, force)?,
+                NewSize::LargerBy(size) => manager.grow_volume(&name, size.0, force)?,
+            };
+            if reconnect {
+                let bytes = volume.size_bytes;
+                (manager.reconnect_clients(&name).map_err(Into::into))
+                    .and_then(|()| await_confirmation(wait, || manager.check_reconnection(&name)))
+                    .with_context(|| {
+                        format!("{name} has grown, so repeat this only with --size {bytes}")
+                    })?;
+            }
+            admin.print(&volume, |it| say!("{name} is now {}", Size(it.size_bytes)))
+        }
         Command::Limit { name, limits } => {
             let volume = manager.show_volume(&name)?;
             admin.print(&limits.apply(&mut manager, volume)?, |volume| {
                 say!("{name}: {}", limits::describe(volume))
             })
         }
-        Command::Delete { name, force, wait } => {
+        Command::Rename { old, new, wait } => {
+            let volume = manager.rename_volume(&old, &new)?;
+            await_confirmation(wait, || manager.check_name(&volume))?;
+            admin.print(&volume, |_| say!("{old} is now {new}"))
+        }
+        Command::Delete {
+            name,
+            force,
+            prompt,
+            wait,
+        } => {
+            if prompt.is_wanted(&admin) {
+                ask_before_deleting(&admin, &mut manager, &prompt, &name, force)?;
+            }
             let id = manager.delete_volume(&name, force)?;
             await_confirmation(wait, || manager.check_deletion(id))?;
             admin.print(&json!({ "name": name, "deleted": true }), |_| {
@@ -206,6 +295,8 @@ pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
         }
         Command::Attach(arguments) => attach(&admin, &mut manager, arguments),
         Command::Import(arguments) => image::import(&admin, arguments),
+        Command::ImportDiff(import) => image::import_diff(&admin, import),
+        Command::ExportDiff(export) => image::export_diff(&admin, export),
         Command::Export(arguments) => image::export(&admin, arguments),
         Command::Detach { name, node, wait } => {
             let volume = manager.detach(&name, node.as_deref())?;
@@ -216,34 +307,75 @@ pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
     }
 }
 
+/// Asks nothing about a volume that has never been opened, or whose deletion will be refused.
+fn ask_before_deleting(
+    admin: &Admin,
+    manager: &mut ManagerClient,
+    prompt: &Prompt,
+    name: &str,
+    force: bool,
+) -> Result<()> {
+    let volume = match manager.show_volume(name) {
+        Err(error) if error.refusal() == Some(RefusalKind::NotFound) => return Ok(()),
+        result => result?,
+    };
+    let data = match volume.usage.used_bytes {
+        _ if !volume.attachments.is_empty() && !force => return Ok(()),
+        0 if volume.generation == 1 && volume.attachments.is_empty() => return Ok(()),
+        // The latest writes are not counted yet.
+        0 => "any data in it".into(),
+        bytes => format!("its {} of data", Size(bytes).rounded()),
+    };
+    prompt.confirm(admin, &format!("Destroy {name} and {data} for good?"))?;
+    ensure!(
+        manager.show_volume(name)?.id == volume.id,
+        undone(
+            name,
+            format!("another volume has been named {name} meanwhile")
+        )
+    );
+    Ok(())
+}
+
+fn undone(name: &str, message: String) -> Refusal {
+    Refusal::new(RefusalKind::Overtaken, message).hint(format!(
+        "see `stonework volume show {name}`, and run the command again"
+    ))
+}
+
 /// The manager has only signed the new fence, and the servers go on serving the old writers until
 /// they hear of it. Until then a manager on an old copy can undo the change, and would say that the
 /// fence before it holds.
-fn await_fence(
+pub fn await_fence(
     manager: &mut ManagerClient,
     mut volume: VolumeView,
     is_detached: impl Fn(&str) -> bool,
     wait_seconds: u64,
 ) -> Result<VolumeView> {
-    let started = Instant::now();
+    let (started, name) = (Instant::now(), volume.name.clone());
+    let _waiting = Waiting::because(format!(
+        "too few servers have confirmed the change to {name}"
+    ));
     loop {
         if wait_seconds > 0 {
             ask_patiently(started, wait_seconds, || manager.check_last_change())?;
         }
         ensure!(
             !volume.attachments.iter().any(|it| is_detached(&it.node)),
-            "the outcome of the change to {0} is unknown: the manager has put it off or lost it, or another command has undone it\n\
-             hint: see `stonework volume show {0}`, and run the command again",
-            volume.name
+            undone(
+                &name,
+                format!(
+                    "the outcome of the change to {name} is unknown: the manager has put it off or lost it, or another command has undone it"
+                )
+            )
         );
         if volume.fence_holds || wait_seconds == 0 {
             return Ok(volume);
         }
         ensure!(
             started.elapsed().as_secs() < wait_seconds,
-            "the change to {} is made, but too few servers have confirmed it in {wait_seconds} s, so an earlier writer may still write\n\
-             hint: see `stonework status`; each server confirms it as soon as it is back",
-            volume.name
+Refusal::new(RefusalKind::Unconfirmed, format!("the change to {name} is made, but too few servers have confirmed it in {wait_seconds} s, so an earlier writer may still write"))
+.hint("see `stonework status`; each server confirms it as soon as it is back")
         );
         pause_before_asking_again(started);
         volume = ask_patiently(started, wait_seconds, || manager.show_volume(&volume.name))?;
@@ -298,9 +430,13 @@ fn ask_patiently<T>(
         matches!(error, Error::Unreachable { .. })
             || matches!(error.refusal(), Some(NotLeader | Unavailable | Unconfirmed))
     };
+    let mut waiting = None;
     loop {
         match ask() {
             Err(error) if may_pass(&error) && started.elapsed().as_secs() < wait_seconds => {
+                waiting
+                    .get_or_insert_with(|| Waiting::because(&error))
+                    .update(&error);
                 pause_before_asking_again(started)
             }
             outcome => return outcome,
@@ -322,6 +458,7 @@ fn attach(
         mode,
         standby,
         force,
+        libvirt,
         wait,
     }: Attach,
 ) -> Result<()> {
@@ -332,10 +469,26 @@ fn attach(
         .collect();
     let node = node.map_or_else(|| only_gateway(&gateways), Ok)?;
     let access = match mode {
-        Mode::Exclusive => Access::Exclusive,
-        Mode::Shared => Access::Shared,
-        Mode::ReadOnly => Access::ReadOnly,
+        None if name.contains('@') => Access::ReadOnly,
+        None | Some(Mode::Exclusive) => Access::Exclusive,
+        Some(Mode::Shared) => Access::Shared,
+        Some(Mode::ReadOnly) => Access::ReadOnly,
     };
+    // A library client opens the volume when it likes.
+    let gateway = gateways.iter().find(|gateway| gateway.name == node);
+    let waits = wait > 0 && gateway.is_some();
+    ensure!(
+        libvirt.is_none() || waits && !admin.json,
+        Refusal::new(
+            RefusalKind::Invalid,
+            "--libvirt waits for a gateway's address, and prints it as XML"
+        )
+        .hint("name a gateway of `stonework node list`, and give neither --json nor --wait 0")
+    );
+    // A takeover cannot be undone, since its fence is for good.
+    let is_undoable = waits
+        && !force
+        && (manager.show_volume(&name)?.attachments.iter()).all(|it| it.node != node);
     let mut volume = if standby {
         manager.attach_standby(&name, &node, force)?
     } else {
@@ -345,16 +498,23 @@ fn attach(
     if force {
         volume = await_fence(manager, volume, |_| false, wait)?;
     }
-    // A library client opens the volume when it likes.
-    let waits = wait > 0 && gateways.iter().any(|gateway| gateway.name == node);
+    let undo_after = is_undoable.then(|| manager.count_changes().ok()).flatten();
+    let _waiting = Waiting::because(match gateway {
+        Some(gateway) if !gateway.up => format!("{node} is down, and has yet to serve {name}"),
+        _ => format!("{node} has yet to serve {name}"),
+    });
     let started = Instant::now();
     loop {
         let attachment = volume
             .attachments
             .iter()
             .find(|attachment| attachment.node == node);
-        let attachment = attachment
-            .with_context(|| format!("{name} was detached from {node} by someone else"))?;
+        let attachment = attachment.ok_or_else(|| {
+            undone(
+                &name,
+                format!("{name} was detached from {node} by someone else"),
+            )
+        })?;
         // A standby may take over between two questions. A manager that has lost the change may show the same.
         let has_taken_over =
             standby && !attachment.standby && attachment.access == Access::Exclusive;
@@ -364,21 +524,39 @@ fn attach(
         ensure!(
             has_taken_over
                 || attachment.standby == standby && (standby || attachment.access == access),
-            "{name} is attached to {node} in another mode: the manager has lost the change, or another command has undone it\n\
-             hint: see `stonework volume show {name}`, and run the command again"
+            undone(
+                &name,
+                format!(
+                    "{name} is attached to {node} in another mode: the manager has lost the change, or another command has undone it"
+                )
+            )
         );
         if attachment.serving || !waits {
-            return admin.print(&volume, |_| match &attachment.uri {
-                Some(uri) => say!("{uri}"),
+            let address = match (&attachment.uri, &libvirt) {
+                (Some(uri), Some(target)) => Some(libvirt::disk(uri, access, target)?),
+                (uri, _) => uri.clone(),
+            };
+            return admin.print(&volume, |_| match &address {
+                Some(address) => say!("{address}"),
                 // A script takes whatever is on standard output for the URI.
                 None => drop(writeln!(std::io::stderr(), "attached {name} to {node}")),
             });
         }
-        ensure!(
-            started.elapsed().as_secs() < wait,
-            "{name} is attached to {node}, which has not begun to serve it in {wait} s\n\
-             hint: it will as soon as it can; check that it runs (`stonework node list`), its log, and `stonework status`"
-        );
+        if started.elapsed().as_secs() >= wait {
+            let is_undone =
+                undo_after.is_some_and(|it| manager.undo_attach(&name, &node, it).is_ok());
+            let (kind, outcome) = match is_undone {
+                true => (RefusalKind::Unavailable, "so the volume is detached again"),
+                false => (
+                    RefusalKind::Unconfirmed,
+                    "but the volume stays attached to it",
+                ),
+            };
+            let message = format!("{node} has not begun to serve {name} in {wait} s, {outcome}");
+            bail!(Refusal::new(kind, message).hint(
+                "check that it runs (`stonework node list`), its log, and `stonework status`"
+            ));
+        }
         pause_before_asking_again(started);
         volume = ask_patiently(started, wait, || manager.show_volume(&name))?;
     }
@@ -416,7 +594,7 @@ fn mode(attachment: &AttachmentView) -> &'static str {
     }
 }
 
-fn row(volume: &VolumeView) -> [String; 5] {
+fn row(volume: &VolumeView) -> [String; 8] {
     let nodes: Vec<_> = volume
         .attachments
         .iter()
@@ -427,6 +605,9 @@ fn row(volume: &VolumeView) -> [String; 5] {
         Size(volume.size_bytes).to_string(),
         volume.code.to_string(),
         Size(volume.block_bytes.into()).to_string(),
+        usage::rounded(volume.usage.used_bytes),
+        usage::rounded(volume.usage.snapshot_bytes),
+        usage::describe_io(volume.io_per_second),
         if nodes.is_empty() {
             "-".into()
         } else {
@@ -437,7 +618,13 @@ fn row(volume: &VolumeView) -> [String; 5] {
 
 fn show(volume: &VolumeView) {
     say!("{}: {}", volume.name, describe(volume));
+    if let Some(parent) = clones::describe_parent(volume) {
+        say!("{parent}");
+    }
     say!("{}", limits::describe(volume));
+    if !volume.name.contains('@') {
+        say!("{}", usage::describe(volume));
+    }
     say!(
         "id {}, generation {}, in {} groups\n",
         volume.id,

@@ -40,6 +40,9 @@ fn documented(heading: &str) -> Vec<(&'static str, &'static str)> {
 /// Returns the dotted names of all settings of `Config` that begin with `prefix`.
 fn settings<Config: DeserializeOwned + Debug>(prefix: &str) -> BTreeSet<String> {
     let error = toml::from_str::<Config>(&format!("{prefix}no_such_key = 0")).unwrap_err();
+    if error.message().contains("is obsolete") {
+        return BTreeSet::new();
+    }
     let Some(keys) = error
         .message()
         .strip_prefix("unknown field `no_such_key`, expected")
@@ -83,6 +86,9 @@ fn the_managers_settings_are_documented() {
         data_dir = "data"
         admins = []
         web.listen = "127.0.0.1:7480"
+        api.listen = "127.0.0.1:7443"
+        api.certificate_file = "certificate.pem"
+        api.key_file = "key.pem"
         etcd.endpoints = []
     "#;
     check::<stonework_manager::Config>("The manager", minimal);
@@ -109,4 +115,19 @@ fn a_gateways_settings_are_documented() {
 #[test]
 fn the_settings_of_an_admin_or_a_library_client_are_documented() {
     check::<stonework_control::NodeConfig>("An admin or a library client", NODE);
+}
+
+#[test]
+fn a_setting_that_has_lost_its_meaning_says_so() {
+    for name in [
+        "protocol.quota_bytes",
+        "protocol.total_pending_bytes",
+        "protocol.recent_bytes",
+        "protocol.abandoned_after_seconds",
+        "protocol.compare_every_seconds",
+        "limits.max_queue_delay_microseconds",
+    ] {
+        let error = toml::from_str::<stonework_server::Config>(&format!("{name} = 1")).unwrap_err();
+        assert!(error.message().contains("is obsolete"), "{name}: {error}");
+    }
 }

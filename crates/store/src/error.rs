@@ -7,7 +7,6 @@ use std::path::PathBuf;
 /// its reads may be.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
-    /// Another process has it open.
     #[error(
         "the data directory {0} is in use by another process\n\
          hint: stop that server, or choose another directory"
@@ -29,7 +28,7 @@ pub enum OpenError {
     #[error(
         "the data directory {path} has the format {found:?}, and this server expects {expected:?}\n\
          hint: nothing was changed, so run the release that wrote it. To move the whole cluster to this release, \
-         export its volumes with that release, and import them into a new cluster. \
+         export its volumes with that release, and import them into a new cluster: `stonework upgrade` does both. \
          Only if the other servers run this release and are in sync, empty the directory and let the server rebuild"
     )]
     Format {
@@ -40,7 +39,6 @@ pub enum OpenError {
         /// The format that this program writes.
         expected: String,
     },
-    /// The operating system refused.
     #[error(
         "cannot open the data directory {path}: {cause}\n\
          hint: check its permissions, its free space and its disk"
@@ -54,10 +52,10 @@ pub enum OpenError {
     },
 }
 
-/// A write or a sync failed, so what the disk holds is unknown until the store is opened again.
+/// The disk has failed a write, or all reads, so what it holds is unknown until the store is opened again.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error(
-    "the disk failed a write: {0}\n\
+    "the disk failed {0}\n\
      hint: check the kernel's log, and replace the disk if this recurs"
 )]
 pub struct Fault(pub(crate) String);

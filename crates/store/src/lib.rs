@@ -1,46 +1,50 @@
-//! A server's records and pieces on disk. This crate knows nothing of quorums.
+//! A server's disk: [`Storage`](stonework_storage::Storage) on real files.
 //!
-//! [`Store`] is the protocol's [`Storage`], with what a single-threaded loop needs to drive it.
-//! Register its file descriptor for reading (edge-triggered; never read it), and in each turn of
-//! the loop:
+//! | file | what it holds |
+//! |---|---|
+//! | `format-parts-1` | nothing: its name is the format |
+//! | `journal` | the rows, and the table that says which slots hold which parts |
+//! | `slots-0`, … | the parts, one in each slot |
 //!
-//! 1. call [`Store::poll`], and drain [`Store::poll_read_ahead`];
-//! 2. handle requests, each after [`Store::read_ahead`] has said that it will not wait for the
-//!    disk;
-//! 3. call [`Store::flush`];
-//! 4. sleep for no longer than [`Store::poll_timeout`].
+//! Nothing that is live is ever overwritten, so a torn write can harm only what was not yet
+//! confirmed. All that is read back has a checksum which also covers what the bytes should be, and
+//! so catches stale and misdirected writes.
 //!
-//! To read the code, begin with `store.rs`, which draws the files and names the parts.
-//!
-//! [`Storage`]: stonework_protocol::storage::Storage
+//! One thread owns the [`Store`], and never waits for the disk once it is open. The work that takes
+//! several steps runs as tasks, which that thread advances in [`Store::poll`] and [`Store::flush`].
 
-mod allocator;
-mod capacity;
-mod catalog;
-mod cell_job;
+mod cleaner;
+mod contents;
 mod directory;
-mod double_write;
 mod error;
-mod format;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod io;
 mod journal;
-mod loans;
-mod memory;
 mod options;
-mod pace;
-mod reader;
-mod recovery;
+mod parts;
+mod rows;
 mod scrub;
+mod slots;
 mod space;
-mod stamps;
-mod state;
 mod store;
 mod table;
 #[cfg(test)]
 mod tests;
-mod write_back;
 
+pub use directory::reserve_directory;
 pub use error::{Fault, OpenError};
-pub use format::parse_disk_records;
-pub use options::{Options, ScrubProgress, Usage};
+pub use options::{Options, ScrubProgress, Traffic, Usage};
 pub use store::Store;
+
+/// The value that is sent, or nothing ever if the sender has gone with a failed store.
+async fn unless_failed<T>(receiver: futures::channel::oneshot::Receiver<T>) -> T {
+    match receiver.await {
+        Ok(value) => value,
+        Err(_) => std::future::pending().await,
+    }
+}
+
+fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(bytes)
+}

@@ -1,13 +1,20 @@
 //! A store's settings, and the statistics that it reports.
 
+use std::io;
+use std::path::Path;
 use std::time::Duration;
+
+use crate::journal;
+
+/// Below this, the shortest journal of the usual chunks takes more than a sixteenth of the disk.
+const MIN_USUAL_CAPACITY_BYTES: u64 = 384 << 20;
 
 /// A store's limits and intervals.
 #[derive(Clone, Debug)]
 pub struct Options {
     /// The most that the store may take of its file system.
     pub capacity_bytes: Option<u64>,
-    /// The most memory for cached pieces and records. It is taken as it is needed.
+    /// The most memory for cached proofs. It is taken as it is needed.
     pub cache_bytes: u64,
     /// The time over which a scrub in the background spreads its reading of everything.
     pub scrub_interval: Duration,
@@ -27,69 +34,86 @@ impl Default for Options {
     }
 }
 
-/// Space, and traffic since the store was opened.
+/// How large a store is, and how full.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
-    /// What the store's files take.
+    /// What the parts and the live records take.
     pub used_bytes: u64,
     /// The most that the files may take: the limit, or less if the file system has less.
     pub capacity_bytes: u64,
-    /// The part of `used_bytes` that goes with the data when it moves: all but the fixed costs.
-    pub data_bytes: u64,
-    /// What `data_bytes` can reach before new blocks are refused.
-    pub data_capacity_bytes: u64,
-    /// The bytes that have been sent to the disk.
+    /// The number of parts that may be promised in all.
+    pub slots: u64,
+    /// The number of slots that are in use.
+    pub used_slots: u64,
+    /// The bytes of rows that may be promised in all.
+    pub row_bytes: u64,
+}
+
+/// What the store has asked of the disk since it was opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    /// The number of writes.
+    pub writes: u64,
+    /// Their size.
     pub written_bytes: u64,
-    /// The bytes that have been read from the disk.
-    pub read_bytes: u64,
-    /// The number of reads of the disk.
+    /// The number of reads.
     pub reads: u64,
-    /// The number of reads for which the store's own thread had to wait.
-    pub waiting_reads: u64,
+    /// Their size.
+    pub read_bytes: u64,
     /// The number of reads that the disk failed.
     pub read_errors: u64,
-    /// The number of frames that have been written to the journal, each with one sync.
-    pub syncs: u64,
 }
 
 /// How far scrubbing has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ScrubProgress {
-    /// Whole passes since the store was opened.
-    pub passes: u64,
     /// Whether a pass that was asked for is under way.
     pub running: bool,
     /// How far the current pass has come, in thousandths.
     pub permille: u16,
+    /// The parts and rows that reads and scrubs have found damaged since the store was opened.
+    pub damaged: u64,
 }
 
-/// Sizes that tests shrink, so that a few changes meet every boundary.
+/// Sizes that small disks shrink. So do tests, so that a few changes meet every boundary.
 #[derive(Clone, Copy)]
 pub(crate) struct Tuning {
-    /// The least length of the journal's ring, and of the reserve.
-    pub min_ring_bytes: u64,
-    /// The memory that the journal's contents may take, however small the cache is.
-    pub min_journaled_bytes: u64,
-    /// How much of the table one checkpoint copies into a new edition of the catalog.
-    pub catalog_slice_bytes: usize,
-    /// The length of the double-write file on a small disk, unless that is over a 64th of it.
-    pub small_double_write_bytes: u64,
-    /// The most of the capacity that is set aside for spilled trims.
-    pub max_trim_room_bytes: u64,
-    /// The most that a store with a file system of its own keeps from new blocks.
-    pub max_own_headroom_bytes: u64,
-    /// The most of the capacity that is set aside for loans.
-    pub max_loan_room_bytes: u64,
+    /// The journal's file, whose name tells the size of its chunks.
+    pub journal_name: &'static str,
+    /// The pages in a chunk of the journal. It is part of the format.
+    pub chunk_pages: u64,
+    /// The slots in one file. It is part of the format, and a multiple of 64.
+    pub file_slots: u32,
+    /// The fewest free slots that are kept allocated ahead of the writes.
+    pub spare_slots: u64,
 }
 
 impl Tuning {
     pub const USUAL: Self = Self {
-        min_ring_bytes: 1 << 20,
-        min_journaled_bytes: 4 << 20,
-        catalog_slice_bytes: 256 << 10,
-        small_double_write_bytes: 2 << 20,
-        max_trim_room_bytes: 16 << 20,
-        max_own_headroom_bytes: 4 << 20,
-        max_loan_room_bytes: 6 << 20,
+        journal_name: journal::FILE_NAME,
+        chunk_pages: 256,
+        // ext4 has no file above 16 TiB.
+        file_slots: 1 << 27,
+        spare_slots: 256,
     };
+
+    /// The shortest journal of the usual chunks would take too much of a small disk.
+    pub const SMALL: Self = Self {
+        journal_name: "journal-small",
+        chunk_pages: 32,
+        ..Self::USUAL
+    };
+
+    /// A store keeps the chunks with which it was made, whatever its capacity becomes.
+    pub fn of_store(path: &Path, options: &Options) -> io::Result<Self> {
+        for tuning in [Self::USUAL, Self::SMALL] {
+            if path.join(tuning.journal_name).try_exists()? {
+                return Ok(tuning);
+            }
+        }
+        Ok(match options.capacity_bytes {
+            Some(..MIN_USUAL_CAPACITY_BYTES) => Self::SMALL,
+            _ => Self::USUAL,
+        })
+    }
 }

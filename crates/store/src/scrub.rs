@@ -1,283 +1,269 @@
-//! The scrub, which finds rot before a second fault does.
+//! Reading everything now and then, so that rot is found while the peers can still mend it.
 //!
-//! **Problem.** Data that nobody reads can rot unnoticed. The group then has less redundancy than
-//! it believes, and the next fault may be one too many.
-//!
-//! **Rule.** A *pass* reads and checks every slot and every spilled piece. The journal and the
-//! catalog hold nothing that is not also in memory, so a pass replaces them instead of reading
-//! them. In the background a pass is spread over the scrub interval, and on request it goes at full
-//! speed. So it does once the store keeps finding losses. Each of those costs the member an
-//! incarnation, and it would not get in sync for as long as reads found them one by one.
-//!
-//! **Invariant.** When a pass has ended, all that the store depends on has been either checked or
-//! written afresh during that pass. The exception is a pass that losses have begun, which replaces
-//! nothing if the file system has no room for a new catalog.
+//! Damage seldom comes alone: a whole file may be old, or a region of the disk bad. So a start reads some
+//! parts at random, and damage in those or repeated damage later puts the disk *in doubt*. It is then
+//! scrubbed at full speed, and the server does not count as in sync meanwhile.
 
-use std::io;
-use std::ops::Bound::{self, Excluded, Included, Unbounded};
-use std::time::{Duration, Instant};
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::ops::Bound;
+use std::rc::Rc;
+use std::time::Duration;
 
-use smallvec::SmallVec;
-use stonework_map::ExtentId;
+use futures::future::join_all;
+use rand::seq::IteratorRandom;
+use stonework_map::{SLOT_BYTES, SegmentId};
+use stonework_storage::Damage;
+use stonework_task::Signal;
 
-use crate::catalog::Catalog;
-use crate::format::{FrameNumber, PieceKey};
-use crate::io::{Durability, Files, is_out_of_space};
+use crate::contents::Contents;
+use crate::io::Lane;
+use crate::journal::Journal;
 use crate::options::ScrubProgress;
-use crate::reader::{ReadSet, Reader, Requester};
-use crate::state::{CacheMode, State};
-use crate::write_back::WriteBack;
+use crate::parts::PartStore;
+use crate::rows::Rows;
+use crate::space::Space;
 
-/// How many extents a pass at full speed reads at a time.
-const FETCHES_AT_FULL_SPEED: usize = 4;
-const MAX_STEPS_PER_TURN: usize = 64;
-const SPILLED_PIECES_PER_STEP: usize = 256;
-/// After this many losses, a pass at full speed looks for the rest. One bad page seldom makes as many.
-const LOSSES_BEFORE_FULL_SPEED: u64 = 10;
+/// A pass at full speed reads about this many parts at once.
+const BATCH_PARTS: usize = 32;
 
-/// An empty file that exists from a start on damaged files until the end of the pass that follows.
-/// New writes soon hide a gap in the journal or a short file, so a second start could not tell.
-pub(crate) const DAMAGED: &str = "damaged";
+/// A start reads a part of each of so many pieces.
+const SAMPLES: usize = 64;
 
-/// Creates an empty file such as [`DAMAGED`] durably. A file system that is too full for that must
-/// not keep the store from starting.
-pub(crate) fn mark(files: &dyn Files, name: &str) -> io::Result<()> {
-    let created = files.open(name, Durability::OnSync);
-    match created.and_then(|_| files.sync()) {
-        Err(error) if is_out_of_space(&error) => Ok(()),
-        result => result,
+/// So much damage since the last pass at full speed begins another.
+const ALARMING_DAMAGE: u64 = 10;
+
+/// The damage that reads and scrubs have found.
+#[derive(Default)]
+pub(crate) struct Findings {
+    unpolled: RefCell<VecDeque<Damage>>,
+    count: Cell<u64>,
+    rotten_chunk: Cell<Option<u64>>,
+    rotten_chunks: Cell<u64>,
+}
+
+impl Findings {
+    pub fn report(&self, damage: Damage) {
+        self.unpolled.borrow_mut().push_back(damage);
+        self.count.update(|count| count + 1);
+
+        // A dying disk has millions of bad parts, and the log must stay readable.
+        let count = self.count.get();
+        if count.is_power_of_two() {
+            tracing::warn!(
+                count,
+                "the disk has damaged data\nhint: replace it if this recurs"
+            );
+        }
+    }
+
+    pub fn poll(&self) -> Option<Damage> {
+        self.unpolled.borrow_mut().pop_front()
+    }
+
+    /// Notes that a page of the journal has rotted, in this chunk or an earlier one.
+    pub fn note_rot(&self, chunk: u64) {
+        if self.rotten_chunk.get() < Some(chunk) {
+            tracing::warn!("the journal has a damaged page, so it is being rewritten");
+            self.rotten_chunk.set(Some(chunk));
+            self.rotten_chunks.update(|count| count + 1);
+        }
+    }
+
+    /// The highest chunk that has been given to [`Findings::note_rot`].
+    pub fn rotten_chunk(&self) -> Option<u64> {
+        self.rotten_chunk.get()
     }
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum ScrubStage {
-    /// The pass waits for the write-backs in flight, and then opens the files afresh by their
-    /// names. It would otherwise not notice a file that has been deleted or replaced.
-    Reopening,
-    /// The pass checks the extents from this bound on.
-    Extents(Bound<ExtentId>),
-    /// The pass checks the spilled pieces from this bound on.
-    Spilled(Bound<PieceKey>),
-    /// The pass waits for the journal's tail to reach this frame, and for a new edition of the
-    /// catalog.
-    Replacing(FrameNumber),
+/// A pass has been asked for, so the one under way ends.
+struct Superseded;
+
+pub(crate) struct Scrub {
+    journal: Rc<Journal>,
+    contents: Rc<RefCell<Contents>>,
+    rows: Rc<Rows>,
+    parts: Rc<PartStore>,
+    space: Rc<Space>,
+    findings: Rc<Findings>,
+    interval: Duration,
+    /// Whether a pass has been asked for and has not begun, and whether such a pass is under way.
+    is_asked: Cell<bool>,
+    is_hurried: Cell<bool>,
+    is_in_doubt: Cell<bool>,
+    /// The count of damage when the last such pass ended.
+    explained_damage: Cell<u64>,
+    /// The bytes that a pass in the background may read now.
+    credit_bytes: Cell<f64>,
+    read_bytes: Cell<u64>,
+    changed: Signal,
 }
 
-pub(crate) struct Scrubber {
-    period: Duration,
-    stage: ScrubStage,
-    /// When the next step in the background is due.
-    due_at: Option<Instant>,
-    extents_done: usize,
-    passes: u64,
-    /// Passes go at full speed until there have been this many.
-    wanted_passes: u64,
-    /// Whether the files were found damaged at the start, and no pass has read them all since.
-    suspects_damage: bool,
-    /// Whether the pass has begun only because the store kept finding losses.
-    is_for_losses: bool,
-}
-
-impl Scrubber {
-    pub fn new(period: Duration, from: ExtentId) -> Self {
-        let stage = ScrubStage::Extents(Included(from));
+impl Scrub {
+    pub fn new(
+        (journal, contents): (Rc<Journal>, Rc<RefCell<Contents>>),
+        (rows, parts): (Rc<Rows>, Rc<PartStore>),
+        space: Rc<Space>,
+        findings: Rc<Findings>,
+        interval: Duration,
+    ) -> Self {
         Self {
-            period,
-            stage,
-            due_at: None,
-            extents_done: 0,
-            passes: 0,
-            wanted_passes: 0,
-            suspects_damage: false,
-            is_for_losses: false,
+            journal,
+            contents,
+            rows,
+            parts,
+            space,
+            findings,
+            interval,
+            is_asked: Cell::default(),
+            is_hurried: Cell::default(),
+            is_in_doubt: Cell::default(),
+            explained_damage: Cell::default(),
+            credit_bytes: Cell::default(),
+            read_bytes: Cell::default(),
+            changed: Signal::default(),
         }
     }
 
-    /// Where a pass would go on after a restart.
-    pub fn position(&self) -> ExtentId {
-        match self.stage {
-            ScrubStage::Extents(Included(extent) | Excluded(extent)) => extent,
-            _ => ExtentId::default(),
-        }
+    pub fn ask(&self) {
+        self.is_asked.set(true);
+        self.read_bytes.set(0);
+        self.changed.notify();
     }
 
-    /// Begins a pass afresh, at full speed. Returns what the number of passes will be at its end.
-    pub fn request(&mut self) -> u64 {
-        self.stage = ScrubStage::Reopening;
-        self.extents_done = 0;
-        self.is_for_losses = false;
-        self.wanted_passes = self.passes + 1;
-        self.wanted_passes
+    /// Has the disk in doubt until samples are read. It must be called before the scrub first runs.
+    pub fn ask_for_samples(&self) {
+        self.is_in_doubt.set(true);
     }
 
-    /// Begins the pass that finds out what damaged files have lost.
-    pub fn request_for_damage(&mut self) {
-        self.suspects_damage = true;
-        self.request();
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt.get()
     }
 
-    /// Begins a pass if the store keeps finding losses.
-    pub fn request_for_losses(&mut self, state: &State) {
-        if state.losses >= LOSSES_BEFORE_FULL_SPEED && !self.is_urgent() {
-            tracing::warn!("the store keeps finding damage, so it scrubs at full speed");
-            self.request();
-            self.is_for_losses = true;
-        }
-    }
-
-    pub fn suspects_damage(&self) -> bool {
-        self.suspects_damage
-    }
-
-    pub fn is_urgent(&self) -> bool {
-        self.passes < self.wanted_passes
-    }
-
-    /// Whether no write-back may start, because the files are about to be reopened. A write to a
-    /// deleted file could otherwise end after the pass had checked the file that replaces it.
-    pub fn holds_write_back(&self) -> bool {
-        self.stage == ScrubStage::Reopening
-    }
-
-    /// The journal should give up the frames before this one.
-    pub fn wanted_tail(&self) -> FrameNumber {
-        if let ScrubStage::Replacing(frame) = self.stage {
-            frame
-        } else {
-            0
-        }
-    }
-
-    pub fn progress(&self, state: &State) -> ScrubProgress {
-        let permille =
-            (self.extents_done * 1000 / state.table.extent_count().max(1)).min(999) as u16;
+    pub fn progress(&self) -> ScrubProgress {
         ScrubProgress {
-            passes: self.passes,
-            running: self.is_urgent(),
-            permille,
+            running: self.is_asked.get() || self.is_hurried.get(),
+            permille: (self.read_bytes.get() * 1000 / self.total_bytes()).min(999) as u16,
+            damaged: self.findings.count.get() + self.findings.rotten_chunks.get(),
         }
     }
 
-    /// Takes the steps that are due. Returns when to call it again, or `None` if it waits for the
-    /// disk.
-    pub fn advance(
-        &mut self,
-        state: &mut State,
-        reader: &mut Reader,
-        write_back: &WriteBack,
-        catalog: &mut Catalog,
-        has_room_for_catalog: bool,
-        now: Instant,
-    ) -> Option<Instant> {
-        let pause = self.period.div_f64(state.table.extent_count() as f64 + 1.0);
-        for _ in 0..MAX_STEPS_PER_TURN {
-            let max_fetches = if self.is_urgent() {
-                FETCHES_AT_FULL_SPEED
+    pub fn tick(&self, elapsed: Duration) {
+        if self.findings.count.get() >= self.explained_damage.get() + ALARMING_DAMAGE {
+            self.is_in_doubt.set(true);
+            if !self.progress().running {
+                self.ask();
+            }
+        }
+
+        // Credit that a busy disk could not use is not saved up.
+        let earned = self.total_bytes() as f64 * elapsed.div_duration_f64(self.interval).min(1.0);
+        self.credit_bytes.update(|credit| credit.min(0.0) + earned);
+        self.changed.notify();
+    }
+
+    fn total_bytes(&self) -> u64 {
+        let chunks = self.journal.chunks();
+        self.space.used_slots() * SLOT_BYTES
+            + (chunks.end - chunks.start) * self.journal.chunk_bytes()
+    }
+
+    pub async fn run(self: Rc<Self>) {
+        let samples = self.choose_samples();
+        if self.is_in_doubt() {
+            let read = |&(segment, part)| self.parts.read(segment, part, None);
+            join_all(samples.iter().map(read)).await;
+            match self.findings.count.get() {
+                0 => self.is_in_doubt.set(false),
+                _ => self.ask(),
+            }
+        }
+
+        // A server that restarts often would otherwise never reach the last pieces. The journal
+        // has just been read.
+        let first = samples.iter().choose(&mut rand::rng());
+        let from = first.map_or(Bound::Unbounded, |&(segment, _)| Bound::Included(segment));
+        _ = self.scrub_parts(from).await;
+        loop {
+            self.is_hurried.set(self.is_asked.replace(false));
+            self.read_bytes.set(0);
+            let is_complete = self.scrub_journal().await.is_ok()
+                && self.scrub_parts(Bound::Unbounded).await.is_ok();
+            if is_complete && self.is_hurried.get() {
+                self.explained_damage.set(self.findings.count.get());
+                self.is_in_doubt.set(false);
+            }
+        }
+    }
+
+    fn choose_samples(&self) -> Vec<(SegmentId, u8)> {
+        let pieces = self.contents.borrow().pieces().sample(SAMPLES).into_iter();
+        let rng = &mut rand::rng();
+        (pieces.filter_map(|(segment, piece)| Some((segment, piece.parts.iter().choose(rng)?))))
+            .collect()
+    }
+
+    /// Waits until so many bytes may be read.
+    async fn pace(&self, bytes: u64) -> Result<(), Superseded> {
+        let may_go =
+            || self.is_asked.get() || self.is_hurried.get() || self.credit_bytes.get() > 0.0;
+        self.changed.until(may_go).await;
+        if self.is_asked.get() {
+            return Err(Superseded);
+        }
+        if !self.is_hurried.get() {
+            self.credit_bytes.update(|credit| credit - bytes as f64);
+        }
+        self.read_bytes.update(|read| read + bytes);
+        Ok(())
+    }
+
+    /// The cleaner mends what this finds, by copying all that is live up to there.
+    async fn scrub_journal(&self) -> Result<(), Superseded> {
+        let chunk_pages = self.journal.chunk_pages;
+        for chunk in self.journal.chunks() {
+            self.pace(self.journal.chunk_bytes()).await?;
+            let pages =
+                chunk * chunk_pages..self.journal.durable_pages().min((chunk + 1) * chunk_pages);
+            if chunk < self.journal.chunks().start || pages.is_empty() {
+                continue;
+            }
+            if !self.rows.read_pages(Lane::Bulk, pages).await.are_all_sound {
+                self.findings.note_rot(chunk);
+                while self.journal.chunks().start <= chunk {
+                    self.journal.progress.next().await;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn scrub_parts(&self, mut from: Bound<SegmentId>) -> Result<(), Superseded> {
+        loop {
+            let wanted = if self.is_hurried.get() {
+                BATCH_PARTS
             } else {
                 1
             };
-            self.stage = match self.stage {
-                ScrubStage::Reopening if !write_back.is_idle() => return None,
-                ScrubStage::Reopening => {
-                    let reopened = state
-                        .allocator
-                        .reopen(&state.disk)
-                        .and_then(|()| state.stamps.scrub(&state.allocator))
-                        .and_then(|()| state.journal.reopen(&state.disk))
-                        .and_then(|()| state.double_write.reopen(&state.disk));
-                    reopened.unwrap_or_else(|error| state.disk.fail(&error));
-                    ScrubStage::Extents(Unbounded)
+            let mut batch = Vec::new();
+            for (segment, piece) in self.contents.borrow().pieces().from(from) {
+                batch.extend(piece.parts.iter().map(|part| (segment, part)));
+                from = Bound::Excluded(segment);
+                if batch.len() >= wanted {
+                    break;
                 }
-                ScrubStage::Extents(_) | ScrubStage::Spilled(_)
-                    if reader.scrub_fetches() >= max_fetches =>
-                {
-                    return None;
-                }
-                ScrubStage::Extents(from) => {
-                    // The pause shrinks as the store gains extents, so a step that was planned
-                    // under a longer pause is brought forward.
-                    let due_at = self
-                        .due_at
-                        .map_or(now + pause, |due_at| due_at.min(now + pause));
-                    if now < due_at && !self.is_urgent() {
-                        self.due_at = Some(due_at);
-                        return Some(due_at);
-                    }
-                    self.due_at = Some(due_at.min(now) + pause);
-                    self.check_extent(state, reader, from)
-                }
-                ScrubStage::Spilled(from) => match check_spilled(state, reader, from) {
-                    Some(last) => ScrubStage::Spilled(Excluded(last)),
-                    None if reader.scrub_fetches() > 0 => return None,
-                    // A new edition that the file system refuses would stop all writers.
-                    None if self.is_for_losses && !has_room_for_catalog => ScrubStage::Replacing(0),
-                    None => {
-                        self.suspects_damage = false;
-                        catalog.renew();
-                        ScrubStage::Replacing(state.journal.end())
-                    }
-                },
-                ScrubStage::Replacing(frame)
-                    if catalog.is_renewing() || state.journal.tail() < frame =>
-                {
-                    return None;
-                }
-                ScrubStage::Replacing(_) => {
-                    // By now the member has heard of every loss. If a crash undoes the removal,
-                    // that only costs another pass.
-                    if self.is_urgent() {
-                        let removed = state.disk.files.remove(DAMAGED);
-                        removed.unwrap_or_else(|error| state.disk.fail(&error));
-                    }
-                    state.losses = 0;
-                    self.is_for_losses = false;
-                    self.passes += 1;
-                    self.extents_done = 0;
-                    ScrubStage::Reopening
-                }
-            };
+            }
+            if batch.is_empty() {
+                return Ok(());
+            }
+
+            self.pace(batch.len() as u64 * SLOT_BYTES).await?;
+            join_all(
+                batch
+                    .into_iter()
+                    .map(|(segment, part)| self.parts.read(segment, part, None)),
+            )
+            .await;
         }
-        Some(now)
     }
-
-    /// Starts the check of the next extent, and returns the stage that follows.
-    fn check_extent(
-        &mut self,
-        state: &mut State,
-        reader: &mut Reader,
-        from: Bound<ExtentId>,
-    ) -> ScrubStage {
-        let Some(extent) = state.table.next_extent(from) else {
-            return ScrubStage::Spilled(Unbounded);
-        };
-        reader.fetch(
-            state,
-            ReadSet::extent(extent, CacheMode::Nothing),
-            Requester::Scrub,
-        );
-        self.extents_done += 1;
-        ScrubStage::Extents(Excluded(extent))
-    }
-}
-
-/// Starts the check of the next few spilled pieces, and returns the last of them.
-fn check_spilled(
-    state: &mut State,
-    reader: &mut Reader,
-    from: Bound<PieceKey>,
-) -> Option<PieceKey> {
-    let spilled: Vec<_> = state
-        .table
-        .spilled_from(from)
-        .take(SPILLED_PIECES_PER_STEP)
-        .collect();
-    let last = spilled.last()?.0;
-
-    let wanted = ReadSet {
-        cells: SmallVec::new(),
-        cache_mode: CacheMode::Nothing,
-        spilled,
-    };
-    reader.fetch(state, wanted, Requester::Scrub);
-    Some(last)
 }

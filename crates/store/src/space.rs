@@ -1,385 +1,414 @@
-//! Decides which writes the disk has room for.
+//! How much of its file system the store takes, and when.
 //!
-//! **Problem.** A piece is acknowledged as soon as the journal has it, and takes its lasting space
-//! only later, when it is written back. If the disk were full by then, the piece could never leave
-//! the journal, and the store would stop for all tenants.
+//! **Problem.** Other programs can fill the file system at any moment, and space that the manager has
+//! promised to a volume must be there. But a store that took all it may at its start would fill a
+//! machine that it shares.
 //!
-//! **Rule.** Each cell *reserves* the space for a piece when the piece arrives. Space that is
-//! allocated or reserved is *taken*, and the more is taken, the more is refused:
-//!
-//! 1. When the *room* is taken, blocks that have no slot are refused.
-//! 2. When a little more is taken, so are the pieces that a rebuild brings.
-//! 3. What remains is the *reserve*, for cells that move or grow. When half of it is taken, new
-//!    records without data are refused, and so is all else that would enlarge a cell.
-//! 4. The rest is for pending overwrites and trims, which take space only if they are spilled.
-//!    [One bound](SpaceBudget::has_room_for_pending) holds for those of all volumes together.
-//!    Beyond that there are only [loans](crate::loans), which have room of their own.
-//!
-//! **Invariant.** All that the store has accepted fits its capacity, with room for the entries in
-//! the catalog. So the journal can always be emptied.
+//! **Rule.** The store allocates what has been promised, or somewhat more than it uses if that is
+//! more. It gives back what has been beyond that for a while. One task does all this, so an
+//! allocation never meets the punching of a hole.
 
-use foldhash::HashSet;
-use stonework_map::{Generation, MAX_BLOCKS_IN_EXTENT, VolumeId};
-use stonework_protocol::storage::PendingRequest;
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
 
-use crate::catalog::SPILLED_ENTRY_BYTES;
-use crate::format::{Cell, CellShape, compact_bytes};
-use crate::io::PAGE_BYTES;
+use stonework_map::SLOT_BYTES;
+use stonework_task::Signal;
 
-const MAX_RESERVE_BYTES: u64 = 1 << 30;
+use crate::cleaner::{Cleaner, END_CHUNKS, RESERVE_CHUNKS};
+use crate::io::{Disk, File, Files, is_out_of_space};
+use crate::journal::{Fence, Journal};
+use crate::options::Tuning;
+use crate::slots::{Allocator, Slot, SlotFiles};
 
-/// A little more than the pieces of the longest write at 4+2. Any volume may have this much
-/// spilled, unless the reserve is very small.
-const LONG_WRITE_BYTES: u64 = 320 << 10;
+const MIN_JOURNAL_CHUNKS: u64 = 24;
+/// Beside the table of pieces. It holds 400 full logs.
+const MAX_JOURNAL_BYTES: u64 = 52 << 30;
+/// What the journal takes is lacking as room for garbage, and so makes the holders' cleaners copy more.
+/// It gets a 24th of a small disk, and otherwise this much and a 64th.
+const BASE_JOURNAL_BYTES: u64 = 24 << 20;
+/// What the table of pieces is taken to need for each slot. That is enough if every segment has one part.
+const TABLE_BYTES_PER_SLOT: u64 = 96;
+/// The file system is asked for no more than this at once, since it holds up the file's transfers.
+const MAX_STEP_SLOTS: u64 = 16384;
+/// How often the file system is measured.
+const MEASURE_INTERVAL: Duration = Duration::from_secs(1);
+/// Space goes back once it has been spare for this long, since its next first write would be slower.
+const SPARE_FOR: Duration = Duration::from_secs(10);
 
-/// The most that one request's versions take if they are spilled: those of a whole extent's trim.
-pub(crate) const MAX_REQUEST_BYTES: u64 = MAX_BLOCKS_IN_EXTENT as u64 * SPILLED_ENTRY_BYTES;
-
-/// No request enlarges the cells by more than this. A trim of a whole extent can give each of its
-/// blocks a slot of the full length.
-const MAX_GROWTH_BYTES: u64 = 2 << 20;
-
-/// A writer is not charged for the spilled pieces of this many earlier generations. Without a
-/// limit, a holder that opened its volume in a loop could overfill the disk.
-const MAX_EXCUSED_GENERATIONS: usize = 2;
-
-/// The space that one cell will need for the pieces and records that have yet to reach its slots.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) struct Reservation {
-    /// The blocks that have been given data.
-    pub blocks: u32,
-    /// The blocks that have been given a trim, or a record without its piece.
-    pub trims: u32,
-    /// The longest slot that any of these blocks needs.
-    pub slot_bytes: u16,
-    /// The pages that this takes beyond the cell's present allocation.
-    pub pages: u16,
-}
-
-impl Reservation {
-    /// Adds a slot for a piece of this length. The caller must then update `pages`.
-    pub fn with_piece(mut self, slot: u8, piece_bytes: usize) -> Self {
-        self.slot_bytes = self.slot_bytes.max(compact_bytes(piece_bytes));
-        if piece_bytes == 0 {
-            self.trims |= 1 << slot;
-        } else {
-            self.blocks |= 1 << slot;
-        }
-        self
-    }
-
-    /// The pages by which `cell` has to grow in order to hold the reserved slots.
-    pub fn pages_beyond(self, cell: Cell) -> u16 {
-        let blocks = self.blocks | self.trims;
-        let shape = cell.location.shape().unwrap_or_default();
-        if blocks & !shape.blocks == 0 && self.slot_bytes <= shape.slot_bytes {
-            return 0;
-        }
-
-        let slot_bytes = self.slot_bytes.max(shape.slot_bytes);
-        let needed = CellShape::around(blocks | cell.counters.written(), slot_bytes, 0);
-        needed.pages().saturating_sub(shape.pages())
-    }
-}
-
-/// What one volume's spilled pieces take, as a writer of one generation sees them.
+/// How a capacity is divided.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Debt {
-    /// The part that this writer is charged for.
-    charged_bytes: u64,
-    /// The part that earlier generations have left, and that this writer is excused.
-    excused_bytes: u64,
+pub(crate) struct Layout {
+    pub capacity_bytes: u64,
+    pub journal_chunks: u64,
+    pub slots: u64,
+    pub row_bytes: u64,
 }
 
-impl Debt {
-    /// `spilled` has the space that the volume's spilled pieces take, for each generation that has
-    /// any. A new holder is excused its predecessors' pieces, since it can retire them only by
-    /// overwriting their blocks.
-    pub fn of(generation: Generation, spilled: impl Iterator<Item = (Generation, u64)>) -> Self {
-        let mut debt = Self::default();
-        let mut predecessors = 0;
-        for (payer, bytes) in spilled {
-            if payer < generation {
-                predecessors += 1;
-                debt.excused_bytes += bytes;
-            } else {
-                debt.charged_bytes += bytes;
+impl Layout {
+    pub fn new(capacity_bytes: u64, chunk_bytes: u64) -> Self {
+        let table_bytes = capacity_bytes / SLOT_BYTES * TABLE_BYTES_PER_SLOT;
+        let share_bytes = (capacity_bytes / 24).min(BASE_JOURNAL_BYTES + capacity_bytes / 64);
+        let journal_bytes = share_bytes.min(MAX_JOURNAL_BYTES) + with_garbage(table_bytes);
+        let journal_chunks = (journal_bytes / chunk_bytes).max(MIN_JOURNAL_CHUNKS);
+        let lap_bytes = (journal_chunks - RESERVE_CHUNKS - END_CHUNKS) * chunk_bytes;
+        Self {
+            capacity_bytes,
+            journal_chunks,
+            slots: capacity_bytes.saturating_sub(journal_chunks * chunk_bytes) / SLOT_BYTES,
+            row_bytes: (lap_bytes / 3 * 2).saturating_sub(table_bytes),
+        }
+    }
+}
+
+/// The journal that so many live bytes need, if a third of it is garbage.
+fn with_garbage(live_bytes: u64) -> u64 {
+    live_bytes.saturating_add(live_bytes / 2)
+}
+
+/// What the files take, and what the file system has beyond that.
+#[derive(Clone, Copy)]
+struct Measurement {
+    journal_bytes: u64,
+    slots_bytes: u64,
+    available_bytes: u64,
+}
+
+impl Measurement {
+    fn take(files: &dyn Files, journal: &dyn File, slots: &SlotFiles) -> io::Result<Self> {
+        Ok(Self {
+            journal_bytes: journal.occupied_bytes()?,
+            slots_bytes: slots.occupied_bytes()?,
+            available_bytes: files.available_bytes(),
+        })
+    }
+}
+
+pub(crate) struct Space {
+    disk: Rc<Disk>,
+    files: Arc<dyn Files>,
+    slot_files: SlotFiles,
+    journal: Rc<Journal>,
+    cleaner: Rc<Cleaner>,
+    limit_bytes: u64,
+    /// The length of the slots' files at the start, which may be from the time of a higher limit.
+    inherited_slots: u64,
+    spare_slots: u64,
+    allocator: RefCell<Allocator>,
+    /// The slots that have been freed, and may not be reused yet. They count as used.
+    quarantine: RefCell<VecDeque<(Fence, Slot)>>,
+    layout: Cell<Layout>,
+    /// The slots and the bytes of rows that have been promised.
+    promised: Cell<(u64, u64)>,
+    /// The slots that writes are waiting for.
+    demand: Cell<u64>,
+    /// The chunks at the start of the journal's file that have been allocated.
+    reserved_chunks: Cell<u64>,
+    now: Cell<Duration>,
+    is_wanted: Cell<bool>,
+    wanted: Signal,
+    /// Counts the rounds of the task that have begun, and those that have ended.
+    rounds: Cell<(u64, u64)>,
+    /// Notified when a round has ended, or slots have left the quarantine.
+    changed: Signal,
+}
+
+impl Space {
+    pub fn new(
+        (disk, files, slot_files): (Rc<Disk>, Arc<dyn Files>, SlotFiles),
+        (journal, cleaner): (Rc<Journal>, Rc<Cleaner>),
+        allocator: Allocator,
+        limit_bytes: Option<u64>,
+        tuning: Tuning,
+    ) -> io::Result<Self> {
+        let measurement = Measurement::take(&*files, &*journal.file, &slot_files)?;
+        let space = Self {
+            inherited_slots: slot_files.extent()?,
+            disk,
+            files,
+            slot_files,
+            journal,
+            cleaner,
+            limit_bytes: limit_bytes.unwrap_or(u64::MAX),
+            spare_slots: tuning.spare_slots,
+            allocator: allocator.into(),
+            quarantine: RefCell::default(),
+            layout: Cell::default(),
+            promised: Cell::default(),
+            demand: Cell::default(),
+            reserved_chunks: Cell::default(),
+            now: Cell::default(),
+            is_wanted: true.into(),
+            wanted: Signal::default(),
+            rounds: Cell::default(),
+            changed: Signal::default(),
+        };
+        space.set_layout(measurement);
+        Ok(space)
+    }
+
+    pub fn layout(&self) -> Layout {
+        self.layout.get()
+    }
+
+    pub fn used_slots(&self) -> u64 {
+        self.allocator.borrow().used() - self.quarantine.borrow().len() as u64
+    }
+
+    pub fn is_overflowing(&self, parts: u64) -> bool {
+        let slots = self.layout().slots.max(self.owned_slots());
+        self.promised.get().0 > slots && self.used_slots() + parts + slots / 8 > slots
+    }
+
+    /// Up to `count` slots that have been written, from all over the disk.
+    pub fn sample(&self, count: u64) -> Vec<Slot> {
+        self.allocator.borrow().sample(count)
+    }
+
+    pub fn promise(&self, slots: u64, row_bytes: u64) {
+        if self.promised.replace((slots, row_bytes)) != (slots, row_bytes) {
+            self.want_round();
+        }
+    }
+
+    pub fn tick(&self, now: Duration) {
+        if now >= self.now.get() + MEASURE_INTERVAL {
+            self.now.set(now);
+            self.want_round();
+        }
+    }
+
+    /// Takes so many slots, or none if the disk is full.
+    pub async fn take(&self, count: usize) -> Option<Vec<Slot>> {
+        let take = || self.allocator.borrow_mut().take(count);
+        let mut slots = take();
+        if self.allocator.borrow().ready() < self.spare_slots / 2 && self.shortfall() > 0 {
+            self.want_round();
+        }
+
+        self.demand.update(|demand| demand + count as u64);
+        while slots.is_none() {
+            let (begun, _) = self.rounds.get();
+            let before = self.owned_slots();
+            self.want_round();
+            self.changed.until(|| self.rounds.get().1 > begun).await;
+            slots = take();
+            while slots.is_none() && !self.quarantine.borrow().is_empty() {
+                self.changed.next().await;
+                slots = take();
+            }
+            if self.owned_slots() == before {
+                break;
             }
         }
-        if predecessors > MAX_EXCUSED_GENERATIONS {
-            debt.charged_bytes += std::mem::take(&mut debt.excused_bytes);
-        }
-        debt
+        self.demand.update(|demand| demand - count as u64);
+        slots
     }
 
-    /// The same debt as a trim sees it, given the part that the volume's `trims` make up. A trim is
-    /// charged only for other trims, since it is what collects the pieces of refused writes.
-    pub fn for_trim(self, trims: Self) -> Self {
-        Self {
-            charged_bytes: trims.charged_bytes,
-            excused_bytes: self.bytes() - trims.charged_bytes,
-        }
+    /// Frees slots, after the record that says so has been appended.
+    pub fn release(&self, slots: impl Iterator<Item = Slot>) {
+        let fence = self.journal.fence();
+        self.quarantine
+            .borrow_mut()
+            .extend(slots.map(|slot| (fence, slot)));
     }
 
-    pub fn bytes(self) -> u64 {
-        self.charged_bytes + self.excused_bytes
-    }
-}
-
-/// What the pending pieces of all volumes take.
-#[derive(Clone, Copy)]
-pub(crate) struct PendingBytes {
-    pub spilled: u64,
-    /// What those in the journal would take if they were spilled too.
-    pub unspilled: u64,
-}
-
-/// The limits on cells and spilled pieces, and the sum of all reservations.
-///
-/// The allocator knows how much is allocated, so the methods that need that number take it as
-/// `allocated_bytes`.
-#[derive(Default)]
-pub(crate) struct SpaceBudget {
-    /// New blocks are refused once this much is taken.
-    room_bytes: u64,
-    /// Pieces that are rebuilt so that a move can end are refused once this much is taken.
-    repair_room_bytes: u64,
-    /// The space beyond `repair_room_bytes`, which is kept for cells that move or grow.
-    reserve_bytes: u64,
-    /// What the writes that make room may take although nothing is free.
-    overdraft_bytes: u64,
-
-    /// The sum of the pages of all cells' reservations.
-    reserved_pages: u64,
-    /// The part of `reserved_pages` that write-backs in flight have already allocated. If it were
-    /// counted twice, the store would refuse blocks that fit.
-    fulfilled_pages: u64,
-    /// Volumes that made a cell grow while half of the reserve was used up. They may write no data
-    /// until three quarters of the reserve are free again.
-    overdrawn: HashSet<VolumeId>,
-}
-
-impl SpaceBudget {
-    /// A budget that refuses nothing until [`SpaceBudget::set_limits`] is called.
-    pub fn unlimited() -> Self {
-        Self {
-            room_bytes: u64::MAX / 2,
-            repair_room_bytes: u64::MAX / 2,
-            ..Self::default()
+    /// Lets out of the quarantine what may be reused.
+    pub fn settle(&self) {
+        let mut quarantine = self.quarantine.borrow_mut();
+        while let Some((_, slot)) =
+            quarantine.pop_front_if(|(fence, _)| self.journal.has_passed(*fence))
+        {
+            self.allocator.borrow_mut().release(slot);
+            self.changed.notify();
         }
     }
 
-    /// Divides the capacity. `overhead_bytes` of it go to the journal, the catalog and the ballast.
-    pub fn set_limits(&mut self, capacity_bytes: u64, overhead_bytes: u64, min_reserve_bytes: u64) {
-        self.reserve_bytes = (capacity_bytes / 128).clamp(min_reserve_bytes, MAX_RESERVE_BYTES);
-        self.overdraft_bytes = min_reserve_bytes / 2;
-
-        // The overdraft and a cell that moves need space beyond the reserve. On a larger disk the
-        // ballast and the journal's margin have that much.
-        let margin_bytes = (2 * min_reserve_bytes).saturating_sub(self.reserve_bytes);
-        self.repair_room_bytes =
-            capacity_bytes.saturating_sub(overhead_bytes + margin_bytes + self.reserve_bytes);
-        self.room_bytes = self.repair_room_bytes.saturating_sub(capacity_bytes / 96);
+    fn want_round(&self) {
+        self.is_wanted.set(true);
+        self.wanted.notify();
     }
 
-    /// Takes `bytes` from the room for new blocks, until the limits are set again.
-    pub fn keep_from_new_blocks(&mut self, bytes: u64) {
-        self.room_bytes = self.room_bytes.saturating_sub(bytes);
+    fn owned_slots(&self) -> u64 {
+        let allocator = self.allocator.borrow();
+        allocator.used() + allocator.ready()
     }
 
-    pub fn room_bytes(&self) -> u64 {
-        self.room_bytes
+    /// The slots that should have space. The spare ones let segments find runs.
+    fn target_slots(&self) -> u64 {
+        let needed = self.allocator.borrow().used() + self.demand.get();
+        let wished = (needed + needed / 8 + self.spare_slots).max(self.promised.get().0);
+        wished.min(self.max_slots())
     }
 
-    pub fn reserve_bytes(&self) -> u64 {
-        self.reserve_bytes
+    /// Holders count on what was promised for the writes that they have acknowledged. So a promise
+    /// outlasts a fall in the share of the file system, and also a lowering of the limit.
+    fn max_slots(&self) -> u64 {
+        let configured = Layout::new(self.limit_bytes, self.journal.chunk_bytes()).slots;
+        let promised = (self.promised.get().0).min(configured.max(self.inherited_slots));
+        self.layout()
+            .slots
+            .max(promised)
+            .min(self.slot_files.max_slots())
     }
 
-    /// Notes that one cell's reservation has changed.
-    pub fn replace_reservation(&mut self, old_pages: u16, new_pages: u16) {
-        self.reserved_pages = self.reserved_pages + u64::from(new_pages) - u64::from(old_pages);
+    fn shortfall(&self) -> u64 {
+        self.target_slots().saturating_sub(self.owned_slots())
     }
 
-    /// Notes that a write-back has allocated pages that are also reserved.
-    pub fn add_fulfilled(&mut self, pages: u16) {
-        self.fulfilled_pages += u64::from(pages);
+    fn target_chunks(&self) -> u64 {
+        let promised = with_garbage(self.promised.get().1) / self.journal.chunk_bytes();
+        (promised + RESERVE_CHUNKS + END_CHUNKS)
+            .clamp(MIN_JOURNAL_CHUNKS, self.layout().journal_chunks)
     }
 
-    /// Undoes [`SpaceBudget::add_fulfilled`] when the write-back has ended.
-    pub fn remove_fulfilled(&mut self, pages: u16) {
-        self.fulfilled_pages -= u64::from(pages);
+    fn set_layout(&self, measurement: Measurement) {
+        let reachable =
+            measurement.journal_bytes + measurement.slots_bytes + measurement.available_bytes;
+        let mut layout = Layout::new(reachable.min(self.limit_bytes), self.journal.chunk_bytes());
+        layout.slots = layout.slots.min(self.slot_files.max_slots());
+        self.layout.set(layout);
+        self.journal.set_limit(layout.journal_chunks);
     }
 
-    /// Notes that data of `volume` has enlarged a reservation.
-    pub fn note_growth(&mut self, volume: VolumeId, allocated_bytes: u64) {
-        if self.has_used_half_of_reserve(allocated_bytes) {
-            self.overdrawn.insert(volume);
+    pub async fn run(self: Rc<Self>) {
+        let mut measured_at = None;
+        let mut spare_since = None;
+        loop {
+            self.wanted.until(|| self.is_wanted.replace(false)).await;
+            self.rounds.update(|(begun, ended)| (begun + 1, ended));
+
+            // A write that is waiting is refused only on a fresh measurement.
+            let now = self.now.get();
+            if measured_at.replace(now) != Some(now) || self.demand.get() > 0 {
+                let measurement = self.measure().await;
+                self.journal.forget_refusal();
+                if self.surplus_slots(measurement) == 0 {
+                    spare_since = None;
+                } else if now >= *spare_since.get_or_insert(now) + SPARE_FOR {
+                    self.shrink_slots().await;
+                    spare_since = None;
+                }
+                self.shrink_journal().await;
+            }
+            self.grow_journal().await;
+            self.grow_slots().await;
+
+            self.rounds.update(|(begun, _)| (begun, begun));
+            self.changed.notify();
         }
     }
 
-    /// The space that is allocated or reserved.
-    pub fn taken_bytes(&self, allocated_bytes: u64) -> u64 {
-        allocated_bytes
-            + self.reserved_pages.saturating_sub(self.fulfilled_pages) * PAGE_BYTES as u64
-    }
-
-    /// The space that is not taken, the reserve included.
-    pub fn free_bytes(&self, allocated_bytes: u64) -> u64 {
-        (self.repair_room_bytes + self.reserve_bytes)
-            .saturating_sub(self.taken_bytes(allocated_bytes))
-    }
-
-    pub fn is_full(&self, allocated_bytes: u64) -> bool {
-        self.taken_bytes(allocated_bytes) >= self.room_bytes
-    }
-
-    pub fn has_room_for_repairs(&self, allocated_bytes: u64) -> bool {
-        self.taken_bytes(allocated_bytes) < self.repair_room_bytes
-    }
-
-    pub fn has_used_half_of_reserve(&self, allocated_bytes: u64) -> bool {
-        self.taken_bytes(allocated_bytes) > self.repair_room_bytes + self.reserve_bytes / 2
-    }
-
-    /// Whether cells may grow by `growth_bytes`, which is computed only if it could matter. The last
-    /// request before half of the reserve is gone must not take the other half.
-    pub fn has_room_to_grow(&self, growth_bytes: impl Fn() -> u64, allocated_bytes: u64) -> bool {
-        let taken_bytes = self.taken_bytes(allocated_bytes);
-        let limit_bytes = self.repair_room_bytes + self.reserve_bytes / 4 * 3;
-        let fits = |bytes| {
-            !self.has_used_half_of_reserve(allocated_bytes) && taken_bytes + bytes <= limit_bytes
-        };
-        fits(MAX_GROWTH_BYTES) || {
-            let bytes = growth_bytes();
-            bytes == 0 || fits(bytes)
+    async fn measure(&self) -> Measurement {
+        let (files, journal, slots) = (
+            self.files.clone(),
+            self.journal.file.clone(),
+            self.slot_files.clone(),
+        );
+        match self
+            .disk
+            .run(move || Measurement::take(&*files, &*journal, &slots))
+            .await
+        {
+            Ok(measurement) => {
+                self.set_layout(measurement);
+                measurement
+            }
+            Err(error) => {
+                self.disk
+                    .fail(format!("to give a file's size: {error}"))
+                    .await
+            }
         }
     }
 
-    /// How much space the old allocations of moving cells may take until they are free again.
-    pub fn max_moving_bytes(&self, allocated_bytes: u64) -> u64 {
-        self.repair_room_bytes
-            .saturating_sub(self.taken_bytes(allocated_bytes))
-            + self.reserve_bytes / 2
-    }
-
-    /// Whether the volume's writers of `generation` must be refused even overwrites. `spilled` has
-    /// the space that the volume's spilled pieces take, for each generation that has any.
-    ///
-    /// A pending overwrite has no reservation, because its block already has a slot. If the writer
-    /// abandons it, the piece is spilled and takes new space. The store cannot tell an abandoned
-    /// overwrite from a slow one, so it judges a writer by its own spilled pieces, and only for as
-    /// long as they exist.
-    pub fn is_overdrawn(
-        &mut self,
-        volume: VolumeId,
-        generation: Generation,
-        spilled: impl Iterator<Item = (Generation, u64)>,
-        allocated_bytes: u64,
-    ) -> bool {
-        if self.taken_bytes(allocated_bytes) <= self.repair_room_bytes + self.reserve_bytes / 4 {
-            self.overdrawn.clear();
+    /// Whether an allocation has succeeded. A lack of space is no fault.
+    async fn allocate(&self, work: impl FnOnce() -> io::Result<()> + Send + 'static) -> bool {
+        match self.disk.run(work).await {
+            Ok(()) => true,
+            Err(error) if is_out_of_space(&error) => false,
+            Err(error) => self.disk.fail(format!("to allocate space: {error}")).await,
         }
-
-        self.overdrawn.contains(&volume)
-            || self.exceeds_allowance(Debt::of(generation, spilled), allocated_bytes)
     }
 
-    /// Whether a writer's spilled pieces take more than any one volume's may.
-    pub fn exceeds_allowance(&self, debt: Debt, allocated_bytes: u64) -> bool {
-        let min_allowance_bytes = LONG_WRITE_BYTES.min(self.reserve_bytes / 3);
-        debt.charged_bytes > (self.free_bytes(allocated_bytes) / 4).max(min_allowance_bytes)
+    async fn grow_journal(&self) {
+        let (from, to) = (self.reserved_chunks.get(), self.target_chunks());
+        let (file, chunk_bytes) = (self.journal.file.clone(), self.journal.chunk_bytes());
+        if from < to
+            && self
+                .allocate(move || file.allocate(from * chunk_bytes, (to - from) * chunk_bytes))
+                .await
+        {
+            self.reserved_chunks.set(to);
+        }
     }
 
-    /// Whether a writer with this `debt` may add the request's pending versions.
-    ///
-    /// The volumes' allowances add up to more than any reserve. So once the spilled pieces of all
-    /// volumes take a quarter of the reserve, a writer may hold no more than it leaves free. The
-    /// free space then never runs out, and a short write passes when long ones have to wait.
-    ///
-    /// What is left, and the overdraft, are for the writes that make room: those of a new holder
-    /// with versions to retire, trims of a volume with spilled data, and those that other members
-    /// hold already.
-    pub fn has_room_for_pending(
-        &self,
-        request: PendingRequest,
-        debt: Debt,
-        pending: PendingBytes,
-        allocated_bytes: u64,
-    ) -> bool {
-        let limit_bytes = self.repair_room_bytes + self.reserve_bytes;
-        let taken_bytes = self.taken_bytes(allocated_bytes) + pending.unspilled;
-        let more_bytes = request.piece_bytes as u64 + request.versions as u64 * SPILLED_ENTRY_BYTES;
-        let makes_room = (request.is_under_way || debt.excused_bytes > 0)
-            && debt.charged_bytes <= self.overdraft_bytes;
-
-        !self.is_much(pending.spilled)
-            || debt.charged_bytes + more_bytes <= limit_bytes.saturating_sub(taken_bytes) / 2
-            || makes_room
-                && taken_bytes + request.piece_bytes as u64 <= limit_bytes + self.overdraft_bytes
+    async fn shrink_journal(&self) {
+        while self.demand.get() == 0 && self.reserved_chunks.get() > self.target_chunks() {
+            self.reserved_chunks.update(|chunks| chunks - 1);
+            self.journal.unreserve(self.reserved_chunks.get()).await;
+        }
+        let kept = self.target_chunks().max(2 * self.cleaner.lap_chunks());
+        while self.demand.get() == 0 && self.journal.shrink(kept).await {
+            self.reserved_chunks.update(|chunks| chunks.min(kept));
+        }
     }
 
-    /// How far `taken_bytes` lies beyond the overdraft, and the one request that may cross its end.
-    pub fn beyond_overdraft(&self, taken_bytes: u64) -> u64 {
-        let limit_bytes = self.repair_room_bytes + self.reserve_bytes;
-        taken_bytes.saturating_sub(limit_bytes + self.overdraft_bytes + MAX_REQUEST_BYTES)
+    async fn grow_slots(&self) {
+        let mut count = self.shortfall().min(MAX_STEP_SLOTS);
+        while count > 0 {
+            let runs = self
+                .allocator
+                .borrow_mut()
+                .bare_runs(count, self.slot_files.max_slots());
+            let (files, asked) = (self.slot_files.clone(), runs.clone());
+            let allocate =
+                move || files.for_runs(&asked, |file, offset, bytes| file.allocate(offset, bytes));
+            if self.allocate(allocate).await {
+                self.allocator.borrow_mut().make_ready(&runs);
+                if count == MAX_STEP_SLOTS {
+                    self.want_round();
+                }
+                return;
+            }
+            count /= 2;
+        }
     }
 
-    /// Whether the spilled pieces leave a writer with this `debt` no room for a long request.
-    pub fn is_crowded(&self, debt: Debt, spilled_bytes: u64, allocated_bytes: u64) -> bool {
-        self.is_much(spilled_bytes)
-            && self.free_bytes(allocated_bytes) / 2 < debt.charged_bytes + MAX_REQUEST_BYTES
+    /// The slots that take space and need not, if they are worth giving back.
+    fn surplus_slots(&self, measurement: Measurement) -> u64 {
+        let kept = self.target_slots().max(self.allocator.borrow().used());
+        let surplus = (measurement.slots_bytes / SLOT_BYTES).saturating_sub(kept);
+        if surplus > kept / 16 + self.spare_slots / 2 {
+            surplus
+        } else {
+            0
+        }
     }
 
-    /// Whether spilled pieces are to blame for a lack of space. Overwrites go on when something else
-    /// has taken it, such as another program.
-    fn is_much(&self, spilled_bytes: u64) -> bool {
-        spilled_bytes > (self.reserve_bytes / 4).max(self.overdraft_bytes)
-    }
-}
+    /// After a start nobody knows which free slots have space, so this goes by measurements.
+    async fn shrink_slots(&self) {
+        let files = self.slot_files.clone();
+        let extent = self.disk.run(move || files.extent()).await.unwrap_or(0);
+        let mut end = extent.max(self.allocator.borrow().extent());
+        while self.demand.get() == 0 {
+            let count = self
+                .surplus_slots(self.measure().await)
+                .min(MAX_STEP_SLOTS / 4);
+            let runs = self.allocator.borrow_mut().strip(end, count);
+            let Some(lowest) = runs.first() else {
+                return;
+            };
+            end = Allocator::region_start(lowest.start).into();
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const MIB: u64 = 1 << 20;
-    const VOLUME: VolumeId = VolumeId(1);
-
-    /// Room for 377 MiB of new blocks, 4 MiB of repairs, and a reserve of 3 MiB.
-    fn budget() -> SpaceBudget {
-        let mut budget = SpaceBudget::unlimited();
-        budget.set_limits(384 * MIB, 0, MIB);
-        budget
-    }
-
-    #[test]
-    fn a_reservation_takes_space_once_while_its_write_back_is_in_flight() {
-        let mut budget = budget();
-        budget.replace_reservation(0, 256);
-        assert!(budget.is_full(376 * MIB) && budget.has_room_for_repairs(376 * MIB));
-
-        budget.add_fulfilled(256);
-        assert_eq!(budget.taken_bytes(377 * MIB), 377 * MIB);
-    }
-
-    #[test]
-    fn a_volume_that_grows_into_the_reserve_is_overdrawn_until_most_of_it_is_free() {
-        let mut budget = budget();
-        budget.note_growth(VOLUME, 383 * MIB);
-
-        let mut is_overdrawn =
-            |volume, bytes| budget.is_overdrawn(volume, Generation(1), std::iter::empty(), bytes);
-        assert!(is_overdrawn(VOLUME, 382 * MIB));
-        assert!(!is_overdrawn(VolumeId(2), 382 * MIB));
-        assert!(!is_overdrawn(VOLUME, 381 * MIB));
-    }
-
-    #[test]
-    fn a_holder_is_excused_the_spilled_pieces_of_two_predecessors_but_not_of_three() {
-        let is_overdrawn = |predecessors: u32| {
-            let spilled = (1..=predecessors).map(|number| (Generation(number), MIB));
-            budget().is_overdrawn(VOLUME, Generation(9), spilled, 381 * MIB)
-        };
-        assert!(!is_overdrawn(2));
-        assert!(is_overdrawn(3));
+            // If this fails, the slots merely keep their space.
+            let files = self.slot_files.clone();
+            let punch =
+                move || files.for_runs(&runs, |file, offset, bytes| file.punch(offset, bytes));
+            _ = self.disk.run(punch).await;
+        }
     }
 }

@@ -5,7 +5,7 @@
 - no process ends by itself, and the cluster becomes `ok` after each cut;
 - no store calls itself damaged, new or failed, since a power cut is none of these;
 - the manager knows each volume whose creation it has acknowledged, and none whose deletion it has;
-- at the end a scrub finds nothing, and every byte is read with as many servers down as reads can spare.
+- at the end a scrub finds nothing, and every byte is read with 2f servers down.
 """
 
 import argparse
@@ -21,13 +21,12 @@ import time
 from rig import Broken, Rig, enter_own_namespace, first_port, say, wait_for
 
 # Where a cut lands: during the Nth change that matches, for a random N up to the limit.
-FUSES = [("*", 30000), ("*", 30000), ("*", 3000), ("dsync:journal", 3000), ("write:cells", 3000), ("sync:cells", 60)]
-FUSES += [("dsync:catalog", 40), ("create:catalog", 4), ("remove:catalog", 4), ("syncdir:", 6), ("punch:", 30)]
-FUSES += [("truncate:journal", 1), ("write:manager", 200), ("sync:manager", 30)]
-GARBLING_FUSES = [("write:cells", 300), ("sync:cells", 6), ("sync:cells", 6), ("dsync:double-write", 6), ("write:manager", 200)]
-BAD_NEWS = ["panicked", "files are damaged", "since no catalog says", "starting afresh"]
+FUSES = [("*", 30000), ("*", 30000), ("*", 3000), ("dsync:journal", 3000), ("write:slots", 300), ("sync:slots", 60)]
+FUSES += [("sync:slots", 6), ("allocate:", 6), ("punch:", 6), ("write:manager", 200), ("sync:manager", 30)]
+GARBLING_FUSES = [("write:slots", 100), ("sync:slots", 6), ("dsync:journal", 1000), ("dsync:journal", 60), ("write:manager", 200)]
+BAD_NEWS = ["panicked", "damaged", "starting afresh"]
 # The calls that --errors makes fail.
-FAILING = ["dsync:journal", "write:cells", "sync:cells", "dsync:catalog", "syncdir:", "sync:journal"]
+FAILING = ["dsync:journal", "write:slots", "sync:slots", "allocate:", "syncdir:", "sync:journal"]
 
 
 class Admin(threading.Thread):
@@ -154,7 +153,7 @@ def run(options):
                     one.send_signal(signal.SIGINT)
             rig.cut(machines)
 
-            # The power may fail again while the nodes start, catch up and empty their journals.
+            # The power may fail again while the nodes start, replay their journals and catch up.
             while chance.random() < 0.4:
                 rig.start(*machines)
                 fired.append(burn(machines, "*", chance.choice([5, 40, 400]), 3))
@@ -182,8 +181,7 @@ def run(options):
             time.sleep(2)
             check_stores()
         rig.do("status", "--wait-ok", 180)
-        needed = m if options.read_beside_2f_dead else max(m, 2 * parity + 1)
-        rig.kill(*chance.sample(rig.servers, m + parity - needed))
+        rig.kill(*chance.sample(rig.servers, parity))
         finish(load("--duration", 0, "--read-all"))
         say(check_history())
         say({key: value for key, value in rig.report().items() if key.startswith(("undone", "garbled"))})
@@ -201,7 +199,6 @@ if __name__ == "__main__":
     parser.add_argument("--ignore", default="nothing", help="a control: syncs that match do nothing, e.g. dsync:journal")
     parser.add_argument("--preload", help="a control: LD_PRELOAD for the nodes, e.g. buffered.so with NEVER_SYNC=1")
     parser.add_argument("--only-answers", action="store_true", help="let stores report damage")
-    parser.add_argument("--read-beside-2f-dead", action="store_true", help="a known issue at 4+2 and 8+4: the last reads wait")
     options = parser.parse_args()
     enter_own_namespace()
     try:

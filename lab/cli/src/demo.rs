@@ -11,12 +11,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use console::style;
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
-use stonework_control::{Confidence, Health, ManagerClient, Size, Status};
+use stonework_control::{Confidence, Health, ManagerClient, NodeConfig, Size, Status};
 use stonework_dev::{Shape, Signal, VOLUME, binary_beside_this, flag_on};
 use stonework_lab_harness::nbd::Command;
 use stonework_lab_harness::{Disk, Fixture, Profile, Region, connect};
 use stonework_lab_lies::server::{Mode, set_mode};
-use stonework_map::Access;
 
 const VOLUME_SIZE: Size = Size(32 << 20);
 /// The guest reads eight blocks for each one that it writes.
@@ -161,23 +160,21 @@ impl Story {
         self.check_all(", with 3 of the 8 servers gone")
     }
 
-    /// The servers that hold the volume's first blocks, in order. Readers ask the first ones first.
+    /// The members of the volume's first group.
     fn members(&mut self) -> Result<Vec<String>> {
-        let observer = self.cluster.add_client("observer")?;
-        self.admin
-            .attach(VOLUME, "observer", Access::ReadOnly, false)?;
-        let credentials = observer.client()?.open(VOLUME)?.credentials;
+        // A reader of our own would put the volume into shared mode, so the gateway's key asks.
+        let gateway = NodeConfig {
+            key_file: self.cluster.gateways()[0].key_file.clone(),
+            manager: self.cluster.manager_address()?,
+        };
+        let credentials = gateway.client()?.find(VOLUME)?.credentials;
         let servers = self.admin.list_servers()?;
-        self.admin.detach(VOLUME, Some("observer"))?;
-        let group = credentials
-            .groups
-            .iter()
-            .find(|group| group.id == credentials.volume.group_of(0));
-        let shards = group.context("the volume has no group")?.members.iter();
-        let views = shards.filter_map(|shard| {
+        let group = credentials.groups.first();
+        let seats = group.context("the volume has no group")?.members.iter();
+        let views = seats.filter_map(|seat| {
             servers
                 .iter()
-                .find(|server| server.id == shard.endpoint.server)
+                .find(|server| server.id == seat.endpoint.server)
         });
         Ok(views.map(|server| server.name.clone()).collect())
     }

@@ -1,5 +1,6 @@
 //! The commands of `stonework-lab`, each in a module with its arguments. See docs/LAB.md.
 
+pub mod commits;
 pub mod demo;
 pub mod fleet;
 pub mod measure;

@@ -5,8 +5,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use stonework_lab::torture::{self, hot, manual, migrate};
-use stonework_lab::{demo, fleet, measure, nbd_fuzz, nbd_load, performance};
-use stonework_lab_harness::intake;
+use stonework_lab::{commits, demo, fleet, measure, nbd_fuzz, nbd_load, performance};
 
 /// Attacks and measures Stonework. Never run it against a cluster that holds data you need.
 #[derive(Parser)]
@@ -23,7 +22,6 @@ enum Command {
     NbdFuzz(nbd_fuzz::Arguments),
     NbdLoad(nbd_load::Arguments),
     Measure(measure::Arguments),
-    Intake(intake::Arguments),
     Lie(stonework_lab_lies::LieArguments),
     LieClient(stonework_lab_lies::LieClientArguments),
     Torture(torture::Arguments),
@@ -35,7 +33,9 @@ enum Command {
     HotWorker(hot::WorkerArguments),
     Migrate(migrate::Arguments),
     Fleet(fleet::Arguments),
-    Sim(stonework_lab_sim::Arguments),
+    Commits(commits::Arguments),
+    #[command(hide = true)]
+    CommitsWorker,
     Performance(performance::Arguments),
 }
 
@@ -46,7 +46,6 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::NbdFuzz(arguments) => nbd_fuzz::run(&arguments),
         Command::NbdLoad(arguments) => nbd_load::run(&arguments),
         Command::Measure(arguments) => measure::run(&arguments),
-        Command::Intake(arguments) => intake::run(&arguments),
         Command::Lie(arguments) => stonework_lab_lies::run_lie(arguments),
         Command::LieClient(arguments) => stonework_lab_lies::run_lie_client(arguments),
         Command::Torture(arguments) => torture::run(&arguments),
@@ -57,7 +56,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::HotWorker(arguments) => hot::run_worker(&arguments),
         Command::Migrate(arguments) => migrate::run(&arguments),
         Command::Fleet(arguments) => fleet::run(&arguments),
-        Command::Sim(arguments) => stonework_lab_sim::run(&arguments),
+        Command::Commits(arguments) => commits::run(&arguments),
+        Command::CommitsWorker => commits::run_worker(),
         Command::Performance(arguments) => performance::run(&arguments),
     }
 }

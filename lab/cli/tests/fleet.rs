@@ -89,8 +89,18 @@ fn a_fleet_answers_rightly_through_a_stall_an_outage_and_a_lost_machine() {
 }
 
 #[test]
+fn a_sparse_fleet_answers_rightly_while_its_domains_are_restarted_in_turn() {
+    let fleet = Fleet::up("--servers 12 --clients 20 --sparse --capacity-gib 1");
+    fleet.passes("run --plan plan.toml --dir nodes --sample 2 --steps roll=6@200+roll,after=2@200");
+
+    let log = std::fs::read_to_string(fleet.file("nodes/manager.log")).unwrap();
+    assert!(log.matches("a server is up").count() > 12, "{log}");
+}
+
+#[test]
 fn attaches_and_placement_are_measured() {
-    let fleet = Fleet::up("--servers 12 --clients 4 --near 50");
+    // Placement follows capacity, and a machine's first server has all its disk until the second has started.
+    let fleet = Fleet::up("--servers 12 --clients 4 --near 50 --capacity-gib 2");
     assert!(
         fleet
             .passes("attach --plan plan.toml --count 8")
@@ -99,7 +109,7 @@ fn attaches_and_placement_are_measured() {
     let pools: Value =
         serde_json::from_str(&fleet.passes("placement --plan plan.toml --codes 4+2")).unwrap();
     assert_eq!(pools[0]["groups"], 24);
-    // Two servers of one domain share no group, and any ten hold four shards of each.
+    // Two servers of one domain share no group, and any ten hold four seats of each.
     let chance = |row: usize| pools[0]["risks"][row]["chance"].as_f64().unwrap();
     assert!(chance(0) < 0.92 && chance(5) == 1.0, "{pools}");
 }

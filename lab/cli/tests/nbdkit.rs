@@ -107,8 +107,10 @@ fn an_open_loop_charges_a_slow_server_for_its_queue() {
 
 #[test]
 fn failed_writes_end_a_step_unless_they_are_to_be_counted() {
-    let server = Nbdkit::start("--filter=error memory 8M error=ENOSPC error-pwrite-rate=50%");
-    let connect = || {
+    // nbdkit may abort when a client hangs up with requests in flight, so each client has its own.
+    let [first, second] =
+        ["--filter=error memory 8M error=ENOSPC error-pwrite-rate=50%"; 2].map(Nbdkit::start);
+    let connect = |server: &Nbdkit| {
         Generator::connect(
             &[server.uri.parse().unwrap()],
             Vec::new(),
@@ -122,9 +124,9 @@ fn failed_writes_end_a_step_unless_they_are_to_be_counted() {
         pace: Pace::Closed(4),
         until: Until::Passes(1),
     };
-    assert!(connect().run(sweep(Pattern::Write)).is_err());
+    assert!(connect(&first).run(sweep(Pattern::Write)).is_err());
 
-    let mut generator = connect();
+    let mut generator = connect(&second);
     generator.count_write_errors();
     let measured = generator.run(sweep(Pattern::Write)).unwrap();
 

@@ -25,18 +25,9 @@ fn torture_at_8_4_breaks_no_promise() {
     passes("torture --duration 30 --seed 2 --code 8+4 --rate 150");
 }
 
-/// A known issue, N1376's price: the reads wait for 4f+1 members.
 #[test]
-#[should_panic(expected = "at the end, with 2 of the servers killed")]
-fn torture_at_4_2_ends_with_reads_beside_2f_dead_servers() {
-    passes("torture --duration 30 --seed 1 --code 4+2 --rate 150 --read-beside-2f-dead");
-}
-
-/// A known issue, N1376's price: the reads wait for 4f+1 members.
-#[test]
-#[should_panic(expected = "at the end, with 4 of the servers killed")]
-fn torture_at_8_4_ends_with_reads_beside_2f_dead_servers() {
-    passes("torture --duration 30 --seed 2 --code 8+4 --rate 150 --read-beside-2f-dead");
+fn crashes_amid_commits_closes_and_changes_of_logs_break_no_promise() {
+    passes("torture --duration 20 --seed 3 --rate 150 --only amid,manager,reader");
 }
 
 /// The share of reads in two rounds depends on the machine's speed, so only the full run asserts

@@ -1,162 +1,290 @@
 //! Fuzzes a live manager with whatever a registered server or gateway can send. The manager must go
-//! on responding to its admin.
+//! on responding to its admin, and obey nobody else as one.
 //!
-//! All inputs share one manager, because setting one up for each would take too long. A failure may
-//! therefore depend on earlier inputs.
+//! An input is a series of steps, each of which alters a request that would be right just then.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::{LazyLock, Mutex};
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
 
-use stonework_control::message::{self, NodeRequest, Reply, Request, Response};
-use stonework_control::{
-    HeartbeatReport, ManagerAddress, ManagerClient, Role, VolumeSpec, create_key,
+use stonework_control::message::{
+    self, AdminRequest, NodeRequest, Reply, Request, Response, Stamp,
 };
-use stonework_manager::{Config, Service};
-use stonework_map::{Access, DiskId, NodeKey};
-use stonework_net::Connection;
+use stonework_control::{HeartbeatReport, Role, Usage, VolumeSpec};
+use stonework_manager::{Simulated, SimulatedSettings, StewardCommand, StewardReport};
+use stonework_map::*;
 
-use crate::fixtures::{BLOCK_BYTES, FIXTURES, WIDTH};
+use crate::script::Script;
 
-const TIMEOUT: Duration = Duration::from_secs(60);
-/// The manager may hold a long poll without responding. It has then handled the request all the
-/// same, so a short wait is enough.
-const GLANCE: Duration = Duration::from_millis(2);
+/// Nodes are numbered: first the servers, and then these.
+const SERVERS: u8 = 7;
+const GATEWAYS: [u8; 2] = [7, 8];
+const STRANGER: u8 = 9;
+const ADMIN: u8 = 10;
 
-struct Cluster {
-    address: ManagerAddress,
-    admin: Mutex<ManagerClient>,
+const VOLUMES: [&str; 2] = ["held", "shared"];
+
+fn key(node: u8) -> NodeKey {
+    static KEYS: LazyLock<Vec<NodeKey>> = LazyLock::new(|| {
+        (0..=ADMIN)
+            .map(|node| NodeKey::from_seed([node; 32]))
+            .collect()
+    });
+    KEYS[usize::from(node)].clone()
 }
 
-static CLUSTER: LazyLock<Cluster> = LazyLock::new(|| {
-    let directory = tempfile::tempdir().unwrap();
-    let key_file = directory.path().join("key");
-    let (key, admin_key) = (
-        create_key(&key_file).unwrap().public(),
-        FIXTURES.manager.clone(),
-    );
-    let config = Config::new(
-        key_file,
-        ([127, 0, 0, 1], 0).into(),
-        directory.path().join("data"),
-        vec![admin_key.public()],
-    );
-    stonework_control::NewClusterMark::of(&config.data_dir)
-        .set()
-        .unwrap();
-    let service = Service::start(config).unwrap();
-    let address = ManagerAddress {
-        addresses: vec![service.address().to_string()],
-        key,
-    };
-    std::thread::spawn(move || service.run(&AtomicBool::new(false)));
-
-    let mut admin = ManagerClient::new(admin_key, address.clone()).with_timeout(TIMEOUT);
-    for (index, key) in FIXTURES.keys[..WIDTH].iter().enumerate() {
-        admin
-            .add_server(&format!("s{index}"), key.public(), &format!("rack{index}"))
-            .unwrap();
-        let mut server = ManagerClient::new(key.clone(), address.clone()).with_timeout(TIMEOUT);
-        let mut cursor = server.heartbeat(plain_report(index)).unwrap().cursor;
-        std::thread::spawn(move || {
-            while let Ok(orders) = server.heartbeat(HeartbeatReport {
-                cursor,
-                durable_through: cursor.received_through,
-                ..plain_report(index)
-            }) {
-                cursor = orders.cursor;
-            }
-        });
-    }
-    admin
-        .add_node("g", FIXTURES.keys[WIDTH].public(), Role::Gateway)
-        .unwrap();
-    let code = FIXTURES.credentials[0].volume.code;
-    admin
-        .create_volume(VolumeSpec {
-            name: "v".into(),
-            size_bytes: 1 << 30,
-            block_bytes: BLOCK_BYTES as u32,
-            code,
-        })
-        .unwrap();
-    admin.attach("v", "g", Access::Exclusive, false).unwrap();
-    admin.start_scrub().unwrap();
-    Cluster {
-        address,
-        admin: Mutex::new(admin),
-    }
-});
-
-fn plain_report(index: usize) -> HeartbeatReport {
-    HeartbeatReport {
-        address: format!("s{index}:1"),
-        disk: DiskId(index as u64),
-        ..HeartbeatReport::default()
-    }
+/// A manager whose servers store every proposal at once.
+struct Cluster {
+    manager: Simulated,
+    now: Instant,
+    last_link: u64,
+    /// The link of each server's last report.
+    reporting: BTreeMap<u8, u64>,
 }
 
 pub(crate) fn run(input: &[u8]) {
-    let (mut link, request) = match message::decode(input) {
-        Ok(Request::Heartbeat(mut report)) => {
-            let mut link = dial(&FIXTURES.keys[usize::from(input[input.len() - 1]) % 2]);
-            // A reading of the records has a random name, which no input could guess.
-            if let Some(Ok(Reply::ManagerCommands(orders))) = call(
-                &mut link,
-                &Request::Heartbeat(plain_report(0).into()),
-                TIMEOUT,
-            ) && report.cursor.stream == 0
-            {
-                report.cursor.stream = orders.cursor.stream;
+    let (script, mut cluster) = (&mut Script(input), Cluster::new());
+    let pinned = (crate::messages::CONTROL.seeds)().into_iter();
+    let pinned: Vec<Request> = pinned.filter_map(|it| message::decode(&it).ok()).collect();
+
+    while !script.is_over() {
+        let gateway = GATEWAYS[script.below(2)];
+        let (node, request) = match script.below(8) {
+            0 => {
+                cluster.pass(Duration::from_millis(script.below(4000) as u64), true);
+                continue;
             }
-            (link, Request::Heartbeat(report))
-        }
-        Ok(request @ Request::Node(_)) => (dial(&FIXTURES.keys[WIDTH]), request),
-        Ok(
-            request @ (Request::Admin(_)
-            | Request::Once(..)
-            | Request::Join { .. }
-            | Request::Rows { .. }
-            | Request::Vouch(_)),
-        ) => {
-            let answer = call(
-                &mut dial(&FIXTURES.keys[input.len() % (WIDTH + 2)]),
-                &request,
-                TIMEOUT,
-            );
-            return assert!(
-                !matches!(answer, Some(Ok(_))),
+            1 | 2 => (0, cluster.report(0, true)),
+            3 | 4 => (
+                [0, gateway, STRANGER][script.below(3)],
+                pinned[script.below(pinned.len())].clone(),
+            ),
+            _ => match cluster.petition(gateway, script) {
+                Some(petition) => (gateway, petition),
+                None => continue,
+            },
+        };
+        let mut bytes = message::encode(&request);
+        (0..script.below(3)).for_each(|_| script.patch(&mut bytes));
+        if let Ok(request) = message::decode::<Request>(&bytes) {
+            let is_for_nodes = matches!(request, Request::Heartbeat(_) | Request::Node(_));
+            let is_obeyed = matches!(cluster.call(node, request.clone()), Some(Ok(_)));
+            assert!(
+                is_for_nodes || !is_obeyed,
                 "{request:?} was obeyed, and came from no admin"
             );
         }
-        Err(_) => return,
-    };
-    let may_be_held = matches!(
-        request,
-        Request::Heartbeat(_) | Request::Node(NodeRequest::Watch { .. })
-    );
-    call(
-        &mut link,
-        &request,
-        if may_be_held { GLANCE } else { TIMEOUT },
-    );
+    }
 
-    let mut admin = CLUSTER.admin.lock().unwrap();
-    admin.status().unwrap();
-    assert_eq!(admin.list_servers().unwrap().len(), WIDTH);
-    assert_eq!(admin.list_volumes().unwrap().len(), 1);
+    cluster.pass(Duration::from_secs(1), true);
+    cluster.admin(AdminRequest::Overview);
+    let servers = cluster.admin(AdminRequest::ListServers);
+    assert!(matches!(servers, Reply::Servers(all) if all.len() == usize::from(SERVERS)));
+    let volumes = cluster.admin(AdminRequest::ListVolumes { after: None });
+    assert!(matches!(volumes, Reply::Volumes(all) if all.len() == VOLUMES.len()));
+    cluster.manager.restart(cluster.now);
 }
 
-fn dial(key: &NodeKey) -> Connection {
-    let ManagerAddress {
-        addresses,
-        key: manager,
-    } = &CLUSTER.address;
-    Connection::connect(&addresses[0], key, manager, message::PROTOCOL, TIMEOUT).unwrap()
+pub(crate) fn seeds() -> Vec<Vec<u8>> {
+    Script::random(200, 600)
 }
 
-fn call(link: &mut Connection, request: &Request, timeout: Duration) -> Option<Response> {
-    link.send(&message::encode(request)).ok()?;
-    link.set_timeout(timeout);
-    Some(message::decode(&link.receive(message::MAX_RESPONSE_BYTES).ok()?).unwrap())
+impl Cluster {
+    fn new() -> Self {
+        let (now, grace) = (Instant::now(), Duration::from_secs(10));
+        let settings = SimulatedSettings {
+            grace,
+            holder_grace: grace,
+            shards_per_server: 2,
+            reviews_per_tick: 1024,
+        };
+        let mut cluster = Self {
+            manager: Simulated::new(key(ADMIN), settings, now),
+            now,
+            last_link: 0,
+            reporting: BTreeMap::new(),
+        };
+        for server in 0..SERVERS {
+            let (name, key) = (format!("s{server}"), key(server).public());
+            let domain = name.clone();
+            cluster.admin(AdminRequest::AddServer { name, key, domain });
+        }
+        for gateway in GATEWAYS {
+            let (name, key, role) = (format!("g{gateway}"), key(gateway).public(), Role::Gateway);
+            cluster.admin(AdminRequest::AddNode { name, key, role });
+        }
+        (0..5).for_each(|round| cluster.pass(Duration::from_secs(1), round > 0));
+
+        let modes = [
+            (Access::Exclusive, &GATEWAYS[..1]),
+            (Access::Shared, &GATEWAYS),
+        ];
+        for (name, (access, gateways)) in VOLUMES.into_iter().zip(modes) {
+            cluster.admin(AdminRequest::CreateVolume(VolumeSpec {
+                name: name.into(),
+                size_bytes: 1 << 30,
+                block_bytes: 4096,
+                code: Code::default(),
+            }));
+            for gateway in gateways {
+                cluster.admin(AdminRequest::Attach {
+                    volume: name.into(),
+                    node: format!("g{gateway}"),
+                    access,
+                    force: false,
+                });
+            }
+        }
+        cluster
+    }
+
+    /// Lets time pass, and has every server report the truth.
+    fn pass(&mut self, time: Duration, is_admitted: bool) {
+        self.now += time;
+        for server in 0..SERVERS {
+            self.call(server, self.report(server, is_admitted));
+        }
+    }
+
+    fn report(&self, server: u8, is_admitted: bool) -> Request {
+        let status = |Credentials { volume, groups, .. }| {
+            let share = |group: &Verified<Group>| ShareStatus {
+                group: group.id,
+                epoch: group.epoch,
+                whole_at: volume.revision,
+                lacking_parts: 0,
+                stored_parts: 1,
+            };
+            VolumeStatus {
+                volume: volume.id,
+                revision: volume.revision,
+                log: Some(volume.log.id),
+                log_bytes: 0,
+                shares: groups.iter().map(share).collect(),
+            }
+        };
+        Request::Heartbeat(Box::new(HeartbeatReport {
+            address: format!("s{server}:1"),
+            member: MemberReport {
+                incarnation: Incarnation(1),
+                is_admitted,
+                position: 1 << 40,
+                volumes: self.manager.volumes().map(status).collect(),
+                ..MemberReport::default()
+            },
+            usage: Usage {
+                slots: 1 << 20,
+                row_bytes: 1 << 30,
+                ..Usage::default()
+            },
+            ..HeartbeatReport::default()
+        }))
+    }
+
+    fn petition(&mut self, gateway: u8, script: &mut Script) -> Option<Request> {
+        let volume = VOLUMES[script.below(2)].into();
+        let Ok(Reply::Attachment(found)) =
+            self.call(gateway, Request::Node(NodeRequest::Find { volume }))?
+        else {
+            return None;
+        };
+        let (record, incarnation) = (
+            found.credentials.volume.claim(),
+            Incarnation(script.byte().into()),
+        );
+        let room = SharedRoom {
+            log_bytes: 1 << 20,
+            takes_new_blocks: true,
+            quota_parts: u64::MAX >> script.below(64),
+        };
+        let afterwards = [
+            Afterwards::Continue,
+            Afterwards::NewLog,
+            Afterwards::Release,
+            Afterwards::Share(room),
+        ];
+        let petition = match script.below(10) {
+            0 => Petition::Share,
+            1 => Petition::Retire(record.log.id),
+            2 => Petition::Claim {
+                incarnation,
+                after: script.below(3) as u64,
+            },
+            3 | 4 => Petition::Open {
+                incarnation,
+                after: record.generation,
+            },
+            5 | 6 => Petition::Room {
+                quota_parts: u64::MAX >> script.below(64),
+                wished_parts: u64::MAX >> script.below(64),
+            },
+            _ => Petition::Commit(Box::new(Commit {
+                after: record.view.commit,
+                mark: Mark {
+                    generation: record.generation,
+                    number: record.mark.number.wrapping_add(1),
+                },
+                root: vec![1; 8],
+                catalogs: Vec::new(),
+                epochs: record
+                    .shares
+                    .iter()
+                    .map(|it| (it.group, it.epoch))
+                    .collect(),
+                pins: Vec::new(),
+                lost_entries: 0,
+                flattened_blocks: 0,
+                afterwards: afterwards[script.below(4)],
+            })),
+        };
+        Some(Request::Node(NodeRequest::Petition {
+            attachment: found.attachment.id,
+            volume: record.id,
+            petition,
+        }))
+    }
+
+    fn admin(&mut self, request: AdminRequest) -> Reply {
+        let request = if request.is_change()
+            && let Reply::Number(seen_changes) = self.admin(AdminRequest::CountChanges)
+        {
+            let key = self.last_link.into();
+            Request::Once(Stamp { key, seen_changes }, request)
+        } else {
+            Request::Admin(request)
+        };
+        let response = self.call(ADMIN, request);
+        response.expect("the admin is answered").unwrap()
+    }
+
+    /// `None` if the manager holds the request.
+    fn call(&mut self, node: u8, request: Request) -> Option<Response> {
+        self.last_link += 1;
+        let (link, key, now) = (self.last_link, key(node).public(), self.now);
+        self.manager.handle_request(link, key, request, now);
+
+        let (mut responses, mut is_busy) = (BTreeMap::new(), true);
+        while std::mem::take(&mut is_busy) {
+            responses.extend(self.manager.advance(now));
+            for command in self.manager.take_steward_commands() {
+                if let StewardCommand::Propose(_, proposal, ..) = command {
+                    let Proposal { term, volume } = proposal.claim();
+                    let stored = StewardReport::Stored {
+                        volume: volume.id,
+                        revision: volume.revision,
+                        term: *term,
+                    };
+                    self.manager.handle_steward_report(stored, now);
+                    is_busy = true;
+                }
+            }
+        }
+
+        let closed = match node < SERVERS {
+            true => self.reporting.insert(node, link),
+            false => Some(link),
+        };
+        closed.inspect(|&link| self.manager.handle_link_down(link, key, now));
+        responses.remove(&link)
+    }
 }

@@ -3,7 +3,8 @@
 
 use bytes::Bytes;
 use stonework_nbd::{
-    Command, Connection, Event, Export, Extent, Failure, MAX_PAYLOAD_BYTES, Ticket, TlsPolicy,
+    Command, Connection, DirtyBitmap, Event, Export, Extent, Failure, MAX_PAYLOAD_BYTES, Ticket,
+    TlsPolicy,
 };
 
 static ZEROS: [u8; 1 << 20] = [0; 1 << 20];
@@ -20,6 +21,10 @@ pub(crate) fn run(input: &[u8]) {
     let export = Export {
         read_only: settings & 64 != 0,
         minimum_block_bytes,
+        dirty_bitmaps: vec![DirtyBitmap {
+            name: "s".into(),
+            id: 7,
+        }],
         ..Export::new(1 << 40)
     };
     for part in stream.chunks(1 + usize::from(*cut)) {
@@ -31,7 +36,7 @@ pub(crate) fn run(input: &[u8]) {
                 Ok(None | Some(Event::StartTls)) => {}
                 Ok(Some(Event::List)) => nbd.handle_list(["v", "w"]),
                 Ok(Some(Event::Lookup { name, .. })) if name == "v" => {
-                    nbd.handle_lookup(Ok(export))
+                    nbd.handle_lookup(Ok(export.clone()))
                 }
                 Ok(Some(Event::Lookup { name, .. })) => {
                     nbd.handle_lookup(Err(format!("no export is named {name}")))
@@ -112,6 +117,20 @@ fn serve(nbd: &mut Connection, export: &Export, ticket: Ticket, command: Command
                 }),
             );
         }
+        Command::DirtyStatus {
+            offset,
+            length_bytes,
+            bitmap,
+            ..
+        } => {
+            check(offset, length_bytes, false);
+            assert_eq!(bitmap, 7);
+            let extent = Extent {
+                length_bytes: 8192,
+                allocated: true,
+            };
+            nbd.reply_dirty_status(ticket, [extent], [(4096, true), (8192, false)]);
+        }
         Command::Flush => nbd.reply_done(ticket),
     }
 }
@@ -139,6 +158,13 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
         counted(b"base:allocation"),
     ]
     .concat();
+    let both = [
+        counted(b"v"),
+        2u32.to_be_bytes().into(),
+        counted(b"base:allocation"),
+        counted(b"qemu:dirty-bitmap:s"),
+    ]
+    .concat();
     let (list, info, go, structured) = (
         option(3, &[]),
         option(6, &named),
@@ -151,6 +177,13 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
         structured,
         option(9, &context),
         option(10, &context),
+        go.clone(),
+    ]
+    .concat();
+    let backup = [
+        option(8, &[]),
+        option(9, &both),
+        option(10, &both),
         go.clone(),
     ]
     .concat();
@@ -174,6 +207,7 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
     vec![
         session([0, 255], &modern),
         session([96, 6], &modern),
+        session([0, 100], &backup),
         session([0, 40], &option(1, b"v")),
         session([2, 0], &secured),
     ]

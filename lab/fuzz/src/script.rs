@@ -1,9 +1,20 @@
 //! Reads a fuzzer's input as a series of choices, so that any bytes make a valid schedule.
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
 /// Gives zeros once it has run out.
 pub(crate) struct Script<'a>(pub(crate) &'a [u8]);
 
 impl<'a> Script<'a> {
+    /// Seeds for a target. Any bytes are a valid script, so random ones will do.
+    pub(crate) fn random(count: usize, bytes: usize) -> Vec<Vec<u8>> {
+        let mut rng = ChaCha8Rng::seed_from_u64(2);
+        (0..count)
+            .map(|_| (0..bytes).map(|_| rng.random()).collect())
+            .collect()
+    }
+
     pub(crate) fn is_over(&self) -> bool {
         self.0.is_empty()
     }
@@ -16,12 +27,6 @@ impl<'a> Script<'a> {
     pub(crate) fn below(&mut self, limit: usize) -> usize {
         let bytes = (usize::BITS - limit.saturating_sub(1).leading_zeros()).div_ceil(8);
         (0..bytes).fold(0, |number, _| number << 8 | usize::from(self.byte())) % limit.max(1)
-    }
-
-    /// Up to `limit` bytes.
-    pub(crate) fn bytes(&mut self, limit: usize) -> &'a [u8] {
-        let count = self.below(limit + 1).min(self.0.len());
-        self.0.split_off(..count).unwrap_or_default()
     }
 
     /// Alters a few neighbouring bytes, in the ways that make a number an edge case.

@@ -2,9 +2,8 @@
 
 use std::path::Path;
 
-use stonework_lab_fuzz::*;
-
-fn survives(target: Target, mutations: usize) {
+fn survives(name: &str, mutations: usize) {
+    let target = stonework_lab_fuzz::named(name);
     let regressions = Path::new(env!("CARGO_MANIFEST_DIR"))
         .join("regressions")
         .join(target.name);
@@ -18,50 +17,65 @@ fn survives(target: Target, mutations: usize) {
 
 #[test]
 fn wire() {
-    survives(WIRE, 100_000);
-}
-
-#[test]
-fn member() {
-    survives(MEMBER, 300);
-}
-
-#[test]
-fn client() {
-    survives(CLIENT, 300);
-}
-
-#[test]
-fn frames() {
-    survives(FRAMES, 10_000);
-}
-
-#[test]
-fn nbd() {
-    survives(NBD, 100_000);
-}
-
-#[test]
-fn disk() {
-    survives(DISK, 50);
-}
-
-#[test]
-fn records() {
-    survives(RECORDS, 10_000);
+    survives("wire", 100_000);
 }
 
 #[test]
 fn control() {
-    survives(CONTROL, 100_000);
+    survives("control", 100_000);
 }
 
 #[test]
-fn disk_records() {
-    survives(DISK_RECORDS, 100_000);
+fn seals() {
+    survives("seals", 20_000);
+}
+
+#[test]
+fn entry() {
+    survives("entry", 20_000);
+}
+
+#[test]
+fn catalog() {
+    survives("catalog", 20_000);
+}
+
+#[test]
+fn index() {
+    survives("index", 20_000);
+}
+
+#[test]
+fn journal() {
+    survives("journal", 100_000);
+}
+
+#[test]
+fn frames() {
+    survives("frames", 10_000);
+}
+
+#[test]
+fn nbd() {
+    survives("nbd", 100_000);
+}
+
+#[test]
+fn probe() {
+    survives("probe", 100_000);
+}
+
+#[test]
+fn rbd_diff() {
+    survives("rbd_diff", 100_000);
+}
+
+#[test]
+fn live() {
+    survives("live", 100);
 }
 
 #[test]
 fn manager() {
-    survives(MANAGER, 500);
+    survives("manager", 100);
 }

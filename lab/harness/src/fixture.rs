@@ -149,7 +149,7 @@ impl Fixture {
         Ok(())
     }
 
-    /// Whether the second engine's proxy in front of this server has lied about this kind of request,
+    /// Whether the proxy in front of this server has lied about this kind of request,
     /// in the mode that it was last told.
     pub fn has_lied(&self, server: &str, request: &str) -> bool {
         let log = fs::read_to_string(self.directory.join(format!("logs/lie-{server}.log")));

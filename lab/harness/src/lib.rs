@@ -8,13 +8,11 @@
 //! | do both with one request at a time, in a test | [`Region`] |
 //! | do both with many requests in flight, and measure them | [`Generator`], over the client in [`nbd`] |
 //!
-//! To record a whole history and check it for linearizability, use `stonework-lab-history`. This
-//! crate contains no lie, so it also builds beside the crash-only product.
+//! To record a whole history and check it for linearizability, use `stonework-lab-history`.
 
 mod checker;
 mod fixture;
 mod generator;
-pub mod intake;
 pub mod nbd;
 mod region;
 mod workload;

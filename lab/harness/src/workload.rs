@@ -49,7 +49,7 @@ const PARTITION_SHIFT_BYTES: u64 = 63 * SECTOR_BYTES % PAGE_BYTES;
 /// them distinct.
 const SCATTER: u128 = 0x9e37_79b9_7f4a_7c55;
 
-/// The centre of [`Profile::HotSpot`], which is the first boundary between two extents.
+/// The centre of [`Profile::HotSpot`], which is a boundary between two leaves of the index.
 pub const HOT_SPOT_BYTES: u64 = 4 << 20;
 const MAX_HOT_SPOT_REQUEST_BYTES: u64 = 1536 << 10;
 

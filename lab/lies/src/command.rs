@@ -1,7 +1,6 @@
 //! The two commands' arguments, and what they print.
 
 use std::net::SocketAddr;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -71,12 +70,15 @@ pub struct LieClientArguments {
     /// By hand: the volume's block size
     #[arg(long, default_value = "4K")]
     block_size: Size,
+    /// Attack this volume instead, and leave it attached to the liar. ITS DATA MAY BE LOST
+    #[arg(long)]
+    volume: Option<String>,
     /// How it lies
     mode: client::Mode,
     /// Hold the keys of f of the block's servers, too
     #[arg(long)]
     league: bool,
-    /// How long `flood` and `never-read` go on
+    /// How long floods, loops and misdeeds go on
     #[arg(long, default_value_t = 5)]
     seconds: u64,
     /// Decides the data, the forgeries and the league; random by default
@@ -86,10 +88,6 @@ pub struct LieClientArguments {
 
 /// Runs `stonework-lab lie`.
 pub fn run_lie(arguments: LieArguments) -> Result<()> {
-    if let Some(mut other) = server::other_proxy() {
-        let error = other.args(std::env::args_os().skip(1)).exec();
-        return Err(error).context(server::CANNOT_RUN);
-    }
     let LieArguments {
         dir,
         name,
@@ -124,6 +122,7 @@ pub fn run_lie_client(arguments: LieClientArguments) -> Result<()> {
         keys,
         code,
         block_size,
+        volume,
         mode,
         league,
         seconds,
@@ -147,11 +146,14 @@ pub fn run_lie_client(arguments: LieClientArguments) -> Result<()> {
         _ => bail!("name a cluster\nhint: give --dir, or --admin and --keys"),
     };
     let seed = seed.unwrap_or_else(rand::random);
-    let proof = client::prove(&target, mode, league, Duration::from_secs(seconds), seed);
-    print!(
-        "{}",
-        proof.with_context(|| format!("lie-client {mode}, with --seed {seed}"))?
-    );
+    let duration = Duration::from_secs(seconds);
+    let context = || format!("lie-client {mode}, with --seed {seed}");
+    if let Some(volume) = volume {
+        return client::attack_volume(&target, volume, mode, league, duration, seed)
+            .with_context(context);
+    }
+    let proof = client::prove(&target, mode, league, duration, seed);
+    print!("{}", proof.with_context(context)?);
     Ok(())
 }
 

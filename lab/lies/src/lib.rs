@@ -1,27 +1,18 @@
 //! Liars, with which to attack a running cluster. The product contains no code that lies.
 //!
-//! - [`server`] is a proxy that holds one server's key, stands in front of that server, and
-//!   falsifies the messages that pass.
-//! - [`client`] is a client that breaks the rules of writing, alone or with the keys of f servers.
-//!
-//! The servers whose keys a lying client holds are called its *league*.
+//! [`server`] is a proxy that holds one server's key, stands in front of that server, and
+//! falsifies the messages that pass.
+//! [`client`] is a client that breaks the rules, alone or with the keys of f servers, its *league*.
 
 pub mod client;
 mod command;
 pub mod server;
 
 pub use command::{LieArguments, LieClientArguments, run_lie, run_lie_client};
-use stonework_protocol::wire::{MAX_MESSAGE_BYTES, PROTOCOL_NAME};
+use stonework_wire::{MAX_MESSAGE_BYTES, PROTOCOL_NAME};
 
 fn link_options() -> stonework_net::Options {
     stonework_net::Options::new(PROTOCOL_NAME, MAX_MESSAGE_BYTES)
-}
-
-/// The time of day as a timestamp.
-fn wall_ns() -> u64 {
-    std::time::UNIX_EPOCH
-        .elapsed()
-        .map_or(0, |since| since.as_nanos() as u64)
 }
 
 /// The name that a mode has on the command line.

@@ -1,31 +1,26 @@
-//! Runs seeds until one fails, and prints that failure. `cargo xtask mutants` runs this under each
-//! mutant.
-//!
-//! The arguments are the first seed, how many to run, and 1 to keep going after a failure.
+//! `hunt FIRST COUNT [KEEP_GOING]` plays seeds until one fails, or all of them if the last number is 1, and
+//! prints the failures. With `TRACE=1` in the environment and a count of 1, it prints every step and message.
 
-fn main() {
-    let numbers: Vec<u64> = std::env::args()
-        .skip(1)
-        .map(|word| word.parse().expect("a number"))
-        .collect();
-    let &[first, count, keep_going] = &numbers[..] else {
-        panic!("expected three numbers")
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> std::process::ExitCode {
+    let number = |at| {
+        std::env::args().nth(at).map(|text| {
+            text.parse::<u64>()
+                .expect("usage: hunt FIRST COUNT [KEEP_GOING]")
+        })
     };
-    let keep_going = keep_going == 1;
+    let (first, count) = (number(1).unwrap_or(0), number(2).unwrap_or(1000));
+    let keeps_going = number(3).is_some_and(|number| number > 0);
 
-    let code = "4+2".parse().expect("4+2 is a code");
-    let threads = std::thread::available_parallelism()
-        .map_or(1, usize::from)
-        .min(16);
-    let summary = stonework_lab_sim::search(code, first..first + count, threads, keep_going);
-
-    if let Some((seed, violation)) = summary.failures.first() {
-        if keep_going {
-            print!("{} of {} seeds; ", summary.failures.len(), summary.runs);
-        }
-        println!(
-            "seed {seed}: {}",
-            violation.to_string().lines().next().unwrap_or_default()
-        );
+    let enough = if keeps_going { usize::MAX } else { 1 };
+    let failures = stonework_lab_sim::search(first..first + count, enough);
+    if keeps_going && !failures.is_empty() {
+        print!("{} of {count} seeds; ", failures.len());
     }
+    for (seed, violation) in &failures {
+        println!("seed {seed}: {violation}");
+    }
+    u8::from(!failures.is_empty()).into()
 }

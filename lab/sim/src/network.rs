@@ -1,243 +1,362 @@
-//! The simulated network. It never forges a sender, but may lose, delay, reorder and repeat any
-//! message, and may be partitioned.
+//! What becomes of a message: it is delayed, lost, repeated, or held until the script lets it go.
 
-use std::fmt;
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use bytes::Bytes;
-use stonework_map::{PublicKey, ServerId};
-use stonework_protocol::wire::{Message, RequestBody, ResponseBody};
+use rand::Rng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
+use stonework_map::{Credentials, Declined, Orders, Petition, PublicKey, ServerId};
+use stonework_task::{PetitionId, Time};
+use stonework_wire::{Ask, Body, Request, Response};
 
-use crate::plan::Plan;
-use crate::rng::SimRng;
+use crate::NodeId;
 
-/// Anything that sends or receives.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Node {
-    /// Correct or lying.
-    Server(ServerId),
-    /// One life of a correct client.
-    Host(usize),
-    /// The lying client.
-    LyingWriter,
+/// Something that happens at a node.
+#[derive(Clone, Debug)]
+pub(crate) enum Event {
+    Request {
+        from: NodeId,
+        caller: PublicKey,
+        to: ServerId,
+        request: Request,
+    },
+    Response {
+        from: ServerId,
+        to: NodeId,
+        response: Response,
+    },
+    Petition {
+        from: NodeId,
+        caller: PublicKey,
+        id: PetitionId,
+        petition: Petition,
+    },
+    Verdict {
+        to: NodeId,
+        id: PetitionId,
+        verdict: Result<Credentials, Declined>,
+        /// Whether it answers a petition that changes nothing.
+        is_refresh: bool,
+    },
+    Orders {
+        server: ServerId,
+        /// The run that has reported.
+        to: NodeId,
+        orders: Orders,
+    },
+    Timer(NodeId),
+    Sync(NodeId),
+    /// One of the jobs ends that the node has given to other threads.
+    Job(NodeId),
 }
 
-impl fmt::Display for Node {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        match self {
-            Self::Server(server) => write!(out, "server {server}"),
-            Self::Host(host) => write!(out, "host {host}"),
-            Self::LyingWriter => write!(out, "lying writer"),
-        }
-    }
-}
-
-/// What a request asks, or what was asked of a response.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-#[allow(missing_docs, reason = "they are the kinds of `Ask`")]
-pub enum Kind {
-    Authorize,
-    Prepare,
-    Commit,
-    Vouch,
-    Read,
-    Fetch,
-    Scan,
-    ListPending,
-    ListAbandoned,
-    AnnounceIncarnation,
-    ListDigests,
-    ListVersions,
-    /// Of a refusal, whatever was asked.
-    Refusal,
-}
-
-impl Kind {
-    pub(crate) fn of_request(body: &RequestBody) -> Self {
-        match body {
-            RequestBody::Authorize(_) => Self::Authorize,
-            RequestBody::Prepare { .. } => Self::Prepare,
-            RequestBody::Commit { .. } => Self::Commit,
-            RequestBody::Vouch { .. } => Self::Vouch,
-            RequestBody::Read { .. } | RequestBody::SparedRead { .. } => Self::Read,
-            RequestBody::Fetch { .. } => Self::Fetch,
-            RequestBody::Scan { .. } => Self::Scan,
-            RequestBody::ListPending { .. } => Self::ListPending,
-            RequestBody::ListAbandoned { .. } => Self::ListAbandoned,
-            RequestBody::AnnounceIncarnation { .. } => Self::AnnounceIncarnation,
-            RequestBody::ListDigests { .. } => Self::ListDigests,
-            RequestBody::ListVersions { .. } => Self::ListVersions,
-        }
-    }
-
-    pub(crate) fn of_response(answer: &ResponseBody) -> Self {
-        match answer {
-            ResponseBody::Authorized | ResponseBody::SlowDown { .. } => Self::Authorize,
-            ResponseBody::Tags { .. } => Self::Prepare,
-            ResponseBody::Committed { .. } => Self::Commit,
-            ResponseBody::Reports { .. } => Self::Read,
-            ResponseBody::Fetched { .. } => Self::Fetch,
-            ResponseBody::Scanned { .. } => Self::Scan,
-            ResponseBody::Pending { .. } => Self::ListPending,
-            ResponseBody::IncarnationRecorded { .. } => Self::AnnounceIncarnation,
-            ResponseBody::Digests { .. } => Self::ListDigests,
-            ResponseBody::Versions(_) => Self::ListVersions,
-            ResponseBody::Refused(_) => Self::Refusal,
-        }
-    }
-}
-
-/// One life of a node, which is what an answer is addressed to: links to a restarted process are
-/// new.
+/// A place at which a step of a script can be held up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Link {
-    pub node: Node,
-    pub life: u32,
+#[allow(missing_docs, reason = "most are named after their requests")]
+pub enum Site {
+    Append,
+    Confirm,
+    List,
+    Fetch,
+    Put,
+    Get,
+    Amend,
+    Propose,
+    Promise,
+    /// A server's answer to any request.
+    Answer,
+    /// A petition to open, on its way to the manager.
+    Open,
+    /// A petition to commit, on its way to the manager.
+    Submit,
+    /// The manager's answer to a petition.
+    Learn,
+    /// The manager's answer to a heartbeat.
+    Orders,
+    /// A question for a shared log's highest timestamp or entries.
+    Name,
+    /// The tags of shared entries.
+    Collect,
+    DropEntries,
 }
 
-impl Link {
-    pub fn number(self) -> u64 {
-        let (kind, index) = match self.node {
-            Node::Server(server) => (0, server.0.into()),
-            Node::Host(host) => (1, host as u64),
-            Node::LyingWriter => (2, 0),
-        };
-        u64::from(self.life) << 32 | index << 2 | kind
+impl Site {
+    /// Every site of sole mode.
+    pub const ALL: [Self; 14] = {
+        use Site::*;
+        [
+            Append, Confirm, List, Fetch, Put, Get, Amend, Propose, Promise, Answer, Open, Submit,
+            Learn, Orders,
+        ]
+    };
+}
+
+impl Event {
+    /// The site, and what stays the same when the message is sent again.
+    fn identity(&self) -> Option<(Site, (NodeId, u64))> {
+        match self {
+            Self::Request { from, request, .. } => {
+                let site = match request.body {
+                    Body::Append { .. } => Site::Append,
+                    Body::Confirm { .. } => Site::Confirm,
+                    Body::List { .. } => Site::List,
+                    Body::Fetch { .. } => Site::Fetch,
+                    Body::Put { .. } => Site::Put,
+                    Body::Get { .. } | Body::GetPart { .. } | Body::GetNode { .. } => Site::Get,
+                    Body::Amend { .. } => Site::Amend,
+                    Body::Propose(_) => Site::Propose,
+                    Body::Promise { .. } => Site::Promise,
+                    Body::Shared { ref ask, .. } => match ask {
+                        Ask::Time | Ask::Highest { .. } => Site::Name,
+                        Ask::Store { .. } => Site::Append,
+                        Ask::Fetch(_) => Site::Fetch,
+                        Ask::Collect(_) => Site::Collect,
+                    },
+                    Body::DropEntries { .. } => Site::DropEntries,
+                    Body::Records => Site::Learn,
+                    Body::Show | Body::FreeLitter { .. } => return None,
+                };
+                Some((site, (*from, request.id)))
+            }
+            Self::Response { to, response, .. } => Some((Site::Answer, (*to, response.id))),
+            Self::Petition {
+                from,
+                id,
+                petition: Petition::Open { .. } | Petition::Claim { .. },
+                ..
+            } => Some((Site::Open, (*from, *id))),
+            Self::Petition {
+                from,
+                id,
+                petition: Petition::Commit(_),
+                ..
+            } => Some((Site::Submit, (*from, *id))),
+            Self::Verdict {
+                to,
+                id,
+                verdict: Ok(_),
+                ..
+            } => Some((Site::Learn, (*to, *id))),
+            Self::Orders { to, .. } => Some((Site::Orders, (*to, 0))),
+            _ => None,
+        }
     }
 
-    pub fn from_number(number: u64) -> Self {
-        let index = number as u32 >> 2;
-        let node = [
-            Node::Server(ServerId(index)),
-            Node::Host(index as usize),
-            Node::LyingWriter,
-        ][number as usize & 3];
-        Self {
-            node,
-            life: (number >> 32) as u32,
+    fn server(&self) -> Option<ServerId> {
+        match self {
+            Self::Request { to: server, .. } | Self::Response { from: server, .. } => Some(*server),
+            _ => None,
         }
     }
 }
 
-/// What can be told of a message without opening it.
-#[derive(Clone, Copy, Debug)]
-pub struct Envelope {
-    /// Who sent the request.
-    pub requester: Link,
-    /// Who was asked.
-    pub server: ServerId,
-    /// Or else it is the response.
-    pub is_request: bool,
-    /// What it is about.
-    pub kind: Kind,
-    /// The requester's task, which is one operation of a call.
-    pub task: u64,
-    /// The key that the requester takes for the server's. A request reaches no process with another.
-    pub(crate) expected_key: Option<PublicKey>,
-    /// How often the answering server had lost its disk.
-    pub(crate) disk_losses: u32,
+/// How badly the network treats messages. The default is calm.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    /// The chance that a message is lost.
+    pub loss: f64,
+    /// The chance that it arrives twice, the second time much later.
+    pub repetition: f64,
+    /// The chance that it takes so long that whole commits and closes overtake it.
+    pub hiccup: f64,
+    /// Whether work within a node ends in any order too: its disk's reads and syncs, and its other threads'
+    /// jobs. A node then also takes several inputs before its tasks run.
+    pub has_jitter: bool,
 }
 
-impl Envelope {
-    fn ends(&self) -> (Node, Node) {
-        let (requester, server) = (self.requester.node, Node::Server(self.server));
-        if self.is_request {
-            (requester, server)
-        } else {
-            (server, requester)
-        }
-    }
+/// Names some messages that are held up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HoldId(u64);
+
+/// For how long a hold takes new messages. It always takes the repetitions of those that it has.
+#[derive(Clone, Copy, PartialEq)]
+enum Catching {
+    ThisStep,
+    UntilTold,
+    NoLonger,
 }
 
-#[derive(Clone)]
-pub struct Packet {
-    pub envelope: Envelope,
-    pub frame: Bytes,
+/// Stops the messages of one site, except those for some servers.
+struct Hold {
+    id: HoldId,
+    site: Site,
+    spared: Vec<ServerId>,
+    /// The only host whose messages it stops, if there is one.
+    host: Option<NodeId>,
+    catching: Catching,
+    caught: BTreeSet<(NodeId, u64)>,
+    parked: Vec<Event>,
 }
 
-pub fn frame(message: impl Message) -> Bytes {
-    let mut frame = Vec::with_capacity(256);
-    let pieces = message.encode(&mut frame);
-    frame.extend_from_slice(&pieces);
-    frame.into()
-}
-
-/// Loses what one side sends to the other, and unless it is one-way what comes back.
-pub struct Partition {
-    pub side: Vec<Node>,
-    pub loses_outgoing: bool,
-    pub loses_incoming: bool,
-}
-
-pub struct Network {
-    rng: SimRng,
-    /// Decides which links are slow.
-    pub delay_seed: u64,
-    pub is_calm: bool,
-    pub partition: Option<Partition>,
+/// The messages and timers that are on their way.
+pub(crate) struct Network {
+    pub weather: Weather,
+    /// Messages to and from these servers are lost.
+    pub cut_off: BTreeSet<ServerId>,
+    /// These servers answer first, so that they are in every quorum.
+    pub eager: BTreeSet<ServerId>,
+    rng: ChaCha8Rng,
+    queue: BTreeMap<(Time, u64), Event>,
+    serial: u64,
+    holds: VecDeque<Hold>,
 }
 
 impl Network {
-    pub fn new(mut rng: SimRng) -> Self {
+    pub fn new(rng: ChaCha8Rng) -> Self {
+        let (weather, cut_off, eager, queue, holds) = Default::default();
         Self {
-            delay_seed: u64::from_le_bytes(rng.bytes()),
+            weather,
+            cut_off,
+            eager,
             rng,
-            is_calm: true,
-            partition: None,
+            queue,
+            serial: 0,
+            holds,
         }
     }
 
-    /// How long each copy of a message takes. The liars' own links are as good as they could wish.
-    pub fn delays(
-        &mut self,
-        plan: &Plan,
-        envelope: &Envelope,
-        has_liar: bool,
-    ) -> [Option<Duration>; 2] {
-        if self.is_calm {
-            return [Some(plan.unit / 2), None];
+    pub fn schedule(&mut self, due: Time, event: Event) {
+        self.serial += 1;
+        self.queue.insert((due, self.serial), event);
+    }
+
+    pub fn next_by(&mut self, deadline: Time) -> Option<(Time, Event)> {
+        let next = self
+            .queue
+            .first_entry()
+            .filter(|next| next.key().0 <= deadline)?;
+        Some((next.key().0, next.remove()))
+    }
+
+    pub fn send(&mut self, now: Time, event: Event) {
+        let server = event.server();
+        if server.is_some_and(|server| self.cut_off.contains(&server)) {
+            return;
         }
-        if has_liar {
-            return [Some(self.rng.wait(plan.unit / 2)), None];
-        }
-        let (from, to) = envelope.ends();
-        let is_cut = self.partition.as_ref().is_some_and(|cut| {
-            match (cut.side.contains(&from), cut.side.contains(&to)) {
-                (true, false) => cut.loses_outgoing,
-                (false, true) => cut.loses_incoming,
-                _ => false,
-            }
-        });
-        if is_cut || self.rng.chance(plan.loss) {
-            return [None, None];
-        }
-        // Each of a host's calls draws its own delays, so that a retry is no quicker than what it
-        // repeats.
-        let call = matches!(envelope.requester.node, Node::Host(_)).then_some(envelope.task);
-        let mut hasher = DefaultHasher::new();
-        (
-            self.delay_seed,
-            from,
-            to,
-            envelope.kind,
-            envelope.is_request,
-            call,
-        )
-            .hash(&mut hasher);
-        let slowness = plan.slowness[hasher.finish() as usize % plan.slowness.len()];
-        // Records mostly arrive before the requests that rest on them, as they do on a real link.
-        let is_prompt = envelope.kind == Kind::Authorize && self.rng.chance(0.7);
-        let delay = if is_prompt {
-            Duration::ZERO
-        } else {
-            self.rng.wait(plan.unit * slowness)
+        let Some(event) = self.pass_holds(event) else {
+            return;
         };
-        [
-            Some(delay),
-            self.rng
-                .chance(plan.duplication)
-                .then(|| self.rng.wait(plan.unit * 50)),
-        ]
+
+        if self.rng.random_bool(self.weather.repetition) {
+            let due = now + self.long_delay();
+            self.schedule(due, event.clone());
+        }
+        let delay = if server.is_some_and(|server| self.eager.contains(&server)) {
+            Duration::from_micros(20)
+        } else if self.rng.random_bool(self.weather.loss) {
+            return;
+        } else if self.rng.random_bool(self.weather.hiccup) {
+            self.long_delay()
+        } else {
+            Duration::from_micros(self.rng.random_range(50..200))
+        };
+        self.schedule(now + delay, event);
+    }
+
+    /// With jitter, how long some work within a node takes.
+    pub fn jitter(&mut self) -> Option<Duration> {
+        self.weather
+            .has_jitter
+            .then(|| match self.rng.random_ratio(1, 32) {
+                true => Duration::from_micros(500 << self.rng.random_range(0..7)),
+                false => Duration::from_micros(self.rng.random_range(0..200)),
+            })
+    }
+
+    fn long_delay(&mut self) -> Duration {
+        Duration::from_millis(1 << self.rng.random_range(0..12))
+    }
+
+    fn pass_holds(&mut self, event: Event) -> Option<Event> {
+        let Some((site, identity)) = event.identity() else {
+            return Some(event);
+        };
+        // A step's hold is aimed at the answer to its commit, and a refresh may come before that.
+        let is_refresh = matches!(
+            event,
+            Event::Verdict {
+                is_refresh: true,
+                ..
+            }
+        );
+        let catches = |hold: &&mut Hold| {
+            hold.site == site
+                && !(is_refresh && hold.catching == Catching::ThisStep)
+                && hold.host.is_none_or(|host| host == identity.0)
+                && (hold.catching != Catching::NoLonger || hold.caught.contains(&identity))
+                && event
+                    .server()
+                    .is_none_or(|server| !hold.spared.contains(&server))
+        };
+        let Some(hold) = self.holds.iter_mut().find(catches) else {
+            return Some(event);
+        };
+        // Orders are never sent again: the next ones answer another report.
+        if site != Site::Orders {
+            hold.caught.insert(identity);
+        }
+        hold.parked.push(event);
+        None
+    }
+
+    /// Holds this site's new messages until [`Network::end_step`], but not those for `spared`.
+    pub fn hold(&mut self, site: Site, spared: Vec<ServerId>) {
+        self.hold_until_told(site, spared, None);
+        self.holds.back_mut().expect("it was added").catching = Catching::ThisStep;
+    }
+
+    /// Holds this site's new messages until [`Network::let_new_ones_pass`].
+    pub fn hold_until_told(
+        &mut self,
+        site: Site,
+        spared: Vec<ServerId>,
+        host: Option<NodeId>,
+    ) -> HoldId {
+        self.serial += 1;
+        let (id, (caught, parked)) = (HoldId(self.serial), Default::default());
+        self.holds.push_back(Hold {
+            id,
+            site,
+            spared,
+            host,
+            catching: Catching::UntilTold,
+            caught,
+            parked,
+        });
+        id
+    }
+
+    pub fn let_new_ones_pass(&mut self, id: HoldId) {
+        for hold in self.holds.iter_mut().filter(|hold| hold.id == id) {
+            hold.catching = Catching::NoLonger;
+        }
+    }
+
+    /// A hold that has caught nothing is forgotten, so that no `Go` is spent on it.
+    pub fn end_step(&mut self) {
+        self.holds.retain_mut(|hold| {
+            if hold.catching != Catching::ThisStep {
+                return true;
+            }
+            hold.catching = Catching::NoLonger;
+            !hold.parked.is_empty()
+        });
+    }
+
+    /// Lets the messages of the oldest hold go on, and says whether there was one.
+    pub fn release(&mut self, now: Time) -> bool {
+        let oldest = self.holds.front().map(|hold| hold.id);
+        oldest.inspect(|&id| self.release_one(id, now)).is_some()
+    }
+
+    pub fn release_one(&mut self, id: HoldId, now: Time) {
+        let at = self.holds.iter().position(|hold| hold.id == id);
+        let hold = at.and_then(|at| self.holds.remove(at));
+        let mut parked = hold.expect("a hold is released once").parked;
+        parked.shuffle(&mut self.rng);
+        for event in parked {
+            self.schedule(now, event);
+        }
     }
 }

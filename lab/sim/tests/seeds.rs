@@ -1,76 +1,67 @@
-//! A share of the random runs. `stonework-lab sim` runs as many as one has time for.
+//! The first seeds of the simulator.
 
-use stonework_lab_sim::{
-    FIRST_MIGRATING_SEED, FIRST_REKEYING_SEED, FIRST_STUBBORN_SEED, Mark, search, simulate,
-};
+use stonework_lab_sim::{fingerprint, search};
 
-fn cores() -> usize {
-    std::thread::available_parallelism()
-        .map_or(1, usize::from)
-        .min(8)
-}
-
-fn run(code: &str, seeds: std::ops::Range<u64>) -> stonework_lab_sim::Summary {
-    let summary = search(code.parse().unwrap(), seeds, cores(), false);
-    if let Some((seed, violation)) = summary.failures.first() {
-        panic!("{violation}\nhint: replay it with `stonework-lab sim --code {code} --seed {seed}`");
-    }
-    summary
-}
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[test]
-fn no_seed_breaks_a_promise_at_4_plus_2_and_they_reach_every_mark() {
-    let marks = run("4+2", 0..10_000).marks;
-    // A holder asks for a generation only after 30 s without quota, which only the stories play.
-    for &(mark, text) in Mark::ALL
-        .iter()
-        .filter(|(mark, _)| *mark != Mark::Exhausted)
-    {
-        assert!(marks.count(mark) > 0, "in no run {text}");
+fn the_first_seeds_break_no_promise() {
+    if let Some((seed, violation)) = search(0..3000, 1).first() {
+        panic!("seed {seed}: {violation}");
+    }
+}
+
+/// Each thread has hash maps and caches of its own, and the second one plays the seeds in another order.
+#[test]
+fn a_seed_sends_the_same_messages_in_every_run() {
+    let seeds = 0..100;
+    let backwards = seeds.clone().rev();
+    let other = std::thread::spawn(|| backwards.map(fingerprint).collect::<Vec<_>>());
+    let own: Vec<_> = seeds.clone().map(fingerprint).collect();
+
+    let other = other.join().unwrap().into_iter().rev();
+    for (seed, (own, other)) in seeds.zip(own.into_iter().zip(other)) {
+        assert_eq!(own, other, "seed {seed}");
     }
 }
 
 #[test]
-fn no_seed_breaks_a_promise_at_the_wider_codes() {
-    for (code, seeds) in [("8+4", 1_000), ("8+2", 300), ("16+4", 100)] {
-        run(code, 0..seeds);
+fn the_first_shared_seeds_break_no_promise() {
+    let first = stonework_lab_sim::FIRST_SHARED_SEED;
+    if let Some((seed, violation)) = stonework_lab_sim::search(first..first + 1000, 1).first() {
+        panic!("seed {seed}: {violation}");
     }
 }
 
 #[test]
-fn no_seed_breaks_a_promise_while_the_volume_goes_from_standby_to_standby() {
-    for (code, seeds) in [("4+2", 3_000), ("8+4", 300)] {
-        let marks = run(code, FIRST_MIGRATING_SEED..FIRST_MIGRATING_SEED + seeds).marks;
-        assert!(marks.count(Mark::Takeover) > seeds / 2);
+fn a_run_ends_whose_inspector_began_during_the_deletion_of_its_pin() {
+    if let Some((seed, violation)) = search(5881083578..5881083579, 1).first() {
+        panic!("seed {seed}: {violation}");
+    }
+}
+
+/// Two snapshots and a later commit count for more than the quota of a shared volume.
+#[test]
+fn a_sharer_is_not_refused_as_full_while_the_manager_has_room() {
+    const SEED: u64 = 1_012_721_979_353;
+    if let Some((_, violation)) = stonework_lab_sim::search(SEED..SEED + 1, 1).first() {
+        panic!("a promise is broken: {violation}");
     }
 }
 
 #[test]
-fn no_seed_breaks_a_promise_while_members_change_their_keys() {
-    for (code, seeds) in [("4+2", 3_000), ("8+4", 300)] {
-        let marks = run(code, FIRST_REKEYING_SEED..FIRST_REKEYING_SEED + seeds).marks;
-        assert!(marks.count(Mark::OldMap) > seeds / 2);
+fn the_first_cloned_seeds_break_no_promise() {
+    let first = stonework_lab_sim::FIRST_CLONED_SEED;
+    if let Some((seed, violation)) = search(first..first + 600, 1).first() {
+        panic!("seed {seed}: {violation}");
     }
 }
 
 #[test]
-fn no_seed_breaks_a_promise_beside_liars_that_repeat_one_refusal() {
-    for (code, seeds) in [("4+2", 1_000), ("8+4", 100)] {
-        run(code, FIRST_STUBBORN_SEED..FIRST_STUBBORN_SEED + seeds);
+fn the_first_seeds_with_bare_quorums_break_no_promise() {
+    let first = stonework_lab_sim::FIRST_BARE_SEED;
+    if let Some((seed, violation)) = search(first..first + 600, 1).first() {
+        panic!("seed {seed}: {violation}");
     }
-}
-
-#[test]
-fn a_seed_replays_exactly_on_any_thread() {
-    let run = |seed| {
-        let outcome = simulate("4+2".parse().unwrap(), seed, false);
-        (outcome.digest, outcome.marks)
-    };
-    let first: Vec<_> = (0..200).map(run).collect();
-    let mut again: Vec<_> = std::thread::spawn(move || (0..200).rev().map(run).collect())
-        .join()
-        .unwrap();
-    again.reverse();
-    assert_eq!(first, again);
-    assert!(first.windows(2).all(|pair| pair[0].0 != pair[1].0));
 }

@@ -5,6 +5,7 @@
 //! build with `--cfg mutants` has them all, and the environment variable `MUTANT` switches one on.
 
 mod list;
+pub mod seeds;
 
 use std::path::PathBuf;
 use std::process::Command;
@@ -13,6 +14,12 @@ use anyhow::{Context, Result, bail, ensure};
 
 use self::list::MUTANTS;
 use crate::{root, target};
+
+const LIST: &str = "xtask/src/mutants/list.rs";
+
+/// What a story must print for its failure to count. A failed assertion about the story's own course
+/// would not show that the rule is needed.
+const OBJECTION: &str = "a promise is broken: ";
 
 enum CaughtBy {
     /// One of the first [`MAX_SEEDS`] random seeds. Which one changes with every change to the
@@ -31,7 +38,7 @@ const NO_MUTANT: &str = "";
 
 /// The simulator's programs, built with the hooks.
 struct Simulator {
-    /// Runs seeds: `lab/sim/examples/hunt.rs`.
+    /// Runs seeds: its `examples/hunt.rs`.
     hunt: PathBuf,
     /// The stories and the attacks.
     tests: Vec<PathBuf>,
@@ -43,24 +50,24 @@ impl Simulator {
             hunt: build_programs("build --example hunt")?
                 .pop()
                 .context("cargo built no program")?,
-            tests: build_programs("test --no-run --test stories --test attacks")?,
+            tests: build_programs(
+                "test --no-run --test stories --package stonework-manager --test decisions",
+            )?,
         })
     }
 
-    /// Whether the stories and attacks whose names contain `test` all pass.
-    fn passes(&self, mutant: &str, test: &str) -> Result<bool> {
+    /// What the stories and attacks whose names contain `test` print, unless they all pass.
+    fn failure(&self, mutant: &str, test: &str) -> Result<Option<String>> {
         for program in &self.tests {
-            if !Command::new(program)
+            let output = Command::new(program)
                 .arg(test)
                 .env("MUTANT", mutant)
-                .output()?
-                .status
-                .success()
-            {
-                return Ok(false);
+                .output()?;
+            if !output.status.success() {
+                return Ok(Some(String::from_utf8_lossy(&output.stdout).into()));
             }
         }
-        Ok(true)
+        Ok(None)
     }
 
     /// What the first seed that fails says, if any does.
@@ -72,8 +79,20 @@ impl Simulator {
         keep_going: bool,
     ) -> Result<Option<String>> {
         let numbers = [first, count, keep_going.into()].map(|number| number.to_string());
-        let output = crate::output(Command::new(&self.hunt).args(numbers).env("MUTANT", mutant))?;
-        Ok(output.lines().next().map(str::to_owned))
+        let output = Command::new(&self.hunt)
+            .args(numbers)
+            .env("MUTANT", mutant)
+            .output()?;
+        let failure = String::from_utf8(output.stdout)?
+            .lines()
+            .next()
+            .map(str::to_owned);
+        ensure!(
+            output.status.success() || failure.is_some(),
+            "the search has crashed: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        Ok(failure)
     }
 
     /// What catches the mutant, if anything does. A failure only counts if it goes away with the
@@ -86,10 +105,14 @@ impl Simulator {
     ) -> Result<Option<String>> {
         if let (CaughtBy::Test(test), None) = (caught_by, sample) {
             ensure!(
-                self.passes(NO_MUTANT, test)?,
+                self.failure(NO_MUTANT, test)?.is_none(),
                 "{test} fails with no mutant, too"
             );
-            return Ok((!self.passes(mutant, test)?).then(|| test.to_string()));
+            let failure = self.failure(mutant, test)?;
+            return Ok(failure.and_then(|failure| {
+                let verdict = failure.split_once(OBJECTION)?.1.split(':').next()?;
+                Some(format!("{verdict:<8} {test}"))
+            }));
         }
 
         let Some(failure) = self.hunt(mutant, 0, sample.unwrap_or(MAX_SEEDS), sample.is_some())?
@@ -122,7 +145,8 @@ fn build_programs(command: &str) -> Result<Vec<PathBuf>> {
         "{command} --quiet --release --package stonework-lab-sim"
     ));
     // A directory of its own, so that nobody takes what is in it for the product.
-    cargo.arg("--target-dir").arg(target().join("mutants"));
+    let directory = target().join("mutants");
+    cargo.arg("--target-dir").arg(directory);
     cargo
         .env("RUSTFLAGS", "--cfg mutants")
         .env_remove("CARGO_ENCODED_RUSTFLAGS");
@@ -146,19 +170,26 @@ pub fn run(names: &[String], sample: Option<u64>) -> Result<()> {
         .iter()
         .find(|name| MUTANTS.iter().all(|(known, _)| known != name))
     {
-        bail!("there is no mutant {unknown}\nhint: they are listed in xtask/src/mutants/list.rs");
+        bail!(
+            "there is no mutant {unknown}\nhint: they are listed in {}",
+            LIST
+        );
     }
     let simulator = Simulator::build()?;
+    let wanted = MUTANTS
+        .iter()
+        .filter(|(name, _)| names.is_empty() || names.iter().any(|wanted| wanted == name));
+    report(wanted.map(|(name, caught_by)| (*name, simulator.catch(name, caught_by, sample))))
+}
 
+/// Prints what has caught each mutant, and fails if nothing has caught some.
+fn report<'a>(verdicts: impl Iterator<Item = (&'a str, Result<Option<String>>)>) -> Result<()> {
     let mut survivors = Vec::new();
-    for (name, caught_by) in MUTANTS {
-        if !names.is_empty() && !names.iter().any(|wanted| wanted == name) {
-            continue;
-        }
-        let verdict = simulator.catch(name, caught_by, sample)?;
+    for (name, verdict) in verdicts {
+        let verdict = verdict?;
         println!("{name:<37} {}", verdict.as_deref().unwrap_or("SURVIVED"));
         if verdict.is_none() {
-            survivors.push(*name);
+            survivors.push(name);
         }
     }
     ensure!(
@@ -198,12 +229,15 @@ mod tests {
     fn every_hook_is_listed_and_every_listed_mutant_has_a_hook() {
         let mut hooks = BTreeSet::new();
         gather_hooks(&root().join("crates"), &mut hooks);
-        let listed: BTreeSet<String> = MUTANTS.iter().map(|(name, _)| name.to_string()).collect();
+        gather_hooks(&root().join("lab/sim"), &mut hooks);
+        let listed = MUTANTS.iter().map(|(name, _)| name.to_string());
+        let listed: BTreeSet<String> = listed.collect();
 
         let unmatched: Vec<_> = hooks.symmetric_difference(&listed).collect();
         assert!(
             unmatched.is_empty(),
-            "either in the source or in list.rs, but not in both: {unmatched:?}"
+            "either in the source or in {}, but not in both: {unmatched:?}",
+            LIST
         );
     }
 }

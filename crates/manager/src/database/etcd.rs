@@ -18,18 +18,22 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
+use stonework_control::Waiting;
 
 use super::etcd_client::{Client, Operation};
 use super::interface::{Change, Database, DatabaseError, Row};
 use crate::config::EtcdConfig;
 
-const FORMAT: u32 = 1;
+/// It is checked before the first write, so that another release's state stays untouched.
+const FORMAT: u32 = 2;
 /// By default, etcd takes 128 operations and 1.5 MiB in a transaction.
 const MAX_CHANGES: usize = 120;
 const MAX_BYTES: usize = 512 << 10;
 const PAGE_ROWS: u32 = 4096;
 const PAGE_PARTS: u32 = 4;
-/// History is kept for this long, so that a back-up can read all its pages as of one revision.
+/// A back-up reads all its pages as of one revision, and begins again so often if that is compacted.
+const MAX_LOADS: usize = 8;
+/// History is kept for this long, unless it grows too large.
 const COMPACT_INTERVAL: Duration = Duration::from_secs(300);
 /// History is compacted sooner after this much writing. A node can cause writes at will, and an
 /// etcd that has filled its quota, 2 GiB by default, takes no more until its operator clears the
@@ -111,10 +115,11 @@ impl Etcd {
     ) -> Result<T, DatabaseError> {
         let deadline = Instant::now() + self.takeover;
         let mut attempts = 0;
+        let _waiting = Waiting::because("etcd has not answered");
         loop {
             attempts += 1;
             match call(&mut self.client) {
-                Err(error)
+                Err(error @ DatabaseError::Etcd(_))
                     if Instant::now() < deadline || attempts < self.client.member_count() =>
                 {
                     tracing::debug!("trying again: {error}");
@@ -222,6 +227,24 @@ impl Etcd {
         }
     }
 
+    fn load_as_of_now(&mut self) -> Result<Vec<Row>, DatabaseError> {
+        let (head, revision) = self.read_head()?;
+        let mut rows =
+            BTreeMap::from_iter(self.read_all(self.rows.clone(), PAGE_ROWS, revision)?);
+        let staged = if head.is_some_and(|head| head.staged) {
+            self.read_staged(revision)?
+        } else {
+            Vec::new()
+        };
+        for (key, value) in staged {
+            match value {
+                Some(value) => rows.insert(key, value),
+                None => rows.remove(&key),
+            };
+        }
+        Ok(rows.into_iter().collect())
+    }
+
     fn read_staged(&mut self, revision: u64) -> Result<Vec<Change>, DatabaseError> {
         let mut changes = Vec::new();
         for (_, part) in self.read_all(self.staged.clone(), PAGE_PARTS, revision)? {
@@ -316,21 +339,13 @@ impl Database for Etcd {
         if self.leads() {
             return self.read_all(self.rows.clone(), PAGE_ROWS, 0);
         }
-        let (head, revision) = self.read_head()?;
-        let mut rows =
-            BTreeMap::from_iter(self.read_all(self.rows.clone(), PAGE_ROWS, revision)?);
-        let staged = if head.is_some_and(|head| head.staged) {
-            self.read_staged(revision)?
-        } else {
-            Vec::new()
-        };
-        for (key, value) in staged {
-            match value {
-                Some(value) => rows.insert(key, value),
-                None => rows.remove(&key),
-            };
+        for _ in 1..MAX_LOADS {
+            match self.load_as_of_now() {
+                Err(DatabaseError::Compacted) => {}
+                outcome => return outcome,
+            }
         }
-        Ok(rows.into_iter().collect())
+        self.load_as_of_now()
     }
 
     fn commit(&mut self, changes: &[Change]) -> Result<(), DatabaseError> {

@@ -1,4 +1,4 @@
-//! The three calls that the manager makes of etcd, through its JSON gateway.
+//! The few calls that the manager makes of etcd, through its JSON gateway.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use stonework_control::DatabaseSpace;
 use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig};
 
 use super::interface::{DatabaseError, Row};
@@ -208,6 +209,26 @@ impl Client {
             .map(drop)
     }
 
+    /// The room of the fullest member that answers. Only its metrics tell a member's quota.
+    pub(super) fn space(&self) -> Option<DatabaseSpace> {
+        let of_member = |endpoint: &String| {
+            let mut response = self.agent.get(format!("{endpoint}/metrics")).call().ok()?;
+            let metrics = response.body_mut().read_to_string().ok()?;
+            let bytes = |name: &str| {
+                let value = metrics.lines().find_map(|it| it.strip_prefix(name))?;
+                value.parse::<f64>().ok().map(|it| it as u64)
+            };
+            let capacity_bytes = bytes("etcd_server_quota_backend_bytes ")?;
+            let used_bytes = bytes("etcd_mvcc_db_total_size_in_bytes ")?;
+            Some(DatabaseSpace {
+                is_etcd: true,
+                free_bytes: capacity_bytes.saturating_sub(used_bytes),
+                capacity_bytes,
+            })
+        };
+        (self.endpoints.iter().filter_map(of_member)).min_by_key(|it| it.free_bytes)
+    }
+
     fn call(&mut self, method: &str, request: &Value) -> Result<Response, DatabaseError> {
         let post = self
             .agent
@@ -227,6 +248,12 @@ impl Client {
             .map_err(|error| self.fail(error))?;
         match serde_json::from_slice::<Response>(&body) {
             Ok(response) if status.is_success() => Ok(response),
+            Ok(response) if response.message.contains("database space exceeded") => {
+                Err(DatabaseError::EtcdFull)
+            }
+            Ok(response) if response.message.contains("has been compacted") => {
+                Err(DatabaseError::Compacted)
+            }
             Ok(response) => Err(self.fail(response.message)),
             Err(_) => Err(self.fail(format!(
                 "{status}: {:.200}",

@@ -25,6 +25,11 @@ pub(crate) trait Database: Send {
     /// error nobody knows which, so the manager must forget all that it has not yet said.
     fn commit(&mut self, changes: &[Change]) -> Result<(), DatabaseError>;
 
+    /// The same for changes that the servers could tell again, so that rot may undo them unnoticed.
+    fn commit_records(&mut self, changes: &[Change]) -> Result<(), DatabaseError> {
+        self.commit(changes)
+    }
+
     /// Keeps the lead, in a turn without changes. If it `is_responding`, this proves that nobody
     /// has taken over.
     fn confirm(&mut self, is_responding: bool) -> Result<(), DatabaseError>;
@@ -52,7 +57,7 @@ pub enum DatabaseError {
     #[error(
         "the database is not in a format that this release knows\n\
          hint: nothing was changed, so run the release that wrote it. To move the cluster to this release, \
-         export its volumes with that release, and import them into a new cluster"
+         export its volumes with that release, and import them into a new cluster: `stonework upgrade` does both"
     )]
     Format,
     /// The rows are not those that were committed.
@@ -82,6 +87,15 @@ pub enum DatabaseError {
          configuration"
     )]
     Etcd(String),
+    /// etcd has passed its quota, and takes no write until its operator has acted.
+    #[error(
+        "etcd is full\n\
+         hint: run `etcdctl compaction`, `etcdctl defrag --cluster` and `etcdctl alarm disarm`"
+    )]
+    EtcdFull,
+    /// etcd has dropped the revision that was being read.
+    #[error("etcd has compacted its history during the reading\nhint: try again")]
+    Compacted,
     /// Another manager leads.
     #[error("another manager has taken the lead")]
     Fenced,
@@ -90,6 +104,9 @@ pub enum DatabaseError {
 impl DatabaseError {
     /// Whether the manager can wait, and lead again later.
     pub(crate) fn is_transient(&self) -> bool {
-        matches!(self, Self::Etcd(_) | Self::Fenced)
+        matches!(
+            self,
+            Self::Etcd(_) | Self::EtcdFull | Self::Compacted | Self::Fenced
+        )
     }
 }

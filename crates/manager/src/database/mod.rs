@@ -3,16 +3,20 @@
 //! A lone manager has an [`Embedded`] database in its data directory. Several share [`Etcd`], which
 //! also elects their leader.
 
+mod committer;
 mod embedded;
 mod etcd;
 mod etcd_client;
+mod gauge;
 mod header_copy;
 mod interface;
 #[cfg(all(test, feature = "system-tests"))]
 mod tests;
 
+pub(crate) use self::committer::Committer;
 pub(crate) use self::embedded::Embedded;
 pub(crate) use self::etcd::Etcd;
+pub(crate) use self::gauge::Gauge;
 pub use self::interface::DatabaseError;
 pub(crate) use self::interface::{Change, Database, Row};
 use crate::config::Config;

@@ -4,19 +4,42 @@
 use std::collections::BTreeMap;
 
 use stonework_control::{Refusal, RefusalKind, Size};
-use stonework_map::{Code, Group, ServerId};
+use stonework_map::{Code, Group, SLOT_BYTES, ServerId};
 
 use crate::liveness::Liveness;
-use crate::registry::{Intent, Registry, members};
-use crate::space::{GroupFacts, MAX_FILL, Permille, ServerFacts, SpaceModel, WARNING_FILL};
+use crate::quotas;
+use crate::registry::{Intent, Registry, ServerEntry, members, sources};
+use crate::space::{Claim, GroupFacts, MAX_FILL, Permille, ServerFacts, SpaceModel, WARNING_FILL};
 
-/// Works the model out afresh from the latest reports.
+/// Works the model out afresh. A shard counts with what its volumes need, and not with their quotas, since
+/// the difference can be reclaimed.
 pub(super) fn measure(registry: &Registry, liveness: &Liveness) -> SpaceModel {
-    let servers = registry.servers.iter().map(|(&id, entry)| ServerFacts {
-        id,
-        claim: liveness[id].space.as_ref(),
-        is_in_service: liveness[id].is_up() && entry.intent == Intent::Keep,
-    });
+    let claim = |(&id, entry): (&ServerId, &ServerEntry)| {
+        let shards = registry.groups_of(id).map(|it| {
+            (
+                it.id,
+                registry
+                    .volumes_in(it.id)
+                    .present_need_parts
+                    .saturating_mul(SLOT_BYTES),
+            )
+        });
+        entry.address.as_ref().map(|_| Claim {
+            capacity_bytes: quotas::usable_parts(registry, id) * SLOT_BYTES,
+            is_full: quotas::is_full(registry, id),
+            shard_bytes: shards.collect(),
+        })
+    };
+    let claims = Vec::from_iter(registry.servers.iter().map(claim));
+    let servers = registry
+        .servers
+        .iter()
+        .zip(&claims)
+        .map(|((&id, entry), claim)| ServerFacts {
+            id,
+            claim: claim.as_ref(),
+            is_in_service: liveness[id].is_up() && entry.intent == Intent::Keep,
+        });
     SpaceModel::new(&servers.collect::<Vec<_>>(), &group_facts(registry))
 }
 
@@ -25,11 +48,7 @@ fn group_facts(registry: &Registry) -> Vec<GroupFacts> {
         id: group.id,
         faults: group.code.faults(),
         members: members(group).collect(),
-        sources: group
-            .sources
-            .iter()
-            .map(|shard| shard.endpoint.server)
-            .collect(),
+        sources: sources(group).skip(group.members.len()).collect(),
     };
     registry.all_groups().map(facts).collect()
 }
@@ -57,6 +76,23 @@ pub(super) fn fill_after_rebuild<'a>(
     Some((names[lost], fill))
 }
 
+fn raw_bytes(code: Code, bytes: u128) -> u128 {
+    bytes * code.width() as u128 / code.data() as u128
+}
+
+pub(super) fn promised_bytes(registry: &Registry) -> u128 {
+    let groups = registry.groups_with_volumes();
+    groups
+        .map(|(group, volumes)| raw_bytes(group.code, volumes.bytes))
+        .sum()
+}
+
+pub(super) fn limit_bytes(registry: &Registry, space: &SpaceModel, limit_percent: u32) -> u128 {
+    let servers = registry.servers.iter();
+    let kept = servers.filter(|(_, it)| it.intent == Intent::Keep && it.address.is_some());
+    space.trusted_capacity_bytes(kept.map(|(&id, _)| id)) * u128::from(limit_percent) / 100
+}
+
 pub(super) fn check_overcommit(
     registry: &Registry,
     space: &SpaceModel,
@@ -64,17 +100,8 @@ pub(super) fn check_overcommit(
     code: Code,
     added_bytes: u64,
 ) -> Result<(), Refusal> {
-    let raw_bytes = |code: Code, bytes: u128| bytes * code.width() as u128 / code.data() as u128;
-    let promised = registry
-        .groups_with_volumes()
-        .map(|(group, volumes)| raw_bytes(group.code, volumes.bytes));
-    let promised_bytes: u128 = promised.sum();
-    let kept = registry
-        .servers
-        .iter()
-        .filter(|(_, server)| server.intent == Intent::Keep && server.address.is_some());
-    let limit_bytes =
-        space.trusted_capacity_bytes(kept.map(|(&id, _)| id)) * u128::from(limit_percent) / 100;
+    let promised_bytes = promised_bytes(registry);
+    let limit_bytes = limit_bytes(registry, space, limit_percent);
     if promised_bytes + raw_bytes(code, added_bytes.into()) <= limit_bytes {
         return Ok(());
     }

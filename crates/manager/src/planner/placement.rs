@@ -8,31 +8,42 @@
 //! **Invariant.** The members of a group are in different failure domains, and a volume lists no
 //! group twice.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::RangeInclusive;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use stonework_control::{Refusal, RefusalKind};
-use stonework_map::{Code, EXTENT_BYTES, Group, GroupId, ServerId};
+use stonework_map::{Code, Group, GroupId, SLOT_BYTES, ServerId};
 
 use crate::liveness::Liveness;
-use crate::names;
 use crate::registry::{GroupVolumes, Intent, Registry, members};
 use crate::space::{SpaceModel, USUAL_WEIGHT};
+use crate::{names, quotas};
 
 /// Up to this many servers, a host would have links to nearly all of them anyway. A larger cluster
 /// is a *fleet*.
-const MAX_SMALL_CLUSTER: usize = 32;
+pub(super) const MAX_SMALL_CLUSTER: usize = 32;
 
 /// In a fleet, a server of the usual size joins no new group once it has this many shards under one
 /// code. Each shard of a dead server goes to another target, and so many targets rebuild it in an
 /// hour.
 pub(crate) const FLEET_SHARDS_PER_SERVER: usize = 24;
 
-/// The lengths of a volume's list of groups in a small cluster. The shortest is for small volumes,
-/// which may yet grow.
-const MIN_GROUPS: usize = 4;
+/// However small a server says that its disk is, it gets this many shards.
+const MIN_SHARDS: usize = 4;
+
+/// Each of a volume's groups costs every commit a round of votes. So a
+/// volume has a group only for each so many bytes, or for each such fraction of a server.
+const GROUP_BYTES: u64 = 8 << 30;
+const SERVER_FRACTION: u64 = 8;
+
+/// The first volumes are cut finer, while the pool grows. They then use every server, and a new server can
+/// take a share of them.
+const FIRST_GROUP_BYTES: u64 = 4 << 20;
+
+/// The lengths of a large volume's list of groups in a small cluster.
 const USUAL_GROUPS: usize = 8;
 const MAX_GROUPS: usize = 16;
 
@@ -50,30 +61,28 @@ const FINEST_PARTS: u128 = 48;
 /// percent of the mean.
 const LEEWAY_PERCENT: u128 = 7;
 
-/// A server's shards under one code.
-#[derive(Clone, Copy, Default)]
-pub(super) struct ShardCount {
-    pub(super) all: usize,
-    /// Those at positions that hold the data itself, which readers prefer.
-    data: usize,
+/// What one server has to bear.
+#[derive(Default)]
+struct Burden {
+    /// What has been promised of it to other volumes.
+    promised_bytes: u128,
+    /// Its shards under the volume's code.
+    shards: usize,
+    /// Whether it should shed shards.
+    is_overfull: bool,
+    /// How many of its shards this volume has so far.
+    uses: usize,
 }
 
-/// Chooses the groups of one new volume. Its figures are scaled to a server of the usual size.
+/// Chooses the groups of one volume that is new, or grows. Its figures are scaled to a server of the usual size.
 /// They are not kept in vectors, since the ids of servers leap at each start.
 pub(super) struct Placer<'a> {
     registry: &'a mut Registry,
     liveness: &'a Liveness,
     space: &'a SpaceModel,
     code: Code,
-    /// What has been promised of each server to other volumes.
-    promised_bytes: FxHashMap<ServerId, u128>,
+    burdens: FxHashMap<ServerId, Burden>,
     mean_bytes: u128,
-    /// The servers that should shed shards.
-    overfull: FxHashSet<ServerId>,
-    /// The groups that have two members in one failure domain.
-    unspread: FxHashSet<GroupId>,
-    /// How many shards of each server this volume has so far.
-    uses: FxHashMap<ServerId, usize>,
     chosen: Vec<GroupId>,
 }
 
@@ -84,40 +93,47 @@ impl<'a> Placer<'a> {
         space: &'a SpaceModel,
         code: Code,
     ) -> Self {
-        let servers = || registry.servers.keys().copied();
-        let mut promised_bytes: FxHashMap<_, _> = servers().map(|server| (server, 0)).collect();
+        let servers = registry.servers.keys();
+        let mut burdens: FxHashMap<_, _> = servers.map(|&it| (it, Burden::default())).collect();
         for (group, volumes) in registry.groups_with_volumes() {
-            members(group).for_each(|it| *promised_bytes.entry(it).or_default() += volumes.bytes);
+            for server in members(group) {
+                let burden = burdens.entry(server).or_default();
+                burden.promised_bytes += volumes.bytes;
+                burden.shards += usize::from(group.code == code);
+            }
         }
 
         let total_weight = kept_servers(registry)
             .map(|server| space.weight(server))
             .sum::<usize>()
             .max(1);
-        let mean_bytes =
-            promised_bytes.values().sum::<u128>() * USUAL_WEIGHT as u128 / total_weight as u128;
-        for (&server, bytes) in &mut promised_bytes {
-            *bytes = *bytes * USUAL_WEIGHT as u128 / space.weight(server) as u128;
+        let all_bytes: u128 = burdens.values().map(|it| it.promised_bytes).sum();
+        for (&server, burden) in &mut burdens {
+            burden.promised_bytes *= USUAL_WEIGHT as u128;
+            burden.promised_bytes /= space.weight(server) as u128;
+            burden.is_overfull = space.overfill(server).is_some();
         }
-
-        let overfull = servers().filter(|&server| space.overfill(server).is_some());
-        let overfull = overfull.collect();
-        let unspread = (registry.all_groups())
-            .filter_map(|group| registry.members_in_one_domain(group).and(Some(group.id)))
-            .collect();
-        let uses = servers().map(|server| (server, 0)).collect();
         Self {
             registry,
             liveness,
             space,
             code,
-            promised_bytes,
-            mean_bytes,
-            overfull,
-            unspread,
-            uses,
+            burdens,
+            mean_bytes: all_bytes * USUAL_WEIGHT as u128 / total_weight as u128,
             chosen: Vec::new(),
         }
+    }
+
+    /// The groups to add to those that a volume has, for its new size. It gets no more than it needs.
+    pub(super) fn extend(
+        mut self,
+        present: &[GroupId],
+        size_bytes: u64,
+        shards_per_server: usize,
+    ) -> Result<Vec<GroupId>, Refusal> {
+        present.iter().for_each(|&group| self.choose(group));
+        let mut groups = self.place(size_bytes, Some(Vec::new()), shards_per_server)?;
+        Ok(groups.split_off(present.len()))
     }
 
     /// In a fleet the `nearby` groups go first, since a host with few links puts more messages in
@@ -137,29 +153,20 @@ impl<'a> Placer<'a> {
             shards_per_server
         };
 
-        // Counting walks every group, so it is done only if a new group is considered.
-        let mut shards = None;
-        for _ in 0..list_length(
-            self.code,
-            size_bytes,
-            servers,
-            nearby.is_none().then_some(self.mean_bytes),
-        ) {
+        let mean_bytes = nearby.is_none().then_some(self.mean_bytes);
+        let length = list_length(self.code, size_bytes, servers, mean_bytes);
+        let useful = self.useful_groups(size_bytes);
+        let most = match self.chosen.is_empty() {
+            true => *useful.end(),
+            false => *useful.start(),
+        };
+        for index in self.chosen.len()..length.min(most) {
             let near = nearby.as_ref().and_then(|nearby| self.group_near(nearby));
             let group = near
-                .or_else(|| {
-                    let shards =
-                        shards.get_or_insert_with(|| count_shards(self.registry, self.code));
-                    self.create_group(shards, max_shards)
-                })
-                .or_else(|| self.lightest_group());
+                .or_else(|| self.create_group(max_shards))
+                .or_else(|| self.lightest_group().filter(|_| index < *useful.start()));
             let Some(group) = group else { break };
-
-            for server in members(self.registry.group(group)) {
-                *self.uses.entry(server).or_default() += self.space.shard_density(server, 1);
-            }
-            debug_assert!(!self.chosen.contains(&group));
-            self.chosen.push(group);
+            self.choose(group);
         }
         if self.chosen.is_empty() {
             Err(self.no_place())
@@ -168,16 +175,38 @@ impl<'a> Placer<'a> {
         }
     }
 
+    fn choose(&mut self, group: GroupId) {
+        for server in members(self.registry.group(group)) {
+            self.burdens.entry(server).or_default().uses += self.space.shard_density(server, 1);
+        }
+        debug_assert!(!self.chosen.contains(&group));
+        self.chosen.push(group);
+    }
+
+    /// How many groups the volume should have, and how many new ones it may.
+    fn useful_groups(&self, size_bytes: u64) -> RangeInclusive<usize> {
+        let capacities =
+            kept_servers(self.registry).map(|it| quotas::usable_parts(self.registry, it));
+        let mut capacities = Vec::from_iter(capacities);
+        capacities.sort_unstable();
+        let median_parts = capacities.get(capacities.len() / 2).copied().unwrap_or(0);
+
+        let fraction_bytes = median_parts * SLOT_BYTES / SERVER_FRACTION * self.code.data() as u64;
+        let needed = size_bytes.div_ceil(GROUP_BYTES.min(fraction_bytes).max(1));
+        let finest = size_bytes.div_ceil(FIRST_GROUP_BYTES).max(needed);
+        needed as usize..=finest as usize
+    }
+
     /// The first of a host's groups that has room, unless a server has fallen behind and needs the
     /// volume more.
     fn group_near(&self, nearby: &[GroupId]) -> Option<GroupId> {
         let leeway_bytes = self.mean_bytes * LEEWAY_PERCENT / 100;
         let has_room = |group: &&Group| {
             self.is_eligible(group)
-                && self
-                    .promised_of_members(group)
-                    .all(|bytes| bytes <= self.mean_bytes + leeway_bytes)
-                && self.overfull_members(group) == 0
+                && (self.burdens_of(group)).all(|it| {
+                    it.promised_bytes <= self.mean_bytes + leeway_bytes && !it.is_overfull
+                })
+                && self.is_spread(group)
                 && self.liveness.can_write(group)
         };
         let near = nearby
@@ -186,36 +215,30 @@ impl<'a> Placer<'a> {
             .find(has_room)?;
 
         let is_behind = |server: &&ServerId| {
-            self.promised_bytes[server] < self.mean_bytes - leeway_bytes && self.uses[server] == 0
+            let burden = &self.burdens[server];
+            burden.promised_bytes < self.mean_bytes - leeway_bytes && burden.uses == 0
         };
         let behind = self.registry.servers.keys().filter(is_behind);
         let needy = behind
             .flat_map(|&server| self.registry.shards_of(server))
             .filter(has_room);
-        Some(
-            needy
-                .min_by_key(|group| self.promised_of_members(group).sum::<u128>())
-                .unwrap_or(near)
-                .id,
-        )
+        let promised =
+            |it: &&Group| -> u128 { self.burdens_of(it).map(|it| it.promised_bytes).sum() };
+        Some(needy.min_by_key(promised).unwrap_or(near).id)
     }
 
     /// Adds a group to the pool, if n servers in different failure domains have fewer shards than
     /// their share.
-    fn create_group(
-        &mut self,
-        shards: &mut BTreeMap<ServerId, ShardCount>,
-        max_shards: usize,
-    ) -> Option<GroupId> {
+    fn create_group(&mut self, max_shards: usize) -> Option<GroupId> {
         // Every server gets a few shards, or one that claimed a tiny disk could keep a small
         // cluster to a single group.
         let has_shard_to_spare = |server, shards: usize| {
             let share = (max_shards * self.space.weight(server) / USUAL_WEIGHT)
-                .max(max_shards.min(MIN_GROUPS));
+                .max(max_shards.min(MIN_SHARDS));
             shards < share && (shards == 0 || self.space.overfill(server).is_none())
         };
-        let spare = shards.iter().filter(|&(&server, count)| {
-            has_shard_to_spare(server, count.all)
+        let spare = self.burdens.iter().filter(|&(&server, burden)| {
+            has_shard_to_spare(server, burden.shards)
                 && self.liveness.can_take_shard(self.registry, server)
         });
         let mut servers: Vec<_> = spare.map(|(&server, _)| server).collect();
@@ -223,7 +246,8 @@ impl<'a> Placer<'a> {
         let id = self.registry.next_group_id();
         servers.sort_by_cached_key(|&server| {
             (
-                self.space.shard_density(server, shards[&server].all + 1),
+                self.space
+                    .shard_density(server, self.burdens[&server].shards + 1),
                 placement_hash(id, server),
             )
         });
@@ -236,10 +260,10 @@ impl<'a> Placer<'a> {
             return None;
         }
 
-        // The first positions hold the data itself, and go to the servers that have fewest such.
-        servers.sort_by_key(|server| shards[server].data);
         let id = self.registry.create_group(self.code, &servers);
-        count_members(shards, self.registry.group(id));
+        for server in servers {
+            self.burdens.entry(server).or_default().shards += 1;
+        }
         Some(id)
     }
 
@@ -247,49 +271,41 @@ impl<'a> Placer<'a> {
     /// members the volume uses least so far, and then hold least.
     fn lightest_group(&self) -> Option<GroupId> {
         let rank = |(group, volumes): (&Group, &GroupVolumes)| {
-            let overlap: usize = members(group).map(|server| self.uses[&server]).sum();
-            // A group's own bytes count twice, so that groups stay alike, and with them the work of
-            // a move.
-            let burden: u128 = self
-                .promised_of_members(group)
-                .map(|bytes| bytes + volumes.bytes)
-                .sum();
-            (self.overfull_members(group), overlap, burden, group.id)
+            let (mut overfull, mut overlap, mut bytes) = (0, 0, 0);
+            for burden in self.burdens_of(group) {
+                overfull += usize::from(burden.is_overfull);
+                overlap += burden.uses;
+                // A group's own bytes count twice, so that groups stay alike, and with them the work of
+                // a move.
+                bytes += burden.promised_bytes + volumes.bytes;
+            }
+            Reverse((overfull, overlap, bytes, group.id))
         };
         let pool = self
             .registry
             .groups_with_volumes()
             .filter(|(group, _)| self.is_eligible(group));
-        let mut ranked: Vec<_> = pool.map(rank).collect();
+        let mut heap = BinaryHeap::from_iter(pool.map(rank));
 
-        let can_write = |id: GroupId| self.liveness.can_write(self.registry.group(id));
-        let &(.., best) = ranked.iter().min()?;
-        if can_write(best) {
-            return Some(best);
-        }
-        ranked.sort_unstable();
-        // A volume's list never changes, so a passing outage must not cut it short.
-        ranked
-            .iter()
-            .map(|&(.., id)| id)
-            .find(|&id| can_write(id))
-            .or(Some(best))
+        let ranked = std::iter::from_fn(|| heap.pop());
+        let ranked = ranked.map(|Reverse((.., id))| self.registry.group(id));
+        let mut spread = ranked.filter(|it| self.is_spread(it)).peekable();
+        let best = *spread.peek()?;
+        // Only a resize lengthens a volume's list, so a passing outage must not cut it short.
+        let writable = spread.find(|it| self.liveness.can_write(it));
+        Some(writable.unwrap_or(best).id)
     }
 
     fn is_eligible(&self, group: &Group) -> bool {
-        group.code == self.code
-            && !self.chosen.contains(&group.id)
-            && !self.unspread.contains(&group.id)
+        group.code == self.code && !self.chosen.contains(&group.id)
     }
 
-    fn overfull_members(&self, group: &Group) -> usize {
-        members(group)
-            .filter(|server| self.overfull.contains(server))
-            .count()
+    fn is_spread(&self, group: &Group) -> bool {
+        self.registry.two_in_one_domain(members(group)).is_none()
     }
 
-    fn promised_of_members(&self, group: &Group) -> impl Iterator<Item = u128> {
-        members(group).map(|server| self.promised_bytes[&server])
+    fn burdens_of(&self, group: &Group) -> impl Iterator<Item = &Burden> {
+        members(group).map(|server| &self.burdens[&server])
     }
 
     fn no_place(&self) -> Refusal {
@@ -332,32 +348,20 @@ impl<'a> Placer<'a> {
 
 /// Breaks ties differently in each group, so that a dead server's groups have different peers and
 /// targets.
-pub(crate) fn placement_hash(group: GroupId, server: ServerId) -> u64 {
+pub(crate) fn placement_hash(subject: impl Hash, server: ServerId) -> u64 {
     let mut hasher = DefaultHasher::new();
-    (group, server).hash(&mut hasher);
+    (subject, server).hash(&mut hasher);
     hasher.finish()
 }
 
 /// Every registered server's shards under `code`.
-pub(super) fn count_shards(registry: &Registry, code: Code) -> BTreeMap<ServerId, ShardCount> {
-    let mut shards = registry
-        .servers
-        .keys()
-        .map(|&server| (server, ShardCount::default()))
-        .collect();
-    registry
-        .all_groups()
-        .filter(|group| group.code == code)
-        .for_each(|group| count_members(&mut shards, group));
-    shards
-}
-
-fn count_members(shards: &mut BTreeMap<ServerId, ShardCount>, group: &Group) {
-    for shard in &group.members {
-        let count = shards.entry(shard.endpoint.server).or_default();
-        count.all += 1;
-        count.data += usize::from(usize::from(shard.position) < group.code.data());
+pub(super) fn count_shards(registry: &Registry, code: Code) -> BTreeMap<ServerId, usize> {
+    let mut shards = FxHashMap::from_iter(registry.servers.keys().map(|&server| (server, 0)));
+    let groups = registry.all_groups().filter(|group| group.code == code);
+    for server in groups.flat_map(members) {
+        *shards.entry(server).or_default() += 1;
     }
+    BTreeMap::from_iter(shards)
 }
 
 /// The servers that are neither being drained nor removed.
@@ -381,34 +385,10 @@ fn list_length(code: Code, size_bytes: u64, servers: usize, mean_bytes: Option<u
         let parts =
             |mean_bytes: u128| u128::from(size_bytes).div_ceil(mean_bytes / FINEST_PARTS + 1);
         let fine = mean_bytes.map_or(0, parts).min(USUAL_GROUPS as u128) as u64;
-        let length = size_bytes
-            .div_ceil(FLEET_GROUP_BYTES)
-            .max(fine)
-            .min(size_bytes.div_ceil(EXTENT_BYTES));
+        let length = size_bytes.div_ceil(FLEET_GROUP_BYTES).max(fine);
         return length.clamp(*FLEET_GROUPS.start(), *FLEET_GROUPS.end()) as usize;
     }
     let even =
         (USUAL_GROUPS..=MAX_GROUPS).find(|length| (length * code.width()).is_multiple_of(servers));
-    let extents = size_bytes
-        .div_ceil(EXTENT_BYTES)
-        .clamp(MIN_GROUPS as u64, MAX_GROUPS as u64) as usize;
-    even.unwrap_or(USUAL_GROUPS).min(extents)
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::Instant;
-
-    use super::*;
-    use crate::registry::tests::with_volume;
-
-    #[test]
-    fn the_starts_of_a_manager_do_not_make_a_placement_larger() {
-        let (mut registry, ..) = with_volume();
-        (0..1000).for_each(|nonce| registry.begin_term(nonce));
-        let liveness = Liveness::new(&registry, Instant::now());
-        let (space, servers) = (SpaceModel::default(), registry.servers.len());
-        let placer = Placer::new(&mut registry, &liveness, &space, Code::default());
-        assert_eq!(placer.promised_bytes.len(), servers);
-    }
+    even.unwrap_or(USUAL_GROUPS)
 }

@@ -10,7 +10,7 @@ use std::collections::HashMap;
 use crate::database::{Change, DatabaseError, Row};
 
 /// No table's tag begins this key.
-const KEY: &[u8] = b"# checksum";
+pub(super) const KEY: &[u8] = b"# checksum";
 
 #[derive(Default)]
 pub(super) struct Checksum {
@@ -68,9 +68,9 @@ fn hash(key: &[u8], value: &[u8]) -> u128 {
 
 #[cfg(test)]
 mod tests {
-    use stonework_map::{PublicKey, ServerId};
+    use stonework_map::PublicKey;
 
-    use super::super::state::State;
+    use super::super::state::{RetiredKey, State};
     use super::*;
 
     const MANAGER: PublicKey = PublicKey([1; 32]);
@@ -81,7 +81,7 @@ mod tests {
         let mut state = State::load(&[], MANAGER).unwrap();
         let mut database = std::collections::BTreeMap::new();
         let mut commit = |state: &mut State| {
-            for (key, value) in state.take_changes(true) {
+            for (key, value) in state.take_changes() {
                 match value {
                     Some(value) => database.insert(key, value),
                     None => database.remove(&key),
@@ -89,9 +89,13 @@ mod tests {
             }
             Vec::from_iter(database.clone())
         };
-        (1..4).for_each(|server| state.unheard.insert(ServerId(server), ()));
+        let owner = || RetiredKey {
+            name: "a".into(),
+            server: None,
+        };
+        (1..4).for_each(|key| state.retired_keys.insert(PublicKey([key; 32]), owner()));
         let old_rows = commit(&mut state);
-        state.unheard.remove(&ServerId(2));
+        state.retired_keys.remove(&PublicKey([2; 32]));
         let rows = commit(&mut state);
         let loads = |rows: &[Row]| State::load(rows, MANAGER).is_ok();
         assert!(loads(&rows));

@@ -19,25 +19,21 @@ pub(crate) enum Event {
     /// Something that every server is told has changed, such as the revocations or the rebuild
     /// rate.
     CommandsChanged,
-    /// The volume has a new record, or its generation has been closed.
-    VolumeChanged(VolumeId),
-    /// The group has a new record, which the nodes that use its volumes need.
-    GroupRevised(GroupId),
-    Attached {
+    /// Something is wanted of the volume, for which a record may have to be made.
+    RecordWanted(VolumeId),
+    /// The node's list of attachments may have changed.
+    AttachmentsChanged {
         node: String,
-        volume: VolumeId,
     },
     Detached {
         node: String,
         attachment: AttachmentId,
     },
-    /// Another node has been attached to a volume that this node holds.
-    HolderJoined {
-        node: String,
-    },
     /// Nothing that was heard under this id before says anything about the server.
     ServerRegistered(ServerId),
     ServerKeyChanged(ServerId),
+    /// A server has a new address or key, at which work that is under way must look for it.
+    ServerRelocated,
     ServerRemoved(ServerId, PublicKey),
     NodeKeyChanged {
         node: String,

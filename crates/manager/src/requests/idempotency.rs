@@ -12,12 +12,14 @@
 use stonework_control::message::{AdminRequest, Stamp};
 use stonework_control::{Refusal, RefusalKind};
 
+use crate::names;
 use crate::registry::{Registry, Target};
 
 /// What the response to a request shows. A request that was applied before gets that as it is now.
 pub(crate) enum Subject {
     Volume(String),
     DeletedVolume(String),
+    Snapshots(String),
     Server(String),
     Nothing,
 }
@@ -30,7 +32,12 @@ pub(crate) fn subject(request: &AdminRequest) -> Option<Subject> {
             Subject::Volume(spec.name.clone())
         }
         AdminRequest::ResizeVolume { name, .. }
+        | AdminRequest::ReconnectClients { name }
         | AdminRequest::LimitVolume { name, .. }
+        | AdminRequest::RenameVolume { new: name, .. }
+        | AdminRequest::CloneVolume { name, .. }
+        | AdminRequest::FlattenVolume { name, .. }
+        | AdminRequest::RollBack { volume: name, .. }
         | AdminRequest::Attach { volume: name, .. }
         | AdminRequest::AttachStandby { volume: name, .. }
         | AdminRequest::Detach { volume: name, .. } => Subject::Volume(name.clone()),
@@ -38,12 +45,17 @@ pub(crate) fn subject(request: &AdminRequest) -> Option<Subject> {
             Subject::Server(name.clone())
         }
         AdminRequest::DeleteVolume { name, .. } => Subject::DeletedVolume(name.clone()),
+        AdminRequest::CreateSnapshot(name) | AdminRequest::DeleteSnapshot { name, .. } => {
+            Subject::Snapshots(name.volume.clone())
+        }
         AdminRequest::RemoveServer { .. }
+        | AdminRequest::MoveServers { .. }
+        | AdminRequest::SetMaintenance { .. }
         | AdminRequest::AddNode { .. }
         | AdminRequest::RemoveNode { .. }
         | AdminRequest::Revoke { .. }
         | AdminRequest::Rename { .. }
-        | AdminRequest::ConfirmName { .. }
+        | AdminRequest::Tenancy(_)
         | AdminRequest::SetRebuildRate { .. } => Subject::Nothing,
         _ => return None,
     })
@@ -52,6 +64,7 @@ pub(crate) fn subject(request: &AdminRequest) -> Option<Subject> {
 /// There are none for a request that is no [change](AdminRequest::is_change).
 pub(crate) fn targets(registry: &Registry, request: &AdminRequest) -> Vec<Target> {
     use AdminRequest::*;
+    use stonework_control::TenancyRequest::*;
     let volume_named = |name: &String| Target::Volume(name.clone());
     let node_named = |name: &String| Target::Node(name.clone());
     let attachment = |volume: &String, node: &String| Target::Attachment {
@@ -62,9 +75,13 @@ pub(crate) fn targets(registry: &Registry, request: &AdminRequest) -> Vec<Target
     match request {
         CreateVolume(spec) | PlaceVolume(spec, _) => vec![volume_named(&spec.name)],
         ResizeVolume { name, .. }
+        | ReconnectClients { name }
         | LimitVolume { name, .. }
-        | DeleteVolume { name, .. }
         | ConfirmName { name, .. }
+        | FlattenVolume { name, .. }
+        | CloneVolume { name, .. }
+        | RollBack { volume: name, .. }
+        | DeleteVolume { name, .. }
         | Detach {
             volume: name,
             node: None,
@@ -93,6 +110,10 @@ pub(crate) fn targets(registry: &Registry, request: &AdminRequest) -> Vec<Target
         | RemoveServer { name, .. }
         | AddNode { name, .. }
         | RemoveNode { name, .. } => vec![node_named(name)],
+        RenameVolume { old, new } => vec![volume_named(old), volume_named(new)],
+        MoveServers { names, .. } | SetMaintenance { names, .. } => {
+            names.iter().map(node_named).collect()
+        }
         Revoke { who, .. } => {
             let key = who.parse().ok().filter(|key| registry.is_registered(key));
             let owner = key.map(|key| registry.name_of(&key));
@@ -107,10 +128,20 @@ pub(crate) fn targets(registry: &Registry, request: &AdminRequest) -> Vec<Target
                 node_named(new),
             ]
         }
+        CreateSnapshot(name) | DeleteSnapshot { name, .. } => {
+            vec![Target::Volume(name.to_string())]
+        }
+        Tenancy(SetTenant { name, .. } | RemoveTenant { name }) => {
+            vec![Target::Tenancy(format!("tenant {name}"))]
+        }
+        Tenancy(CreateToken { name, .. } | RevokeToken { name }) => {
+            vec![Target::Tenancy(format!("token {name}"))]
+        }
         SetRebuildRate { .. } => vec![Target::RebuildRate],
         Resume { .. } => vec![Target::Everything],
         ListVolumes { .. }
         | ShowVolume { .. }
+        | ListSnapshots { .. }
         | ListServers
         | ListNodes { .. }
         | Status { .. }
@@ -119,8 +150,14 @@ pub(crate) fn targets(registry: &Registry, request: &AdminRequest) -> Vec<Target
         | StartScrub
         | Overview
         | CountChanges
+        | CheckName { .. }
+        | CheckReconnection { .. }
         | CheckDeletion(_)
         | CheckRevocation(_)
+        | Tenancy(ShowTenant { .. } | ListTenants { .. } | ShowToken { .. } | ListTokens { .. })
+        | SelectVolumes { .. }
+        | SelectHealth(_)
+        | ShowNode { .. }
         | CheckChange(_) => Vec::new(),
     }
 }
@@ -148,7 +185,7 @@ pub(crate) fn check_not_overtaken(
     let message = if registry.has_applied(stamp.key) {
         "this command took effect once, but things have changed since, so the manager does not \
          repeat it"
-    } else if is_logged && stamp.seen_changes >= registry.meta.term {
+    } else if is_logged && stamp.seen_changes >= registry.meta.first_number {
         "another command has changed the same thing since this one began, so it did nothing"
     } else {
         "things have changed since this command began, so the manager refuses it now; whether an \
@@ -158,10 +195,10 @@ pub(crate) fn check_not_overtaken(
         .hint("look at how things are now, and run it again if you still mean it"))
 }
 
-/// Refuses a `resume` that would end a later recovery or staleness check than its sender saw.
+/// Refuses a `resume` that would end a later recovery than its sender saw.
 /// A command that is still waiting asks anew after this kind of refusal.
 pub(crate) fn check_may_resume(registry: &Registry, stamp: Stamp) -> Result<(), Refusal> {
-    if registry.may_sign() || !registry.was_suspended_since(stamp.seen_changes) {
+    if registry.is_current() || stamp.seen_changes >= registry.meta.first_number {
         return Ok(());
     }
     let message = "the manager has restarted or begun a recovery since this command began";
@@ -172,7 +209,9 @@ pub(crate) fn check_may_resume(registry: &Registry, stamp: Stamp) -> Result<(), 
 fn includes(whole: &Target, part: &Target) -> bool {
     match (whole, part) {
         (Target::Everything, _) => true,
-        (Target::Volume(name), Target::Attachment { volume, .. }) => name == volume,
+        (Target::Volume(name), Target::Attachment { volume, .. } | Target::Volume(volume)) => {
+            name == volume || name == names::volume_of(volume)
+        }
         (Target::Node(name), Target::Attachment { node, .. }) => name == node,
         _ => whole == part,
     }

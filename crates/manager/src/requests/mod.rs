@@ -6,9 +6,15 @@
 //! or of who may call it. So another way to reach the manager can use the same handlers.
 
 pub(crate) mod attachments;
+pub(crate) mod clones;
 pub(crate) mod idempotency;
 pub(crate) mod keys;
+pub(crate) mod maintenance;
 pub(crate) mod nodes;
+pub(crate) mod reconnection;
+pub(crate) mod repeats;
 pub(crate) mod servers;
+pub(crate) mod snapshots;
+pub(crate) mod tenancy;
 pub(crate) mod tokens;
 pub(crate) mod volumes;

@@ -1,15 +1,14 @@
 //! Registering and removing gateways, library clients and admins.
 //!
-//! **Invariant.** A key has one role, so that no server's key is ever given a grant. A name belongs
+//! **Invariant.** A key has one role, so that no server's key is ever given a volume. A name belongs
 //! to one node or server, so that a line in a log means one machine.
 
 use stonework_control::{Refusal, RefusalKind, Role};
 use stonework_map::PublicKey;
 
 use crate::audit::audit;
-use crate::liveness::Liveness;
+use crate::names;
 use crate::registry::Registry;
-use crate::{names, staleness};
 
 pub(crate) fn add(
     registry: &mut Registry,
@@ -32,12 +31,7 @@ pub(crate) fn add(
     Ok(())
 }
 
-pub(crate) fn remove(
-    registry: &mut Registry,
-    liveness: &Liveness,
-    name: &str,
-    force: bool,
-) -> Result<(), Refusal> {
+pub(crate) fn remove(registry: &mut Registry, name: &str, force: bool) -> Result<(), Refusal> {
     let attachments = registry.attachments_of(name)?;
     if !force && !attachments.is_empty() {
         let message = format!(
@@ -49,30 +43,22 @@ pub(crate) fn remove(
         );
     }
 
-    staleness::check_node(registry, liveness, name)?;
     registry.remove_node(name);
     Ok(())
 }
 
-/// An admin has no grants, and may be removing itself, so its key is not revoked.
+/// An admin holds no volume, and may be removing itself, so its key is not revoked.
 pub(crate) fn remove_and_revoke(
     registry: &mut Registry,
-    liveness: &Liveness,
-    admin: PublicKey,
     name: &str,
     force: bool,
 ) -> Result<(), Refusal> {
     let host = registry.nodes.get(name).filter(|it| it.role != Role::Admin);
     let key = host.map(|it| it.key);
-    remove(registry, liveness, name, force)?;
+    remove(registry, name, force)?;
     if let Some(key) = key {
         registry.retire_key(key, name, None);
-        audit!(
-            WARN,
-            who = name,
-            by = registry.name_of(&admin),
-            "revoked a key"
-        );
+        audit!(WARN, who = name, "revoked a key");
     }
     Ok(())
 }

@@ -15,9 +15,8 @@ use stonework_map::PublicKey;
 
 use super::{keys, nodes, servers};
 use crate::audit::audit;
-use crate::liveness::Liveness;
+use crate::names;
 use crate::registry::{Registry, TokenEntry};
-use crate::{confirmation, names};
 
 const MAX_UNUSED_TOKENS: usize = 16384;
 const MAX_LIFETIME_SECONDS: u64 = 30 * 24 * 60 * 60;
@@ -58,14 +57,7 @@ pub(crate) fn invite(
         );
     }
 
-    audit!(
-        INFO,
-        name,
-        ?purpose,
-        by = registry.name_of(&issuer),
-        lifetime_seconds,
-        "made a token"
-    );
+    audit!(INFO, name, ?purpose, lifetime_seconds, "made a token");
     // A request that comes a second time must not make its token good again.
     if registry
         .tokens
@@ -135,10 +127,9 @@ fn is_usable(registry: &Registry, token: &TokenEntry, wall_clock_seconds: u64) -
 }
 
 /// The one request that an unknown key may make. Without the secret it learns nothing, not even
-/// which names exist.
+/// which names exist. The caller fills in whether a change of key is confirmed.
 pub(crate) fn join(
     registry: &mut Registry,
-    liveness: &Liveness,
     key: PublicKey,
     name: &str,
     secret: &TokenSecret,
@@ -157,7 +148,6 @@ pub(crate) fn join(
         .filter(|token| token.hash == secret.hash())
         .ok_or_else(refusal)?;
 
-    let is_new_key = token.purpose == Purpose::NewKey;
     let is_repeated = token.used_by == Some(key) && registry.is_registered(&key);
     if !is_repeated {
         if !is_usable(registry, token, wall_clock_seconds) {
@@ -176,7 +166,7 @@ pub(crate) fn join(
                     "use it on the machine of {name}, or in another --dir"
                 )));
             }
-            Purpose::NewKey => keys::change(registry, liveness, name, key)?,
+            Purpose::NewKey => keys::change(registry, name, key)?,
         }
         registry.mark_token_used(name, key);
     }
@@ -188,8 +178,6 @@ pub(crate) fn join(
         .filter(|(_, retired)| server.is_some() && retired.server == server);
     Ok(Joined {
         former_keys: former.map(|(&key, _)| key).collect(),
-        unconfirmed: is_new_key
-            .then(|| confirmation::check_old_keys(registry, liveness, name).err())
-            .flatten(),
+        unconfirmed: None,
     })
 }

@@ -1,24 +1,36 @@
 //! Creating, growing, limiting and deleting volumes.
 //!
-//! Volumes are thin, so their sizes may add up to more than the disks hold. But a volume's list of
-//! groups is fixed when it is created, so growth is refused where it would fill a few servers while
-//! the others have room.
+//! Volumes are thin, so their sizes may add up to more than the disks hold. A volume that grows gets
+//! more groups. Its growth is refused if it would still fill a few servers while the others have room.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use stonework_control::{Placement, Refusal, RefusalKind, Size, VolumeSpec};
-use stonework_map::{Limits, PublicKey, ServerId, Volume, VolumeId};
+use stonework_control::{Placement, Refusal, RefusalKind, Size, VolumeSpec, tenant_of};
+use stonework_map::{
+    Generation, GroupId, Incarnation, Limits, Log, LogId, Mark, ServerId, Share, View, Volume,
+    VolumeId,
+};
 
 use crate::audit::audit;
+use crate::confirmation;
 use crate::liveness::Liveness;
+use crate::logs::LogPlacer;
+use crate::names;
 use crate::planner::Planner;
-use crate::registry::{Registry, members};
-use crate::{confirmation, names, naming, staleness};
+use crate::quotas::Quotas;
+use crate::registry::{Intent, Registry, members};
+
+/// What a volume and each of its shares take in a server's report, and what all volumes may. The rest of a
+/// report's length is for the shards that the server takes over, and the records that a recovery asks for.
+const REPORTED_VOLUME_BYTES: usize = 37;
+const REPORTED_SHARE_BYTES: usize = 32;
+const MAX_REPORTED_BYTES: usize = stonework_control::message::MAX_REPORT_BYTES / 4;
 
 pub(crate) fn create(
     registry: &mut Registry,
     liveness: &Liveness,
     planner: &mut Planner,
+    quotas: &Quotas,
     spec: VolumeSpec,
     placement: Placement,
 ) -> Result<VolumeId, Refusal> {
@@ -27,26 +39,86 @@ pub(crate) fn create(
         size_bytes,
         block_bytes,
         code,
-    } = spec;
+    } = spec.clone();
     names::check_volume(&name)?;
     if !block_bytes.is_power_of_two() || !(4096..=65536).contains(&block_bytes) {
         let message = format!("a block size of {block_bytes} bytes is not offered");
         return Err(Refusal::new(RefusalKind::Invalid, message).hint("use 4K, 8K, 16K, 32K or 64K"));
     }
     check_size(size_bytes, block_bytes)?;
-    if registry.volume_names().contains_key(&name) {
-        let message = format!("a volume named {name} already exists");
-        return Err(Refusal::new(RefusalKind::Exists, message)
-            .hint("choose another name, or delete that volume"));
+    if let Some(&id) = registry.volume_names().get(&name) {
+        let (entry, taken) = (&registry.volumes[&id], name_is_taken(&name));
+        let is_same = (entry.size_bytes, entry.limits) == (size_bytes, placement.limits)
+            && (entry.record.block_bytes, entry.record.code) == (block_bytes, code)
+            && registry.find_volume_to_change(&name).is_ok();
+        return Err(if is_same { taken.done_already() } else { taken });
     }
+    let limits = placement.limits;
+    let (id, shares) = place(registry, liveness, planner, &spec, placement)?;
+
+    let generation = Generation(1);
+    let mut volume = Volume {
+        id,
+        revision: 1,
+        size_bytes,
+        block_bytes,
+        code,
+        limits,
+        generation,
+        user: None,
+        last_writer: Incarnation::default(),
+        log: Log {
+            id: LogId(1),
+            members: Vec::new(),
+            quota_bytes: 0,
+            is_fenced: false,
+            lost_members: Default::default(),
+            sharing: None,
+        },
+        mark: Mark {
+            generation,
+            number: 0,
+        },
+        view: View::default(),
+        pins: Vec::new(),
+        shares,
+        ancestry: Default::default(),
+        is_deleted: false,
+        grants: Default::default(),
+        name: name.clone(),
+    };
+    volume.log = LogPlacer {
+        registry,
+        liveness,
+        quotas,
+    }
+    .idle_plan(&volume)
+    .into_log(1);
+    registry.create_volume(name.clone(), volume);
+    audit!(
+        INFO, volume = name, volume_id = id.0, size_bytes, block_bytes, %code,
+        "created a volume"
+    );
+    Ok(id)
+}
+
+/// The id and the shares of a new volume, whose name no other has.
+pub(super) fn place(
+    registry: &mut Registry,
+    liveness: &Liveness,
+    planner: &mut Planner,
+    spec: &VolumeSpec,
+    placement: Placement,
+) -> Result<(VolumeId, Vec<Share>), Refusal> {
+    let (code, size_bytes) = (spec.code, spec.size_bytes);
+    registry.check_name_is_released(&spec.name)?;
+    check_most_servers_agree(registry, liveness)?;
     planner.check_overcommit(registry, liveness, code, size_bytes)?;
-    naming::free(registry, liveness, &name, None)?;
 
     let nearby = placement
         .near
         .map(|node| registry.groups_used_by(&node))
         .transpose()?;
-    let is_first = registry.groups.is_empty();
     let groups = planner.place_volume(
         registry,
         liveness,
@@ -54,15 +126,71 @@ pub(crate) fn create(
         size_bytes.max(placement.grow_to_bytes),
         nearby,
     )?;
-    if is_first {
-        staleness::note_first_groups(registry, liveness);
-    }
-    let id = registry.create_volume(name.clone(), size_bytes, block_bytes, code, groups);
-    audit!(
-        INFO, volume = name, volume_id = id.0, size_bytes, block_bytes, %code,
-        "created a volume"
+
+    check_reports_have_room(registry, groups.iter().copied())?;
+
+    let id = registry.next_volume_id();
+    let share = |group| Share {
+        group,
+        epoch: registry.group(group).epoch,
+        quota_parts: 0,
+        pinned: Default::default(),
+    };
+    Ok((id, groups.into_iter().map(share).collect()))
+}
+
+/// Refuses one more volume that is read from these groups, if a member could not report many more. A server
+/// whose report is too long counts as down.
+pub(super) fn check_reports_have_room(
+    registry: &Registry,
+    groups: impl Iterator<Item = GroupId>,
+) -> Result<(), Refusal> {
+    let is_crowded = |server: &ServerId| {
+        let (mut shares, mut others) = (0, registry.logs_on(*server).volumes.len());
+        for volumes in registry
+            .groups_of(*server)
+            .map(|it| registry.volumes_in(it.id))
+        {
+            shares += volumes.live.len();
+            others += volumes.heirs.len();
+        }
+        let volumes = (shares + others).min(registry.kept_volumes().len());
+        volumes * REPORTED_VOLUME_BYTES + shares * REPORTED_SHARE_BYTES >= MAX_REPORTED_BYTES
+    };
+    let servers = BTreeSet::from_iter(groups.flat_map(|it| members(registry.group(it))));
+    let Some(server) = servers.into_iter().find(is_crowded) else {
+        return Ok(());
+    };
+    let message = format!(
+        "{} has as many volumes and clones as a server can",
+        registry.server_name(server)
     );
-    Ok(id)
+    Err(Refusal::new(RefusalKind::NoPlacement, message).hint("delete some, or add servers"))
+}
+
+pub(super) fn name_is_taken(name: &str) -> Refusal {
+    let message = format!("a volume named {name} already exists");
+    Refusal::new(RefusalKind::Exists, message).hint("choose another name, or delete that volume")
+}
+
+/// A volume's first record is proposed to no log, which would tell a manager on an old copy that the name
+/// or the groups are taken. So the servers' reports must tell that, unless the admin has just resumed
+/// without them.
+fn check_most_servers_agree(registry: &Registry, liveness: &Liveness) -> Result<(), Refusal> {
+    let known = registry
+        .servers
+        .iter()
+        .filter(|(_, it)| it.address.is_some() && it.intent != Intent::Abandon);
+    let (agreeing, others): (Vec<_>, Vec<_>) = known
+        .partition(|&(&id, _)| liveness[id].has_reported() && liveness[id].ahead_in.is_empty());
+    let has_resumed = registry.meta.resumed_at >= registry.meta.first_number.max(1);
+    if has_resumed || others.is_empty() || agreeing.len() > others.len() {
+        return Ok(());
+    }
+    let message =
+        "too few servers have reported for the manager to know that its state is the newest";
+    Err(Refusal::new(RefusalKind::Unavailable, message)
+        .hint("start the servers, or remove those that are gone for good with --force"))
 }
 
 pub(crate) fn resize(
@@ -73,9 +201,9 @@ pub(crate) fn resize(
     size_bytes: u64,
     force: bool,
 ) -> Result<VolumeId, Refusal> {
-    let id = registry.find_confirmed_volume(name)?;
-    let volume = registry.volume(id);
-    check_size(size_bytes, volume.block_bytes)?;
+    let id = registry.find_volume_to_change(name)?;
+    let volume = &registry.volumes[&id];
+    check_size(size_bytes, volume.record.block_bytes)?;
     if size_bytes < volume.size_bytes {
         let message = format!(
             "{name} has {}, and a volume can only grow",
@@ -85,17 +213,19 @@ pub(crate) fn resize(
     }
 
     if size_bytes > volume.size_bytes {
-        if !force {
-            check_room_to_grow(registry, liveness, id, size_bytes)?;
-        }
         planner.check_overcommit(
             registry,
             liveness,
-            volume.code,
+            volume.record.code,
             size_bytes - volume.size_bytes,
         )?;
+        let mut added = planner.spread_volume(registry, liveness, id, size_bytes)?;
+        added.retain(|&it| check_reports_have_room(registry, [it].into_iter()).is_ok());
+        if !force {
+            check_room_to_grow(registry, liveness, id, size_bytes, &added)?;
+        }
         audit!(INFO, volume = name, size_bytes, "resized a volume");
-        registry.revise_volume(id, |volume| volume.size_bytes = size_bytes);
+        registry.want_size(id, size_bytes, added);
     }
     Ok(id)
 }
@@ -108,16 +238,13 @@ fn check_room_to_grow(
     liveness: &Liveness,
     id: VolumeId,
     size_bytes: u64,
+    added: &[GroupId],
 ) -> Result<(), Refusal> {
     let volume = registry.volume(id);
-    let shard_bytes =
-        (size_bytes - volume.size_bytes) / (volume.groups.len() * volume.code.data()) as u64;
+    let groups = [&registry.volumes[&id].placed_groups(), added].concat();
+    let shard_bytes = (size_bytes - volume.size_bytes) / (groups.len() * volume.code.data()) as u64;
     let mut growth = BTreeMap::<_, u64>::new();
-    for server in volume
-        .groups
-        .iter()
-        .flat_map(|&group| members(registry.group(group)))
-    {
+    for server in groups.iter().flat_map(|&it| members(registry.group(it))) {
         *growth.entry(server).or_default() += shard_bytes;
     }
 
@@ -134,7 +261,7 @@ fn check_room_to_grow(
     };
 
     let message = format!(
-        "{} is on {} servers for life, and at {} it could take {} more of {}, which has {} free",
+        "{} would be on {} servers, and at {} it could take {} more of {}, which has {} free",
         registry.volumes[&id].name,
         growth.len(),
         Size(size_bytes),
@@ -142,10 +269,8 @@ fn check_room_to_grow(
         registry.servers[&server].name,
         Size(free_bytes(server)).rounded(),
     );
-    Err(Refusal::new(RefusalKind::NoPlacement, message).hint(
-        "copy it to a new volume of that size, which gets more servers; or use --force if it will \
-         stay mostly empty",
-    ))
+    Err(Refusal::new(RefusalKind::NoPlacement, message)
+        .hint("choose a smaller size, or use --force if it will stay mostly empty"))
 }
 
 pub(crate) fn set_limits(
@@ -153,8 +278,8 @@ pub(crate) fn set_limits(
     name: &str,
     limits: Limits,
 ) -> Result<VolumeId, Refusal> {
-    let id = registry.find_confirmed_volume(name)?;
-    if limits != registry.volume(id).limits {
+    let id = registry.find_volume_to_change(name)?;
+    if limits != registry.volumes[&id].limits {
         audit!(
             INFO,
             volume = name,
@@ -162,28 +287,54 @@ pub(crate) fn set_limits(
             limits.bytes_per_second,
             "changed a volume's limits"
         );
-        registry.revise_volume(id, |volume| volume.limits = limits);
+        registry.want_limits(id, limits);
     }
+    Ok(id)
+}
+
+/// The name is in the volume's signed record, from which a restored manager relearns it. Until the record
+/// has the new name, the old one is not free. A further renaming must wait too: a manager that restarts
+/// takes a proposal with a third name for a sign that its state is out of date.
+pub(crate) fn rename(registry: &mut Registry, old: &str, new: String) -> Result<VolumeId, Refusal> {
+    names::check_volume(&new)?;
+    let id = registry.find_volume_to_change(old)?;
+    confirmation::check_name(registry, old, id)?;
+    if old == new {
+        return Ok(id);
+    }
+    if registry.volume_names().contains_key(&new) {
+        return Err(name_is_taken(&new));
+    }
+    registry.check_name_is_released(&new)?;
+
+    // The tenant knows the addresses of the attachments, and could go on using the volume.
+    let nodes = names::list(registry.all_attached(id).map(|(_, it)| it.node.as_str()));
+    if tenant_of(old).is_some() && tenant_of(old) != tenant_of(&new) && !nodes.is_empty() {
+        let message = format!("{old} cannot leave its tenant while it is attached to {nodes}");
+        return Err(
+            Refusal::new(RefusalKind::InUse, message).hint("detach it and its snapshots first")
+        );
+    }
+
+    audit!(
+        INFO,
+        old,
+        volume = new,
+        volume_id = id.0,
+        "renamed a volume"
+    );
+    registry.rename_volume(id, new);
     Ok(id)
 }
 
 pub(crate) fn delete(
     registry: &mut Registry,
-    liveness: &Liveness,
-    admin: PublicKey,
     name: &str,
     force: bool,
 ) -> Result<VolumeId, Refusal> {
-    let id = registry.find_confirmed_volume(name).map_err(|refusal| {
-        match confirmation::has_unconfirmed_deletion(registry, liveness, name) {
-            true => {
-                refusal.hint("it is being deleted, but too few servers have confirmed that yet")
-            }
-            false => refusal,
-        }
-    })?;
-    if !force && registry.attached(id).next().is_some() {
-        let nodes = names::list(registry.attached(id).map(|(_, entry)| entry.node.as_str()));
+    let id = registry.find_volume_to_change(name)?;
+    let nodes = names::list(registry.all_attached(id).map(|(_, it)| it.node.as_str()));
+    if !force && !nodes.is_empty() {
         return Err(
             Refusal::new(RefusalKind::InUse, format!("{name} is attached to {nodes}")).hint(
                 format!("run `stonework volume detach {name}` first, or use --force"),
@@ -191,12 +342,11 @@ pub(crate) fn delete(
         );
     }
 
-    registry.begin_deletion(id);
+    registry.want_deletion(id);
     audit!(
         INFO,
         volume = name,
         volume_id = id.0,
-        by = registry.name_of(&admin),
         force,
         "deleted a volume"
     );

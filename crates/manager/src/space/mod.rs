@@ -1,10 +1,9 @@
 //! How full each server is, and what follows from that. These are pure functions over plain data.
 //!
 //! Volumes are thin and disks differ, so counting shards does not keep a disk from filling. Only
-//! the servers know the real figures, and any of them may lie. So each figure is believed only as
+//! a server knows the size of its disk, and any of them may lie. So that figure is believed only as
 //! far as a lie would harm nobody else:
 //!
-//! - The size of a shard is what f+1 members of its group say that it is at least.
 //! - A server's own capacity is believed when that costs it shards, or lets it take one that nobody
 //!   else has room for.
 //! - To be given a larger share, or to count as the cluster's reserve, it is believed only up to
@@ -205,21 +204,6 @@ impl SpaceModel {
             .sum()
     }
 
-    /// The capacity that the server claims, or none if it says that it is full and its shards do
-    /// not explain that.
-    pub fn implied_capacity_bytes(&self, server: ServerId) -> u64 {
-        let disk = &self.disks[&server];
-        let held = fill(
-            disk.assigned_bytes.saturating_add(disk.source_bytes),
-            disk.claimed_bytes,
-        );
-        if disk.is_full && held <= MAX_BALANCED_FILL {
-            0
-        } else {
-            disk.claimed_bytes
-        }
-    }
-
     /// Whether the server can replace a member, whose shard has so many bytes.
     pub fn has_room(&self, server: ServerId, bytes: u64) -> bool {
         self.claimed_fill_with(server, bytes) <= MAX_FILL
@@ -256,19 +240,6 @@ impl SpaceModel {
             self.trusted_fill_with(server, bytes)
         };
         claimed <= MAX_BALANCED_FILL && believed.saturating_add(MIN_GAIN) <= leaver_fill
-    }
-
-    /// What these servers could take from others in all.
-    pub fn room_for_relief_bytes(&self, servers: &[ServerId]) -> u128 {
-        let room_bytes = |disk: &Disk| {
-            let limit_bytes =
-                u128::from(disk.trusted_bytes) * u128::from(MAX_BALANCED_FILL) / u128::from(FULL);
-            limit_bytes.saturating_sub(disk.peak_bytes.into())
-        };
-        servers
-            .iter()
-            .map(|server| room_bytes(&self.disks[server]))
-            .sum()
     }
 
     /// The server's fill once it has such a shard, by the plausible part of its claimed capacity.

@@ -7,7 +7,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use stonework_control::{GatewayLoad, Load, RequestRate, RequestStats, Traffic};
+use stonework_control::{
+    AttachmentId, GatewayLoad, Load, RequestRate, RequestStats, Traffic, VolumeIo,
+};
 
 const SECOND: Duration = Duration::from_secs(1);
 const HISTORY_SECONDS: usize = 300;
@@ -77,10 +79,17 @@ impl Loads {
         let interval =
             (SECOND * nodes as u32 / MAX_REPORTS_PER_SECOND).clamp(SECOND, MAX_REPORT_INTERVAL);
         let flows = [&traffic.reads, &traffic.writes];
-        let is_credible = flows.iter().all(|flow| {
-            per_second(flow.durations.count(), &traffic) <= MAX_REQUESTS_PER_SECOND
-                && per_second(flow.bytes, &traffic) <= MAX_BYTES_PER_SECOND
-        });
+        let of_volume = |it: &VolumeIo| [(it.reads, it.read_bytes), (it.writes, it.written_bytes)];
+        let totals = flows.map(|flow| (flow.durations.count(), flow.bytes));
+        let is_credible = traffic
+            .volumes
+            .values()
+            .flat_map(of_volume)
+            .chain(totals)
+            .all(|(requests, bytes)| {
+                per_second(requests, &traffic) <= MAX_REQUESTS_PER_SECOND
+                    && per_second(bytes, &traffic) <= MAX_BYTES_PER_SECOND
+            });
         let is_busy =
             traffic.oldest_request_ms > 0 || flows.iter().any(|flow| flow.durations.count() > 0);
 
@@ -90,6 +99,20 @@ impl Loads {
             self.latest.remove(&node);
         }
         interval
+    }
+
+    /// The sum over these attachments, each of which comes with its node.
+    pub(super) fn io_per_second<'a>(
+        &self,
+        attachments: impl Iterator<Item = (AttachmentId, &'a str)>,
+    ) -> VolumeIo {
+        let reports = attachments.filter_map(|(id, node)| {
+            let (traffic, _) = self.latest.get(node)?;
+            Some((traffic, *traffic.volumes.get(&id)?))
+        });
+        reports.fold(VolumeIo::default(), |sum, (traffic, io)| {
+            sum.combine(io, |sum, amount| sum + per_second(amount, traffic))
+        })
     }
 
     /// The cluster's load in each of the last seconds, from the oldest.

@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 
 use stonework_control::message::MAX_ACCUSATIONS;
 use stonework_control::{Confidence, SuspectView};
-use stonework_map::{Access, PublicKey};
-use stonework_protocol::{Accusation, Misbehaviour, Suspect};
+use stonework_map::{Accusation, Misbehaviour, PublicKey, Suspect};
 
-use crate::registry::{Principal, Registry};
+use crate::liveness::Liveness;
+use crate::registry::Registry;
 
 const MAX_PER_ACCUSER: usize = 64;
 const RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
@@ -99,11 +99,12 @@ impl Suspects {
     pub(crate) fn handle_accusations(
         &mut self,
         registry: &Registry,
+        liveness: &Liveness,
         accuser: PublicKey,
         accusations: &[Accusation],
-        now: Instant,
     ) {
-        for accusation in accusations.iter().take(MAX_ACCUSATIONS) {
+        let (now, accusations) = (liveness.now(), accusations.iter().take(MAX_ACCUSATIONS));
+        for accusation in accusations.filter(|it| !liveness.excuses(it)) {
             let misbehaviour = accusation.misbehaviour;
             let key = match accusation.suspect {
                 Suspect::Caller(key) => Some(key),
@@ -142,9 +143,7 @@ impl Suspects {
         for (allegation, (accusers, tally)) in self.merged(now) {
             let is_fresh = now - tally.last < INNOCENT_RETENTION;
             match allegation {
-                (suspect, Misbehaviour::Fenced) => {
-                    fenced.extend((is_fresh && !is_sharer(registry, &suspect)).then_some(suspect))
-                }
+                (suspect, Misbehaviour::Fenced) => fenced.extend(is_fresh.then_some(suspect)),
                 (_, misbehaviour)
                     if Confidence::of(misbehaviour) == Confidence::Slow && !is_fresh => {}
                 _ => serious.push((allegation, (accusers, tally))),
@@ -162,16 +161,6 @@ impl Suspects {
             fenced.take(MAX_LISTED_SUSPECTS).collect(),
         )
     }
-}
-
-/// Each collection by the steward revokes the grants of all sharers, whose writes in flight are
-/// then refused.
-fn is_sharer(registry: &Registry, key: &PublicKey) -> bool {
-    let Some(Principal::Node(node)) = registry.principal(key) else {
-        return false;
-    };
-    let mut attachments = registry.attachments_of(node).into_iter().flatten();
-    attachments.any(|id| registry.attachments[id].access == Access::Shared)
 }
 
 fn name_of_suspect(registry: &Registry, key: &PublicKey) -> String {

@@ -1,16 +1,23 @@
 //! Volumes, servers and nodes as an admin sees them: what the registry has, joined with what they
 //! have reported.
 
-use stonework_control::{
-    AttachmentId, AttachmentView, NodeView, ServerState, ServerView, VolumeView,
-};
-use stonework_map::{ServerId, VolumeId};
+use std::time::Duration;
 
+use stonework_control::{
+    AttachmentId, AttachmentView, DatabaseSpace, NodeView, Refusal, Selection, ServerState,
+    ServerView, SnapshotState, SnapshotView, VolumeIo, VolumeLoad, VolumeView,
+};
+use stonework_map::{BLOCK_BYTES, PinId, ServerId, VolumeId};
+
+use super::loads::Loads;
+use super::parallel;
+use super::usage::usage_of;
 use crate::liveness::Liveness;
 use crate::planner::Planner;
 use crate::registry::{AttachmentEntry, Intent, Registry};
+use crate::requests::clones;
 use crate::watchers::Watchers;
-use crate::{confirmation, names};
+use crate::{confirmation, names, quotas};
 
 /// A page of the list of volumes ends once it has this many volumes and attachments.
 const MAX_PAGE_ROWS: usize = 1024;
@@ -22,6 +29,10 @@ pub(crate) struct Views<'a> {
     pub(crate) liveness: &'a Liveness,
     pub(crate) watchers: &'a Watchers,
     pub(crate) planner: &'a Planner,
+    /// Since 1970.
+    pub(crate) wall_clock: Duration,
+    pub(crate) database_space: Option<DatabaseSpace>,
+    pub(crate) loads: &'a Loads,
 }
 
 impl Views<'_> {
@@ -40,30 +51,99 @@ impl Views<'_> {
         page.collect()
     }
 
+    pub(crate) fn select(
+        &self,
+        selection: &Selection,
+        after: Option<String>,
+        limit: u32,
+    ) -> Vec<VolumeView> {
+        let selected = self.registry.select(selection, after);
+        let page = selected.take(MAX_PAGE_ROWS.min(limit as usize));
+        page.map(|id| self.volume(id)).collect()
+    }
+
     pub(crate) fn volume(&self, id: VolumeId) -> VolumeView {
-        let volume = self.registry.volume(id);
+        self.subject(id, None)
+    }
+
+    /// A volume, or one of its snapshots as if that were a volume.
+    pub(crate) fn subject(&self, id: VolumeId, snapshot: Option<PinId>) -> VolumeView {
+        let entry = &self.registry.volumes[&id];
+        let volume = &entry.record;
+        let attached = self.registry.attached_to(id, snapshot);
+        let pin = snapshot.and_then(|it| volume.snapshot(it));
         VolumeView {
-            name: self.registry.volumes[&id].name.clone(),
+            name: self.registry.subject_name(id, snapshot),
             id,
-            size_bytes: volume.size_bytes,
+            size_bytes: pin.map_or(entry.size_bytes, |it| it.size_bytes),
             block_bytes: volume.block_bytes,
             code: volume.code,
-            generation: volume.generation,
+            generation: volume.generation.0,
             fence_holds: confirmation::fence_holds(self.registry, self.liveness, id),
-            limits: volume.limits,
-            groups: volume.groups.clone(),
-            attachments: self
-                .registry
-                .attached(id)
-                .map(|(id, entry)| self.attachment(id, entry))
-                .collect(),
+            limits: entry.limits,
+            parent: clones::parent_of(self.registry, id, pin.map_or(&volume.view, |it| &it.view)),
+            groups: volume.shares.iter().map(|share| share.group).collect(),
+            attachments: Vec::from_iter(attached.map(|(id, entry)| self.attachment(id, entry))),
+            usage: usage_of(volume),
+            io_per_second: self.io_per_second(id),
         }
     }
 
+    /// What each volume uses, by name.
+    pub(super) fn volume_loads(&self) -> Vec<VolumeLoad> {
+        let load = |&(name, &id): &(&String, &VolumeId)| {
+            let entry = &self.registry.volumes[&id];
+            VolumeLoad {
+                name: name.clone(),
+                size_bytes: entry.size_bytes,
+                usage: usage_of(&entry.record),
+                io_per_second: self.io_per_second(id),
+            }
+        };
+        parallel::map(
+            self.registry,
+            &Vec::from_iter(self.registry.volume_names()),
+            load,
+        )
+    }
+
+    fn io_per_second(&self, volume: VolumeId) -> VolumeIo {
+        let attached = self.registry.all_attached(volume);
+        self.loads
+            .io_per_second(attached.map(|(id, entry)| (id, &*entry.node)))
+    }
+
+    pub(crate) fn snapshots(&self, volume: VolumeId) -> Vec<SnapshotView> {
+        let entry = &self.registry.volumes[&volume];
+        let view = |id, name: &String, taken_at_seconds| {
+            let (pin, attached) = (
+                entry.record.snapshot(id),
+                self.registry.attached_to(volume, Some(id)),
+            );
+            SnapshotView {
+                volume: entry.name.clone(),
+                name: name.clone(),
+                id,
+                state: match pin {
+                    _ if entry.deleted_snapshots.contains(&id) => SnapshotState::Deleting,
+                    Some(_) => SnapshotState::Ready,
+                    None => SnapshotState::Pending,
+                },
+                size_bytes: pin.map_or(entry.size_bytes, |it| it.size_bytes),
+                taken_at_seconds,
+                attachments: attached.map(|(id, it)| self.attachment(id, it)).collect(),
+            }
+        };
+        let taken = (entry.record.snapshots()).map(|it| view(it.id, &it.name, it.taken_at_seconds));
+        let wanted = entry.wanted_snapshots.iter();
+        (taken.chain(wanted.map(|it| view(it.id, &it.name, it.asked_at_seconds)))).collect()
+    }
+
     fn attachment(&self, id: AttachmentId, entry: &AttachmentEntry) -> AttachmentView {
-        let serving = self.watchers.serving(&entry.node, id, self.liveness.now());
+        let node = &entry.node;
+        let serving = self.watchers.serving(node, id, self.liveness.now());
         AttachmentView {
-            node: entry.node.clone(),
+            node: node.into(),
             access: entry.access,
             standby: entry.is_standby,
             serving: serving.is_some(),
@@ -72,11 +152,8 @@ impl Views<'_> {
     }
 
     pub(crate) fn servers(&self) -> Vec<ServerView> {
-        self.registry
-            .servers
-            .keys()
-            .map(|&id| self.server(id))
-            .collect()
+        let servers = Vec::from_iter(self.registry.servers.keys().copied());
+        parallel::map(self.registry, &servers, |&id| self.server(id))
     }
 
     pub(crate) fn server(&self, id: ServerId) -> ServerView {
@@ -84,16 +161,24 @@ impl Views<'_> {
         let heard = &self.liveness[id];
         let named_in = self.registry.groups_of(id).count() as u32;
         let groups = self.registry.shards_of(id).count() as u32;
+        let log_bytes = heard
+            .volumes()
+            .map(|it| it.log_bytes)
+            .fold(0, u64::saturating_add);
         ServerView {
             name: entry.name.clone(),
             id,
             key: entry.key,
             domain: entry.domain.clone(),
+            maintenance_seconds: (entry.maintenance_until)
+                .map(|it| it.saturating_sub(self.wall_clock.as_secs())),
             address: entry.address.clone(),
             state: match entry.intent {
                 Intent::Keep => ServerState::Active,
                 // An old copy of the state may not know what the server holds.
-                _ if named_in > 0 || !self.registry.may_sign() => ServerState::Draining,
+                _ if self.registry.is_named(id) || !self.registry.is_current() => {
+                    ServerState::Draining
+                }
                 _ => ServerState::Drained,
             },
             up: heard.is_up(),
@@ -101,15 +186,15 @@ impl Views<'_> {
             in_sync_groups: self
                 .registry
                 .shards_of(id)
-                .filter(|group| heard.is_confirmed(group))
+                .filter(|group| self.liveness.is_in_sync(self.registry, id, group))
                 .count() as u32,
             source_groups: named_in - groups,
             blocked: self.planner.blocked_reason(id).cloned(),
             used_bytes: heard.usage.used_bytes,
             free_bytes: heard.usage.free_bytes,
-            full: heard.usage.full,
-            pending_versions: heard.counters.pending_versions,
-            recent_versions: heard.counters.recent_versions,
+            full: quotas::is_full(self.registry, id),
+            pending_versions: log_bytes.div_ceil(BLOCK_BYTES as u64),
+            recent_versions: 0,
             rebuilt_bytes: heard.counters.rebuilt_bytes,
             damaged: heard.counters.damaged,
         }
@@ -121,16 +206,18 @@ impl Views<'_> {
             .nodes
             .range(names::after(after))
             .take(MAX_PAGE_NODES);
-        let views = page.map(|(name, node)| NodeView {
-            name: name.clone(),
+        page.flat_map(|(name, _)| self.node(name)).collect()
+    }
+
+    pub(crate) fn node(&self, name: &str) -> Result<NodeView, Refusal> {
+        let volumes = self.registry.attachments_of(name)?.len() as u32;
+        let node = &self.registry.nodes[name];
+        Ok(NodeView {
+            name: name.into(),
             role: node.role,
             key: node.key,
             up: self.watchers.is_up(name, self.liveness.now()),
-            volumes: self
-                .registry
-                .attachments_of(name)
-                .map_or(0, |attachments| attachments.len() as u32),
-        });
-        views.collect()
+            volumes,
+        })
     }
 }

@@ -48,27 +48,32 @@ pub enum WebError {
     Tls(#[from] pem::Unusable),
 }
 
+impl WebConfig {
+    /// Refuses settings that cannot work or are not safe, and reads the files for HTTPS.
+    pub(crate) fn load(&self) -> Result<Option<Arc<rustls::ServerConfig>>, WebError> {
+        let tls = match (&self.certificate_file, &self.key_file) {
+            (Some(certificate_file), Some(key_file)) => {
+                Some(pem::server_config(certificate_file, key_file, None)?)
+            }
+            (None, None) => None,
+            _ => return Err(WebError::HalfTls),
+        };
+        if !self.listen.ip().is_loopback() && self.login.is_none() {
+            return Err(WebError::NoLogin(self.listen));
+        }
+        Ok(tls)
+    }
+}
+
 pub(super) fn serve(
     config: &WebConfig,
     cache: Arc<SnapshotCache>,
 ) -> Result<http::Server, WebError> {
-    let tls = match (&config.certificate_file, &config.key_file) {
-        (Some(certificate_file), Some(key_file)) => {
-            Some(pem::server_config(certificate_file, key_file, None)?)
-        }
-        (None, None) => None,
-        _ => return Err(WebError::HalfTls),
-    };
-    if !config.listen.ip().is_loopback() {
-        config
-            .login
-            .as_ref()
-            .ok_or(WebError::NoLogin(config.listen))?;
-        if tls.is_none() {
-            tracing::warn!(
-                "the web page's password crosses the network in the clear; set `certificate_file` in [web]"
-            );
-        }
+    let tls = config.load()?;
+    if !config.listen.ip().is_loopback() && tls.is_none() {
+        tracing::warn!(
+            "the web page's password crosses the network in the clear; set `certificate_file` in [web]"
+        );
     }
 
     let scheme = if tls.is_some() { "https" } else { "http" };

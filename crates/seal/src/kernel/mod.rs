@@ -9,7 +9,8 @@ use std::sync::LazyLock;
 
 use arrayvec::ArrayVec;
 
-use crate::{MAX_DATA, MAX_PARITY, field::Symbol};
+use crate::erasure::{MAX_DATA, MAX_PARITY};
+use crate::field::{self, Symbol};
 
 /// A fragment times x^(-exponent). The exponent is below 64.
 #[derive(Clone, Copy)]
@@ -23,12 +24,11 @@ pub(crate) type Matrix = [[Symbol; MAX_PARITY]; MAX_PARITY];
 
 pub(crate) type Fingerprints = ArrayVec<Symbol, MAX_DATA>;
 
-/// The vector forms take fragments that are a multiple of this long, as those of all real block
-/// sizes are.
+/// The vector forms take fragments that are a multiple of this long.
 const STRIDE_LEN: usize = 256;
 
-/// The loops of the code also take any multiple of this, such as a slice of a seal.
-const SHORT_STRIDE_LEN: usize = 64;
+/// The loops of the code also take any multiple of this, as the fragment of an entry is.
+pub(crate) const SHORT_STRIDE_LEN: usize = 64;
 
 /// One form of the loops. Only [`Kernel::available`] hands them out, so the processor can run it.
 pub(crate) struct Kernel {
@@ -68,7 +68,7 @@ impl Kernel {
         unsafe { (self.for_len(sum.len(), SHORT_STRIDE_LEN).combine)(terms, sum) }
     }
 
-    /// Replaces the column of one to four `fragments` with its product with `matrix`.
+    /// Replaces the column of one to six `fragments` with its product with `matrix`.
     pub fn multiply(&self, matrix: &Matrix, fragments: &mut [&mut [u8]]) {
         let len = fragments[0].len();
         assert!(fragments.iter().all(|fragment| fragment.len() == len));
@@ -80,8 +80,17 @@ impl Kernel {
     pub fn fingerprints(&self, point: Symbol, fragments: &[&[u8]]) -> Fingerprints {
         let len = fragments[0].len();
         assert!(fragments.iter().all(|fragment| fragment.len() == len));
+
+        let body_len = len - len % STRIDE_LEN;
+        let bodies: ArrayVec<_, MAX_DATA> = fragments.iter().map(|all| &all[..body_len]).collect();
         // SAFETY: as in `combine`.
-        unsafe { (self.for_len(len, STRIDE_LEN).fingerprints)(point, fragments) }
+        let mut sums = unsafe { (self.for_len(body_len, STRIDE_LEN).fingerprints)(point, &bodies) };
+        if body_len < len {
+            for (sum, fragment) in sums.iter_mut().zip(fragments) {
+                *sum = field::resume_polyval(point, *sum, &fragment[body_len..]);
+            }
+        }
+        sums
     }
 }
 
@@ -106,6 +115,7 @@ mod tests {
                 (48, 4),
                 (64, 16),
                 (320, 3),
+                (1408, 6),
             ] {
                 for misalignment in 0..8 {
                     let mut bytes = vec![0xff; misalignment + len * count];
@@ -136,7 +146,9 @@ mod tests {
                 &matrix,
                 &mut product.chunks_mut(len).take(MAX_PARITY).collect::<Vec<_>>(),
             );
-            (sum, product, kernel.fingerprints(point, &fragments))
+            let fingerprints = kernel.fingerprints(point, &fragments);
+            assert_eq!(fingerprints[0], field::polyval(point, fragments[0]));
+            (sum, product, fingerprints)
         };
         assert!(
             run(kernel) == run(&portable::KERNEL),

@@ -4,7 +4,7 @@ use arrayvec::ArrayVec;
 
 use super::{Fingerprints, Kernel, Matrix, Term};
 use crate::{
-    MAX_PARITY,
+    erasure::MAX_PARITY,
     field::{self, SYMBOL_LEN, Symbol},
 };
 

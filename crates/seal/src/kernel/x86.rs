@@ -45,7 +45,9 @@ macro_rules! kernel {
                         1 => multiply::<$vector, 1>(matrix, fragments),
                         2 => multiply::<$vector, 2>(matrix, fragments),
                         3 => multiply::<$vector, 3>(matrix, fragments),
-                        _ => multiply::<$vector, 4>(matrix, fragments),
+                        4 => multiply::<$vector, 4>(matrix, fragments),
+                        5 => multiply::<$vector, 5>(matrix, fragments),
+                        _ => multiply::<$vector, 6>(matrix, fragments),
                     }
                 }
             }

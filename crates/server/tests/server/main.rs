@@ -1,20 +1,22 @@
-//! What the driver adds to the protocol: starting, admitting, shedding and reporting.
+//! What the loop adds to the protocol: starting, admitting, shedding and reporting.
 
 mod rig;
 
 use std::io::Write;
 use std::net::TcpStream;
-use std::time::{Duration, Instant};
 
-use rig::{CURSOR, Caller, Rig, TIMEOUT, VOLUME, fenced, grant_of, key, manager_key};
-use stonework_control::{Cursor, ManagerCommands, RevisionProof, Revocation, SignedRecord};
-use stonework_map::{Epoch, ExtentId, Group, GroupId, ServerId, Signed};
-use stonework_protocol::member::GroupStatus;
-use stonework_protocol::wire::{
-    AuthRecords, MAX_MESSAGE_BYTES, Refusal, RequestBody, ResponseBody,
+use bytes::Bytes;
+use rig::{Caller, GROUP, LOG, Rig, VOLUME, key, manager_key, request};
+use stonework_control::{ManagerCommands, Revocation, SignedRecord};
+use stonework_map::{
+    Accusation, BLOCK_BYTES, Code, Epoch, Generation, Mark, Misbehaviour, Rows, SLOT_BYTES,
+    SegmentId, Shape, Signed, Suspect,
 };
-use stonework_protocol::{Accusation, Misbehaviour, Suspect, Version};
+use stonework_seal::{EntrySeal, SealedSegment};
 use stonework_server::{Config, Server, relay};
+use stonework_wire::{
+    Body, EntryHeader, EntryKind, MAX_MESSAGE_BYTES, Priority, Refusal, Reply, Request,
+};
 
 fn accusation(seed: u8, misbehaviour: Misbehaviour) -> Accusation {
     Accusation {
@@ -23,14 +25,66 @@ fn accusation(seed: u8, misbehaviour: Misbehaviour) -> Accusation {
     }
 }
 
-fn fetch() -> RequestBody {
-    let wanted = (0..64).map(|index| (index, Version::HIGHEST)).collect();
-    RequestBody::Fetch {
-        extent: ExtentId {
-            volume: VOLUME,
-            index: 0,
+fn code() -> Code {
+    "4+2".parse().unwrap()
+}
+
+fn segment(number: u64) -> SegmentId {
+    SegmentId {
+        volume: VOLUME,
+        group: GROUP,
+        mark: Mark {
+            generation: Generation(1),
+            number,
         },
-        wanted,
+        counter: 0,
+    }
+}
+
+/// The server's column of a segment of 16 parts.
+fn put(number: u64) -> Request {
+    let (segment, shape) = (segment(number), Shape::new(code(), 16, 1024).unwrap());
+    let data: Bytes = (0..1024 * BLOCK_BYTES)
+        .map(|index| (index % 251) as u8)
+        .collect();
+    let mut sealed = SealedSegment::new(&segment.name(), shape, &[data]);
+    let column = sealed
+        .columns
+        .swap_remove(segment.column_at(0, code()).into());
+    let body = Body::Put {
+        segment,
+        epoch: Epoch(1),
+        shape,
+        evidence: column.evidence,
+    };
+    Request {
+        payload: column.leaves,
+        ..request(body)
+    }
+}
+
+fn get(number: u64) -> Request {
+    request(Body::Get {
+        segment: segment(number),
+        part: 0,
+        rows: Rows::first(16),
+    })
+}
+
+fn append(number: u64) -> Request {
+    let (seal, mut fragments) = EntrySeal::new(code().log(), &[&[7; BLOCK_BYTES]]);
+    let header = EntryHeader {
+        log: LOG,
+        number,
+        kind: EntryKind::Data,
+    };
+    Request {
+        payload: fragments.swap_remove(0),
+        ..request(Body::Append {
+            header,
+            seal,
+            drop_through: 0,
+        })
     }
 }
 
@@ -59,15 +113,32 @@ fn each_bad_start_says_what_is_wrong() {
     assert!(refusal(&|config| config.advertise = Some("host".into())).contains("has no port"));
     assert!(refusal(&|config| config.data_dir.push("..")).contains("lies inside `data_dir`"));
     assert!(refusal(&|config| config.limits.link_bytes = 0).contains("`limits.link_bytes` is 0"));
+    assert!(refusal(&|config| config.store.capacity_bytes = Some(500)).contains("128 MiB"));
     assert!(refusal(&|config| config.key_file.set_file_name("missing")).contains("missing"));
-    rig.client(&key(1));
+    rig.client(1);
+}
+
+#[test]
+fn an_obsolete_setting_is_called_so() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("server.toml");
+    let manager = manager_key().public();
+    let text = format!(
+        "key_file = 'k'\nlisten = '127.0.0.1:1'\ndata_dir = 'd'\n[manager]\naddresses = ['127.0.0.1:2']\nkey = '{manager}'\n"
+    );
+    std::fs::write(&path, &text).unwrap();
+    Config::load(&path).unwrap();
+
+    std::fs::write(&path, text + "[protocol]\nquota_bytes = 5\n").unwrap();
+    let error = Config::load(&path).unwrap_err().to_string();
+    assert!(error.contains("[protocol] table is obsolete"), "{error}");
 }
 
 #[test]
 fn garbage_costs_its_sender_the_link_and_harms_nobody() {
     let mut rig = Rig::start(|_| {});
     let reports = rig.start_manager(ManagerCommands::default());
-    let mut neighbour = rig.client(&key(1));
+    let mut neighbour = rig.client(1);
     TcpStream::connect(&rig.address)
         .unwrap()
         .write_all(&[0x16; 3000])
@@ -86,49 +157,16 @@ fn garbage_costs_its_sender_the_link_and_harms_nobody() {
                 .contains(&accusation(seed, Misbehaviour::Malformed))
         });
     }
-    neighbour.ask(fetch()).unwrap();
+    neighbour.assert_served();
 }
 
 #[test]
 fn an_unknown_peer_is_dropped_and_a_client_stays() {
     let rig = Rig::start(|config| config.limits.stranger_seconds = 2);
-    rig.client(&key(1));
+    rig.client(1);
     let mut client = rig.dial(&key(1));
     rig.dial(&key(2)).assert_dropped();
-    client.ask(fetch()).unwrap();
-}
-
-#[test]
-fn a_fenced_grant_leaves_its_holder_an_unknown_peer() {
-    let rig = Rig::start(|config| config.limits.stranger_seconds = 2);
-    let mut holder = rig.dial(&key(1));
-    assert!(matches!(
-        holder.ask(fenced(rig.auth_records(&key(1)))).unwrap(),
-        ResponseBody::Refused(Refusal::Fenced(_))
-    ));
-    holder.assert_dropped();
-}
-
-#[test]
-fn only_tenants_and_peers_are_handed_a_groups_record() {
-    let rig = Rig::start(|_| {});
-    let is_handed = |caller: &mut Caller, grant| {
-        caller.tell_in(Epoch(0), grant, fetch()).unwrap();
-        matches!(
-            caller.receive().unwrap(),
-            ResponseBody::Refused(Refusal::NewerEpoch(_))
-        )
-    };
-    let mut tenant = rig.client(&key(1));
-    let grant = Some(grant_of(&key(1)));
-    assert!(is_handed(&mut tenant, grant));
-    assert!(is_handed(&mut rig.dial(&key(101)), None));
-    assert!(!is_handed(&mut rig.dial(&key(2)), None));
-    assert!(!is_handed(&mut rig.dial(&key(2)), grant));
-
-    tenant.ask(fenced(rig.auth_records(&key(1)))).unwrap();
-    assert!(!is_handed(&mut tenant, grant));
-    assert!(!is_handed(&mut tenant, None));
+    client.assert_served();
 }
 
 #[test]
@@ -138,38 +176,36 @@ fn the_oldest_link_of_a_key_and_the_oldest_unknown_peer_make_way() {
         config.limits.strangers = 2;
         config.limits.stranger_seconds = 3600;
     });
-    let mut clients = [1, 1, 1].map(|seed| rig.client(&key(seed)));
+    let mut clients = [1, 1, 1].map(|seed| rig.client(seed));
     let mut strangers = [2, 3, 4].map(|seed| {
         let mut unknown_peer = rig.dial(&key(seed));
-        unknown_peer.ask(fetch()).unwrap();
+        unknown_peer.assert_served();
         unknown_peer
     });
     for links in [&mut clients, &mut strangers] {
         links[0].assert_dropped();
-        links[1].ask(fetch()).unwrap();
-        links[2].ask(fetch()).unwrap();
+        links[1].assert_served();
+        links[2].assert_served();
     }
 }
 
 #[test]
 fn only_the_servers_own_key_may_speak_for_another() {
-    let rig = Rig::start(|_| {});
-    let own_link = || Caller(rig.dial(&rig.key).0, grant_of(&key(1)));
-    assert_ne!(
-        own_link().ask(rig.auth_records(&key(1))).unwrap(),
-        ResponseBody::Authorized
-    );
+    let mut rig = Rig::start(|_| {});
+    let reports = rig.start_manager(ManagerCommands::default());
+    reports.wait_for(|report| report.member.is_admitted);
+    rig.client(1);
+    let is_the_holder =
+        |caller: &mut Caller| matches!(caller.ask(&put(1)), Ok(Reply::Receipt { .. }));
+    assert!(!is_the_holder(&mut rig.dial(&rig.key)));
 
     let mut impostor = rig.dial(&key(2));
     impostor.0.send(&relay::encode(&key(1).public())).unwrap();
     impostor.assert_dropped();
 
-    let mut proxy = own_link();
+    let mut proxy = rig.dial(&rig.key);
     proxy.0.send(&relay::encode(&key(1).public())).unwrap();
-    assert_eq!(
-        proxy.ask(rig.auth_records(&key(1))).unwrap(),
-        ResponseBody::Authorized
-    );
+    assert!(is_the_holder(&mut proxy));
     proxy.0.send(&relay::encode(&key(2).public())).unwrap();
     proxy.assert_dropped();
 }
@@ -180,222 +216,116 @@ fn a_client_that_never_reads_is_cut_off_and_named_while_its_neighbour_is_served(
         (config.limits.link_bytes, config.limits.unread_seconds) = (64 << 10, 1)
     });
     let reports = rig.start_manager(ManagerCommands::default());
-    let mut neighbour = rig.client(&key(1));
-    let mut flooder = rig.client(&key(2));
-    let flood = std::thread::spawn(move || while flooder.tell(fetch()).is_ok() {});
+    reports.wait_for(|report| report.member.is_admitted);
+    let (mut flooder, mut neighbour) = (rig.client(1), rig.client(2));
+    flooder.ask(&put(1)).unwrap();
+    let flood = std::thread::spawn(move || while flooder.tell(&get(1)).is_ok() {});
     while !flood.is_finished() {
-        neighbour.ask(fetch()).unwrap();
+        neighbour.assert_served();
     }
     reports.wait_for(|report| {
         report
             .accusations
-            .contains(&accusation(2, Misbehaviour::Flooding))
+            .contains(&accusation(1, Misbehaviour::Flooding))
     });
-    neighbour.ask(fetch()).unwrap();
+    neighbour.assert_served();
+}
+
+#[test]
+fn every_request_of_a_burst_is_answered_and_what_was_confirmed_outlives_the_server() {
+    let mut rig = Rig::start(|config| config.store.capacity_bytes = Some(128 << 20));
+    let reports = rig.start_manager(ManagerCommands::default());
+    reports.wait_for(|report| report.member.is_admitted);
+    let mut holder = rig.client(1);
+
+    let puts: Vec<_> = (1..=20)
+        .map(|number| Request {
+            priority: Priority::Background,
+            ..put(number)
+        })
+        .collect();
+    let appends: Vec<_> = (21..500).map(append).collect();
+    puts.iter()
+        .chain(&appends)
+        .for_each(|request| holder.tell(request).unwrap());
+    (1..500).for_each(|_| _ = holder.receive().unwrap().result.unwrap());
+    let before = reports
+        .wait_for(|report| report.usage.used_bytes > 320 * SLOT_BYTES + 479 * 1366)
+        .member;
+
+    rig.restart();
+    let after = reports
+        .wait_for(|report| report.member.incarnation != before.incarnation)
+        .member;
+    assert!(after.position >= before.position && !after.is_admitted);
+    assert!(after.volumes[0].log_bytes > 479 * 1366);
+    let mut holder = rig.client(1);
+    for (number, put) in (1..).zip(puts) {
+        holder.tell(&get(number)).unwrap();
+        assert!(holder.receive().unwrap().payload == put.payload[..16 * BLOCK_BYTES]);
+    }
 }
 
 #[test]
 fn it_serves_before_the_manager_is_up_and_then_applies_its_commands() {
     let mut rig = Rig::start(|config| config.advertise = Some("front.example:9".into()));
-    rig.client(&key(1));
+    let mut holder = rig.client(1);
+    assert_eq!(holder.ask(&append(1)), Err(Refusal::NotAdmitted));
     let reports = rig.start_manager(ManagerCommands {
         scrub: Some(7),
+        wanted: vec![VOLUME],
         ..ManagerCommands::default()
     });
-    let report = reports.wait_for(|report| report.scrub.finished);
+
+    let report = reports.wait_for(|report| report.scrub.finished && report.member.is_admitted);
     assert_eq!(
-        (report.scrub.number, report.cursor, report.groups.len()),
-        (7, CURSOR, 1)
+        (report.scrub.number, report.address.as_str()),
+        (7, "front.example:9")
     );
-    assert_eq!(report.address, "front.example:9");
+    assert!(
+        report
+            .shown
+            .contains(&SignedRecord::Volume(Box::new(rig.records(1).volume)))
+    );
+    assert_eq!(holder.ask(&append(1)), Ok(Reply::Done));
 }
 
 #[test]
 fn a_data_directory_that_vanishes_is_an_empty_disk() {
     let mut rig = Rig::start(|_| {});
-    let reports = rig.start_manager(ManagerCommands {
-        groups: vec![rig.group()],
-        ..ManagerCommands::default()
-    });
-    let mut client = rig.client(&key(1));
-    let old = reports.wait_for(|report| report.cursor == CURSOR);
-    std::fs::rename(
-        &rig.config.data_dir,
-        rig.config.data_dir.with_file_name("gone"),
-    )
-    .unwrap();
-    client.assert_dropped();
-
-    let first = reports.wait_for(|report| report.disk != old.disk);
-    assert_eq!((first.cursor, first.groups.len()), (Cursor::default(), 0));
-    reports.wait_for(|report| report.groups.len() == 1);
-    rig.client(&key(1));
-}
-
-/// What the server reports of its group, once it has missed the move of a peer and has then been
-/// replaced itself.
-fn states_of_a_source(is_peer_dropped: bool) -> Vec<GroupStatus> {
-    let mut rig = Rig::start(|_| {});
-    rig.client(&key(1));
-
-    let mut group = rig.group().claim().clone();
-    for position in [1u8, 0] {
-        group.revision += 1;
-        group.epoch.0 += 1;
-        let shard = &mut group.members[usize::from(position)];
-        group.sources.push(shard.clone());
-        shard.endpoint.server = ServerId(10 + u32::from(position));
-        shard.endpoint.key = key(110 + position).public();
-        shard.since = group.epoch;
-    }
-    if is_peer_dropped {
-        group.sources.remove(0);
-    }
-
-    let reports = rig.start_manager(ManagerCommands {
-        groups: vec![Signed::new(group, &manager_key())],
-        ..ManagerCommands::default()
-    });
-    reports.wait_for(|report| report.cursor == CURSOR).groups
-}
-
-/// N1190.
-#[test]
-fn a_source_reports_a_state_only_if_its_handover_is_overdue() {
-    let overdue = GroupStatus::of_overdue_source(GroupId(1), Epoch(3));
-    assert_eq!(states_of_a_source(true), [overdue]);
-    assert_eq!(states_of_a_source(false), []);
-}
-
-/// What a manager says after a restart: its term is later than all of the rig's records.
-fn commands_of_a_later_term(rig: &Rig) -> ManagerCommands {
-    let proof = RevisionProof {
-        revision: 100,
-        term: 100,
-    };
-    ManagerCommands {
-        groups: vec![rig.group()],
-        revision_proof: Some(Signed::new(proof, &manager_key())),
-        ..ManagerCommands::default()
-    }
-}
-
-#[test]
-fn a_server_whose_directory_vanishes_needs_no_manager_to_learn_its_groups_again() {
-    let mut rig = Rig::start(|_| {});
-    let reports = rig.start_manager(commands_of_a_later_term(&rig));
-    reports.wait_for(|report| report.cursor == CURSOR);
-    reports.stop_manager();
+    let reports = rig.start_manager(ManagerCommands::default());
+    let old = reports.wait_for(|report| report.member.is_admitted).member;
     rig.lose_disk();
-    rig.client(&key(1));
+
+    let new = reports
+        .wait_for(|report| report.member.incarnation != old.incarnation)
+        .member;
+    assert_eq!(
+        (new.position, new.is_admitted, new.volumes.len()),
+        (0, false, 0)
+    );
+    rig.client(1);
 }
 
 #[test]
-fn a_server_whose_directory_vanishes_still_refuses_a_revoked_key() {
+fn a_revoked_key_is_refused_even_after_the_disk_has_gone() {
     let mut rig = Rig::start(|_| {});
+    let mut holder = rig.client(1);
     let revocation = Revocation {
-        revision: 2,
+        revision: 5,
         key: key(1).public(),
-        name: "thief".into(),
+        name: "host".into(),
         server: None,
     };
+    let revocations = vec![Signed::new(revocation, &manager_key())];
     let reports = rig.start_manager(ManagerCommands {
-        revocations: vec![Signed::new(revocation, &manager_key())],
+        revocations,
         ..ManagerCommands::default()
     });
-    reports.wait_for(|report| report.cursor == CURSOR);
-    // A manager sends a revocation only once on each link, so it would not help.
-    reports.stop_manager();
+    reports.wait_for(|report| report.revoked_through == 5);
+    assert_eq!(holder.ask(&get(1)), Err(Refusal::Revoked));
+
+    drop(reports);
     rig.lose_disk();
-
-    let mut thief = rig.dial(&key(1));
-    thief.ask(rig.auth_records(&key(1))).unwrap();
-    let answer = thief.ask(fetch()).unwrap();
-    assert!(
-        matches!(answer, ResponseBody::Refused(Refusal::Revoked(_))),
-        "{answer:?}"
-    );
-}
-
-#[test]
-fn an_emptied_directory_into_which_the_promise_was_written_is_an_empty_disk() {
-    Rig::start(|config| {
-        std::fs::create_dir(&config.data_dir).unwrap();
-        std::fs::write(config.data_dir.join("revision"), [0, 0]).unwrap();
-    });
-}
-
-/// A liar has handed the server a lost record just before the manager's first response, and that
-/// brings a later record of another group.
-#[test]
-fn a_record_that_the_manager_lacks_is_shown_though_the_server_has_a_later_one() {
-    let mut rig = Rig::start(|_| {});
-    let revised = |id, revision| {
-        let group = Group {
-            id: GroupId(id),
-            revision,
-            ..rig.group().claim().clone()
-        };
-        Signed::new(group, &manager_key())
-    };
-    let (lost, later) = (revised(1, 2), revised(2, 100));
-    for group in [&lost, &later] {
-        let records = AuthRecords {
-            group: group.clone(),
-            volume: None,
-            grant: None,
-        };
-        let authorize = RequestBody::Authorize(Box::new(records));
-        rig.dial(&key(101)).ask(authorize).unwrap();
-    }
-
-    let reports = rig.start_manager(commands_of_a_later_term(&rig));
-    let promising = reports.wait_for(|report| report.cursor == CURSOR);
-    assert!(promising.newest.contains(&SignedRecord::Group(lost)));
-}
-
-/// A known issue: the server cannot tell this record from one that the manager has lost.
-#[test]
-#[should_panic(expected = "a new holder waits for the manager")]
-fn a_server_takes_an_earlier_terms_fence_from_a_client_after_the_manager_has_died() {
-    let mut rig = Rig::start(|_| {});
-    let mut client = rig.client(&key(1));
-    let reports = rig.start_manager(commands_of_a_later_term(&rig));
-    reports.wait_for(|report| report.cursor == CURSOR);
-    reports.stop_manager();
-
-    client.ask(fenced(rig.auth_records(&key(1)))).unwrap();
-    let answer = client.ask(fetch()).unwrap();
-    assert!(
-        matches!(answer, ResponseBody::Refused(Refusal::Fenced(_))),
-        "a new holder waits for the manager"
-    );
-}
-
-#[test]
-fn a_server_takes_records_from_clients_after_a_recovering_manager_has_died() {
-    let mut rig = Rig::start(|_| {});
-    let mut client = rig.client(&key(1));
-    let reports = rig.start_manager(ManagerCommands {
-        is_recovering: true,
-        ..ManagerCommands::default()
-    });
-    reports.wait_for(|report| report.cursor == CURSOR);
-    reports.stop_manager();
-
-    // The server must first notice that its call has failed, and a client offers its records again.
-    let deadline = Instant::now() + TIMEOUT;
-    let answer = loop {
-        client.ask(fenced(rig.auth_records(&key(1)))).unwrap();
-        let answer = client.ask(fetch()).unwrap();
-        if matches!(answer, ResponseBody::Refused(Refusal::Fenced(_))) || Instant::now() > deadline
-        {
-            break answer;
-        }
-        std::thread::sleep(Duration::from_millis(10));
-    };
-    assert!(
-        matches!(answer, ResponseBody::Refused(Refusal::Fenced(_))),
-        "a new holder waits for the manager"
-    );
+    assert_eq!(rig.dial(&key(1)).ask(&get(1)), Err(Refusal::Revoked));
 }

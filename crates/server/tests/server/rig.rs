@@ -1,4 +1,4 @@
-//! One real server in this process, a manager that only listens, and callers that send what they
+//! One real server in this process, a manager that admits it and repeats its commands, and callers that send what they
 //! are told.
 
 use std::net::TcpListener;
@@ -8,31 +8,22 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use stonework_control::message::{self, Reply};
-use stonework_control::{Cursor, HeartbeatReport, ManagerAddress, ManagerCommands, create_key};
+use bytes::Bytes;
+use stonework_control::message;
+use stonework_control::{HeartbeatReport, ManagerAddress, ManagerCommands, create_key};
 use stonework_map::*;
 use stonework_net::{Connection, Error, tls};
-use stonework_protocol::wire::{
-    self, AuthRecords, Message, Request, RequestBody, RequestId, Response, ResponseBody,
-};
 use stonework_server::{Config, Server};
+use stonework_wire::{self as wire, Body, Priority, Refusal, Reply, Request, Response, Shown};
 use tempfile::TempDir;
 
 pub const TIMEOUT: Duration = Duration::from_secs(60);
-pub const CURSOR: Cursor = Cursor {
-    stream: 1,
-    position: 1,
-    received_through: 0,
-};
 pub const VOLUME: VolumeId = VolumeId(1);
-const GROUP: GroupId = GroupId(1);
+pub const GROUP: GroupId = GroupId(1);
+pub const LOG: LogId = LogId(1);
 
 pub fn key(seed: u8) -> NodeKey {
     NodeKey::from_seed([seed; 32])
-}
-
-pub fn grant_of(client: &NodeKey) -> GrantId {
-    GrantId(client.seed()[0].into())
 }
 
 pub fn manager_key() -> NodeKey {
@@ -69,31 +60,51 @@ impl Rig {
             },
         );
         configure(&mut config);
-        let server = Server::start(config.clone()).unwrap();
-        let address = server.address().to_string();
-        let shutdown = Arc::new(AtomicBool::new(false));
-        let flag = shutdown.clone();
-        let thread = Some(std::thread::spawn(move || server.run(&flag)));
-        Self {
+        let mut rig = Self {
             config,
             key,
-            address,
+            address: String::new(),
             manager: Some(manager),
-            shutdown,
-            thread,
+            shutdown: Arc::default(),
+            thread: None,
             _directory: directory,
-        }
+        };
+        rig.start_server();
+        rig
+    }
+
+    fn start_server(&mut self) {
+        self.shutdown = Arc::default();
+        let (config, shutdown) = (self.config.clone(), self.shutdown.clone());
+        let (sender, address) = channel();
+        self.thread = Some(std::thread::spawn(move || {
+            let server = Server::start(config)?;
+            sender.send(server.address().to_string()).unwrap();
+            server.run(&shutdown)
+        }));
+        self.address = address.recv().expect("the server did not start");
+    }
+
+    fn stop_server(&mut self) {
+        self.shutdown.store(true, Ordering::Relaxed);
+        let ending = self.thread.take().unwrap().join();
+        assert!(
+            matches!(ending, Ok(Ok(()))) || std::thread::panicking(),
+            "the server ended with {ending:?}"
+        );
+    }
+
+    /// The new server can open the store only if the old one has let go of all of it.
+    pub fn restart(&mut self) {
+        self.stop_server();
+        self.start_server();
     }
 
     /// Starts the manager, which answers every report with `commands`.
     pub fn start_manager(&mut self, commands: ManagerCommands) -> Reports {
         let listener = self.manager.take().unwrap();
         let (sender, reports) = channel();
-        let commands = ManagerCommands {
-            cursor: CURSOR,
-            ..commands
-        };
-        let thread = std::thread::spawn(move || {
+        std::thread::spawn(move || {
             for stream in listener.incoming() {
                 let config = tls::server_config(&manager_key(), message::PROTOCOL);
                 let link = Connection::accept(stream.unwrap(), config, TIMEOUT);
@@ -105,12 +116,12 @@ impl Rig {
                 }
             }
         });
-        Reports(reports, thread)
+        Reports(reports)
     }
 
     /// Takes the data directory from the running server, and waits until that has noticed.
     pub fn lose_disk(&self) {
-        let mut caller = self.client(&key(99));
+        let mut caller = self.client(99);
         let data_dir = &self.config.data_dir;
         std::fs::rename(data_dir, data_dir.with_file_name("gone")).unwrap();
         caller.assert_dropped();
@@ -124,22 +135,25 @@ impl Rig {
             wire::PROTOCOL_NAME,
             TIMEOUT,
         );
-        Caller(link.unwrap(), grant_of(key))
+        Caller(link.unwrap())
     }
 
-    /// A caller that has shown its grant.
-    pub fn client(&self, key: &NodeKey) -> Caller {
-        let mut caller = self.dial(key);
-        assert_eq!(
-            caller.ask(self.auth_records(key)).unwrap(),
-            ResponseBody::Authorized
-        );
+    /// The holder of the volume with the same number as its key, which has shown its records.
+    pub fn client(&self, seed: u8) -> Caller {
+        let mut caller = self.dial(&key(seed));
+        let show = Request {
+            volume: VolumeId(seed.into()),
+            shown: Some(Box::new(self.records(seed))),
+            ..request(Body::Show)
+        };
+        caller.tell(&show).unwrap();
+        assert_eq!(caller.receive().unwrap().result, Ok(Reply::Done));
         caller
     }
 
-    /// A group of this server and five that are down.
-    pub fn group(&self) -> Signed<Group> {
-        let shard = |position: u8| {
+    /// The records of a volume on this server and five that are down.
+    pub fn records(&self, seed: u8) -> Shown {
+        let seat = |position: u8| {
             let key = if position == 0 {
                 self.key.public()
             } else {
@@ -150,92 +164,87 @@ impl Rig {
                 key,
                 address: "127.0.0.1:1".into(),
             };
-            Shard {
+            Seat {
                 endpoint,
-                position,
                 since: Epoch(1),
-                initial_disk: None,
             }
         };
         let code = "4+2".parse().unwrap();
-        let members = (0..6).map(shard).collect();
-        Signed::new(
-            Group {
-                id: GROUP,
-                revision: 1,
-                epoch: Epoch(1),
-                code,
-                members,
-                sources: vec![],
-                dormant_sources: vec![],
-                settled_epoch: Epoch(1),
-            },
-            &manager_key(),
-        )
-    }
+        let group = Group {
+            id: GROUP,
+            revision: 1,
+            epoch: Epoch(1),
+            code,
+            members: (0..6).map(seat).collect(),
+            abandoned: Vec::new(),
+            former: None,
+        };
 
-    pub fn auth_records(&self, client: &NodeKey) -> RequestBody {
-        let group = self.group();
-        let generation = Generation(1);
+        let log_seat = |server| LogSeat {
+            server: ServerId(server),
+            start: Start(1),
+        };
         let volume = Volume {
-            id: VOLUME,
+            id: VolumeId(seed.into()),
             revision: 1,
             size_bytes: 1 << 30,
             block_bytes: 4096,
-            code: group.claim().code,
-            groups: vec![GROUP],
-            generation,
-            read_generation: generation,
-            limits: Default::default(),
-            deleted: false,
-            keeps_data: false,
-            spared: Vec::new(),
-            naming: Default::default(),
+            code,
+            limits: Limits::default(),
+            generation: Generation(1),
+            user: Some(User {
+                key: key(seed).public(),
+                incarnation: Incarnation(1),
+            }),
+            last_writer: Incarnation(1),
+            log: Log {
+                id: LOG,
+                members: (0..6).map(log_seat).collect(),
+                quota_bytes: 4 << 20,
+                is_fenced: false,
+                lost_members: Default::default(),
+                sharing: None,
+            },
+            mark: Mark {
+                generation: Generation(1),
+                number: 0,
+            },
+            view: View::default(),
+            pins: Vec::new(),
+            shares: vec![Share {
+                group: GROUP,
+                epoch: Epoch(1),
+                quota_parts: 400,
+                pinned: Default::default(),
+            }],
+            ancestry: Default::default(),
+            is_deleted: false,
+            grants: Default::default(),
+            name: "v".into(),
         };
-        let grant = Grant {
-            id: grant_of(client),
-            client: client.public(),
-            volume: VOLUME,
-            access: Access::Shared,
-            generation,
-            is_steward: false,
-            attachment: None,
-        };
-        let volume = Signed::new(volume, &manager_key());
-        let grant = Signed::new(grant, &manager_key());
-        RequestBody::Authorize(Box::new(AuthRecords {
-            group,
-            volume: Some(volume),
-            grant: Some(grant),
-        }))
+        Shown {
+            volume: Signed::new(volume, &manager_key()),
+            groups: vec![Signed::new(group, &manager_key())],
+            grant: None,
+        }
     }
-}
-
-/// The same records, with a record of the volume that fences their grant.
-pub fn fenced(auth_records: RequestBody) -> RequestBody {
-    let RequestBody::Authorize(mut auth_records) = auth_records else {
-        panic!("this is no Authorize")
-    };
-    let volume = auth_records.volume.take().unwrap().claim().clone();
-    auth_records.volume = Some(Signed::new(
-        Volume {
-            revision: 2,
-            generation: Generation(2),
-            ..volume
-        },
-        &manager_key(),
-    ));
-    RequestBody::Authorize(auth_records)
 }
 
 impl Drop for Rig {
     fn drop(&mut self) {
-        self.shutdown.store(true, Ordering::Relaxed);
-        let ending = self.thread.take().unwrap().join();
-        assert!(
-            matches!(ending, Ok(Ok(()))) || std::thread::panicking(),
-            "the server ended with {ending:?}"
-        );
+        self.stop_server();
+    }
+}
+
+pub fn request(body: Body) -> Request {
+    Request {
+        id: 7,
+        volume: VOLUME,
+        revision: 1,
+        shown: None,
+        priority: Priority::Guest,
+        body,
+        payload: Bytes::new(),
     }
 }
 
@@ -249,24 +258,29 @@ fn answer_reports(
         let Ok(message::Request::Heartbeat(report)) = request else {
             panic!("a server sent {request:?}")
         };
+        let admission = (!report.member.is_admitted).then_some(Admission {
+            incarnation: report.member.incarnation,
+            server: ServerId(0),
+            start: Start(1),
+            sound_since: Start(1),
+            position: 0,
+            term: Term(1),
+        });
         if sender.send(*report).is_err() {
             return Ok(());
         }
         link.send(&message::encode(&message::Response::Ok(
-            Reply::ManagerCommands(commands.clone()),
+            message::Reply::ManagerCommands(ManagerCommands {
+                admission,
+                ..commands.clone()
+            }),
         )))?;
     }
 }
 
-pub struct Reports(Receiver<HeartbeatReport>, JoinHandle<()>);
+pub struct Reports(Receiver<HeartbeatReport>);
 
 impl Reports {
-    /// Ends the manager. By then the server has applied every response that it was sent.
-    pub fn stop_manager(self) {
-        drop(self.0);
-        self.1.join().unwrap();
-    }
-
     pub fn wait_for(&self, wanted: impl Fn(&HeartbeatReport) -> bool) -> HeartbeatReport {
         let deadline = Instant::now() + TIMEOUT;
         let next = || {
@@ -280,44 +294,28 @@ impl Reports {
     }
 }
 
-/// A link, and the grant that its requests name.
-pub struct Caller(pub Connection, pub GrantId);
+pub struct Caller(pub Connection);
 
 impl Caller {
-    pub fn tell(&mut self, ask: RequestBody) -> Result<(), Error> {
-        self.tell_in(Epoch(1), Some(self.1), ask)
-    }
-
-    pub fn tell_in(
-        &mut self,
-        epoch: Epoch,
-        grant: Option<GrantId>,
-        ask: RequestBody,
-    ) -> Result<(), Error> {
-        let request = Request {
-            id: RequestId { task: 1, step: 0 },
-            group: GROUP,
-            epoch,
-            grant,
-            body: ask,
-        };
+    pub fn tell(&mut self, request: &Request) -> Result<(), Error> {
         let mut frame = Vec::new();
-        let pieces = request.encode(&mut frame);
-        frame.extend(pieces);
+        let payload = request.encode(&mut frame);
+        frame.extend(payload);
         self.0.send(&frame)
     }
 
-    pub fn ask(&mut self, ask: RequestBody) -> Result<ResponseBody, Error> {
-        self.tell(ask)?;
-        self.receive()
+    pub fn ask(&mut self, request: &Request) -> Result<Reply, Refusal> {
+        self.tell(request).unwrap();
+        self.receive().unwrap().result
     }
 
-    pub fn receive(&mut self) -> Result<ResponseBody, Error> {
-        Ok(
-            Response::decode(self.0.receive(wire::MAX_MESSAGE_BYTES)?.into())
-                .unwrap()
-                .body,
-        )
+    pub fn receive(&mut self) -> Result<Response, Error> {
+        Ok(Response::decode(self.0.receive(wire::MAX_MESSAGE_BYTES)?.into()).unwrap())
+    }
+
+    #[track_caller]
+    pub fn assert_served(&mut self) {
+        assert_eq!(self.ask(&request(Body::Show)), Ok(Reply::Done));
     }
 
     #[track_caller]

@@ -11,12 +11,24 @@ use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use stonework_client::{Node, Runtime, Volume};
 use stonework_control::{
-    AttachmentView, ManagerAddress, ManagerClient, NodeConfig, Role, VolumeView,
+    AttachmentView, ManagerAddress, ManagerClient, NodeConfig, Role, SnapshotName, SnapshotView,
+    VolumeView, Waiting, temporary_snapshot_name,
 };
 use stonework_map::{Access, NodeKey};
 
+use crate::volume::await_confirmation;
+
+/// Time enough to depose a holder that does not answer, and to close its log.
+const SNAPSHOT_WAIT_SECONDS: u64 = 300;
+
+/// Time enough for a manager to restart.
+const DETACH_WAIT_SECONDS: u64 = 15;
+
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
+
+const STANDSTILL: &str =
+    "the copy waits for its file or pipe, or for the volume's servers; see `stonework status`";
 
 /// How far a copy has come.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -86,12 +98,28 @@ impl EphemeralAttachment {
         Ok(self.admin.attach(volume, &self.name, access, force)?)
     }
 
+    /// Takes a snapshot that the manager deletes together with the client. Returns it as `VOL@SNAP`.
+    pub fn take_temporary_snapshot(
+        &mut self,
+        volume: &str,
+        monitor: &CopyMonitor,
+    ) -> Result<String> {
+        let name = SnapshotName {
+            volume: volume.into(),
+            snapshot: temporary_snapshot_name(&self.key.public()),
+        };
+        let snapshot = self.admin.create_snapshot(&name)?;
+        monitor.await_snapshot(&mut self.admin, &snapshot)?;
+        Ok(name.to_string())
+    }
+
     pub fn open(&self, volume: &str, monitor: &CopyMonitor) -> Result<Volume> {
         let node = Node::new(&Runtime::new()?, self.key.clone(), self.manager.clone())?;
         let name = volume.to_owned();
 
         // A reader waits for the volume's generation to be closed, and nothing can interrupt the
         // thread that does.
+        let _waiting = Waiting::because(format!("{name} is not open yet; see `stonework status`"));
         let (sender, opened) = mpsc::channel();
         thread::Builder::new()
             .name("opener".into())
@@ -110,7 +138,8 @@ impl EphemeralAttachment {
 
 impl Drop for EphemeralAttachment {
     fn drop(&mut self) {
-        let _ = self.admin.remove_node(&self.name, true);
+        let remove = || self.admin.remove_node(&self.name, true);
+        let _ = await_confirmation(DETACH_WAIT_SECONDS, remove);
     }
 }
 
@@ -136,6 +165,21 @@ pub(crate) fn node_names<'a>(
 }
 
 impl CopyMonitor<'_> {
+    pub(crate) fn await_snapshot(
+        &self,
+        admin: &mut ManagerClient,
+        snapshot: &SnapshotView,
+    ) -> Result<()> {
+        await_confirmation(SNAPSHOT_WAIT_SECONDS, || {
+            match self.interrupted.load(Relaxed) {
+                true => Ok(()),
+                false => admin.check_snapshot(snapshot).map(drop),
+            }
+        })?;
+        ensure!(!self.interrupted.load(Relaxed), "interrupted");
+        Ok(())
+    }
+
     /// Runs `copy` on a thread of its own, since nothing can interrupt a wait for a pipe or for
     /// servers that are away.
     pub(crate) fn watch(
@@ -151,10 +195,14 @@ impl CopyMonitor<'_> {
         thread::Builder::new()
             .name("copier".into())
             .spawn(move || sender.send(copy(&source, &shared)))?;
+        let mut standstill = (0, Waiting::because(STANDSTILL));
         loop {
             let outcome = outcome.recv_timeout(POLL_INTERVAL);
             let done_bytes = counters.done_bytes.load(Relaxed);
             let data_bytes = counters.data_bytes.load(Relaxed);
+            if standstill.0 != done_bytes {
+                standstill = (done_bytes, Waiting::because(STANDSTILL));
+            }
             // An image's last block is written whole.
             let data_bytes = data_bytes.min(done_bytes);
             // A signal also ends the program that feeds a pipe, and that must not pass for the end

@@ -1,4 +1,4 @@
-//! The arguments and the output of `stonework volume import` and `export`.
+//! The arguments and the output of `stonework volume import` and `export`, and of those for differences.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -15,6 +15,7 @@ use stonework_map::Code;
 use super::attachment::{CopyMonitor, CopyProgress};
 use super::export::Export;
 use super::import::{Import, NewVolume};
+use super::{ExportDiff, ImportDiff};
 use crate::admin::Admin;
 use crate::output::say;
 use crate::progress::Progress;
@@ -50,15 +51,14 @@ pub struct ImportArguments {
 
 #[derive(Args)]
 pub struct ExportArguments {
-    /// The volume
+    /// The volume, or a snapshot as VOL@SNAP
     name: String,
     /// A file, a block device, or - for the standard output
     image: PathBuf,
     /// Replace the file, or write over the device
     #[arg(long)]
     overwrite: bool,
-    /// Read the volume even while it is attached for writing. This is no snapshot: pause the guest
-    /// first
+    /// Take a snapshot, export that, and delete it again. The guest carries on
     #[arg(long)]
     live: bool,
 }
@@ -111,6 +111,7 @@ pub fn export(
     }: ExportArguments,
 ) -> Result<()> {
     let is_stdout = is_stdout(&image);
+    is_stdout.then(crate::output::claim_stdout);
     let config = admin.load()?;
     let copied = with_monitor(|monitor| {
         Export {
@@ -128,6 +129,31 @@ pub fn export(
             say!("exported {name}: {}", amounts(copied))
         })
     }
+}
+
+pub fn import_diff(admin: &Admin, import: ImportDiff) -> Result<()> {
+    let (config, name) = (admin.load()?, import.name.clone());
+    let reader = import.open()?;
+    let to = reader
+        .header()
+        .to
+        .as_ref()
+        .map_or(String::new(), |to| format!("@{to}"));
+    let copied = with_monitor(|monitor| import.run(reader, &config, monitor))?;
+    admin.print(&copied, |copied| {
+        say!("imported {name}{to}: {}", changes(copied))
+    })
+}
+
+pub fn export_diff(admin: &Admin, export: ExportDiff) -> Result<()> {
+    let (config, name, is_stdout) = (admin.load()?, export.name.clone(), is_stdout(&export.file));
+    let copied = with_monitor(|monitor| export.run(&config, monitor))?;
+    if is_stdout {
+        return Ok(());
+    }
+    admin.print(&copied, |copied| {
+        say!("exported {name}: {}", changes(copied))
+    })
 }
 
 /// Whether anything that is printed would become a part of the image. The standard output has many
@@ -171,4 +197,8 @@ fn amounts(copied: &CopyProgress) -> String {
         Size(copied.done_bytes).rounded(),
         Size(copied.data_bytes).rounded()
     )
+}
+
+fn changes(copied: &CopyProgress) -> String {
+    format!("{} of new data", Size(copied.data_bytes).rounded())
 }

@@ -9,8 +9,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use stonework_client::{Pending, Request, Volume};
-use stonework_control::{ManagerClient, NodeConfig, RefusalKind, Size, VolumeSpec, VolumeView};
-use stonework_map::{Access, Code, Generation, VolumeId};
+use stonework_control::{
+    ManagerClient, NodeConfig, Refusal, RefusalKind, Size, VolumeSpec, VolumeView,
+};
+use stonework_map::{Access, Code, VolumeId};
 
 use super::attachment::{
     CopyMonitor, CopyProgress, EphemeralAttachment, ProgressCounters, node_names,
@@ -19,7 +21,7 @@ use super::source::Source;
 use super::{CHUNK_BYTES, stretches_with_data};
 
 /// The client library separately bounds the bytes of these writes.
-const WRITES_IN_FLIGHT: usize = 512;
+pub(super) const WRITES_IN_FLIGHT: usize = 512;
 
 /// What to import. Afterwards the volume reads as the image, followed by zeros.
 pub struct Import {
@@ -94,9 +96,10 @@ impl Import {
             code,
         }) {
             Err(error) if error.refusal() == Some(RefusalKind::Exists) => {
+                let message = format!("a volume named {} already exists", self.volume);
                 bail!(
-                    "a volume named {} already exists\nhint: choose another name, or leave --create out",
-                    self.volume
+                    Refusal::new(RefusalKind::Exists, message)
+                        .hint("choose another name, or leave --create out")
                 )
             }
             made => Ok(made?.id),
@@ -109,7 +112,11 @@ impl Import {
             .show_volume(name)
             .map_err(|error| match error.refusal() {
                 Some(RefusalKind::NotFound) => {
-                    anyhow!("there is no volume named {name}\nhint: use --create to make it")
+                    let message = format!("there is no volume named {name}");
+                    anyhow!(
+                        Refusal::new(RefusalKind::NotFound, message)
+                            .hint("use --create to make it")
+                    )
                 }
                 _ => error.into(),
             })?;
@@ -143,8 +150,7 @@ impl OpenedImport {
         };
         // Other commands may fill the volume, or give its name to another, at any time. A writer
         // that has come and gone has raised the generation.
-        let is_unwritten =
-            |view: &VolumeView| Some(view.id) == created && view.generation == Generation(1);
+        let is_unwritten = |view: &VolumeView| Some(view.id) == created && view.generation == 1;
 
         let name = &import.volume;
         let has_begun = Arc::<AtomicBool>::default();
@@ -192,7 +198,7 @@ impl OpenedImport {
 
 /// A status says only where data may be, and one lying server can add to that. So those parts are
 /// read.
-fn is_empty(volume: &Volume) -> Result<bool> {
+pub(super) fn is_empty(volume: &Volume) -> Result<bool> {
     let mut offset = 0;
     let size_bytes = volume.size_bytes();
     while offset < size_bytes {

@@ -1,4 +1,4 @@
-//! Copies raw disk images into volumes and out of them, with an admin's key and no gateway.
+//! Copies raw disk images and differences into volumes and out of them, with an admin's key and no gateway.
 //!
 //! An admin's key is never given a grant. So a copy makes a key of its own, registers it as an
 //! ephemeral client, attaches the volume to that, and talks to the servers through the client
@@ -7,14 +7,19 @@
 mod attachment;
 mod command;
 mod export;
+mod export_diff;
 mod format;
 mod import;
+mod import_diff;
+mod parts;
 mod sink;
 mod source;
 
 use std::ops::Range;
 
-pub use command::{ExportArguments, ImportArguments, export, import};
+pub use command::{ExportArguments, ImportArguments, export, export_diff, import, import_diff};
+pub use export_diff::ExportDiff;
+pub use import_diff::ImportDiff;
 
 /// The size of one request, which is a whole number of blocks at every block size.
 const CHUNK_BYTES: u64 = 1 << 20;

@@ -40,10 +40,10 @@ pub(crate) struct PartialFile {
 }
 
 impl Sink {
-    /// `-` is the standard output.
+    /// `-` is the standard output. Only an image has a size that is known ahead.
     pub fn open(
         path: &Path,
-        size_bytes: u64,
+        size_bytes: Option<u64>,
         overwrite: bool,
     ) -> Result<(Self, Option<PartialFile>)> {
         let shown = path.display();
@@ -77,6 +77,8 @@ impl Sink {
             "{shown} already exists\nhint: use --overwrite to destroy what it holds"
         );
         if found.is_some_and(|kind| kind.is_block_device()) {
+            let size_bytes =
+                size_bytes.context("only an image can go to a device\nhint: name a file")?;
             // The kernel refuses this flag while the device is mounted, or part of another.
             let mut file = File::options()
                 .write(true)
@@ -104,7 +106,7 @@ impl Sink {
             .tempfile_in(folder)
             .with_context(cannot)?
             .into_parts();
-        file.set_len(size_bytes).with_context(cannot)?;
+        file.set_len(size_bytes.unwrap_or(0)).with_context(cannot)?;
         Ok((
             sink(file, Kind::File),
             Some(PartialFile {

@@ -32,17 +32,7 @@ pub(crate) struct Source {
 impl Source {
     /// `-` is the standard input.
     pub fn open(path: &Path) -> Result<Self> {
-        let is_stdin = path == Path::new("-");
-        let file = if is_stdin {
-            io::stdin().as_fd().try_clone_to_owned().map(File::from)
-        } else {
-            File::open(path)
-        };
-        let mut file = file.with_context(|| format!("cannot open {}", path.display()))?;
-        ensure!(
-            !file.is_terminal(),
-            "an image cannot come from a terminal\nhint: name a file, or pipe one in"
-        );
+        let mut file = open_input(path)?;
         let metadata = file.metadata()?;
         let kind = metadata.file_type();
         let mut size_bytes = None;
@@ -142,4 +132,20 @@ impl Source {
         (self.tail).drain(..self.tail.len().saturating_sub(SECTOR_BYTES));
         Ok(chunk)
     }
+}
+
+/// `-` is the standard input.
+pub(super) fn open_input(path: &Path) -> Result<File> {
+    let is_stdin = path == Path::new("-");
+    let file = if is_stdin {
+        io::stdin().as_fd().try_clone_to_owned().map(File::from)
+    } else {
+        File::open(path)
+    };
+    let file = file.with_context(|| format!("cannot open {}", path.display()))?;
+    ensure!(
+        !file.is_terminal(),
+        "the input cannot come from a terminal\nhint: name a file, or pipe one in"
+    );
+    Ok(file)
 }

@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use clap::Args;
-use stonework_control::{Kind, Role};
+use stonework_control::units::parse_seconds;
+use stonework_control::{Kind, Role, Waiting};
 
 use super::files::{ConfigFile, check_lasts_under_unit};
 use super::init::{Init, InitResult};
@@ -67,7 +68,7 @@ pub struct JoinArguments {
     metrics: Option<SocketAddr>,
     /// After a change of key, how long to wait until the servers refuse the old one for good; 0 does
     /// not wait
-    #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+    #[arg(long, default_value_t = 60, value_name = "TIME", value_parser = parse_seconds)]
     wait: u64,
     #[command(flatten)]
     directory: Directory,
@@ -168,6 +169,8 @@ pub fn join(
     }
     if token == "-" {
         token.clear();
+        let _waiting =
+            Waiting::because("the standard input has not ended; paste the token, and press Ctrl-D");
         io::stdin()
             .take(MAX_TOKEN_BYTES)
             .read_to_string(&mut token)?;

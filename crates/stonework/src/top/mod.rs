@@ -3,6 +3,7 @@
 mod panel;
 mod plots;
 mod screen;
+mod volumes;
 
 use std::io::{self, IsTerminal};
 use std::sync::atomic::Ordering;

@@ -1,4 +1,4 @@
-//! What `stonework top` shows: the health, the plots, what is wrong, and the servers.
+//! What `stonework top` shows: the health, the plots, what is wrong, the volumes and the servers.
 
 use std::cmp::Reverse;
 use std::time::{Duration, Instant};
@@ -9,7 +9,7 @@ use ratatui::widgets::{Cell, Paragraph, Row, Table, TableState};
 use stonework_control::{Confidence, Health, Overview, ServerState, ServerView, Size, Status};
 
 use super::panel::panel;
-use super::plots;
+use super::{plots, volumes};
 
 const STALE_AFTER: Duration = Duration::from_secs(3);
 const STALLED_MS: u32 = 1000;
@@ -100,16 +100,18 @@ impl Screen {
             Length(2),
             Length(plot_rows),
             Length(problem_rows),
+            Length(volumes::height(&self.overview).min(frame.area().height / 4)),
             Fill(1),
             Length(1),
         ]);
-        let [summary, plots, attention, servers, keys] = rows.areas(frame.area());
+        let [summary, plots, attention, busiest, servers, keys] = rows.areas(frame.area());
         frame.render_widget(self.summary(), summary);
         plots::draw(frame, plots, &self.overview.history);
         frame.render_widget(
             Paragraph::new(problems).block(panel("Needs attention")),
             attention,
         );
+        volumes::draw(frame, busiest, &self.overview);
         self.draw_servers(frame, servers);
         frame.render_widget("q quit   s sort   ↑ ↓ PgUp PgDn scroll".dark_gray(), keys);
     }
@@ -149,6 +151,9 @@ impl Screen {
             Size(space.used_bytes).rounded(),
             Size(space.free_bytes).rounded()
         );
+        if let Some(available) = self.overview.available.first() {
+            second += &format!("   guests can write {}", Size(available.bytes).rounded());
+        }
         if status.health != Health::Ok {
             second += &format!("   repair {}", bar(status.progress_permille.into(), 1000));
         }

@@ -27,25 +27,28 @@ fn a_log_is_read_once_for_each_block_and_the_blocks_that_are_kept_are_few() {
         let before = node.counters();
         requests();
         (
-            node.counters().reads - before.reads,
+            node.counters().merge_reads - before.merge_reads,
             node.counters().writes - before.writes,
         )
     };
 
+    // So large a write is not kept in memory.
+    volume.write(0, vec![1; MIB as usize]).unwrap();
     assert_eq!(
         calls_for(&|| (0..64).for_each(|sector| _ = volume.call(append(sector)).unwrap())),
         (8, 64)
     );
 
-    // Partial writes to 8 MiB of other blocks push the log's block out of the cache.
-    let others: Vec<_> = (0..2048)
-        .map(|block| volume.start(append(MIB / SECTOR + 8 * block)))
-        .collect();
-    others
-        .into_iter()
-        .for_each(|write| _ = write.wait().unwrap());
-    assert_eq!(calls_for(&|| _ = volume.call(append(63)).unwrap()), (1, 1));
+    // Partial writes to other blocks push the log's block out of memory.
+    eventually("the block must be read again", || {
+        let others = (0..4096).map(|block| volume.start(append(MIB / SECTOR + 8 * block)));
+        for write in Vec::from_iter(others) {
+            write.wait().unwrap();
+        }
+        calls_for(&|| _ = volume.call(append(63)).unwrap()) == (1, 1)
+    });
 
+    let merged = node.counters().merged_writes;
     eventually("appends that arrive together are merged", || {
         let appends: Vec<_> = (64..256)
             .map(|sector| volume.start(append(sector)))
@@ -53,7 +56,7 @@ fn a_log_is_read_once_for_each_block_and_the_blocks_that_are_kept_are_few() {
         appends
             .into_iter()
             .for_each(|write| _ = write.wait().unwrap());
-        node.counters().merged_writes > 0
+        node.counters().merged_writes > merged
     });
     let log: Vec<u8> = (0..=255).flat_map(|byte| [byte; 512]).collect();
     assert!(volume.read(0, log.len()).unwrap() == log);

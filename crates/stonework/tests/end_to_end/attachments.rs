@@ -183,7 +183,7 @@ fn shared_writers_see_each_other_and_outlive_the_revocation_of_one() {
         [0, 1].map(|gateway| attach(&cluster, gateway, Access::Shared, false));
     assert_eq!(first.export().minimum_block_bytes, 1);
     assert_eq!(
-        first.write(0, &[1; 512]).unwrap_err().kind(),
+        first.write(0, &[1; 511]).unwrap_err().kind(),
         io::ErrorKind::InvalidInput
     );
     let mut region = Region::filled(&mut first, 0..MIB);
@@ -203,6 +203,32 @@ fn shared_writers_see_each_other_and_outlive_the_revocation_of_one() {
     cluster.signal("gateway-1", Signal::CONT).unwrap();
     assert!(second.write(0, &[1; BLOCK_BYTES]).is_err());
     region.check(&mut first);
+}
+
+#[test]
+fn a_sharer_that_has_slept_through_the_last_others_leaving_goes_on_without_the_manager() {
+    let cluster = cluster();
+    let [mut sleeper, _] = [0, 1].map(|gateway| attach(&cluster, gateway, Access::Shared, false));
+    let mut region = Region::filled(&mut sleeper, 0..MIB);
+    let record = || crate::fences::credentials(&cluster).volume;
+    let log = record().log.id;
+
+    cluster.signal("gateway-0", Signal::STOP).unwrap();
+    cluster
+        .admin()
+        .unwrap()
+        .detach(VOLUME, Some("gateway-1"))
+        .unwrap();
+    eventually("the log is closed", || record().log.id > log);
+    cluster.wait_ok();
+    eventually("the servers know that", || {
+        crate::closing::pending_versions(&cluster) == 0
+    });
+    cluster.kill("manager").unwrap();
+    cluster.signal("gateway-0", Signal::CONT).unwrap();
+
+    region.check(&mut sleeper);
+    region.fill(&mut sleeper);
 }
 
 #[test]

@@ -4,8 +4,8 @@
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
-use stonework_control::{RefusalKind, VolumeView};
-use stonework_map::Access;
+use stonework_control::{Error, ManagerClient, RefusalKind, VolumeView};
+use stonework_map::{Access, Credentials, Incarnation, Petition};
 
 use crate::harness::{Load, MIB, Region, Run, TestCluster, connect, eventually, stonework, tool};
 
@@ -23,6 +23,20 @@ pub fn manager(cluster: &TestCluster, words: &str) -> Command {
 pub fn lose_the_manager(cluster: &TestCluster) {
     cluster.kill("manager").unwrap();
     std::fs::remove_dir_all(cluster.data_dir("manager")).unwrap();
+}
+
+/// Asks for a generation of the volume, as a new process would.
+pub fn open(manager: &mut ManagerClient, name: &str) -> Result<Credentials, Error> {
+    let found = manager.find(name)?;
+    let (incarnation, after) = (
+        Incarnation(rand::random()),
+        found.credentials.volume.generation,
+    );
+    manager.petition(
+        found.attachment.id,
+        found.attachment.volume,
+        Petition::Open { incarnation, after },
+    )
 }
 
 fn show(cluster: &TestCluster, name: &str) -> VolumeView {
@@ -59,7 +73,7 @@ fn a_restore_loses_no_data_reuses_no_number_and_costs_a_guest_nothing() {
     cluster
         .command("volume attach grown --node fenced")
         .succeeds();
-    fenced.client().unwrap().open("grown").unwrap();
+    open(&mut fenced.client().unwrap(), "grown").unwrap();
     create_and_fill(&cluster, "ended");
     let mut ended_exports = vec![cluster.export_name("ended")];
     manager(&cluster, "backup").succeeds();
@@ -96,7 +110,7 @@ fn a_restore_loses_no_data_reuses_no_number_and_costs_a_guest_nothing() {
         .unwrap()
         .attach("grown", "reader", Access::ReadOnly, false)
         .unwrap();
-    let reading = reader.client().unwrap().open("grown").unwrap();
+    let reading = reader.client().unwrap().find("grown").unwrap();
     let (last_volume, last_generation) = (
         show(&cluster, "detached").id,
         show(&cluster, "grown").generation,
@@ -107,20 +121,27 @@ fn a_restore_loses_no_data_reuses_no_number_and_costs_a_guest_nothing() {
     manager(&cluster, "restore").succeeds();
     cluster.start(&["manager"]).unwrap();
     await_recovery(&cluster);
-    reader.client().unwrap().refresh(&reading).unwrap_err();
-    let unnamed = format!("recovered-volume-{last_volume}");
+    let claim = [reading.attachment.clone()];
+    let refresh = || {
+        reader
+            .client()
+            .unwrap()
+            .petition(claim[0].id, claim[0].volume, Petition::Refresh)
+    };
+    refresh().unwrap_err();
+    eventually("the hosts have claimed their attachments", || {
+        let _ = reader.client().unwrap().claim(&claim);
+        refresh().is_ok() && !show(&cluster, "attached").attachments.is_empty()
+    });
     assert!(
-        cluster
+        !cluster
             .command("manager resume")
             .succeeds()
-            .contains(&unnamed)
+            .contains("recovered-")
     );
-    cluster
-        .command(&format!("manager rename {unnamed} detached"))
-        .succeeds();
-    cluster
-        .command("manager rename recovered-server-7 server-6 --domain rack-6")
-        .succeeds();
+    assert_eq!(show(&cluster, "detached").id, last_volume);
+    let added = &cluster.admin().unwrap().list_servers().unwrap()[6];
+    assert_eq!([&added.name, &added.domain], ["server-6", "rack-6"]);
     let [ended_id, grown_id] = ["ended", "grown"].map(|name| show(&cluster, name).id);
     for line in [
         "volume attach ended",
@@ -133,7 +154,10 @@ fn a_restore_loses_no_data_reuses_no_number_and_costs_a_guest_nothing() {
     let confirm = |words: String| cluster.command(&format!("manager confirm {words}"));
     confirm("ended".into()).fails_with("the name and the id");
     confirm(format!("ended={grown_id}")).fails_with(&format!("has the id {ended_id}"));
-    confirm(format!("ended={ended_id} grown={grown_id}")).succeeds();
+    confirm(format!(
+        "ended={ended_id} grown={grown_id} detached={last_volume}"
+    ))
+    .succeeds();
 
     cluster
         .command("volume show doomed")
@@ -142,20 +166,14 @@ fn a_restore_loses_no_data_reuses_no_number_and_costs_a_guest_nothing() {
         fenced
             .client()
             .unwrap()
-            .open("grown")
+            .find("grown")
             .unwrap_err()
             .refusal(),
         Some(RefusalKind::NotAttached)
     );
     assert_eq!(
-        reader
-            .client()
-            .unwrap()
-            .refresh(&reading)
-            .unwrap()
-            .credentials
-            .grant,
-        reading.credentials.grant
+        refresh().unwrap().grant.unwrap().attachment,
+        reading.attachment.id
     );
     cluster.command("volume attach detached").succeeds();
     detached.check(&mut cluster.open_volume("detached"));
@@ -179,12 +197,9 @@ fn a_restore_loses_no_data_reuses_no_number_and_costs_a_guest_nothing() {
     cluster
         .command("volume attach grown --node fenced --force")
         .succeeds();
-    let again = fenced.client().unwrap().open("grown").unwrap();
-    assert!(again.credentials.grant.generation.0 > last_generation.0 + 1000);
-    assert!(
-        again.credentials.grant.id > reading.credentials.grant.id
-            && again.attachment > reading.attachment
-    );
+    let again = fenced.client().unwrap().find("grown").unwrap();
+    assert!(again.credentials.volume.generation.0 > last_generation);
+    assert!(again.attachment.id > reading.attachment.id);
 
     // Members can be replaced again, and the data follows them through the leap in the epochs.
     cluster.command("server drain server-0 --cancel").succeeds();
@@ -231,9 +246,33 @@ fn a_manager_on_an_old_copy_finds_that_out_from_servers_that_have_all_restarted(
     cluster.start(&["gateway-0"]).unwrap();
     create_and_fill(&cluster, "newer");
     cluster
-        .command(&format!("volume attach recovered-volume-{id}"))
+        .command(&format!("manager confirm new={id}"))
         .succeeds();
-    region.check(&mut cluster.open_volume(&format!("recovered-volume-{id}")));
+    cluster.command("volume attach new").succeeds();
+    region.check(&mut cluster.open_volume("new"));
+}
+
+#[test]
+fn a_directory_that_is_copied_back_by_hand_has_its_names_confirmed_and_a_restart_does_not() {
+    let cluster = TestCluster::up(FLAGS);
+    cluster.kill("manager").unwrap();
+    cluster.start(&["manager"]).unwrap();
+    cluster.command("volume resize vol0 --size 80M").succeeds();
+
+    cluster.stop("manager").unwrap();
+    tool("cp")
+        .arg("-a")
+        .arg(cluster.data_dir("manager"))
+        .arg(cluster.path("copy"))
+        .succeeds();
+    std::fs::remove_dir_all(cluster.data_dir("manager")).unwrap();
+    std::fs::rename(cluster.path("copy"), cluster.data_dir("manager")).unwrap();
+    cluster.start(&["manager"]).unwrap();
+
+    let confirm = format!("manager confirm vol0={}", show(&cluster, "vol0").id);
+    cluster.command("volume detach vol0").fails_with(&confirm);
+    cluster.command(&confirm).succeeds();
+    cluster.command("volume detach vol0").succeeds();
 }
 
 #[test]
@@ -243,8 +282,12 @@ fn a_manager_with_only_its_key_relearns_the_cluster() {
     lose_the_manager(&cluster);
     cluster.start_manager("manager");
     await_recovery(&cluster);
-    eventually("the gateway has named its volume", || {
-        cluster.admin().unwrap().show_volume("vol0").is_ok()
+    eventually("the gateway has claimed its volume", || {
+        cluster
+            .admin()
+            .unwrap()
+            .show_volume("vol0")
+            .is_ok_and(|it| !it.attachments.is_empty())
     });
     cluster.command("manager resume").succeeds();
     cluster.wait_ok();
@@ -299,8 +342,43 @@ fn keys_that_were_revoked_after_the_back_up_stay_revoked_though_every_server_has
         .unwrap();
     cluster.command("manager resume").succeeds();
     assert_eq!(
-        stolen.client().unwrap().open("v").unwrap_err().refusal(),
+        stolen.client().unwrap().find("v").unwrap_err().refusal(),
         Some(RefusalKind::Unauthorized)
     );
     assert!(show(&cluster, "v").attachments.is_empty());
+}
+
+#[test]
+fn a_new_name_and_a_corrected_rack_outlast_a_restore_and_cost_a_guest_nothing() {
+    let cluster = TestCluster::up(FLAGS);
+    let load = Load::start(&cluster, 0..32 * MIB);
+    let mut region = create_and_fill(&cluster, "old");
+    let (id, export) = (show(&cluster, "old").id, cluster.export_name("old"));
+    let mut disk = cluster.open_volume("old");
+    manager(&cluster, "backup").succeeds();
+
+    cluster.command("volume rename old new").succeeds();
+    cluster
+        .command("server move server-0 --rack attic")
+        .succeeds();
+    eventually("the server knows its rack", || {
+        let enrolment = std::fs::read(cluster.data_dir("server-0").join("enrolment"));
+        enrolment.is_ok_and(|it| String::from_utf8_lossy(&it).contains("attic"))
+    });
+
+    lose_the_manager(&cluster);
+    manager(&cluster, "restore").succeeds();
+    cluster.start(&["manager"]).unwrap();
+    cluster.command("manager resume --wait 3m").succeeds();
+    cluster
+        .command(&format!("manager confirm new={id}"))
+        .succeeds();
+    cluster.command("volume show old").fails_with("no volume");
+    assert!(cluster.command("server list").succeeds().contains("attic"));
+    eventually("the gateway is back", || {
+        show(&cluster, "new").attachments[0].serving
+    });
+    assert_eq!(cluster.export_name("new"), export);
+    region.check(&mut disk);
+    load.finish();
 }

@@ -1,22 +1,32 @@
-//! Closing a generation, and collecting what dead writers have left, with nobody asking.
+//! Closing a log, and collecting what dead writers have left, with nobody asking.
 
 use std::time::{Duration, Instant};
 
 use stonework_client::{Access, Error, Request, Runtime, Volume};
 use stonework_dev::{Shape, Signal, VOLUME};
 
-use crate::harness::{MIB, Region, Run, TestCluster, connect, eventually};
+use crate::harness::{MIB, Region, Run, TestCluster, eventually};
 use crate::library::node;
 
-/// Versions count as abandoned after a second.
+/// The length of a write that is left unfinished. It is one entry, and larger than all others together.
+const DEAD_BYTES: usize = 64 << 10;
+
+const MOST_SERVERS: [&str; 4] = ["server-0", "server-1", "server-2", "server-3"];
+
 pub fn cluster(manager_settings: &str) -> TestCluster {
-    let shape = Shape {
-        servers: Some(6),
-        ..Shape::default()
-    };
-    let cluster =
-        TestCluster::with_servers_configured(shape, "protocol.abandoned_after_seconds = 1");
-    crate::membership::restart_manager_with(&cluster, manager_settings);
+    let mut cluster = TestCluster::empty();
+    cluster
+        .create(Shape {
+            servers: Some(6),
+            ..Shape::default()
+        })
+        .unwrap();
+    let settings = manager_settings.parse::<toml::Table>().unwrap();
+    cluster
+        .manager()
+        .configure(|table| table.extend(settings))
+        .unwrap();
+    stonework_dev::Cluster::up(&mut cluster).unwrap();
     cluster
 }
 
@@ -37,35 +47,47 @@ pub fn pending_versions(cluster: &TestCluster) -> u64 {
         .sum()
 }
 
-/// A report that was made during a finished write would count towards the next one. `wait_ok` has
-/// every server report anew.
-fn await_reports_of_nothing_pending(cluster: &TestCluster) {
-    cluster.wait_ok();
-    eventually("the first write is committed everywhere", || {
-        pending_versions(cluster) == 0
+/// Begins a small write, and waits until two servers hold it. That is one too few for it to count.
+fn await_two_holders<T>(cluster: &TestCluster, begin: impl FnOnce() -> T) -> T {
+    let each = || {
+        let servers = cluster.admin().unwrap().list_servers().unwrap();
+        Vec::from_iter(servers.iter().map(|server| server.pending_versions))
+    };
+    let write = begin();
+    eventually("two servers hold the write", || {
+        each()
+            .into_iter()
+            .filter(|&it| it >= (DEAD_BYTES / 3 / 4096) as u64)
+            .count()
+            == 2
     });
+    write
 }
 
-/// Has a new client write twos over the first MiB at four servers, which is one too few to commit
-/// them, and die.
+fn write_twos(offset: u64) -> Request {
+    let data = vec![2; DEAD_BYTES].into();
+    Request::Write { offset, data }
+}
+
+/// Has a new client write twos, over both data and a hole, at too few servers, and die.
 fn die_while_writing(cluster: &TestCluster, name: &str, access: Access) {
     let (node, volume) = node(cluster, &Runtime::new().unwrap(), name, access);
-    volume.write(0, vec![1; MIB as usize / 2]).unwrap();
-    node.avoid(volume.servers_at(0).into_iter().take(2));
-    let write = volume.start(Request::Write {
-        offset: 0,
-        data: vec![2; MIB as usize].into(),
-    });
-    eventually("four servers hold the write", || {
-        pending_versions(cluster) == 4 * MIB / 4096
-    });
+    volume.write(0, vec![1; 4096]).unwrap();
+
+    // A sharer first needs a quorum's timestamps, which the two sides give it in turn.
+    let members = volume.servers_at(0);
+    let (most, two) = members.split_at(4);
+    node.avoid(if access == Access::Shared { two } else { most }.to_vec());
+    let write = volume.start(write_twos(0)).wait_for(Duration::from_secs(5));
+    let write = write.expect_err("the write cannot end");
+    await_two_holders(cluster, || node.avoid(most.to_vec()));
     volume.close();
     assert_eq!(write.wait(), Err(Error::Closed));
 }
 
 #[track_caller]
 fn assert_untouched_by_the_dead_write(volume: &Volume) {
-    let expected = [vec![1; MIB as usize / 2], vec![0; MIB as usize / 2]].concat();
+    let expected = [vec![1; 4096], vec![0; MIB as usize - 4096]].concat();
     assert!(volume.read(0, MIB as usize).unwrap() == expected);
 }
 
@@ -77,10 +99,15 @@ fn the_steward_collects_after_a_dead_sharer_and_the_others_see_no_error() {
     let (_, reader) = node(&cluster, &runtime, "reader", Access::ReadOnly);
     die_while_writing(&cluster, "dead", Access::Shared);
 
-    eventually("nothing is pending", || {
+    let log = || reader.credentials().volume.log.id;
+    let first_log = log();
+    eventually("the log is closed for its age", || {
         sharer.write(MIB, vec![3; 4096]).unwrap();
         assert_untouched_by_the_dead_write(&reader);
-        pending_versions(&cluster) == 0
+        log() != first_log
+    });
+    eventually("at most the last write is pending", || {
+        pending_versions(&cluster) <= 6
     });
     assert_untouched_by_the_dead_write(&sharer);
     assert!(
@@ -101,12 +128,9 @@ fn a_holder_collects_what_its_close_did_not_hear_of_and_keeps_its_generation() {
     old.write(0, vec![1; 4096]).unwrap();
     let members = old.servers_at(0);
     old_node.avoid(members[1..].iter().copied());
-    let _write = old.start(Request::Write {
-        offset: 0,
-        data: vec![2; 4096].into(),
-    });
+    let _write = old.start(write_twos(0));
     eventually("one server holds the write", || {
-        pending_versions(&cluster) == 1
+        pending_versions(&cluster) > 6
     });
     old.close();
 
@@ -149,21 +173,16 @@ fn the_leftovers_of_a_killed_gateway_are_collected_and_it_gets_its_volume_back()
     attach_exclusively(&cluster);
     let mut disk = cluster.disk();
     let mut region = Region::filled(&mut disk, 0..MIB);
-    await_reports_of_nothing_pending(&cluster);
 
-    // With two servers away, the write can only be prepared.
-    ["server-0", "server-1"]
+    MOST_SERVERS
         .iter()
         .for_each(|server| cluster.kill(server).unwrap());
     std::thread::scope(|scope| {
-        let write = scope.spawn(|| disk.write(0, &[2; MIB as usize]));
-        eventually("four servers hold the write", || {
-            pending_versions(&cluster) >= 4 * MIB / 4096
-        });
+        let write = await_two_holders(&cluster, || scope.spawn(|| disk.write(0, &[2; DEAD_BYTES])));
         cluster.kill("gateway-0").unwrap();
         assert!(write.join().unwrap().is_err());
     });
-    cluster.start(&["server-0", "server-1"]).unwrap();
+    cluster.start(&MOST_SERVERS).unwrap();
 
     let began = Instant::now();
     eventually("nothing is pending", || pending_versions(&cluster) == 0);
@@ -189,20 +208,14 @@ fn a_standbys_read_waits_for_a_dead_holders_write_until_the_steward_has_settled_
         .command("volume attach vol0 --node gateway-0 --standby")
         .succeeds();
     let mut standby = cluster.disk();
-    assert_eq!(standby.read(0, 4096).unwrap(), [1; 4096]);
-    eventually("nothing is pending", || pending_versions(&cluster) == 0);
 
-    let generation = holder.credentials().grant.generation;
+    let generation = holder.credentials().volume.generation;
     let is_holder_fenced = || {
         let volume = cluster.admin().unwrap().show_volume(VOLUME).unwrap();
-        volume.generation > generation
+        volume.generation > generation.0
     };
-    node.avoid(holder.servers_at(0).into_iter().take(2));
-    let (offset, data) = (0, vec![2; 4096].into());
-    let _write = holder.start(Request::Write { offset, data });
-    eventually("four servers hold the write", || {
-        pending_versions(&cluster) == 4 || is_holder_fenced()
-    });
+    node.avoid(holder.servers_at(0).into_iter().take(4));
+    let _write = await_two_holders(&cluster, || holder.start(write_twos(0)));
     holder.close();
 
     assert_eq!(standby.read(0, 4096).unwrap(), [1; 4096]);
@@ -231,32 +244,28 @@ fn a_gateway_that_was_taken_for_dead_opens_its_volume_again() {
     let cluster = cluster("holder_grace_seconds = 1");
     attach_exclusively(&cluster);
     let mut disk = cluster.disk();
-    let mut region = Region::filled(&mut disk, 0..MIB);
-    await_reports_of_nothing_pending(&cluster);
+    let mut region = Region::filled(&mut disk, DEAD_BYTES as u64..DEAD_BYTES as u64 + MIB);
 
-    ["server-0", "server-1"]
+    MOST_SERVERS
         .iter()
         .for_each(|server| cluster.kill(server).unwrap());
     std::thread::scope(|scope| {
-        let write = scope.spawn(|| disk.write(0, &[2; MIB as usize]));
-        eventually("four servers hold the write", || {
-            pending_versions(&cluster) >= 4 * MIB / 4096
-        });
+        let write = await_two_holders(&cluster, || scope.spawn(|| disk.write(0, &[2; DEAD_BYTES])));
         cluster.signal("gateway-0", Signal::STOP).unwrap();
         // A new manager has no watch of the gateway's to wait out.
         cluster.kill("manager").unwrap();
-        cluster.start(&["manager", "server-0", "server-1"]).unwrap();
+        cluster
+            .start(&[&["manager"][..], &MOST_SERVERS].concat())
+            .unwrap();
         cluster.wait_ok();
         eventually("nothing is pending", || pending_versions(&cluster) == 0);
         cluster.signal("gateway-0", Signal::CONT).unwrap();
-        assert!(write.join().unwrap().is_err());
+        write.join().unwrap().unwrap();
     });
 
-    eventually("it serves again", || {
-        connect(cluster.nbd(), VOLUME).is_ok_and(|mut disk| disk.read(0, 512).is_ok())
-    });
-    region.check(&mut cluster.disk());
-    region.fill(&mut cluster.disk());
+    assert!(disk.read(0, DEAD_BYTES as u32).unwrap() == [2; DEAD_BYTES]);
+    region.check(&mut disk);
+    region.fill(&mut disk);
 }
 
 #[test]
@@ -270,27 +279,28 @@ fn a_reader_waits_for_a_close_that_is_stuck_and_the_status_says_why() {
 
     std::thread::scope(|scope| {
         let opening = scope.spawn(|| {
-            node(
+            let (_, reader) = node(
                 &cluster,
                 &Runtime::new().unwrap(),
                 "reader",
                 Access::ReadOnly,
-            )
-            .1
+            );
+            assert_untouched_by_the_dead_write(&reader);
         });
         eventually("the status shows it", || {
             std::thread::sleep(Duration::from_millis(200));
-            let notes = cluster.admin().unwrap().status().unwrap().notes;
-            notes.iter().any(|note| {
-                note.contains("the close of vol0 has kept reader waiting")
-                    && note.contains("too few")
-            })
+            let status = cluster.admin().unwrap().status().unwrap();
+            let says = |words: [&str; 2]| {
+                let mut lines = status.reasons.iter().chain(&status.notes);
+                lines.any(|line| words.iter().all(|word| line.contains(word)))
+            };
+            says(["reader", "has waited"]) && says(["too few", "the log of vol0"])
         });
         assert!(!opening.is_finished());
 
         // The steward of the next manager begins again.
         cluster.kill("manager").unwrap();
         cluster.start(&[]).unwrap();
-        assert_untouched_by_the_dead_write(&opening.join().unwrap());
+        opening.join().unwrap();
     });
 }

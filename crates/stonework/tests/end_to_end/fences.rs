@@ -1,72 +1,49 @@
-//! The steward fences a gateway that is in good health, which opens its volume again (H24).
+//! The steward deposes a gateway that has only paused, which opens its volume again.
 
 use std::net::TcpStream;
-use std::time::Duration;
 
-use stonework_control::message::{self, NodeRequest, PROTOCOL, Reply, Request, Response};
 use stonework_control::{ManagerClient, load_key};
 use stonework_dev::{Signal, VOLUME};
-use stonework_map::{Access, GrantId};
+use stonework_map::{Access, Credentials};
 use stonework_nbd::Probe;
-use stonework_net::Connection;
 
 use crate::harness::{Load, MIB, TIMEOUT, TestCluster, eventually};
 
 const GATEWAY: &str = "gateway-0";
 
-/// Returns what has the steward fence the gateway, by saying under its key that it has run out of
-/// quota.
-fn prepare_fence(cluster: &TestCluster) -> impl FnOnce() {
+/// What the manager would tell the first gateway now.
+pub fn credentials(cluster: &TestCluster) -> Credentials {
     let key = load_key(&cluster.directory().join(format!("keys/{GATEWAY}.key"))).unwrap();
-    let manager = cluster.manager_address().unwrap();
-    let address = &manager.addresses[0];
-    let mut link = Connection::connect(address, &key, &manager.key, PROTOCOL, TIMEOUT).unwrap();
-    let mut client = ManagerClient::new(key, manager.clone());
+    let mut client = ManagerClient::new(key, cluster.manager_address().unwrap());
+    client.find(VOLUME).unwrap().credentials
+}
 
-    let refresh = Request::Node(NodeRequest::Refresh {
-        attachment: client.watch(0, &[], Duration::ZERO).unwrap().list[0].id,
-        grant: GrantId(u64::MAX),
-        revision: 0,
+/// Leaves the gateway paused.
+fn have_steward_depose(cluster: &TestCluster) {
+    cluster.signal(GATEWAY, Signal::STOP).unwrap();
+    eventually("the steward has closed the log", || {
+        credentials(cluster).volume.is_idle()
     });
-    link.send(&message::encode(&refresh)).unwrap();
-    let response = link.receive(message::MAX_RESPONSE_BYTES).unwrap();
-    let Ok(Reply::OpenAttachment(opened)) = message::decode::<Response>(&response).unwrap() else {
-        panic!("the gateway does not have the volume open");
-    };
-    let opened = opened.verify(&manager.key).unwrap();
-
-    let mut admin = cluster.admin().unwrap();
-    move || {
-        client.report_exhaustion(&opened).unwrap();
-        eventually("the steward has fenced the gateway", || {
-            admin.show_volume(VOLUME).unwrap().generation > opened.credentials.grant.generation
-        });
-    }
 }
 
 #[test]
 fn a_busy_guest_keeps_its_connections_and_its_data_through_fences() {
-    let cluster = TestCluster::up("--servers 6 --size 64M");
+    let cluster = crate::closing::cluster("holder_grace_seconds = 1");
     cluster.restart_gateway_with("workers = 3");
     let load = Load::start(&cluster, 0..32 * MIB);
-    let mut admin = cluster.admin().unwrap();
-    let mut generation = || admin.show_volume(VOLUME).unwrap().generation.0;
     for _ in 0..4 {
-        let before = generation();
-        prepare_fence(&cluster)();
-        eventually("the gateway has opened the volume again", || {
-            generation() >= before + 2
-        });
+        have_steward_depose(&cluster);
+        cluster.signal(GATEWAY, Signal::CONT).unwrap();
         load.await_progress();
     }
     load.finish();
 }
 
-/// N921. The gateway hears of the fence, and its request to open the volume again then gets another
+/// The gateway hears of the fence, and its request to open the volume again then gets another
 /// attachment.
 #[test]
 fn behind_a_proxy_a_late_open_writes_nothing_after_a_fence_and_a_new_attachment() {
-    let cluster = TestCluster::up("--servers 6 --size 64M");
+    let cluster = crate::closing::cluster("holder_grace_seconds = 1");
     cluster.restart_gateway_with("behind_proxy = true");
     let mut admin = cluster.admin().unwrap();
     let departed = TcpStream::connect(cluster.nbd()).unwrap();
@@ -74,11 +51,7 @@ fn behind_a_proxy_a_late_open_writes_nothing_after_a_fence_and_a_new_attachment(
     departed.peek(&mut [0]).unwrap();
     cluster.disk().write(0, &[2; 4096]).unwrap();
 
-    let fence = prepare_fence(&cluster);
-    // By then the gateway has reported its close, and its watch is a long one.
-    std::thread::sleep(Duration::from_secs(2));
-    cluster.signal(GATEWAY, Signal::STOP).unwrap();
-    fence();
+    have_steward_depose(&cluster);
     admin.detach(VOLUME, None).unwrap();
     admin
         .attach(VOLUME, GATEWAY, Access::Exclusive, false)

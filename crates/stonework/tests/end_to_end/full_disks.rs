@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use stonework_control::{Health, ServerView, Status};
 use stonework_dev::Shape;
 
-use crate::harness::{Disk, MIB, Region, Run, TestCluster, eventually};
+use crate::harness::{Disk, MIB, Region, Run, TestCluster, connect, eventually, export_name, tool};
 
 /// Its gateway refuses at once, so that no wait can hide a refusal.
 fn cluster_with_disks(capacities_mib: &[u64]) -> TestCluster {
@@ -151,6 +151,47 @@ fn a_write_waits_for_room_while_its_volume_is_read_overwritten_and_trimmed() {
 }
 
 #[test]
+fn a_sharers_write_that_waits_for_room_does_not_repeat_what_it_has_written() {
+    let shape = Shape {
+        servers: Some(6),
+        gateways: Some(2),
+        size: "100G".parse().ok(),
+        ..Shape::default()
+    };
+    let lines = format!("store.capacity_bytes = {}", 48 * MIB);
+    let cluster = TestCluster::with_servers_configured(shape, &lines);
+    cluster.restart_gateway_with("wait_for_room_seconds = 0");
+    cluster.command("volume create both --size 1G").succeeds();
+    let [mut impatient, mut patient] = [0, 1].map(|gateway| {
+        let words = format!("volume attach both --mode shared --node gateway-{gateway}");
+        let uri = cluster.command(&words).succeeds();
+        connect(cluster.gateways()[gateway].address, export_name(uri.trim())).unwrap()
+    });
+    let mut first_block = || impatient.read(0, 4096).unwrap();
+    first_block();
+    patient.read(0, 4096).unwrap();
+
+    // There is room for only the beginning of the write.
+    let (mut disk, mut hog) = (cluster.disk(), Tenant::default());
+    hog.fill_the_disks(&mut disk);
+    for region in &mut hog.written[..16] {
+        region.trim(&mut disk, region.range.clone()).unwrap();
+    }
+    let writer = std::thread::spawn(move || patient.write(0, &vec![1; 32 * MIB as usize]));
+    eventually("the write has begun", || first_block() == [1; 4096]);
+    impatient.write(0, &[2; 4096]).unwrap();
+    let mut offsets = (64 * MIB..).step_by(MIB as usize);
+    while is_accepted(impatient.write(offsets.next().unwrap(), &vec![3; MIB as usize])) {}
+
+    cluster.command("volume delete vol0 --force").succeeds();
+    if is_accepted(writer.join().unwrap()) {
+        let rest = impatient.read(4096, 32 * MIB as u32 - 4096).unwrap();
+        assert!(rest.iter().all(|&byte| byte == 1));
+    }
+    assert!(impatient.read(0, 4096).unwrap() == [2; 4096]);
+}
+
+#[test]
 fn a_write_that_finds_no_room_gets_enospc_only_after_the_configured_wait() {
     let cluster = cluster_with_disks(&[16; 6]);
     Tenant::default().fill_the_disks(&mut cluster.disk());
@@ -237,17 +278,21 @@ fn a_volume_whose_gateway_died_amid_overwrites_of_full_disks_is_overwritten_agai
     let region = Region::filled(&mut disk, 50_000 * MIB..50_008 * MIB);
     Tenant::default().fill_the_disks(&mut disk);
 
-    // With two servers away, the overwrites can only be prepared. The others park them after five
-    // seconds at most.
+    // With two servers away, the overwrites get no certificate.
+    eventually("the manager knows", || {
+        servers(&cluster).iter().all(|server| server.full)
+    });
+    let before = servers(&cluster);
     ["server-0", "server-1"]
         .iter()
         .for_each(|server| cluster.kill(server).unwrap());
     std::thread::scope(|scope| {
         let write = scope.spawn(|| disk.write(region.range.start, &vec![2; 8 * MIB as usize]));
-        eventually("four servers hold two MiB of it", || {
+        eventually("four servers hold a MiB of it", || {
             servers(&cluster)
                 .iter()
-                .filter(|server| server.pending_versions >= 512)
+                .zip(&before)
+                .filter(|(now, before)| now.used_bytes >= before.used_bytes + MIB)
                 .count()
                 >= 4
         });
@@ -371,4 +416,34 @@ fn adding_servers_cures_a_full_cluster_whose_members_have_missed_writes() {
     cluster.wait_ok();
     assert!((0..16).all(|_| tenant.write_next(&mut disk)));
     tenant.check(&mut disk);
+}
+
+#[test]
+fn zeros_without_a_hole_are_allocated_and_can_be_overwritten_on_full_disks() {
+    let cluster = cluster_with_disks(&[32; 6]);
+    let qemu_io = |command: &str| {
+        let mut tool = tool("qemu-io");
+        tool.args(["-f", "raw", "-c", command, &cluster.uri()]);
+        tool
+    };
+    // The first is too long for one write.
+    qemu_io("write -z 50G 40M").succeeds();
+    qemu_io("write -z 60G 512").succeeds();
+    qemu_io("write -z -n 70G 1M").fails_with("not supported");
+    let map = tool("nbdinfo")
+        .args(["--map", "--totals", "--json", &cluster.uri()])
+        .json();
+    assert_eq!(
+        (&map[0]["type"], &map[0]["size"]),
+        (&0.into(), &(40 * MIB + 4096).into())
+    );
+
+    Tenant::default().fill_the_disks(&mut cluster.disk());
+    qemu_io("write -z 70G 40M").fails_with("No space left");
+    qemu_io("write -z -u 80G 40M").succeeds();
+    for range in ["50G 40M", "60G 4K"] {
+        for command in ["read -P 0", "write -P 7", "read -P 7"] {
+            qemu_io(&format!("{command} {range}")).succeeds();
+        }
+    }
 }

@@ -3,11 +3,11 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::sync::Barrier;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use stonework_control::VolumeSpec;
 use stonework_dev::{Signal, VOLUME};
-use stonework_map::{Access, EXTENT_BYTES};
+use stonework_map::Access;
 use stonework_nbd::{Probe, wire};
 
 use crate::harness::{MIB, Region, Run, TIMEOUT, TestCluster, eventually};
@@ -54,8 +54,7 @@ fn racing_writes_to_parts_of_one_block_all_stay() {
     let start = Barrier::new(CONNECTIONS as usize);
     std::thread::scope(|scope| {
         for sector in 0..CONNECTIONS {
-            // The sectors straddle the edge of an extent, so that one of them lies in two blocks of
-            // two groups.
+            // The sectors straddle the edge of a block, so that one of them lies in two.
             let offset = 4 * MIB - 3 * 512 - 100 + sector * 512;
             let (mut disk, start) = (cluster.disk(), &start);
             scope.spawn(move || {
@@ -238,51 +237,27 @@ fn a_client_that_always_has_a_backlog_does_not_keep_a_new_one_waiting() {
 
 #[test]
 fn the_stalled_read_of_a_departed_client_holds_up_no_other_block() {
-    let cluster = TestCluster::up("--servers 10");
-    let mut observer = cluster.add_client("observer").unwrap().client().unwrap();
+    let cluster = TestCluster::up("--servers 10 --code 8+2");
+    let (stalled_at, healthy_at) = (0, 16 * MIB);
+    let length_bytes = 4 * MIB as u32;
     cluster
-        .admin()
-        .unwrap()
-        .attach(VOLUME, "observer", Access::ReadOnly, false)
+        .disk()
+        .write(stalled_at, &vec![1; length_bytes as usize])
         .unwrap();
-    let credentials = observer.open(VOLUME).unwrap().credentials;
-    let members = |extent| {
-        let group = credentials
-            .groups
-            .iter()
-            .find(|group| group.id == credentials.volume.group_of(extent))
-            .unwrap();
-        group
-            .members
-            .iter()
-            .map(|member| member.endpoint.address.clone())
-            .collect::<Vec<_>>()
-    };
-    let only_in_first = |a, b| {
-        members(a)
-            .into_iter()
-            .filter(|server| !members(b).contains(server))
-            .collect::<Vec<_>>()
-    };
-    let mut pairs = (0..16).flat_map(|stalled| (0..16).map(move |healthy| (stalled, healthy)));
-    let (stalled, healthy) = pairs
-        .find(|&(stalled, healthy)| only_in_first(stalled, healthy).len() >= 3)
-        .unwrap();
-    let [stalled_at, healthy_at] =
-        [stalled, healthy].map(|extent| u64::from(extent) * EXTENT_BYTES);
-    cluster.disk().write(stalled_at, &[1; 4096]).unwrap();
 
-    let victims = &only_in_first(stalled, healthy)[..3];
-    for server in cluster
-        .servers()
-        .iter()
-        .filter(|server| victims.contains(&server.address.to_string()))
-    {
+    let log = crate::fences::credentials(&cluster).log_endpoints;
+    let servers = cluster.servers();
+    let outside = (servers.iter()).filter(|server| {
+        log.iter()
+            .all(|it| it.address != server.address.to_string())
+    });
+    cluster.kill("manager").unwrap();
+    for server in outside.take(3) {
         cluster.kill(&server.name).unwrap();
     }
     let mut departed = raw(&cluster, VOLUME);
     departed
-        .write_all(&request(wire::CMD_READ, stalled_at, 4096))
+        .write_all(&request(wire::CMD_READ, stalled_at, length_bytes))
         .unwrap();
     departed
         .set_read_timeout(Some(Duration::from_millis(500)))
@@ -516,20 +491,38 @@ fn asking_for_missing_exports_does_not_keep_a_connection_open() {
 }
 
 #[test]
-fn a_trim_pays_for_every_extent_that_it_looks_at() {
-    const EXTENTS: u64 = 200;
+fn a_trim_costs_the_servers_no_more_for_what_it_covers() {
+    const RUNS: u64 = 200;
     let cluster = TestCluster::up("--servers 6 --size 2G");
-    let mut disk = cluster.disk();
-    (0..EXTENTS).for_each(|extent| disk.write(extent * EXTENT_BYTES, &[1; 4096]).unwrap());
-    cluster.command("volume limit vol0 --iops 100").succeeds();
-    // A gateway that has just started has the limit for certain.
-    cluster.restart_gateway_with("");
+    let runtime = stonework_client::Runtime::new().unwrap();
+    let (node, volume) = crate::library::node(&cluster, &runtime, "host", Access::Exclusive);
+    (0..RUNS).for_each(|run| volume.write(run * 4 * MIB, vec![1; 4096]).unwrap());
 
-    let (mut disk, started) = (cluster.disk(), Instant::now());
-    disk.trim(0, 2047 * MIB as u32).unwrap();
-    assert!(disk.read(0, 4096).unwrap() == [0; 4096]);
+    let before = node.counters();
+    volume.trim(0, 2047 * MIB).unwrap();
+    let after = node.counters();
     assert!(
-        started.elapsed() > Duration::from_millis(1850),
-        "200 extents, less one burst"
+        after.entries - before.entries <= 1 + after.packs,
+        "{after:?}"
     );
+    assert!(volume.read(0, 4096).unwrap() == [0; 4096][..]);
+}
+
+#[test]
+fn a_gateway_that_is_told_to_stop_answers_the_requests_in_flight() {
+    let cluster = TestCluster::up("--servers 6");
+    cluster.disk().write(0, &[1; 4096]).unwrap();
+    let (mut busy, mut idle) = (raw(&cluster, VOLUME), raw(&cluster, VOLUME));
+    signal_half(&cluster, Signal::STOP);
+    busy.write_all(&[request(wire::CMD_WRITE, 0, 4096), vec![2; 4096]].concat())
+        .unwrap();
+    eventually("the gateway has taken the write", || {
+        crate::seeing::gateway_metric(&cluster, "gateway_requests_in_progress") == 1.0
+    });
+
+    cluster.signal("gateway-0", Signal::TERM).unwrap();
+    assert_eq!(idle.read(&mut [0]).unwrap(), 0);
+    signal_half(&cluster, Signal::CONT);
+    assert_eq!(reply(&mut busy), 0);
+    assert_eq!(busy.read(&mut [0]).unwrap(), 0);
 }

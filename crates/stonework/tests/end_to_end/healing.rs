@@ -173,11 +173,11 @@ fn the_status_tells_of_emptied_disks_and_of_reads_that_hang_for_want_of_data() {
     let reader = std::thread::spawn(move || region.check(&mut disk));
     let status = || cluster.command("status").succeeds();
     eventually("the status tells", || {
-        status().contains("reads may hang in group")
+        status().contains("gateway-0 says that a guest's request has waited")
     });
     for words in [
         "1 unavailable",
-        "gateway-0 says that a guest's request has waited",
+        "reads may hang in group",
         "server-3 is back with an empty",
     ] {
         assert!(status().contains(words), "{}", status());

@@ -18,7 +18,7 @@ fn random(len: u64) -> Vec<u8> {
 }
 
 /// Runs a line of shell in the test's directory, in which `volume` is `stonework volume`.
-fn shell(cluster: &TestCluster, line: &str) -> Command {
+pub fn shell(cluster: &TestCluster, line: &str) -> Command {
     let mut command = tool("bash");
     command.args([
         "-o",
@@ -34,7 +34,7 @@ fn shell(cluster: &TestCluster, line: &str) -> Command {
 }
 
 /// The command itself, with nothing around it to catch a signal.
-fn start(cluster: &TestCluster, words: &str) -> Child {
+pub fn start(cluster: &TestCluster, words: &str) -> Child {
     let mut command = Command::new(binary());
     command
         .args(words.split(' '))
@@ -47,7 +47,7 @@ fn start(cluster: &TestCluster, words: &str) -> Child {
         .unwrap()
 }
 
-fn interrupt(mut child: Child) -> String {
+pub fn interrupt(mut child: Child) -> String {
     let _input = child.stdin.take();
     tool("sh")
         .args(["-c", &format!("kill -INT {}", child.id())])
@@ -323,6 +323,15 @@ fn a_copy_that_is_interrupted_or_killed_leaves_no_attachment_and_a_slow_one_keep
             && ephemeral_clients(&cluster) == 0
     );
     assert_eq!(shell(&cluster, "ls").succeeds(), "cluster\nout\n");
+}
+
+#[test]
+fn a_copy_that_stands_still_says_what_it_waits_for() {
+    let cluster = TestCluster::up("--servers 6");
+    let feed = "head -c 2M /dev/urandom
+                timeout 60 sh -c 'until grep -qs \"the copy waits\" said; do sleep 0.1; done'";
+    let line = format!("({feed}) | volume import v - --create --size 4M 2>said");
+    shell(&cluster, &line).succeeds();
 }
 
 #[test]

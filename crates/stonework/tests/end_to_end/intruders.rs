@@ -3,53 +3,17 @@
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use stonework_control::load_key;
+use stonework_control::{ManagerClient, load_key};
 use stonework_dev::{Shape, VOLUME};
 use stonework_map::{
-    Access, Credentials, Endpoint, ExtentId, GrantId, Group, NodeKey, ServerId, Signed, VolumeId,
+    Access, Accusation, Credentials, Endpoint, Group, Mark, Misbehaviour, NodeKey, Petition,
+    SegmentId, ServerId, Signed, Suspect,
 };
 use stonework_net::Connection;
-use stonework_protocol::wire::{
-    AuthRecords, MAX_MESSAGE_BYTES, Message, PROTOCOL_NAME, Request, RequestBody, ResponseBody,
-};
-use stonework_protocol::wire::{Refusal, RequestId, Response};
-use stonework_protocol::{Accusation, Misbehaviour, Run as BlockRun, Suspect};
+use stonework_wire::{Body, MAX_MESSAGE_BYTES, PROTOCOL_NAME, Refusal};
 
-use crate::backups::{lose_the_manager, manager};
-use crate::harness::{MIB, Region, Run, TIMEOUT, TestCluster, eventually};
-
-fn dial(endpoint: &Endpoint, key: &NodeKey) -> Connection {
-    Connection::connect(
-        &endpoint.address,
-        key,
-        &endpoint.key,
-        PROTOCOL_NAME,
-        TIMEOUT,
-    )
-    .unwrap()
-}
-
-fn frame(task: u64, group: &Group, grant: Option<GrantId>, ask: RequestBody) -> Vec<u8> {
-    let mut frame = Vec::new();
-    Request {
-        id: RequestId { task, step: 0 },
-        group: group.id,
-        epoch: group.epoch,
-        grant,
-        body: ask,
-    }
-    .encode(&mut frame);
-    frame
-}
-
-fn receive(link: &mut Connection) -> Response {
-    loop {
-        let response = Response::decode(link.receive(MAX_MESSAGE_BYTES).unwrap().into()).unwrap();
-        if !matches!(response.body, ResponseBody::SlowDown { .. }) {
-            return response;
-        }
-    }
-}
+use crate::harness::caller::{Caller, first_group, grant_of, open, rights_at};
+use crate::harness::{MIB, Region, Run, TIMEOUT, TestCluster, eventually, stonework};
 
 /// A host with a small volume of its own.
 fn tenant(cluster: &TestCluster, name: &str) -> (NodeKey, Credentials) {
@@ -62,59 +26,43 @@ fn tenant(cluster: &TestCluster, name: &str) -> (NodeKey, Credentials) {
         .succeeds();
     (
         load_key(&config.key_file).unwrap(),
-        config.client().unwrap().open(name).unwrap().credentials,
+        open(&mut config.client().unwrap(), name),
     )
 }
 
-/// Presents the credentials to one member of their first group.
-fn authorize(key: &NodeKey, credentials: &Credentials, member: usize) -> (Connection, Response) {
-    let (group, grant) = (&credentials.groups[0], Some(credentials.grant.id));
-    let mut link = dial(&group.members[member].endpoint, key);
-    let records = AuthRecords {
-        group: group.signed().clone(),
-        volume: Some(credentials.volume.signed().clone()),
-        grant: Some(credentials.grant.signed().clone()),
-    };
-    let body = RequestBody::Authorize(Box::new(records));
-    link.send(&frame(0, group, grant, body)).unwrap();
-    let response = receive(&mut link);
-    (link, response)
+/// The ids that the volume's holder may have given its first segments.
+fn guesses(victim: &Credentials) -> impl Iterator<Item = Body> {
+    let (volume, generation) = (victim.volume.id, victim.volume.generation);
+    victim.groups.iter().flat_map(move |group| {
+        (1..200).map(move |number| {
+            let mark = Mark { generation, number };
+            let segment = SegmentId {
+                volume,
+                group: group.id,
+                mark,
+                counter: 0,
+            };
+            Body::GetPart { segment, part: 0 }
+        })
+    })
 }
 
-/// The extents of `victim` for which a refusal is overtaken by the next one, and so must have
-/// waited for the disk.
-fn spy(key: &NodeKey, credentials: &Credentials, member: usize, victim: VolumeId) -> Vec<u32> {
-    let (group, grant) = (&credentials.groups[0], Some(credentials.grant.id));
-    let (mut link, _) = authorize(key, credentials, member);
-
-    let read = |task, volume, index, count| {
-        let run = BlockRun {
-            first: ExtentId { volume, index }.block(0),
-            count,
-        };
-        frame(
-            task,
-            group,
-            grant,
-            RequestBody::Read {
-                run,
-                with_pieces: true,
-            },
-        )
-    };
-    let mut is_overtaken = |index| {
-        link.send(&read(1, victim, index, 1024)).unwrap();
-        link.send(&read(2, VolumeId(u64::MAX), 0, 1)).unwrap();
-        let (first, second) = (receive(&mut link), receive(&mut link));
-        assert!(matches!(
-            (&first.body, &second.body),
-            (ResponseBody::Refused(_), ResponseBody::Refused(_))
-        ));
-        first.id.task == 2
-    };
-    (0..16)
-        .filter(|&index| (0..20).any(|_| is_overtaken(index)))
-        .collect()
+/// Every guess gets the same refusal. None is overtaken by the next one, as one that had waited for
+/// the disk would be.
+fn assert_learns_nothing(mut spy: Caller, victim: &Credentials) {
+    let (mut refusals, log) = (Vec::new(), victim.volume.log.id);
+    for guess in guesses(victim) {
+        for (id, body) in [(1, guess), (2, Body::List { log })] {
+            spy.link
+                .send(&spy.frame(id, body, Default::default()))
+                .unwrap();
+        }
+        let (first, second) = (spy.receive().unwrap(), spy.receive().unwrap());
+        assert!(first.id == 1 && second.result.is_err());
+        refusals.push(first.result.unwrap_err());
+    }
+    refusals.dedup();
+    assert_eq!(refusals.len(), 1);
 }
 
 #[test]
@@ -123,20 +71,19 @@ fn neither_a_revoked_host_nor_a_neighbour_learns_where_a_tenant_has_data() {
         servers: Some(6),
         ..Shape::default()
     };
-    let cluster = TestCluster::with_servers_configured(shape, "store.cache_bytes = 4194304");
+    let cluster = TestCluster::with_servers_configured(
+        shape,
+        "store.cache_bytes = 4194304\nlimits.stranger_seconds = 3600",
+    );
     for extent in [1, 2, 5, 8, 9, 11, 14] {
         Region::filled(
             &mut cluster.disk(),
             extent * 4 * MIB..(extent + 1) * 4 * MIB,
         );
     }
-    let victim = VolumeId(
-        cluster
-            .command(&format!("volume show {VOLUME} --json"))
-            .json()["id"]
-            .as_u64()
-            .unwrap(),
-    );
+    let gateway = load_key(&cluster.gateways()[0].key_file).unwrap();
+    let mut manager = ManagerClient::new(gateway, cluster.manager_address().unwrap());
+    let victim = &manager.find(VOLUME).unwrap().credentials;
     let spies = [tenant(&cluster, "revoked"), tenant(&cluster, "neighbour")];
     cluster.command("revoke revoked").succeeds();
 
@@ -148,48 +95,73 @@ fn neither_a_revoked_host_nor_a_neighbour_learns_where_a_tenant_has_data() {
     cluster.start(&[]).unwrap();
     cluster.wait_ok();
 
-    for (member, (key, credentials)) in spies.iter().enumerate() {
-        assert_eq!(spy(key, credentials, member, victim), [0; 0]);
+    // No new record changes a refusal from here on.
+    cluster.kill("gateway-0").unwrap();
+    let newest = &manager.find(VOLUME).unwrap().credentials;
+    cluster.kill("manager").unwrap();
+
+    let steward = load_key(&cluster.manager().key_file).unwrap();
+    for ((key, own), member) in spies.iter().zip(&first_group(victim).members) {
+        let spy = Caller::new(key, &member.endpoint, newest, grant_of(own));
+        assert_learns_nothing(spy, victim);
+
+        let mut control = Caller::new(&steward, &member.endpoint, newest, None);
+        let is_served = |guess| matches!(control.ask(guess, Default::default()), Some(Ok(_)));
+        assert!(guesses(victim).any(is_served), "no guess was right");
     }
 }
 
-/// A manager that is forced on without any server cannot know that the key is revoked.
+/// A manager that is forced on without any server cannot know that the key is revoked. The thief uses
+/// whatever that manager gives it, and its old grant.
 fn use_a_grant_from_a_forced_manager(access: Access) {
     let cluster = TestCluster::up("--code 4+2 --servers 6 --size 64M");
     cluster.command("volume create v --size 4M").succeeds();
-    let [(stolen, old), (other, _)] = ["stolen", "other"].map(|name| {
+    let [stolen, _] = ["stolen", "other"].map(|name| {
         let host = cluster.add_client(name).unwrap();
         (cluster.admin().unwrap().attach("v", name, access, false)).unwrap();
-        let opened = host.client().unwrap().open("v").unwrap();
-        (host, opened)
+        host
     });
-    // This moves the fence, so the back-up owes the stolen host a new grant. The opening waits until
-    // the new generation is closed.
-    cluster.command("volume detach v --node other").succeeds();
-    (cluster.admin().unwrap().attach("v", "other", access, false)).unwrap();
-    other.client().unwrap().open("v").unwrap();
-    manager(&cluster, "backup").succeeds();
+    let (key, old) = (
+        load_key(&stolen.key_file).unwrap(),
+        open(&mut stolen.client().unwrap(), "v"),
+    );
+    let rights = |member: usize, credentials: &Credentials| {
+        let to = &first_group(&old).members[member].endpoint;
+        rights_at(&key, grant_of(credentials), credentials, to)
+    };
+    assert_eq!(rights(0, &old), (true, access.may_write()));
+    let attachment = stolen.client().unwrap().find("v").unwrap().attachment;
+    let with_the_backup = |verb: &str| {
+        let mut command = stonework(&format!("manager {verb} --config"));
+        command
+            .args([cluster.manager().config, cluster.path("backup")])
+            .succeeds();
+    };
+    with_the_backup("backup");
     cluster.command("revoke stolen").succeeds();
     cluster.wait_ok();
 
     cluster.down().unwrap();
-    lose_the_manager(&cluster);
-    manager(&cluster, "restore").succeeds();
+    std::fs::remove_dir_all(cluster.data_dir("manager")).unwrap();
+    with_the_backup("restore");
     cluster.start(&["manager"]).unwrap();
     let mut force = cluster.command("manager resume --force --wait 0 --manager-key");
     force.arg(cluster.manager().key_file).succeeds();
-    let renewed = stolen.client().unwrap().refresh(&old).unwrap().credentials;
-    assert!(renewed.grant.id > old.credentials.grant.id);
+    let renewed =
+        (stolen.client().unwrap()).petition(attachment.id, attachment.volume, Petition::Refresh);
+    let renewed = renewed.unwrap_or_else(|_| old.clone());
 
     // The servers have only their own disks to go by.
     cluster.kill("manager").unwrap();
     let servers = cluster.servers();
     let names: Vec<_> = servers.iter().map(|it| it.name.as_str()).collect();
     cluster.start(&names).unwrap();
-    let key = load_key(&stolen.key_file).unwrap();
     let is_refused = |&member: &usize| {
-        let (_, response) = authorize(&key, &renewed, member);
-        matches!(response.body, ResponseBody::Refused(Refusal::Revoked(_)))
+        // The fence alone would void these grants, but not one that another manager might sign.
+        let to = &first_group(&old).members[member].endpoint;
+        let mut thief = Caller::new(&key, to, &renewed, grant_of(&renewed));
+        thief.ask(Body::Show, Default::default()) == Some(Err(Refusal::Revoked))
+            && [&old, &renewed].map(|it| rights(member, it)) == [(false, false); 2]
     };
     // A revocation is confirmed once 3f+1 members have it.
     assert!((0..6).filter(is_refused).count() >= 4);
@@ -241,16 +213,14 @@ fn a_flood_of_throw_away_keys_is_cut_off_and_keeps_no_gateway_out() {
         },
         &NodeKey::from_seed([9; 32]),
     );
-    let forgery = frame(
-        1,
-        group,
+    let mut forger = Caller::new(
+        &NodeKey::from_seed([9; 32]),
+        &group.members[0].endpoint,
+        &credentials,
         None,
-        RequestBody::Authorize(Box::new(AuthRecords {
-            group: forged,
-            volume: None,
-            grant: None,
-        })),
     );
+    forger.shown.groups = vec![forged];
+    let forgery = forger.frame(1, Body::Show, Default::default());
 
     // Three servers of six are flooded, each by three times as many links as it lets in.
     let (is_over, links, most_answers) = (
@@ -306,7 +276,10 @@ fn strangers_cannot_bury_an_accusation() {
     // brings.
     for pair in credentials.groups[0].members.chunks(2) {
         for key in (0..86).map(|_| NodeKey::from_seed(rand::random())) {
-            for mut link in pair.iter().map(|shard| dial(&shard.endpoint, &key)) {
+            for mut link in pair
+                .iter()
+                .map(|shard| Caller::new(&key, &shard.endpoint, &credentials, None).link)
+            {
                 link.send(b"junk").unwrap();
                 assert!(link.receive(MAX_MESSAGE_BYTES).is_err());
             }

@@ -194,7 +194,16 @@ fn a_restore_does_not_make_a_spent_token_good_again() {
         .arg(&config)
         .succeeds();
     site.start("manager");
-    eventually("the manager resumes", || site.admin().resume(false).is_ok());
+    eventually(
+        "the manager asks for its key, since no server can tell who is revoked",
+        || {
+            let refusal = site.admin().resume(false).unwrap_err();
+            refusal.to_string().contains("--manager-key")
+        },
+    );
+    site.command("manager resume --manager-key")
+        .arg(site.path("first/manager.key"))
+        .succeeds();
     site.join("b", &token).fails_with(SPENT);
 }
 

@@ -2,11 +2,11 @@
 //! servers.
 
 use stonework_control::{HeartbeatReport, Purpose, RefusalKind, Role};
-use stonework_map::{Credentials, NodeKey};
-use stonework_protocol::{Incarnation, IncarnationNotice};
+use stonework_map::{Credentials, Group, NodeKey, Verified};
+use stonework_wire::Body;
 
+use crate::harness::caller::{Caller, first_group, grant_of, open, rights_at};
 use crate::harness::{Load, MIB, Region, Run, Site, TIMEOUT, connect, eventually};
-use crate::trust::{first_group, rights_at, send_notice, show_groups};
 
 /// A library client with `volume` attached, and what it was given when it opened that.
 fn tenant(site: &Site, name: &str, volume: &str, mode: &str) -> (NodeKey, Credentials) {
@@ -17,20 +17,20 @@ fn tenant(site: &Site, name: &str, volume: &str, mode: &str) -> (NodeKey, Creden
     ))
     .succeeds();
     let key = site.key(&format!("app/clients/{name}"));
-    let credentials = site.client(&key).open(volume).unwrap().credentials;
+    let credentials = open(&mut site.client(&key), volume);
     (key, credentials)
 }
 
 /// How many members of the first group let `key` read, and how many let it write, with the records
 /// of `credentials`.
 fn members_that_serve(key: &NodeKey, credentials: &Credentials, as_client: bool) -> (usize, usize) {
-    let grant = as_client.then(|| credentials.grant.signed().clone());
+    let grant = grant_of(credentials).filter(|_| as_client);
     let others = first_group(credentials)
         .members
         .iter()
         .filter(|shard| shard.endpoint.key != key.public());
     let granted: Vec<_> = others
-        .map(|shard| rights_at(key, credentials, grant.clone(), credentials, shard))
+        .map(|shard| rights_at(key, grant.clone(), credentials, &shard.endpoint))
         .collect();
     (
         granted.iter().filter(|it| it.0).count(),
@@ -47,7 +47,7 @@ fn assert_unknown_to_the_manager(site: &Site, key: &NodeKey) {
     };
     for error in [
         client.status().unwrap_err(),
-        client.open("vol0").unwrap_err(),
+        client.find("vol0").unwrap_err(),
         client.heartbeat(report).unwrap_err(),
     ] {
         assert!(
@@ -83,21 +83,28 @@ fn a_revoked_server_loses_its_shards_at_once_and_is_replaced_when_there_is_an_he
     // It keeps running, and nobody can take its place yet.
     site.command(&format!("revoke {name}")).succeeds();
     assert_unknown_to_the_manager(&site, &stolen);
-    let mut after = site.client(&reader).open("vol0").unwrap().credentials;
+    let mut after = open(&mut site.client(&reader), "vol0");
     eventually("no peer serves the old key", || {
         members_that_serve(&stolen, &before, false) == (0, 0)
     });
-    assert!(after.groups.iter().all(|group| {
-        group
-            .shards()
-            .all(|shard| shard.endpoint.key != stolen.public())
-    }));
+    let is_member = |group: &Verified<Group>| group.position_of(&stolen.public()).is_some();
+    assert!(!after.groups.iter().any(is_member));
     let revoked = first_group(&after).members[0].endpoint.key;
     let mut peers = first_group(&after)
         .members
         .iter()
         .filter(|shard| shard.endpoint.key != revoked);
-    assert!(peers.all(|shard| rights_at(&stolen, &after, None, &after, shard) == (false, false)));
+    assert!(peers.all(|shard| rights_at(&stolen, None, &after, &shard.endpoint) == (false, false)));
+    eventually("no record names the old key", || {
+        let groups = site
+            .client(&reader)
+            .find("vol0")
+            .unwrap()
+            .credentials
+            .groups;
+        let mut sources = groups.iter().flat_map(|group| group.sources());
+        sources.all(|(_, seat)| seat.endpoint.key != stolen.public())
+    });
     assert!(
         site.command("status")
             .succeeds()
@@ -121,7 +128,7 @@ fn a_revoked_server_loses_its_shards_at_once_and_is_replaced_when_there_is_an_he
             .all(|server| server.name != name)
     });
     site.wait_ok();
-    after = site.client(&reader).open("vol0").unwrap().credentials;
+    after = open(&mut site.client(&reader), "vol0");
     assert_eq!(members_that_serve(&stolen, &after, false), (0, 0));
     load.finish();
 }
@@ -144,17 +151,8 @@ fn every_server_changes_its_key_under_load_and_keeps_its_data() {
         .succeeds();
         let (stolen, before) = (
             site.key(&format!("store/servers/{name}")),
-            site.client(&reader).open("vol0").unwrap().credentials,
+            open(&mut site.client(&reader), "vol0"),
         );
-        if index == 0 {
-            // The worst that a thief can leave behind: with this on record, the old key could never
-            // start again.
-            send_notice(
-                &stolen,
-                &before,
-                IncarnationNotice::new(&stolen, first_group(&before).id, Incarnation(u32::MAX - 1)),
-            );
-        }
         let token = site.token(&format!("new-key {name}"));
         (0..2).for_each(|_| drop(site.join("store", &token).succeeds()));
         // The old process hears of the new epoch, and must not take that for an order to empty its
@@ -164,21 +162,19 @@ fn every_server_changes_its_key_under_load_and_keeps_its_data() {
             .iter()
             .find(|shard| shard.endpoint.key == stolen.public())
             .unwrap();
-        show_groups(
-            &reader,
-            &site.client(&reader).open("vol0").unwrap().credentials,
-            old_shard,
-        );
+        let news = open(&mut site.client(&reader), "vol0");
+        let mut caller = Caller::new(&reader, &old_shard.endpoint, &news, None);
+        assert!(caller.ask(Body::Show, Default::default()).is_some());
         load.await_progress();
         site.stop(&name);
         site.start(&name);
         site.wait_ok();
         assert_unknown_to_the_manager(&site, &stolen);
-        let after = site.client(&reader).open("vol0").unwrap().credentials;
+        let after = open(&mut site.client(&reader), "vol0");
         let mut members = first_group(&after).members.iter();
         assert!(members.all(|shard| {
             [&before, &after].iter().all(|credentials| {
-                rights_at(&stolen, credentials, None, credentials, shard) == (false, false)
+                rights_at(&stolen, None, credentials, &shard.endpoint) == (false, false)
             })
         }));
     }
@@ -205,6 +201,11 @@ fn a_gateway_or_a_client_keeps_its_volumes_under_a_new_key_and_loses_them_when_r
     ] {
         site.command(&format!("volume create {name} --size 8M"))
             .succeeds();
+        if mode == "shared" {
+            site.join("app", &site.token("client partner")).succeeds();
+            site.command("volume attach joint --node partner --mode shared")
+                .succeeds();
+        }
         let (mut stolen, mut credentials) = tenant(&site, name, name, mode);
         eventually("it is served", || {
             members_that_serve(&stolen, &credentials, true) == (6, writes)
@@ -217,7 +218,7 @@ fn a_gateway_or_a_client_keeps_its_volumes_under_a_new_key_and_loses_them_when_r
         assert_unknown_to_the_manager(&site, &stolen);
 
         stolen = site.key(&format!("app/clients/{name}"));
-        credentials = site.client(&stolen).open(name).unwrap().credentials;
+        credentials = open(&mut site.client(&stolen), name);
         eventually("the new key is served", || {
             members_that_serve(&stolen, &credentials, true) == (6, writes)
         });

@@ -10,11 +10,12 @@ use std::time::Duration;
 use stonework_control::message::{
     self, AdminRequest, NodeRequest, PROTOCOL, Reply, Request, Response,
 };
-use stonework_control::{NodeConfig, OpenAttachment, load_key};
+use stonework_control::{NodeConfig, load_key};
 use stonework_dev::Signal;
-use stonework_map::Access;
+use stonework_map::{Access, Credentials, Incarnation, Petition};
 use stonework_net::Connection;
 
+use crate::backups::open;
 use crate::harness::{
     Load, MANAGERS, MEMBERS, MIB, Region, Run, TIMEOUT, TestCluster, eventually, stonework, tool,
 };
@@ -131,23 +132,17 @@ impl Ledger {
         );
     }
 
-    /// Every exclusive open must get a generation of its own, so each also counts as a thing of its
-    /// own.
-    fn note_open(&self, OpenAttachment { credentials, .. }: &OpenAttachment) {
-        self.note(
-            format!("generation {}", credentials.grant.generation),
-            (&credentials.grant, rand::random::<u64>()),
-        );
-        self.note(
-            format!("grant {}", credentials.grant.id),
-            &credentials.grant,
-        );
-        self.note(
-            format!("revision {}", credentials.volume.revision),
-            &credentials.volume,
-        );
+    fn note_open(&self, credentials: &Credentials) {
+        let volume = &credentials.volume;
+        if let Some(user) = volume.user {
+            self.note(format!("generation {}", volume.generation), user);
+        }
+        self.note(format!("revision {}", volume.revision), volume);
         for group in &credentials.groups {
-            self.note(format!("revision {}", group.revision), group);
+            self.note(
+                format!("revision {} of group {}", group.revision, group.id),
+                group,
+            );
             let members: Vec<_> = group
                 .members
                 .iter()
@@ -214,8 +209,7 @@ fn no_two_managers_let_out_different_records_under_one_number() {
             let (ledger, stop) = (&ledger, &stop);
             scope.spawn(move || {
                 while !stop.load(SeqCst) {
-                    manager
-                        .open("v")
+                    open(&mut manager, "v")
                         .iter()
                         .for_each(|opened| ledger.note_open(opened));
                     std::thread::sleep(Duration::from_millis(10));
@@ -231,6 +225,7 @@ fn no_two_managers_let_out_different_records_under_one_number() {
             // The paused leader will wake to find requests waiting, which its successor has long
             // overtaken.
             let old = cluster.manager_that_leads();
+            let found = cluster.client_of(old, &client).find("v").unwrap();
             let mut links = [dial(&cluster, old, &client), dial(&cluster, old, &client)];
             cluster.signal(old, Signal::STOP).unwrap();
             let watch = NodeRequest::Watch {
@@ -240,9 +235,13 @@ fn no_two_managers_let_out_different_records_under_one_number() {
                 wait_ms: 0,
             };
             for (link, request) in links.iter_mut().zip([
-                NodeRequest::Open {
-                    volume: "v".into(),
-                    seen_revision: u64::MAX,
+                NodeRequest::Petition {
+                    attachment: found.attachment.id,
+                    volume: found.attachment.volume,
+                    petition: Petition::Open {
+                        incarnation: Incarnation(rand::random()),
+                        after: found.credentials.volume.generation,
+                    },
                 },
                 watch,
             ]) {
@@ -253,7 +252,7 @@ fn no_two_managers_let_out_different_records_under_one_number() {
             await_opens();
             cluster.signal(old, Signal::CONT).unwrap();
             let late = links.each_mut().map(answer);
-            if let Some(Reply::OpenAttachment(opened)) = late[0].clone() {
+            if let Some(Reply::Credentials(opened)) = late[0].clone() {
                 ledger.note_open(&opened.verify(&client.manager.key).unwrap());
             }
             assert_eq!(late, [None, None], "a fenced manager has answered");
@@ -348,7 +347,7 @@ fn managers_notice_that_etcd_has_gone_back_in_time_and_a_back_up_restores_into_i
     load.finish();
 }
 
-/// N750: if there were two, a command that died between them would leave the key good.
+/// If there were two, a command that died between them would leave the key good.
 #[test]
 fn a_host_is_removed_and_revoked_in_one_change() {
     let cluster = TestCluster::on_etcd(FLAGS);
@@ -369,7 +368,9 @@ fn a_host_is_removed_and_revoked_in_one_change() {
     let before = count_changes();
     cluster.command("node remove leaver").succeeds();
     let changes = count_changes() - before;
-    cluster.command("node remove leaver").fails_with("leaver");
+    let again = cluster.command("node remove leaver").output().unwrap();
+    assert_eq!(again.status.code(), Some(3), "it is done already");
+    assert!(String::from_utf8_lossy(&again.stderr).contains("leaver"));
     cluster.command(&add).fails_with("revoked");
     assert_eq!(changes, 1, "the removal and the revocation are two changes");
 }

@@ -5,6 +5,7 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use stonework_client::{Access, Node, Reply, Request, Runtime, Volume};
 use stonework_control::{
@@ -14,8 +15,8 @@ use stonework_dev::{Signal, VOLUME};
 use stonework_map::ServerId;
 
 use crate::harness::{Load, MIB, Region, Run, TIMEOUT, TestCluster, eventually};
+use crate::seeing::{gateway_metric, metric};
 
-/// One extent in each of the volume's eight groups.
 const DATA_BYTES: u64 = 32 * MIB;
 
 /// A cluster with data at rest, and a guest at work beside it.
@@ -35,6 +36,35 @@ impl Busy {
             resting,
             cluster,
         }
+    }
+
+    /// Demands progress after the manager has been killed amid a drain.
+    ///
+    /// A drain or a restart makes the holder change logs, and if that commit is on its way when the
+    /// manager dies, the guest waits for another (P43). Only that wait is excused. The next manager
+    /// must end the change, and is then killed in turn, so progress without one is always seen.
+    fn await_progress_without_manager(&self) {
+        let Self { load, cluster, .. } = self;
+        let new_logs = || gateway_metric(cluster, "gateway_new_logs_total");
+        let is_stuck_between_logs = || {
+            gateway_metric(cluster, "gateway_oldest_request_seconds") > 5.0
+                && gateway_metric(cluster, "gateway_volumes_changing_logs") == 1.0
+        };
+
+        // Each of the test's two restarts of a server may call for a change.
+        for _ in 0..2 {
+            let before = new_logs();
+            if load.await_progress_unless(is_stuck_between_logs) {
+                return;
+            }
+            println!("the manager died amid a change of logs");
+            cluster.start(&["manager"]).unwrap();
+            eventually("the holder has its new log", || new_logs() > before);
+            load.await_progress();
+            assert!(!status(cluster).moves.is_empty());
+            cluster.kill("manager").unwrap();
+        }
+        load.await_progress();
     }
 
     /// Checks every byte, with the slack used up: only if every member holds its fragments can any
@@ -233,6 +263,10 @@ fn every_original_server_is_drained_and_removed_and_a_client_with_the_old_map_fi
     assert_eq!(shards(&busy.cluster), [8; 6]);
     sleeper.asks_the_manager_when_no_server_answers();
     sleeper.finds_its_way(&busy.cluster);
+    // Beside another host's reader, the gateway may wait while 2f servers are down.
+    busy.cluster
+        .command("volume detach vol0 --node sleeper")
+        .succeeds();
     busy.finish(&["server-6", "server-9"]);
 }
 
@@ -376,7 +410,10 @@ fn a_drain_outlives_the_death_of_the_manager_the_newcomer_and_the_leaver() {
         });
         assert!(!status(cluster).moves.is_empty());
         cluster.kill(name).unwrap();
-        busy.load.await_progress();
+        match name {
+            "manager" => busy.await_progress_without_manager(),
+            _ => busy.load.await_progress(),
+        }
         cluster.start(&[name]).unwrap();
         eventually("all are back", || {
             servers(cluster).iter().all(|server| server.up)
@@ -390,6 +427,47 @@ fn a_drain_outlives_the_death_of_the_manager_the_newcomer_and_the_leaver() {
     assert_eq!(shards(cluster), [0, 8, 8, 8, 8, 8, 8]);
     cluster.kill("server-0").unwrap();
     busy.finish(&["server-1", "server-2"]);
+}
+
+#[test]
+fn a_server_that_restarts_keeps_to_the_throttle_while_the_manager_is_slow() {
+    let cluster = TestCluster::up("--servers 6 --size 64M");
+    Region::filled(&mut cluster.disk(), 0..2 * DATA_BYTES);
+    cluster.command("throttle 4K").succeeds();
+    let server = &cluster.servers()[0];
+    let start = || {
+        cluster.start(&[&server.name]).unwrap();
+        eventually("it serves metrics", || {
+            TcpStream::connect(server.metrics).is_ok()
+        });
+    };
+
+    cluster.kill(&server.name).unwrap();
+    std::fs::remove_dir_all(cluster.data_dir(&server.name)).unwrap();
+    start();
+    eventually("it knows that it lacks 8 MiB", || {
+        metric(server, "server_lacking_parts") >= 128.0
+    });
+
+    cluster.stop(&server.name).unwrap();
+    cluster.signal("manager", Signal::STOP).unwrap();
+    start();
+    std::thread::sleep(Duration::from_secs(1));
+    cluster.signal("manager", Signal::CONT).unwrap();
+
+    let rebuilt_bytes = || metric(server, "server_rebuilt_bytes_total") as u64;
+    eventually("it is rebuilding again", || rebuilt_bytes() > 0);
+    if server.log_tail(100).contains("serving without the manager") {
+        // The machine is so busy that the server's call has timed out, which is the next case.
+        return;
+    }
+    // The throttle lets the first segment's column through at once, and that has up to a mebibyte.
+    assert!(rebuilt_bytes() < 4 * MIB);
+
+    cluster.stop(&server.name).unwrap();
+    cluster.kill("manager").unwrap();
+    start();
+    eventually("it rebuilds without a manager", || rebuilt_bytes() > 0);
 }
 
 #[test]
@@ -419,14 +497,20 @@ fn a_new_server_takes_its_share() {
     ] {
         let mut busy = Busy::new(flags);
         let added = busy.cluster.add_server().unwrap().name;
+        // Shares follow capacity, and the servers divide one file system between them.
+        eventually("the others have made room for it", || {
+            let free = Vec::from_iter(servers(&busy.cluster).iter().map(|it| it.free_bytes));
+            free.iter()
+                .all(|bytes| bytes.abs_diff(free[0]) < free[0] / 50)
+        });
+        // The health is `ok` between two moves too, so it does not say that the last has been made.
+        let are_even = |shards: &[u32]| shards.iter().all(|it| shards_after.contains(it));
+        eventually("every server has its share", || {
+            are_even(&shards(&busy.cluster))
+        });
         busy.cluster.wait_ok();
-        assert!(
-            shards(&busy.cluster)
-                .iter()
-                .all(|shards| shards_after.contains(shards)),
-            "{:?}",
-            shards(&busy.cluster)
-        );
+        let shards = shards(&busy.cluster);
+        assert!(are_even(&shards), "{shards:?}");
         assert!(server(&busy.cluster, &added).rebuilt_bytes >= DATA_BYTES / 8);
         busy.finish(&["server-0", "server-1"]);
     }
@@ -505,16 +589,19 @@ fn a_drain_ends_without_force_beside_a_member_that_reports_but_serves_nobody_and
         cluster.manager_address().unwrap(),
     );
     let usage = Usage {
-        data_capacity_bytes: u64::MAX,
+        free_bytes: u64::MAX,
+        slots: u64::MAX,
+        row_bytes: u64::MAX,
         ..Usage::default()
     };
-    let mut report = HeartbeatReport {
+    let report = HeartbeatReport {
         address: liar.address.to_string(),
         usage,
         ..HeartbeatReport::default()
     };
-    let mut lie = || report.cursor = manager.heartbeat(report.clone()).unwrap().cursor;
-    lie();
+    let mut lie = || manager.heartbeat(report.clone());
+    // The manager takes no restart just after a change of the server's capacity.
+    eventually("the manager hears the liar", || lie().is_ok());
 
     cluster
         .admin()
@@ -522,10 +609,48 @@ fn a_drain_ends_without_force_beside_a_member_that_reports_but_serves_nobody_and
         .drain_server("server-0", true)
         .unwrap();
     eventually("the drain has ended", || {
-        lie();
+        lie().unwrap();
         server(cluster, "server-0").state == ServerState::Drained
     });
 
     cluster.start(&["server-1"]).unwrap();
     busy.finish(&["server-0", "server-2", "server-3"]);
+}
+
+#[test]
+fn nothing_is_lost_when_2f_servers_are_gone_for_good_and_the_gateway_has_died() {
+    for (flags, lost) in [("--servers 6", 2), ("--servers 12 --code 8+4", 4)] {
+        let mut cluster = TestCluster::up(&format!("{flags} --size 64M"));
+        cluster
+            .command("volume attach vol0 --node gateway-0 --force")
+            .succeeds();
+        let mut region = Region::filled(&mut cluster.disk(), 0..DATA_BYTES);
+        cluster.wait_ok();
+        cluster.disk().write(DATA_BYTES, &[7; 4096]).unwrap();
+
+        let names = Vec::from_iter((0..2 * lost).map(|index| format!("server-{index}")));
+        cluster.kill("gateway-0").unwrap();
+        names[..lost]
+            .iter()
+            .for_each(|name| cluster.kill(name).unwrap());
+        cluster.start(&["gateway-0"]).unwrap();
+        for name in &names[..lost] {
+            cluster.add_server().unwrap();
+            let output = cluster
+                .command(&format!("server remove {name} --force"))
+                .succeeds();
+            assert!(
+                output.contains("safe only if none of the others lies"),
+                "{output}"
+            );
+        }
+        cluster.wait_ok();
+        assert_eq!(cluster.disk().read(DATA_BYTES, 4096).unwrap(), [7; 4096]);
+
+        cluster.wait_ok();
+        names[lost..]
+            .iter()
+            .for_each(|name| cluster.kill(name).unwrap());
+        region.check(&mut cluster.disk());
+    }
 }

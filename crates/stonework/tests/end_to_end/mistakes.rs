@@ -9,7 +9,7 @@ use stonework_control::{load_key, message};
 use stonework_dev::Role;
 use stonework_map::NodeKey;
 use stonework_net::Connection;
-use stonework_protocol::wire::PROTOCOL_NAME;
+use stonework_wire::PROTOCOL_NAME;
 
 use crate::harness::{Load, MIB, Region, Run, TIMEOUT, TestCluster, stonework};
 

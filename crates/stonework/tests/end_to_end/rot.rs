@@ -175,12 +175,12 @@ fn writes_that_a_disk_acknowledged_and_dropped_are_repaired() {
     check_that_every_server_is_whole(&cluster, &mut [region]);
 }
 
-/// N1061. Every slot of the old file is three write-backs behind, and no read has found that out.
+/// The journal is new, the slots are three overwrites behind, and no read has found that out.
 #[test]
-fn a_server_with_an_old_file_of_cells_catches_up_before_it_is_in_sync() {
+fn a_server_with_an_old_file_of_slots_catches_up_before_it_is_in_sync() {
     let cluster = TestCluster::up("--servers 6 --size 64M");
-    let (cells, earlier) = (
-        cluster.data_dir("server-0").join("cells-9"),
+    let (slots, earlier) = (
+        cluster.data_dir("server-0").join("slots-0"),
         cluster.path("earlier"),
     );
     let mut disk = cluster.disk();
@@ -193,13 +193,12 @@ fn a_server_with_an_old_file_of_cells_catches_up_before_it_is_in_sync() {
         cluster.wait_ok();
     };
 
-    // Each stop is a write-back. The start after the last one saves the extent's summary.
-    restart(&|| _ = fs::copy(&cells, &earlier).unwrap());
+    restart(&|| _ = fs::copy(&slots, &earlier).unwrap());
     for _ in 0..3 {
         region.fill(&mut disk);
         restart(&|| {});
     }
-    restart(&|| _ = fs::copy(&earlier, &cells).unwrap());
+    restart(&|| _ = fs::copy(&earlier, &slots).unwrap());
 
     // A read now needs its fragments, and too few servers are left to rebuild them.
     for name in ["server-4", "server-5"] {

@@ -44,8 +44,12 @@ fn sum(metrics: &str, start: &str) -> f64 {
         .sum()
 }
 
+pub fn metric(node: &Node, start: &str) -> f64 {
+    sum(&scrape(node), start)
+}
+
 pub fn gateway_metric(cluster: &TestCluster, start: &str) -> f64 {
-    sum(&scrape(&cluster.gateways()[0]), start)
+    metric(&cluster.gateways()[0], start)
 }
 
 fn metric_names(text: &str) -> BTreeSet<&str> {

@@ -3,12 +3,37 @@
 use stonework_dev::Shape;
 
 use crate::harness::{MIB, Region, Run, TestCluster, eventually};
-use crate::volumes::bytes_on_disk;
+use crate::volumes::{bytes_on_disk, bytes_under};
 
 fn space_comes_back(release: impl FnOnce(&TestCluster, &mut Region)) {
     const DATA_BYTES: u64 = 512 * MIB;
-    let cluster = TestCluster::up("--servers 6 --size 1G --block-size 64K");
-    let empty = bytes_on_disk(&cluster);
+    let shape = Shape {
+        servers: Some(6),
+        size: "1G".parse().ok(),
+        block_size: "64K".parse().ok(),
+        ..Shape::default()
+    };
+    // Without a capacity, the journals follow the file system's free space. This one is never scarce.
+    let cluster = TestCluster::with_servers_configured(
+        shape,
+        &format!("store.capacity_bytes = {}", 4096 * MIB),
+    );
+
+    // The servers allocate the empty volume's log and its quota ahead. Only the log may stay.
+    let journals_bytes = || {
+        let journal = |it: &stonework_dev::Node| cluster.data_dir(&it.name).join("journal");
+        (cluster.servers().iter())
+            .map(|it| bytes_under(&journal(it)))
+            .sum::<u64>()
+    };
+    let mut empty = 0;
+    cluster.disk().read(0, 512).unwrap();
+    eventually("the log is allocated", || {
+        cluster.wait_ok();
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        std::mem::replace(&mut empty, journals_bytes()) == empty
+    });
+
     let mut region = Region::filled(&mut cluster.disk(), 0..DATA_BYTES);
     assert!(bytes_on_disk(&cluster) > DATA_BYTES * 5 / 4);
     release(&cluster, &mut region);
@@ -92,8 +117,9 @@ fn a_full_disk_refuses_writes_serves_the_rest_and_recovers() {
 #[test]
 fn overwriting_a_nearly_full_cluster_slows_the_writer_and_never_fails() {
     const CAPACITY_BYTES: u64 = 64 * MIB;
-    // Each server holds a quarter of the data, which then fills 85% of its capacity.
-    const DATA_MIB: u64 = 4 * 54;
+    // Each server holds a quarter of the data, which then fills 72% of its capacity. Beside the
+    // proofs and the journal, that leaves the cleaner a fifth.
+    const DATA_MIB: u64 = 4 * 46;
     let shape = Shape {
         servers: Some(6),
         block_size: "64K".parse().ok(),

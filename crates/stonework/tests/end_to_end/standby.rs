@@ -4,9 +4,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use stonework_dev::{Signal, VOLUME};
-use stonework_map::{Access, Generation};
+use stonework_map::Access;
 
-use crate::harness::{Disk, MIB, Region, Run, TestCluster, connect, eventually, tool};
+use crate::harness::{Disk, Load, MIB, Region, Run, TestCluster, connect, eventually, tool};
+use crate::seeing::gateway_metric;
 
 /// A cluster whose volume is held by the first of three gateways.
 fn cluster() -> (TestCluster, Disk) {
@@ -31,13 +32,16 @@ fn open(cluster: &TestCluster, gateway: usize) -> std::io::Result<Disk> {
     connect(cluster.gateways()[gateway].address, VOLUME)
 }
 
-fn generation(cluster: &TestCluster) -> Generation {
-    cluster
-        .admin()
-        .unwrap()
-        .show_volume(VOLUME)
-        .unwrap()
-        .generation
+/// Whether a write at the first gateway takes the two rounds of shared mode.
+fn writes_as_a_sharer(cluster: &TestCluster, holder: &mut Disk) -> bool {
+    let counts = || {
+        ["gateway_shared_entries_total", "gateway_entries_total"]
+            .map(|name| gateway_metric(cluster, name))
+    };
+    let before = counts();
+    holder.write(2 * MIB, &[1; 4096]).unwrap();
+    eventually("the write is counted", || counts() != before);
+    counts()[0] > before[0]
 }
 
 fn holders(cluster: &TestCluster) -> Vec<(String, Access)> {
@@ -56,7 +60,7 @@ fn holders(cluster: &TestCluster) -> Vec<(String, Access)> {
 #[test]
 fn a_standby_sees_every_write_and_disturbs_nobody_until_it_writes() {
     let (cluster, mut holder) = cluster();
-    let (before, mut standby) = (generation(&cluster), stand_by(&cluster, 1));
+    let mut standby = stand_by(&cluster, 1);
     assert!(!standby.export().read_only && standby.export().minimum_block_bytes == 1);
     assert!(
         cluster
@@ -94,7 +98,31 @@ fn a_standby_sees_every_write_and_disturbs_nobody_until_it_writes() {
     assert!(standby.write(0, &[1; 512]).is_err());
     region.check(&mut holder);
     region.fill(&mut holder);
-    assert_eq!(generation(&cluster), before);
+}
+
+#[test]
+fn a_standby_slows_the_holder_only_while_it_is_read() {
+    let (cluster, mut holder) = cluster();
+    let load = Load::start(&cluster, 4 * MIB..20 * MIB);
+    let mut standby = stand_by(&cluster, 1);
+    load.await_progress();
+    assert_eq!(
+        gateway_metric(&cluster, "gateway_shared_entries_total"),
+        0.0
+    );
+
+    for byte in 1..=2 {
+        holder.write(0, &[byte; 512]).unwrap();
+        assert_eq!(standby.read(0, 512).unwrap(), [byte; 512]);
+        eventually("the holder shares the volume", || {
+            standby.read(0, 512).unwrap();
+            writes_as_a_sharer(&cluster, &mut holder)
+        });
+        eventually("the holder is alone again", || {
+            !writes_as_a_sharer(&cluster, &mut holder)
+        });
+    }
+    load.finish();
 }
 
 #[test]
@@ -102,8 +130,15 @@ fn the_first_write_waits_for_the_manager_and_fences_the_holder_for_good() {
     let (cluster, mut holder) = cluster();
     let mut standby = stand_by(&cluster, 1);
     let mut reader = open(&cluster, 1).unwrap();
-    cluster.kill("manager").unwrap();
+    reader.read(0, 512).unwrap();
+    holder.read(0, 512).unwrap();
     std::thread::scope(|scope| {
+        // Only a standby that is being read does without the manager.
+        let kill = scope.spawn(|| cluster.kill("manager").unwrap());
+        while !kill.is_finished() {
+            reader.read(0, 512).unwrap();
+        }
+
         let write = scope.spawn(|| standby.write(100, b"second"));
         std::thread::sleep(Duration::from_secs(1));
         assert!(!write.is_finished());
@@ -129,6 +164,23 @@ fn the_first_write_waits_for_the_manager_and_fences_the_holder_for_good() {
     back.trim(0, 100).unwrap();
     assert!(standby.write(0, &[9; 512]).is_err());
     assert_eq!(back.read(98, 10).unwrap(), b"\0\0second\x07\x07");
+}
+
+/// Only a manager takes a volume out of sole mode.
+#[test]
+fn a_standbys_first_read_only_pauses_while_no_manager_runs_and_the_holder_goes_on() {
+    let (cluster, mut holder) = cluster();
+    let mut standby = stand_by(&cluster, 1);
+    holder.write(0, &[7; 4096]).unwrap();
+    cluster.kill("manager").unwrap();
+
+    std::thread::scope(|scope| {
+        let read = scope.spawn(|| standby.read(0, 4096));
+        std::thread::sleep(Duration::from_secs(1));
+        Region::filled(&mut holder, MIB..2 * MIB).check(&mut holder);
+        cluster.start(&["manager"]).unwrap();
+        assert_eq!(read.join().unwrap().unwrap(), [7; 4096]);
+    });
 }
 
 /// A hypervisor stops the guest first. This old host is cut off in the middle of its writes, which

@@ -5,7 +5,7 @@ use std::fs;
 
 use stonework_control::message::{self, Response};
 use stonework_net::Connection;
-use stonework_protocol::wire::PROTOCOL_NAME;
+use stonework_wire::PROTOCOL_NAME;
 
 use stonework_dev::Signal;
 

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use crate::harness::{MIB, Region, Run, TestCluster, connect, eventually, tool};
 
-fn bytes_under(path: &Path) -> u64 {
+pub fn bytes_under(path: &Path) -> u64 {
     let inside = fs::read_dir(path)
         .into_iter()
         .flatten()
@@ -155,7 +155,7 @@ fn limits_hold_across_connections_and_change_while_a_request_waits() {
 
     // At one byte a second, a request would wait for an hour behind any other.
     cluster
-        .command("volume limit slow --bandwidth 1")
+        .command("volume limit slow --bandwidth 1B")
         .succeeds();
     assert!(
         cluster
@@ -183,7 +183,7 @@ fn limits_hold_across_connections_and_change_while_a_request_waits() {
 }
 
 #[test]
-fn several_gateways_share_a_volume_in_whole_blocks() {
+fn several_gateways_share_a_volume_in_whole_sectors() {
     let cluster = TestCluster::up("--gateways 2 --size 64M --block-size 16K");
     let [mut first, mut second] =
         [0, 1].map(|index| connect(cluster.gateways()[index].address, "vol0").unwrap());
@@ -193,9 +193,10 @@ fn several_gateways_share_a_volume_in_whole_blocks() {
     region.fill(&mut second);
     assert_eq!(first.export().preferred_block_bytes, 16384);
     assert_eq!(
-        first.write(0, &[1; 4096]).unwrap_err().raw_os_error(),
+        first.write(0, &[1; 100]).unwrap_err().raw_os_error(),
         Some(libc::EINVAL)
     );
+    region.write(&mut second, 512..4096).unwrap();
     region.check(&mut first);
 
     cluster.command("volume create data --size 8M").succeeds();
@@ -214,17 +215,40 @@ fn several_gateways_share_a_volume_in_whole_blocks() {
 #[test]
 fn trimming_all_of_an_empty_16_tib_volume_stores_nothing() {
     const SIZE_BYTES: u64 = 16 << 40;
-    let cluster = TestCluster::up("--size 16T");
+    // Without a capacity, the journals grow and shrink with the file system's free space.
+    let shape = stonework_dev::Shape {
+        size: "16T".parse().ok(),
+        ..Default::default()
+    };
+    let cluster = TestCluster::with_servers_configured(
+        shape,
+        &format!("store.capacity_bytes = {}", 512 * MIB),
+    );
     let mut disk = cluster.disk();
     let mut last = Region::filled(&mut disk, SIZE_BYTES - MIB..SIZE_BYTES);
-    let before = bytes_on_disk(&cluster);
+    // The servers allocate the volume's quota in the background, and that could hide what they store.
+    let used_bytes = || {
+        cluster.wait_ok();
+        let servers = cluster.admin().unwrap().list_servers().unwrap();
+        servers.iter().map(|server| server.used_bytes).sum::<u64>()
+    };
+    let (mut before, mut used_before) = (0, 0);
+    eventually("the quota is allocated", || {
+        used_before = used_bytes();
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        std::mem::replace(&mut before, bytes_on_disk(&cluster)) == before
+    });
 
     for offset in (0..SIZE_BYTES - MIB).step_by(1 << 31) {
         disk.trim(offset, (SIZE_BYTES - MIB - offset).min(1 << 31) as u32)
             .unwrap();
     }
     // As little as one byte for each extent would come to more than this.
-    assert!(bytes_on_disk(&cluster) < before + 4 * MIB);
+    let after = bytes_on_disk(&cluster);
+    assert!(after < before + 4 * MIB, "from {before} to {after} bytes");
+    eventually("the log has dropped the trims", || {
+        used_bytes() < used_before + 4 * MIB
+    });
     last.check(&mut disk);
     let map = tool("nbdinfo")
         .args(["--map", "--totals", "--json", &cluster.uri()])

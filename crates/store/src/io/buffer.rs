@@ -2,6 +2,8 @@
 
 use std::ops::{Deref, DerefMut};
 
+use bytes::Bytes;
+
 /// The unit of all transfers.
 pub(crate) const PAGE_BYTES: usize = 4096;
 
@@ -36,8 +38,8 @@ impl Buffer {
         self.memory.resize(self.start + bytes, 0);
     }
 
-    pub fn pad_to_page(&mut self) {
-        self.resize(self.len().next_multiple_of(PAGE_BYTES));
+    pub fn into_bytes(self) -> Bytes {
+        Bytes::from(self.memory).slice(self.start..)
     }
 
     /// Grows the buffer by hand, because a `Vec` that grew by itself would lose its alignment.

@@ -1,92 +1,278 @@
-//! The access to the disk that all parts of the store share.
+//! The queue as futures, for all parts of the store.
 //!
-//! It counts the traffic, and sorts errors into three kinds. A failed read may lose some data. A
-//! write that finds no space is tried again. Any other failed write or sync is a *fault*, after
-//! which the contents of the disk are unknown.
+//! Work is submitted by the call, and goes on even if its future is dropped. A failed read may lose
+//! some data. A failed write or sync is a *fault*, after which the contents of the disk are unknown.
 //!
-//! **Invariant.** After a fault nothing more is written, so a later write cannot hide the loss of
-//! an earlier one.
+//! **Invariant.** After a fault nothing more is started and no future ends, so nothing is confirmed
+//! and a later write cannot hide the loss of an earlier one.
 
+use std::cell::RefCell;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
-use std::sync::Arc;
+use std::os::fd::RawFd;
+use std::sync::{Arc, mpsc};
 
-use super::buffer::Buffer;
-use super::files::{File, Files, is_out_of_space, read_salvaging};
+use futures::channel::oneshot;
+use rustc_hash::FxHashMap;
+
+use super::buffer::{Buffer, PAGE_BYTES};
+use super::files::File;
 use super::queue::Queue;
-use super::task::{Direction, Owner, Task};
+use super::task::{Direction, Done, Task, TaskId, Transfer};
 use crate::error::Fault;
-use crate::options::Usage;
+use crate::options::Traffic;
 
-pub(crate) struct Disk {
-    pub files: Arc<dyn Files>,
-    pub queue: Box<dyn Queue>,
-    pub traffic: Usage,
-    /// Once this is set, nothing more is written.
-    pub fault: Option<Fault>,
-    /// The file system has refused a write since its free space was last measured.
-    pub was_refused: bool,
+/// The most that the device is given of [`Lane::Bulk`] at once. More would only queue in front of
+/// the journal, whose sync also waits for all that the device has cached.
+const MAX_BULK_BYTES: usize = 1 << 20;
+
+/// While guests read, it is given only this much, or else this fraction of what waits. One cleaning then
+/// trickles past the reads, and yet a long queue drains at full speed.
+const MIN_BULK_BYTES: usize = 256 << 10;
+const BACKLOG_FRACTION: usize = 16;
+
+/// Guests count as reading for so many tasks after a prompt read.
+const READING_TASKS: TaskId = 256;
+
+/// How soon a transfer reaches the device.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Lane {
+    /// Ahead of all else.
+    Journal,
+    /// At once.
+    Prompt,
+    /// When the device has little other work of this lane.
+    Bulk,
 }
 
+/// A file, and an offset in it.
+pub(crate) type Place = (Arc<dyn File>, u64);
+
+/// Stands for the reads that had begun at some moment.
+#[derive(Clone, Copy)]
+pub(crate) struct ReadMark(TaskId);
+
+struct Waiter {
+    done: oneshot::Sender<Done>,
+    bulk_bytes: usize,
+}
+
+struct State {
+    queue: Box<dyn Queue>,
+    next_id: TaskId,
+    waiters: FxHashMap<TaskId, Waiter>,
+    reads: BTreeSet<TaskId>,
+    held_back: VecDeque<Transfer>,
+    held_back_bytes: usize,
+    reading_until: TaskId,
+    bulk_bytes: usize,
+    traffic: Traffic,
+    fault: Option<Fault>,
+}
+
+pub(crate) struct Disk(RefCell<State>);
+
 impl Disk {
-    pub fn new(files: Arc<dyn Files>, queue: Box<dyn Queue>) -> Self {
-        Self {
-            files,
+    pub fn new(queue: Box<dyn Queue>) -> Self {
+        Self(RefCell::new(State {
             queue,
-            traffic: Usage::default(),
+            next_id: 0,
+            waiters: FxHashMap::default(),
+            reads: BTreeSet::new(),
+            held_back: VecDeque::new(),
+            held_back_bytes: 0,
+            reading_until: 0,
+            bulk_bytes: 0,
+            traffic: Traffic::default(),
             fault: None,
-            was_refused: false,
+        }))
+    }
+
+    /// Pages that cannot be read come back as zeros, which fail every check. Also returns whether
+    /// the device has failed to read any.
+    pub fn read(
+        &self,
+        lane: Lane,
+        place: Place,
+        bytes: usize,
+    ) -> impl Future<Output = (Buffer, bool)> + use<> {
+        let done = self.transfer(lane, Direction::Read, place, Buffer::zeroed(bytes));
+        async {
+            let done = done.await;
+            (done.buffer, done.result.is_err())
         }
     }
 
-    pub fn submit(&mut self, task: Task) {
-        if self.admit(&task) {
-            self.queue.push(task);
+    pub fn write(
+        &self,
+        lane: Lane,
+        place: Place,
+        buffer: Buffer,
+    ) -> impl Future<Output = io::Result<()>> + use<> {
+        let done = self.transfer(lane, Direction::Write, place, buffer);
+        async { done.await.result }
+    }
+
+    /// Runs work that may block on another thread.
+    pub fn run<T, F>(&self, work: F) -> impl Future<Output = io::Result<T>> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> io::Result<T> + Send + 'static,
+    {
+        let state = &mut *self.0.borrow_mut();
+        let (id, done) = state.add_waiter(0);
+        let (sender, output) = mpsc::channel();
+        let work = move || work().map(|output| _ = sender.send(output));
+        if state.fault.is_none() {
+            state.queue.push(Task::Blocking(id, Box::new(work)));
+        }
+        async move {
+            done.await.result?;
+            Ok(output.try_recv().expect("the work has succeeded"))
         }
     }
 
-    /// See [`Queue::push_background`].
-    pub fn submit_background(&mut self, task: Task) {
-        if self.admit(&task) {
-            self.queue.push_background(task);
-        }
-    }
-
-    /// Counts the task's traffic, and returns whether the task may run.
-    fn admit(&mut self, task: &Task) -> bool {
-        match task {
-            Task::Transfer(read) if read.direction == Direction::Read => {
-                self.count_read(read.buffer.len())
+    fn transfer(
+        &self,
+        lane: Lane,
+        direction: Direction,
+        (file, offset): Place,
+        buffer: Buffer,
+    ) -> impl Future<Output = Done> + use<> {
+        assert!(
+            buffer.len().is_multiple_of(PAGE_BYTES) && offset.is_multiple_of(PAGE_BYTES as u64)
+        );
+        let state = &mut *self.0.borrow_mut();
+        let (id, done) = state.add_waiter(if lane == Lane::Bulk { buffer.len() } else { 0 });
+        if direction == Direction::Read {
+            if lane == Lane::Prompt {
+                state.reading_until = id + READING_TASKS;
             }
-            _ if self.fault.is_some() => return false,
-            Task::Transfer(write) => {
-                self.traffic.written_bytes += write.buffer.len() as u64;
-                self.traffic.syncs += u64::from(write.owner == Owner::Journal);
+            state.reads.insert(id);
+            state.traffic.reads += 1;
+            state.traffic.read_bytes += buffer.len() as u64;
+        } else {
+            state.traffic.writes += 1;
+            state.traffic.written_bytes += buffer.len() as u64;
+        }
+
+        let is_urgent = lane == Lane::Journal;
+        let transfer = Transfer {
+            id,
+            direction,
+            is_urgent,
+            file,
+            offset,
+            buffer,
+        };
+        if lane == Lane::Bulk {
+            state.held_back_bytes += transfer.buffer.len();
+            state.held_back.push_back(transfer);
+        } else if state.fault.is_none() {
+            state.queue.push(Task::Transfer(transfer));
+        }
+        done
+    }
+
+    /// Whether one of these pages can be read.
+    ///
+    /// A device that has lost its cable fails every read, and has lost nothing. So a failed read
+    /// means damage only if it fails again after this has held of other pages.
+    pub async fn reads_any(&self, pages: Vec<Place>) -> bool {
+        for page in pages {
+            let (_, has_failed) = self.read(Lane::Prompt, page, PAGE_BYTES).await;
+            if !has_failed {
+                return true;
             }
-            Task::Blocking(..) => {}
         }
-        true
+        false
     }
 
-    /// Reads while the caller's thread waits. Pages that cannot be read come back as zeros, which
-    /// fail every check. Also returns whether there was such a page.
-    pub fn read_now(&mut self, file: &dyn File, offset: u64, bytes: usize) -> (Buffer, bool) {
-        self.count_read(bytes);
-        self.traffic.waiting_reads += 1;
+    pub fn mark_reads(&self) -> ReadMark {
+        ReadMark(self.0.borrow().next_id)
+    }
 
-        let mut buffer = Buffer::zeroed(bytes);
-        let result = read_salvaging(file, &mut buffer, offset, |_| {});
-        if let Err(error) = &result {
-            self.handle_read_error(error);
+    /// Whether every read has ended that had begun at the mark.
+    pub fn have_ended(&self, mark: ReadMark) -> bool {
+        self.0
+            .borrow()
+            .reads
+            .first()
+            .is_none_or(|&oldest| oldest >= mark.0)
+    }
+
+    /// Starts what has been submitted, with one system call for all.
+    pub fn start(&self) {
+        let state = &mut *self.0.borrow_mut();
+        while state.fault.is_none()
+            && state.bulk_bytes < state.bulk_limit_bytes()
+            && let Some(transfer) = state.held_back.pop_front()
+        {
+            state.held_back_bytes -= transfer.buffer.len();
+            state.bulk_bytes += transfer.buffer.len();
+            state.queue.push(Task::Transfer(transfer));
         }
-        (buffer, result.is_err())
+        state.queue.start();
     }
 
-    fn count_read(&mut self, bytes: usize) {
-        self.traffic.reads += 1;
-        self.traffic.read_bytes += bytes as u64;
+    /// Ends the futures of the work that is done.
+    pub fn collect(&self) {
+        let state = &mut *self.0.borrow_mut();
+        while let Some(done) = state.queue.pop() {
+            let waiter = state.waiters.remove(&done.id).expect("each task ends once");
+            state.bulk_bytes -= waiter.bulk_bytes;
+            if state.reads.remove(&done.id)
+                && let Err(error) = &done.result
+            {
+                state.count_read_error(error);
+            }
+            if state.fault.is_none() {
+                _ = waiter.done.send(done);
+            }
+        }
     }
 
-    pub fn handle_read_error(&mut self, error: &io::Error) {
+    /// Sleeps until some work ends, or for a moment.
+    pub fn wait(&self) {
+        self.0.borrow_mut().queue.wait();
+    }
+
+    /// Notes a fault, and never ends. `what` completes "the disk failed".
+    pub async fn fail<T>(&self, what: String) -> T {
+        self.0.borrow_mut().fault.get_or_insert(Fault(what));
+        std::future::pending().await
+    }
+
+    pub fn fault(&self) -> Option<Fault> {
+        self.0.borrow().fault.clone()
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        self.0.borrow().traffic
+    }
+
+    pub fn descriptor(&self) -> RawFd {
+        self.0.borrow().queue.as_raw_fd()
+    }
+}
+
+impl State {
+    fn bulk_limit_bytes(&self) -> usize {
+        match self.next_id < self.reading_until {
+            true => (self.held_back_bytes / BACKLOG_FRACTION).clamp(MIN_BULK_BYTES, MAX_BULK_BYTES),
+            false => MAX_BULK_BYTES,
+        }
+    }
+
+    fn add_waiter(&mut self, bulk_bytes: usize) -> (TaskId, impl Future<Output = Done> + use<>) {
+        let id = self.next_id;
+        self.next_id += 1;
+        let (done, receiver) = oneshot::channel();
+        self.waiters.insert(id, Waiter { done, bulk_bytes });
+        (id, crate::unless_failed(receiver))
+    }
+
+    fn count_read_error(&mut self, error: &io::Error) {
         self.traffic.read_errors += 1;
 
         // A dying disk fails millions of reads, and the log must stay readable.
@@ -98,19 +284,5 @@ impl Disk {
                 "the disk failed a read: {error}\nhint: replace the disk if this recurs"
             );
         }
-    }
-
-    /// Notes a lack of space, after which the caller tries the write again. Any other error is a
-    /// fault.
-    pub fn handle_write_error(&mut self, error: &io::Error) {
-        if is_out_of_space(error) {
-            self.was_refused = true;
-        } else {
-            self.fail(error);
-        }
-    }
-
-    pub fn fail(&mut self, error: &io::Error) {
-        self.fault.get_or_insert_with(|| Fault(error.to_string()));
     }
 }

@@ -8,7 +8,8 @@ mod ring;
 mod task;
 
 pub(crate) use buffer::{Buffer, PAGE_BYTES};
-pub(crate) use disk::Disk;
+pub(crate) use disk::{Disk, Lane, Place, ReadMark};
 pub(crate) use files::{Durability, File, Files, LocalFiles, is_out_of_space, read_salvaging};
-pub(crate) use queue::{MAX_BLOCKING_WRITES, Queue, SystemQueue};
-pub(crate) use task::{Done, Owner, Task};
+pub(crate) use queue::{Queue, SystemQueue};
+#[cfg(test)]
+pub(crate) use task::{Direction, Done, Task};

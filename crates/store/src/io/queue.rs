@@ -2,25 +2,21 @@
 //!
 //! Transfers go through io_uring where the kernel allows that, and everything else goes through
 //! threads. A task that ends makes the queue's file descriptor readable, which wakes the loop.
-//! Background transfers are exempt, because waking a thread costs more than a small transfer does.
 
-use std::cell::OnceCell;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
-use std::time::Duration;
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd};
 
 use super::ring::Ring;
 use super::task::{Direction, Done, Task};
 
-/// There is one thread each for the sync of cells, the catalog, the journal's length, punching
-/// holes and measuring, so that none of these waits for another. The rest are for long write-backs.
-const BLOCKING_THREADS: usize = 5 + MAX_BLOCKING_WRITES;
-pub(crate) const MAX_BLOCKING_WRITES: usize = 3;
+/// One thread syncs the slots and one allocates space, so that neither waits for the other. The
+/// rest look into transfers that have failed.
+const BLOCKING_THREADS: usize = 4;
 /// The threads that do the transfers if io_uring does not.
 const TRANSFER_THREADS: usize = 8;
 
@@ -28,19 +24,11 @@ const TRANSFER_THREADS: usize = 8;
 /// that have started.
 pub(crate) trait Queue: AsRawFd + Send {
     fn push(&mut self, task: Task);
-    /// As `push`, for work that no request waits for. The end of the task need not wake the loop,
-    /// and `pop` need not see it before the next `collect_background`.
-    fn push_background(&mut self, task: Task) {
-        self.push(task);
-    }
-    fn collect_background(&mut self) {}
     /// Starts what was pushed, with one system call for all.
     fn start(&mut self);
     fn pop(&mut self) -> Option<Done>;
     /// Sleeps until a task ends, or for a moment.
     fn wait(&mut self);
-    /// Sleeps until a transfer ends, but for no longer than `limit`. It may also return at once.
-    fn wait_briefly(&mut self, _limit: Duration) {}
 }
 
 enum Transfers {
@@ -51,10 +39,6 @@ enum Transfers {
 /// The queue of a store on real files.
 pub(crate) struct SystemQueue {
     transfers: Transfers,
-    /// The ring for background transfers, if the kernel has that kind. Such a ring belongs to the
-    /// thread that makes it. It is therefore made at its first use, so that one thread may open a
-    /// store and another run it.
-    background: OnceCell<Option<Ring>>,
     blocking: Threads,
     finished: Receiver<Done>,
     waker: Arc<OwnedFd>,
@@ -65,7 +49,10 @@ impl SystemQueue {
         let waker = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
         let (finish, finished) = mpsc::channel();
         let refused = |error: &io::Error| {
-            tracing::info!("io_uring is not available, so threads do its work: {error}")
+            tracing::warn!(
+                "io_uring is not available, so threads do its work, more slowly: {error}\n\
+                 hint: allow it with the sysctl kernel.io_uring_disabled, or in the container"
+            )
         };
         let transfers = match io_uring.then(|| Ring::new(waker.as_raw_fd()).inspect_err(refused)) {
             Some(Ok(ring)) => Transfers::Ring(Box::new(ring)),
@@ -74,26 +61,17 @@ impl SystemQueue {
         let blocking = Threads::new(BLOCKING_THREADS, &finish, &waker)?;
         Ok(Self {
             transfers,
-            background: OnceCell::new(),
             blocking,
             finished,
             waker,
         })
     }
 
-    fn background(&mut self) -> Option<&mut Ring> {
-        self.background.get_mut()?.as_mut()
-    }
-
-    fn rings(&mut self) -> impl Iterator<Item = &mut Ring> {
-        let foreground = if let Transfers::Ring(ring) = &mut self.transfers {
-            Some(&mut **ring)
-        } else {
-            None
-        };
-        foreground
-            .into_iter()
-            .chain(self.background.get_mut().into_iter().flatten())
+    fn ring(&mut self) -> Option<&mut Ring> {
+        match &mut self.transfers {
+            Transfers::Ring(ring) => Some(ring),
+            Transfers::Threads(_) => None,
+        }
     }
 }
 
@@ -106,31 +84,15 @@ impl Queue for SystemQueue {
         }
     }
 
-    fn push_background(&mut self, task: Task) {
-        self.background.get_or_init(|| {
-            matches!(self.transfers, Transfers::Ring(_))
-                .then(Ring::polled)?
-                .ok()
-        });
-        match (task, self.background()) {
-            (Task::Transfer(transfer), Some(ring)) => ring.push(transfer),
-            (task, _) => self.push(task),
-        }
-    }
-
-    fn collect_background(&mut self) {
-        self.background().into_iter().for_each(Ring::collect);
-    }
-
     fn start(&mut self) {
-        if !self.rings().all(Ring::start) {
+        if !self.ring().is_none_or(Ring::start) {
             // The kernel has not taken every transfer, so the loop must come round and try again.
             wake(&self.waker);
         }
     }
 
     fn pop(&mut self) -> Option<Done> {
-        while let Some((transfer, moved)) = { self.rings().find_map(Ring::pop) } {
+        while let Some((transfer, moved)) = self.ring().and_then(Ring::pop) {
             let result = match moved {
                 Ok(bytes) if bytes == transfer.buffer.len() => Ok(()),
                 Err(error) if transfer.direction == Direction::Write => Err(error),
@@ -142,7 +104,7 @@ impl Queue for SystemQueue {
                 }
             };
             return Some(Done {
-                owner: transfer.owner,
+                id: transfer.id,
                 buffer: transfer.buffer,
                 result,
             });
@@ -150,16 +112,7 @@ impl Queue for SystemQueue {
         self.finished.try_recv().ok()
     }
 
-    fn wait_briefly(&mut self, limit: Duration) {
-        if let Transfers::Ring(ring) = &mut self.transfers {
-            ring.wait_briefly(limit);
-        }
-    }
-
     fn wait(&mut self) {
-        if let Some(ring) = self.background().filter(|ring| !ring.is_idle()) {
-            return ring.wait_briefly(Duration::from_millis(1));
-        }
         let moment = Timespec {
             tv_sec: 0,
             tv_nsec: 10_000_000,
@@ -184,14 +137,13 @@ fn wake(waker: &OwnedFd) {
 
 /// A pool of threads that take tasks from one channel.
 struct Threads {
-    tasks: Option<Sender<Task>>,
+    tasks: Option<async_channel::Sender<Task>>,
     handles: Vec<JoinHandle<()>>,
 }
 
 impl Threads {
     fn new(count: usize, finish: &Sender<Done>, waker: &Arc<OwnedFd>) -> io::Result<Self> {
-        let (tasks, waiting) = mpsc::channel::<Task>();
-        let waiting = Arc::new(Mutex::new(waiting));
+        let (tasks, waiting) = async_channel::unbounded::<Task>();
         let spawn = |_| {
             let waiting = waiting.clone();
             let finish = finish.clone();
@@ -199,9 +151,7 @@ impl Threads {
             std::thread::Builder::new()
                 .name("store".into())
                 .spawn(move || {
-                    while let Some(task) =
-                        waiting.lock().ok().and_then(|waiting| waiting.recv().ok())
-                    {
+                    while let Ok(task) = waiting.recv_blocking() {
                         _ = finish.send(task.run());
                         wake(&waker);
                     }
@@ -216,7 +166,7 @@ impl Threads {
     fn push(&self, task: Task) {
         if let Some(tasks) = &self.tasks {
             tasks
-                .send(task)
+                .try_send(task)
                 .expect("the threads run until the sender is dropped");
         }
     }

@@ -6,18 +6,16 @@
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::RawFd;
-use std::time::Duration;
 
 use io_uring::{IoUring, Probe, opcode, types};
 
-use super::task::{Direction, Owner, Transfer};
+use super::task::{Direction, Transfer};
 
 const DEPTH: usize = 256;
 
 pub(super) struct Ring {
     ring: IoUring,
-    /// The transfers that the kernel has not been given yet. A frame of the journal goes to the
-    /// front, because responses wait for it.
+    /// The transfers that the kernel has not been given yet, with the urgent ones in front.
     waiting: VecDeque<Transfer>,
     /// Keeps each file and buffer alive for as long as the kernel uses it.
     in_flight: Vec<Option<Transfer>>,
@@ -38,35 +36,19 @@ impl Ring {
             return Err(io::ErrorKind::Unsupported.into());
         }
         ring.submitter().register_eventfd(waker)?;
-        Ok(Self::with(ring))
-    }
-
-    /// A ring whose completions wake nobody, and stay in the kernel until [`Ring::collect`]. It
-    /// needs Linux 6.1, and only the thread that has made it may use it.
-    pub fn polled() -> io::Result<Self> {
-        let mut builder = IoUring::builder();
-        builder
-            .setup_single_issuer()
-            .setup_defer_taskrun()
-            .setup_taskrun_flag()
-            .build(DEPTH as u32)
-            .map(Self::with)
-    }
-
-    fn with(ring: IoUring) -> Self {
-        let in_flight = (0..DEPTH).map(|_| None).collect();
-        Self {
+        Ok(Self {
             ring,
             waiting: VecDeque::new(),
-            in_flight,
+            in_flight: (0..DEPTH).map(|_| None).collect(),
             vacant: (0..DEPTH).collect(),
-        }
+        })
     }
 
     pub fn push(&mut self, transfer: Transfer) {
-        match transfer.owner {
-            Owner::Journal => self.waiting.push_front(transfer),
-            _ => self.waiting.push_back(transfer),
+        if transfer.is_urgent {
+            self.waiting.push_front(transfer);
+        } else {
+            self.waiting.push_back(transfer);
         }
     }
 
@@ -102,32 +84,6 @@ impl Ring {
         }
         self.ring.submission().is_empty()
             || (self.ring.submit().is_ok() && self.ring.submission().is_empty())
-    }
-
-    /// Has the kernel hand over the completions of a polled ring. One call may hand over only some.
-    pub fn collect(&mut self) {
-        // The kernel may leave its flag set though it has nothing to hand over.
-        while self.ring.submission().taskrun() {
-            let before = self.ring.completion().len();
-            if self.ring.submit().is_err() || self.ring.completion().len() == before {
-                return;
-            }
-        }
-    }
-
-    pub fn is_idle(&self) -> bool {
-        self.vacant.len() == DEPTH
-    }
-
-    /// Sleeps until a transfer ends, or for `limit`.
-    pub fn wait_briefly(&mut self, limit: Duration) {
-        let limit = types::Timespec::from(limit);
-
-        // Errors are ignored: if the sleep is cut short, the caller only looks for work sooner.
-        _ = self
-            .ring
-            .submitter()
-            .submit_with_args(1, &types::SubmitArgs::new().timespec(&limit));
     }
 
     /// A transfer that has ended, and how many bytes it moved.

@@ -1,209 +1,111 @@
-//! Tests of the public interface, on real files.
+//! The store on the file system, with io_uring and with threads.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::fs;
 
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
-use stonework_protocol::Run;
-use stonework_protocol::storage::Storage;
-
-use super::model::{Model, extent, has_piece, piece, revealed};
-use crate::directory::FORMAT;
-use crate::io::{Buffer, Durability, Files, LocalFiles, PAGE_BYTES};
-use crate::{OpenError, Options, Store};
-
-fn keeps_the_contract(options: &Options) {
-    let directory = tempfile::tempdir().unwrap();
-    let mut model = Model::default();
-    let mut random = ChaCha8Rng::seed_from_u64(1);
-    let mut disk = None;
-    for round in 0..6 {
-        let mut store = Store::open(directory.path(), options).unwrap();
-        assert_eq!(*disk.get_or_insert(store.disk()), store.disk());
-        let found = Model::of(&mut store);
-        assert!(model.may_restart_as(&found));
-        model = found;
-        for _ in 0..5000 {
-            model.step(&mut store, &mut random);
-            if random.random_ratio(1, 20) {
-                turn(&mut store);
-            }
-        }
-        while store.durable() < store.written() {
-            turn(&mut store);
-        }
-        if round % 2 == 0 {
-            store.close().unwrap();
-        }
-    }
-}
-
-fn turn(store: &mut Store) {
-    store.poll().unwrap();
-    store.flush();
-    std::thread::yield_now();
-}
+use super::*;
+use crate::OpenError;
 
 #[test]
-fn the_store_keeps_the_contract() {
-    keeps_the_contract(&Options::default());
-}
+fn rows_and_parts_outlive_the_process() {
+    for io_uring in [true, false] {
+        let directory = tempfile::tempdir().unwrap();
+        let options = Options {
+            io_uring,
+            capacity_bytes: Some(128 << 20),
+            ..Options::default()
+        };
+        let store = Store::open(directory.path(), &options).unwrap();
+        assert!(matches!(
+            Store::open(directory.path(), &options),
+            Err(OpenError::InUse(_))
+        ));
 
-#[test]
-fn the_store_keeps_the_contract_on_threads_with_hardly_a_cache() {
-    keeps_the_contract(&Options {
-        io_uring: false,
-        cache_bytes: 64 << 10,
-        ..Options::default()
-    });
-}
-
-#[test]
-fn after_a_read_ahead_a_run_is_read_from_memory() {
-    let directory = tempfile::tempdir().unwrap();
-    let open = || Store::open(directory.path(), &Options::default()).unwrap();
-    let run = Run {
-        first: extent(0).block(10),
-        count: 256,
-    };
-    let committed = revealed(1, 1280);
-    let mut store = open();
-    for block in run.blocks() {
-        store.put_piece(
-            block,
-            &committed.version,
-            piece(block, &committed.version).into(),
+        // This is more than the journal holds, so that it is recycled.
+        let value = noise(0, 1 << 20);
+        for round in 0..40 {
+            store.apply(vec![put(round.min(3), value.slice(round as usize..))]);
+            store.block_on(store.sync()).unwrap();
+        }
+        let write = store.write_parts(
+            segment(1),
+            DESCRIPTOR,
+            COLUMN,
+            images(segment(1), Parts::first(64)),
         );
-        store.set_record(block, &committed);
-    }
-    store.close().unwrap();
+        store.block_on(write).unwrap().unwrap();
+        drop(store);
 
-    let mut store = open();
-    assert!(store.read_ahead(
-        Run {
-            first: extent(0).block(u16::MAX - 1),
-            count: u16::MAX
-        },
-        true,
-        1
-    ));
-    assert!(!store.read_ahead(run, true, 2));
-    while store.poll_read_ahead() != Some(2) {
-        turn(&mut store);
-    }
-    let read_bytes = store.usage().read_bytes;
-    assert!(
-        run.blocks()
-            .all(|block| has_piece(&mut store, block, &committed.version))
-    );
-    assert!(store.read_ahead(run, true, 3));
-    assert_eq!(
-        (store.usage().read_bytes, store.poll_read_ahead()),
-        (read_bytes, None)
-    );
-}
-
-#[test]
-fn a_directory_that_is_not_ours_is_refused() {
-    let directory = tempfile::tempdir().unwrap();
-    let open = |name: &str| Store::open(&directory.path().join(name), &Options::default());
-    let _first = open("busy").unwrap();
-    assert!(matches!(open("busy"), Err(OpenError::InUse(_))));
-    std::fs::create_dir_all(directory.path().join("home/photos")).unwrap();
-    assert!(matches!(open("home"), Err(OpenError::Foreign { .. })));
-    std::fs::create_dir_all(directory.path().join("future/format-99")).unwrap();
-    assert!(matches!(open("future"), Err(OpenError::Format { .. })));
-}
-
-/// N1200. The loss of the journal leaves the file `damaged`, and no scrub has removed that yet.
-#[test]
-fn a_damaged_store_starts_without_the_file_that_names_its_format() {
-    let directory = tempfile::tempdir().unwrap();
-    let open = || Store::open(directory.path(), &Options::default());
-    let marker = format!("format-{FORMAT}{}", stonework_seal::VARIANT);
-    let starts_without = |name: &str| {
-        std::fs::remove_file(directory.path().join(name)).unwrap();
-        open().map(drop)
-    };
-    drop(open().unwrap());
-    starts_without(&marker).unwrap();
-    starts_without("journal").unwrap();
-    match starts_without(&marker) {
-        Err(OpenError::Foreign { file, .. }) => {
-            panic!("the store takes its own file for a foreign one: {file}")
-        }
-        result => result.unwrap(),
-    }
-}
-
-#[test]
-fn only_the_exact_names_of_its_marks_belong_to_the_store() {
-    for (name, is_own) in [("gap", true), ("gap-year", false), ("damaged.jpg", false)] {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join(name);
-        std::fs::write(&path, "").unwrap();
-        let opened = Store::open(directory.path(), &Options::default());
-        assert_eq!((opened.is_ok(), path.exists()), (is_own, !is_own), "{name}");
-    }
-}
-
-#[test]
-fn a_store_may_change_threads_only_until_it_is_polled() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut store = Store::open(directory.path(), &Options::default()).unwrap();
-    let mut poll_on_a_new_thread =
-        || std::thread::scope(|scope| scope.spawn(|| store.poll().unwrap()).join());
-
-    assert!(poll_on_a_new_thread().is_ok());
-    assert!(poll_on_a_new_thread().is_err());
-}
-
-/// A transfer in flight keeps its file open, even after its process has been killed.
-#[test]
-fn a_store_opens_only_when_the_writes_of_its_predecessor_have_ended() {
-    for name in ["journal", "cells-9", "double-write"] {
-        let directory = tempfile::tempdir().unwrap();
-        let open = || Store::open(directory.path(), &Options::default()).unwrap();
-        drop(open());
-        let in_flight = LocalFiles(directory.path().into())
-            .open(name, Durability::OnSync)
-            .unwrap();
-
-        let has_ended = AtomicBool::new(false);
-        std::thread::scope(|scope| {
-            scope.spawn(|| {
-                std::thread::sleep(Duration::from_secs(1));
-                has_ended.store(true, Ordering::SeqCst);
-                drop(in_flight);
-            });
-            let _store = open();
+        let store = Store::open(directory.path(), &options).unwrap();
+        assert_eq!((store.position(), store.has_lost_rows()), (40, false));
+        for (number, skipped) in [(0, 0), (3, 39)] {
             assert!(
-                has_ended.load(Ordering::SeqCst),
-                "a write to {name} may yet land"
+                store.block_on(store.read_row(key(number))).unwrap() == Ok(value.slice(skipped..))
             );
-        });
+        }
+        for part in 0..64 {
+            assert!(
+                store
+                    .block_on(store.read_part(segment(1), part, None))
+                    .unwrap()
+                    == Ok(image(segment(1), part))
+            );
+        }
+
+        assert!(!store.has_vanished());
+        fs::remove_dir_all(directory.path()).unwrap();
+        assert!(store.has_vanished());
     }
 }
 
 #[test]
-fn the_stores_in_one_directory_are_counted() {
-    let directory = tempfile::tempdir().unwrap();
-    for name in ["a", "b", "c"] {
-        Store::open(&directory.path().join(name), &Options::default()).unwrap();
+fn a_small_disk_goes_mostly_to_parts_and_keeps_its_rows_when_it_grows_or_shrinks() {
+    for capacities in [[32 << 20, 1 << 30], [1 << 30, 32 << 20]] {
+        let directory = tempfile::tempdir().unwrap();
+        let open = |capacity_bytes| {
+            let options = Options {
+                capacity_bytes: Some(capacity_bytes),
+                ..Options::default()
+            };
+            Store::open(directory.path(), &options).unwrap()
+        };
+
+        let (store, value) = (open(capacities[0]), noise(0, 300_000));
+        let usage = store.usage();
+        assert!(usage.slots * stonework_map::SLOT_BYTES > usage.capacity_bytes / 8 * 7);
+        for round in 0..40 {
+            store.apply(vec![put(round.min(1), value.clone())]);
+            store.block_on(store.sync()).unwrap();
+        }
+        drop(store);
+
+        let store = open(capacities[1]);
+        assert_eq!((store.position(), store.has_lost_rows()), (40, false));
+        assert!(store.block_on(store.read_row(key(0))).unwrap() == Ok(value));
     }
-    std::fs::create_dir(directory.path().join("manager")).unwrap();
-    assert_eq!(LocalFiles(directory.path().join("b")).count_stores(), 3);
 }
 
 #[test]
-fn a_page_of_zeros_is_no_hole() {
-    let directory = tempfile::tempdir().unwrap();
-    let files = LocalFiles(directory.path().into());
-    let file = files.open("cells", Durability::OnSync).unwrap();
-    file.write(&Buffer::zeroed(PAGE_BYTES), 0).unwrap();
+fn a_directory_of_another_format_or_with_foreign_files_is_refused_untouched() {
+    for (name, message) in [
+        ("format-slots-8", "has the format \"slots-8\""),
+        ("photos", "it holds \"photos\""),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join(name), "").unwrap();
+        fs::write(directory.path().join(JOURNAL), "precious").unwrap();
 
-    // A file system that compresses may make a hole of the zeros once they are synced.
-    assert!(!file.is_hole(0).unwrap() || files.occupied_bytes() < PAGE_BYTES as u64);
-    assert!(file.is_hole(PAGE_BYTES as u64).unwrap());
+        let error = Store::open(directory.path(), &Options::default())
+            .err()
+            .unwrap()
+            .to_string();
+        assert!(
+            error.contains(message) && error.contains("hint:"),
+            "{error}"
+        );
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 2);
+        assert_eq!(
+            fs::read(directory.path().join(JOURNAL)).unwrap(),
+            b"precious"
+        );
+    }
 }

@@ -1,20 +1,17 @@
 //! One host of the fleet.
 //!
 //! Thousands of gateways would not fit on the load machines, so each host is a client of the
-//! library. It also watches the manager as a gateway does, so that the manager bears the same load.
+//! library. That watches the manager as a gateway does, so the manager bears the same load.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use stonework_client::{Node, Request, Runtime, Volume};
-use stonework_control::ManagerClient;
 
 use crate::fleet::plan::{BLOCK_BYTES, Plan, client_name, volume_name};
+use crate::fleet::steps::{Start, sleep_until};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(300);
-/// A watch lasts as long as a gateway's does.
-const WATCH: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
@@ -35,7 +32,7 @@ impl Client {
     pub fn open(plan: &Plan, runtime: &Runtime, index: usize) -> Result<Self> {
         let key = plan.key(&client_name(index));
         let deadline = Instant::now() + OPEN_TIMEOUT;
-        let node = Node::new(runtime, key.clone(), plan.manager()?)?;
+        let node = Node::new(runtime, key, plan.manager()?)?;
         let open = |name: String| loop {
             match node.open(&name) {
                 Ok(volume) => {
@@ -64,11 +61,6 @@ impl Client {
             answer
                 .context("a volume does not answer\nhint: if a worker is out of descriptors, plan more --workers")??;
         }
-        let manager = ManagerClient::new(key, plan.manager()?);
-        let volumes = disks.clone();
-        std::thread::Builder::new()
-            .stack_size(256 << 10)
-            .spawn(move || watch(manager, &volumes))?;
         Ok(Self { index, disks })
     }
 
@@ -84,25 +76,24 @@ impl Client {
     }
 }
 
-fn watch(mut manager: ManagerClient, disks: &[Disk]) {
-    let (mut seen, mut revisions) = (0, BTreeMap::new());
-    loop {
-        let Ok(attachments) = manager.watch(seen, &[], WATCH) else {
-            std::thread::sleep(RETRY_PAUSE);
-            continue;
-        };
-        seen = attachments.digest;
-        for attachment in attachments.list {
-            if revisions
-                .insert(attachment.volume, attachment.revision)
-                .is_some_and(|old| old < attachment.revision)
-                && let Some(disk) = disks
-                    .iter()
-                    .find(|disk| disk.volume.credentials().volume.id == attachment.volume)
-            {
-                // If this fails, the library renews the pass when it needs to.
-                let _ = disk.volume.refresh();
-            }
-        }
-    }
+/// Returns how many of the volumes have had a commit in each second.
+pub(crate) fn count_commits(disks: &[Disk], start: Start, seconds: usize) -> Vec<u64> {
+    let commits_at = |second| {
+        sleep_until(start.after(second));
+        Vec::from_iter(
+            disks
+                .iter()
+                .map(|it| it.volume.credentials().volume.view.commit),
+        )
+    };
+    let mut last = commits_at(0);
+    let count = |second| {
+        let before = std::mem::replace(&mut last, commits_at(second));
+        before
+            .iter()
+            .zip(&last)
+            .filter(|(old, new)| old != new)
+            .count() as u64
+    };
+    (1..=seconds).map(count).collect()
 }

@@ -15,6 +15,7 @@ mod plots;
 mod populate;
 mod report;
 mod run;
+mod sparse;
 mod stats;
 mod steps;
 mod usage;
@@ -74,6 +75,9 @@ impl MachineArguments {
     /// Runs `act` for each machine that this command stands for, all at once.
     fn play(&self, act: impl Fn(&Machine) -> Result<()> + Sync) -> Result<()> {
         let plan = Plan::load(&self.plan)?;
+        if plan.sparse {
+            sparse::impose()?;
+        }
         let indices = self
             .machine
             .map_or(0..plan.hosts.len(), |index| index..index + 1);

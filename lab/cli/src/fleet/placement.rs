@@ -62,11 +62,11 @@ pub(crate) fn run(arguments: &Arguments) -> Result<()> {
     let mut pools = Vec::new();
     for &code in &arguments.codes {
         let groups = find_groups(&plan, &mut admin, code)?;
-        let mut shards = BTreeMap::<_, Vec<_>>::new();
+        let mut seats = BTreeMap::<_, Vec<_>>::new();
         for (&group, members) in &groups {
             members
                 .iter()
-                .for_each(|&server| shards.entry(server).or_default().push(group));
+                .for_each(|&server| seats.entry(server).or_default().push(group));
         }
         let peers = |own: &Vec<GroupId>| {
             own.iter()
@@ -75,9 +75,9 @@ pub(crate) fn run(arguments: &Arguments) -> Result<()> {
                 .len()
                 - 1
         };
-        let shards_by_server: Vec<_> = servers
+        let seats_by_server: Vec<_> = servers
             .iter()
-            .map(|server| shards.remove(server).unwrap_or_default())
+            .map(|server| seats.remove(server).unwrap_or_default())
             .collect();
         let counts = COMPROMISED
             .into_iter()
@@ -86,15 +86,15 @@ pub(crate) fn run(arguments: &Arguments) -> Result<()> {
             code,
             servers: servers.len(),
             groups: groups.len(),
-            most_peers: shards_by_server
+            most_peers: seats_by_server
                 .iter()
                 .filter(|own| !own.is_empty())
                 .map(peers)
                 .max()
                 .unwrap_or(0),
-            fill: fill(&mut admin, &shards_by_server)?,
+            fill: fill(&mut admin, &seats_by_server)?,
             risks: counts
-                .map(|count| risk(&shards_by_server, groups.len(), code, count))
+                .map(|count| risk(&seats_by_server, groups.len(), code, count))
                 .collect(),
         });
     }
@@ -116,13 +116,13 @@ fn find_groups(plan: &Plan, admin: &mut ManagerClient, code: Code) -> Result<Gro
         };
         admin.attach(&name, NODE, Access::ReadOnly, false)?;
         let known = groups.len();
-        for group in node.open(&name)?.credentials.groups {
+        for group in node.find(&name)?.credentials.groups {
             groups.insert(
                 group.id,
                 group
                     .members
                     .iter()
-                    .map(|shard| shard.endpoint.server)
+                    .map(|seat| seat.endpoint.server)
                     .collect(),
             );
         }
@@ -137,7 +137,7 @@ fn find_groups(plan: &Plan, admin: &mut ManagerClient, code: Code) -> Result<Gro
     Ok(groups)
 }
 
-fn fill(admin: &mut ManagerClient, shards: &[Vec<GroupId>]) -> Result<Option<(f64, f64)>> {
+fn fill(admin: &mut ManagerClient, seats: &[Vec<GroupId>]) -> Result<Option<(f64, f64)>> {
     let mut bytes = BTreeMap::<GroupId, f64>::new();
     for volume in admin.list_volumes()? {
         let share = volume.size_bytes as f64 / volume.groups.len() as f64;
@@ -146,7 +146,7 @@ fn fill(admin: &mut ManagerClient, shards: &[Vec<GroupId>]) -> Result<Option<(f6
             .iter()
             .for_each(|&group| *bytes.entry(group).or_default() += share);
     }
-    let fills: Vec<f64> = shards
+    let fills: Vec<f64> = seats
         .iter()
         .map(|own| own.iter().filter_map(|group| bytes.get(group)).sum())
         .collect();
@@ -160,7 +160,7 @@ fn fill(admin: &mut ManagerClient, shards: &[Vec<GroupId>]) -> Result<Option<(f6
     }))
 }
 
-fn risk(shards: &[Vec<GroupId>], groups: usize, code: Code, compromised: usize) -> Risk {
+fn risk(seats: &[Vec<GroupId>], groups: usize, code: Code, compromised: usize) -> Risk {
     let mut rng = rand::rng();
     let mut taken = Vec::<GroupId>::new();
     let mut bad_draws = 0;
@@ -168,9 +168,9 @@ fn risk(shards: &[Vec<GroupId>], groups: usize, code: Code, compromised: usize) 
     for _ in 0..DRAWS {
         taken.clear();
         taken.extend(
-            rand::seq::index::sample(&mut rng, shards.len(), compromised)
+            rand::seq::index::sample(&mut rng, seats.len(), compromised)
                 .iter()
-                .flat_map(|it| &shards[it]),
+                .flat_map(|it| &seats[it]),
         );
         taken.sort_unstable();
         let broken = taken

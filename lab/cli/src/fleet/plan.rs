@@ -8,17 +8,16 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use clap::builder::TypedValueParser;
 use serde::{Deserialize, Serialize};
 use stonework_control::{ManagerAddress, ManagerClient, read_toml};
+use stonework_lab_lies::server::Mode;
 use stonework_map::{Code, NodeKey};
 
 pub(crate) const BLOCK_BYTES: u64 = 4096;
 /// The Zipf exponent of the load over the clients, over a client's volumes, and over a volume's
 /// blocks.
 pub(crate) const SKEW: f64 = 0.99;
-/// The clients' ranks repeat after this many, so that the load has the same shape in a fleet of any
-/// size.
-const RANKS: usize = 20;
 /// This many clients, on as many machines as may be, have one more volume in common.
 const SHARERS: usize = 50;
 
@@ -49,6 +48,10 @@ pub(crate) struct Plan {
     /// How many clients there are, each with its own key and connections
     #[arg(long, default_value_t = 5000)]
     pub clients: usize,
+    /// The clients' skew repeats after this many, so that the load has the same shape in a fleet of
+    /// any size
+    #[arg(long, default_value_t = 20)]
+    pub ranks: usize,
     /// The volumes that each client has to itself. They are of 10 to 160 GiB
     #[arg(long, default_value_t = 8)]
     pub volumes_each: usize,
@@ -63,6 +66,28 @@ pub(crate) struct Plan {
     /// Each server's cache
     #[arg(long, default_value_t = 256)]
     pub cache_mib: u64,
+    /// Each server's capacity, if it is to be less than its share of the machine's disk
+    #[arg(long)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub capacity_gib: Option<u32>,
+    /// Let the nodes take only the space and the memory that they write to, so that many share a
+    /// small machine. Each server then counts on the whole disk
+    #[arg(long)]
+    #[serde(default)]
+    pub sparse: bool,
+    /// Every server of the second failure domain tells this lie, which is one of `stonework-lab lie`
+    #[arg(long, value_name = "MODE", value_parser = clap::value_parser!(Mode).map(|it| it.to_string()))]
+    #[arg(hide_possible_values = true)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lie: Option<String>,
+    /// How long a server may be down before it is replaced, if not as long as by default
+    #[arg(long)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub grace_seconds: Option<u32>,
+    /// Run two managers, which share the etcd at these URLs
+    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub etcd: Vec<String>,
     /// The first of the ports that are used on each host
     #[arg(long, default_value_t = 15000)]
     pub port: u16,
@@ -92,11 +117,12 @@ impl Plan {
             self.load_hosts,
             self.workers,
             self.clients,
+            self.ranks,
             self.volumes_each,
         ];
         ensure!(
             !counts.contains(&0),
-            "a plan needs hosts for load, workers, clients and volumes"
+            "a plan needs hosts for load, workers, clients, ranks and volumes"
         );
         ensure!(
             self.hosts.len() > 1 + self.load_hosts,
@@ -110,7 +136,7 @@ impl Plan {
             self.code,
             self.code.width()
         );
-        let ports = 2 + (self.servers + self.spares).div_ceil(self.server_hosts());
+        let ports = 2 + self.servers_on_a_host() * (1 + usize::from(self.lie.is_some()));
         ensure!(
             usize::from(self.port) + ports <= 65536,
             "the ports go past 65535\nhint: lower --port"
@@ -143,9 +169,16 @@ impl Plan {
             .with_context(|| format!("cannot find the address of {host}"))
     }
 
+    /// Returns each manager's name, and the offset of its port.
+    pub fn managers(&self) -> &'static [(&'static str, usize)] {
+        &[("manager", 0), ("manager-2", 2)][..1 + usize::from(!self.etcd.is_empty())]
+    }
+
     pub fn manager(&self) -> Result<ManagerAddress> {
         Ok(ManagerAddress {
-            addresses: vec![self.address(0, 0)?.to_string()],
+            addresses: (self.managers().iter())
+                .map(|&(_, port)| Ok(self.address(0, port)?.to_string()))
+                .collect::<Result<_>>()?,
             key: self.key("manager").public(),
         })
     }
@@ -177,6 +210,20 @@ impl Plan {
         self.address(self.machine_of(server), 2 + server / self.server_hosts())
     }
 
+    fn servers_on_a_host(&self) -> usize {
+        (self.servers + self.spares).div_ceil(self.server_hosts())
+    }
+
+    /// Returns a liar's lie, and the address at which the real server listens behind its proxy.
+    pub fn lie_of(&self, server: usize) -> Result<Option<(&str, SocketAddr)>> {
+        let Some(lie) = self.lie.as_deref().filter(|_| self.domain_of(server) == 1) else {
+            return Ok(None);
+        };
+        let mut hidden = self.server_address(server)?;
+        hidden.set_port(hidden.port() + self.servers_on_a_host() as u16);
+        Ok(Some((lie, hidden)))
+    }
+
     pub fn domain_of(&self, server: usize) -> usize {
         if self.domains <= self.server_hosts() {
             server % self.server_hosts() % self.domains
@@ -201,7 +248,7 @@ impl Plan {
     /// Returns a worker's clients, each with its share of the whole load. The workers' sums are
     /// about the same.
     pub fn clients_of(&self, worker: usize) -> Vec<(usize, f64)> {
-        let weight = |client: usize| ((client % RANKS + 1) as f64).powf(-SKEW);
+        let weight = |client: usize| ((client % self.ranks + 1) as f64).powf(-SKEW);
         let total = (0..self.clients).map(weight).sum::<f64>();
         let mut before = 0.0;
         let shares = (0..self.clients).map(|client| (client, weight(client) / total));

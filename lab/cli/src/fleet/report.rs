@@ -51,8 +51,12 @@ pub(crate) struct Traffic {
     pub writes: u64,
     pub reads: u64,
     pub shed: u64,
+    #[serde(default)]
+    pub commits: u64,
     pub write_ms: Percentiles,
     pub read_ms: Percentiles,
+    /// The calls to shared volumes, which count in neither of the above.
+    pub shared_ms: Percentiles,
     pub echo_ms: Option<Percentiles>,
     /// What the manager said at the end of those seconds.
     pub pulse: Option<ClusterSample>,
@@ -158,8 +162,10 @@ impl Traffic {
             writes,
             reads,
             shed,
+            commits: sum.commits.div_ceil(seconds.len() as u64),
             write_ms,
             read_ms,
+            shared_ms: sum.shared_latencies.percentiles(),
             echo_ms,
             pulse: samples[seconds.end - 1],
         }
@@ -311,8 +317,10 @@ impl fmt::Display for Report {
                 writes,
                 reads,
                 shed,
+                commits,
                 write_ms,
                 read_ms,
+                shared_ms,
                 echo_ms,
                 pulse,
             } = traffic;
@@ -321,7 +329,11 @@ impl fmt::Display for Report {
                 "{name}: of {offered} a second, {writes} writes ({write_ms}), {reads} reads ({read_ms}), "
             )?;
             let not_ok = pulse.map_or("?".into(), |pulse| pulse.groups_not_ok.to_string());
-            writeln!(out, "{shed} shed; {not_ok} groups not ok at the end")?;
+            writeln!(
+                out,
+                "{shed} shed, {commits} commits; {not_ok} groups not ok at the end"
+            )?;
+            writeln!(out, "  shared volumes {shared_ms}")?;
             echo_ms
                 .iter()
                 .try_for_each(|echo_ms| writeln!(out, "  a bare echo {echo_ms}"))?;

@@ -16,7 +16,7 @@ use stonework_lab_history::clock;
 use crate::fleet::barrier::{Barrier, Participant, Summary};
 use crate::fleet::machine::{Machine, listening};
 use crate::fleet::report::{ClusterSample, Report};
-use crate::fleet::steps::{Fault, Start, sleep_until};
+use crate::fleet::steps::{Fault, Start, Steps, sleep_until};
 use crate::fleet::usage::{MachineUsage, UsageSampler};
 use crate::fleet::worker::{self, Load};
 use crate::fleet::{MachineArguments, echo, populate};
@@ -95,15 +95,20 @@ fn play(machine: &Machine, Arguments { place, load, .. }: &Arguments) -> Result<
     let mut died = 0;
     for (first, step) in load.steps.iter() {
         step.fault.map_or(Ok(()), |fault| inject(machine, fault))?;
-        let running = pids();
-        for second in first..first + step.seconds {
-            sleep_until(start.after(second + 1));
-            seconds.push(sampler.read(&running));
+        let running = pids().len();
+        for second in 0..step.seconds {
+            if step.fault == Some(Fault::Roll) {
+                let rolled = |second: usize| (second * machine.plan.domains).div_ceil(step.seconds);
+                (rolled(second)..rolled(second + 1)).try_for_each(|it| machine.restart(it))?;
+            }
+            sleep_until(start.after(first + second + 1));
+            seconds.push(sampler.read(&pids()));
         }
-        died += running.len().saturating_sub(pids().len());
+        died += running.saturating_sub(pids().len());
         match step.fault {
             Some(Fault::Stall) => machine.signal_first_domain(Signal::CONT)?,
             Some(Fault::Outage) => machine.start()?,
+            Some(Fault::Failover) if machine.is_first() => machine.start()?,
             _ => {}
         }
     }
@@ -130,7 +135,8 @@ fn inject(machine: &Machine, fault: Fault) -> Result<()> {
             populate::add_servers(plan, plan.servers..plan.servers + plan.spares)
         }
         Fault::Grow => machine.start_spares(),
-        Fault::Kill => Ok(()),
+        Fault::Failover if machine.is_first() => machine.kill_first_manager(),
+        Fault::Kill | Fault::Roll | Fault::Failover => Ok(()),
     }
 }
 
@@ -144,7 +150,7 @@ fn coordinate(machine: &Machine, Arguments { load, out, .. }: &Arguments) -> Res
         "all {} clients are ready; the steps begin a second after {}",
         plan.clients, start.run
     );
-    let samples = sample_cluster(machine, start, load.steps.seconds())?;
+    let samples = sample_cluster(machine, start, &load.steps)?;
     let summaries = barrier.collect(plan.worker_count(), worker::TIMEOUT * 2);
     let report = Report::new(plan, load, summaries, &samples);
     print!("{report}");
@@ -154,11 +160,12 @@ fn coordinate(machine: &Machine, Arguments { load, out, .. }: &Arguments) -> Res
     report.judge()
 }
 
-/// Returns what the manager says at the end of each second, if it answers within the next.
+/// Returns what the manager says at the end of each step. No other second has a sample, since a
+/// fleet's status costs the manager enough to show in the figures.
 fn sample_cluster(
     machine: &Machine,
     start: Start,
-    seconds: usize,
+    steps: &Steps,
 ) -> Result<Vec<Option<ClusterSample>>> {
     let mut admin = machine.plan.admin()?.with_timeout(STATUS_TIMEOUT);
     let mut take = |second| {
@@ -181,5 +188,9 @@ fn sample_cluster(
             rebuilt_bytes,
         })
     };
-    Ok((0..seconds).map(&mut take).collect())
+    let mut samples = vec![None; steps.seconds()];
+    for last in steps.iter().map(|(first, step)| first + step.seconds - 1) {
+        samples[last] = take(last);
+    }
+    Ok(samples)
 }

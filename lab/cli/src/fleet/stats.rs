@@ -87,11 +87,15 @@ pub(crate) struct Second {
     pub read_latencies: Latencies,
     pub write_latencies: Latencies,
     pub echo_latencies: Latencies,
+    /// Those of the shared volumes' reads and writes, which are not among the above.
+    pub shared_latencies: Latencies,
     /// The calls that ended in this second.
     pub reads: u64,
     pub writes: u64,
     /// The calls that fell due and were not made, because their client had too many in progress.
     pub shed: u64,
+    /// The volumes that have had a commit in this second.
+    pub commits: u64,
 }
 
 impl Second {
@@ -99,9 +103,11 @@ impl Second {
         self.read_latencies.add(&other.read_latencies);
         self.write_latencies.add(&other.write_latencies);
         self.echo_latencies.add(&other.echo_latencies);
+        self.shared_latencies.add(&other.shared_latencies);
         self.reads += other.reads;
         self.writes += other.writes;
         self.shed += other.shed;
+        self.commits += other.commits;
     }
 }
 

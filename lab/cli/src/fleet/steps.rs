@@ -15,6 +15,11 @@ pub(crate) enum Fault {
     Outage,
     /// The spare servers join.
     Grow,
+    /// The failure domains are restarted one after another, at equal intervals.
+    Roll,
+    /// The first manager, which has led since the start, is killed, and started again when the step
+    /// ends.
+    Failover,
 }
 
 #[derive(Clone, Debug)]
@@ -69,6 +74,8 @@ fn parse_step(text: &str) -> Result<Step> {
         "kill" => Some(Fault::Kill),
         "outage" => Some(Fault::Outage),
         "grow" => Some(Fault::Grow),
+        "roll" => Some(Fault::Roll),
+        "failover" => Some(Fault::Failover),
         _ => bail!("no such fault"),
     };
     let seconds = seconds.parse::<u16>()?.into();

@@ -22,7 +22,7 @@ use stonework_lab_history::clock::Clock;
 use stonework_lab_history::{Action, NEVER, Record, SECTOR_BYTES, Value, pattern};
 
 use crate::fleet::barrier::{Participant, Summary};
-use crate::fleet::client::Client;
+use crate::fleet::client::{Client, count_commits};
 use crate::fleet::plan::{BLOCK_BYTES, Plan, SKEW};
 use crate::fleet::stats::{Second, Stats};
 use crate::fleet::steps::{Start, Steps, sleep_until};
@@ -35,8 +35,8 @@ const SHARED_SHARE: f64 = 0.01;
 const SHARED_BLOCKS: u32 = 16;
 /// Each run has shared blocks of its own. After this many runs, those of the first are used again.
 const SHARED_RANGES: u32 = 150_000;
-/// This is odd, so it permutes any power of two of blocks. It puts the hottest blocks in different
-/// extents.
+/// This is odd, so it permutes any power of two of blocks. It puts the hottest blocks far
+/// apart.
 const SCATTER: u32 = 0x9e37_79b1;
 /// How long the calls in progress at the end may take, and then the last reads.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(120);
@@ -48,8 +48,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// The load. Every machine must be given the same.
 #[derive(Clone, clap::Args)]
 pub(crate) struct Load {
-    /// Each as NAME=SECONDS@CALLS_A_SECOND, and then perhaps +stall, +kill, +outage or +grow; with
-    /// commas between
+    /// Each as NAME=SECONDS@CALLS_A_SECOND, and then perhaps +stall, +kill, +outage, +grow, +roll or
+    /// +failover; with commas between
     #[arg(long)]
     pub steps: Steps,
     /// The calls that a client of average weight may have in progress. Those that fall due beyond
@@ -237,7 +237,9 @@ impl State {
             } += 1;
         }
         let second = &mut self.stats.seconds[self.start.second_of(due)];
-        if is_read {
+        if call.disk == self.own_volumes[call.client].len() {
+            &mut second.shared_latencies
+        } else if is_read {
             &mut second.read_latencies
         } else {
             &mut second.write_latencies
@@ -533,6 +535,13 @@ pub(crate) fn run(Arguments { plan, index, load }: &Arguments) -> Result<()> {
     let index = *index;
     let seconds = load.steps.seconds();
     let echoes = std::thread::spawn(move || echo::time(&its_plan, index, start, seconds));
+    let disks = Vec::from_iter(
+        worker
+            .clients
+            .iter()
+            .flat_map(|it| it.disks[..plan.volumes_each].to_vec()),
+    );
+    let commits = std::thread::spawn(move || count_commits(&disks, start, seconds));
     if !shares.is_empty() {
         worker.follow_steps(start, &shares, plan.volumes_each)?;
     }
@@ -543,7 +552,11 @@ pub(crate) fn run(Arguments { plan, index, load }: &Arguments) -> Result<()> {
     let is_late = !worker.drain(0, deadline);
 
     let echoes = echoes.join().unwrap_or_default();
+    let commits = commits.join().unwrap_or_default();
     let mut state = lock(&worker.state);
+    for (second, commits) in state.stats.seconds.iter_mut().zip(commits) {
+        second.commits = commits;
+    }
     state
         .stats
         .seconds

@@ -102,7 +102,7 @@ impl Rig {
     }
 }
 
-/// Waits until every server has run anti-entropy and is in sync, and returns how long that took.
+/// Waits until every server is in sync, and returns how long that took.
 fn wait_healthy(cluster: &Cluster) -> Result<Duration> {
     let started = Instant::now();
     let status = cluster.admin()?.wait_ok(HEALING_TIMEOUT, |_| {})?;

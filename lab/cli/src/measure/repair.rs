@@ -76,8 +76,6 @@ fn rebuild_and_catch_up(rig: &mut Rig, label: &str) -> Result<Duration> {
         megabytes / seconds
     );
 
-    // Single blocks at random cost the most to find, since they leave few extents that are the
-    // same on all members.
     rig.cluster.kill(VICTIM)?;
     let blocks = (rig.data_bytes / rig.cluster.settings().block_bytes) as f64;
     let duration = Duration::from_secs_f64(blocks * MISSED_SHARE / MISSING_RATE);

@@ -17,7 +17,7 @@ use super::Fuzz;
 use super::model::{ChangeId, Reading, ZEROS};
 
 const HANG: Duration = Duration::from_secs(90);
-const EXTENT_LEN: usize = stonework_map::EXTENT_BYTES as usize;
+const SEGMENT_LEN: usize = stonework_map::MAX_SEGMENT_BLOCKS * stonework_map::BLOCK_BYTES;
 const EIO: u32 = 5;
 const ENOSPC: u32 = 28;
 
@@ -197,7 +197,7 @@ impl Connection<'_> {
         let _ = self.stream.shutdown(Shutdown::Both);
     }
 
-    /// Favours short requests, hot spots around the ends of extents, and what continues at `next`.
+    /// Favours short requests, hot spots around multiples of a segment's size, and what continues at `next`.
     fn choose_cells(&self, command: u16, next: usize, rng: &mut impl Rng) -> Range<usize> {
         let cell_len = self.fuzz.arguments.cell_bytes;
         let total = self.fuzz.arguments.bytes / cell_len;
@@ -214,7 +214,7 @@ impl Connection<'_> {
             0 => next,
             1 => rng.random_range(0..total),
             _ => {
-                let edge = rng.random_range(0..total * cell_len / EXTENT_LEN + 2) * EXTENT_LEN;
+                let edge = rng.random_range(0..total * cell_len / SEGMENT_LEN + 2) * SEGMENT_LEN;
                 (edge + rng.random_range(0..200 << 10)).saturating_sub(100 << 10) / cell_len
             }
         };

@@ -5,6 +5,7 @@
 //! searches for the highest rate that keeps within the bounds on latency.
 
 pub(crate) mod dev;
+mod trace;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -57,6 +58,15 @@ pub struct Arguments {
     /// Run a closed loop, with this many requests in flight on each connection
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     depth: Option<u16>,
+    /// Replay this trace on the first volume, at --depth, in place of a pattern. It is in
+    /// CloudPhysics' CSV: version, time, SCSI operation, bytes, sector
+    #[arg(
+        long,
+        value_name = "FILE",
+        requires = "depth",
+        conflicts_with = "pattern"
+    )]
+    trace: Option<PathBuf>,
     /// Where the search starts, in I/Os a second
     #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
     start_rate: u32,
@@ -134,6 +144,7 @@ pub fn measure(arguments: &Arguments) -> Result<Report> {
             println!("{line}")
         }
     };
+    let trace = arguments.trace.as_deref().map(trace::load).transpose()?;
     let mut uris = arguments.uris.clone();
     let mut pids = arguments.pids.clone();
     if let Some(directory) = &arguments.dir {
@@ -156,7 +167,7 @@ pub fn measure(arguments: &Arguments) -> Result<Report> {
     let options = Options {
         connections,
         threads,
-        size_bytes: arguments.size.0,
+        size_bytes: trace.as_deref().map_or(arguments.size.0, trace::end_bytes),
         tolerate_torn,
         seed,
     };
@@ -196,20 +207,18 @@ pub fn measure(arguments: &Arguments) -> Result<Report> {
     say(&Measurement::HEADING);
     let mut steps = Vec::new();
     let mut step = |pace| -> Result<Measurement> {
-        let pattern = arguments.pattern;
-        let size_bytes = arguments.size.0 as u32;
-        generator.run(Step {
-            pattern,
-            size_bytes,
+        let lasting = |duration| Step {
+            pattern: arguments.pattern,
+            size_bytes: arguments.size.0 as u32,
             pace,
-            until: Until::Elapsed(arguments.warm_up),
-        })?;
-        let measured = generator.run(Step {
-            pattern,
-            size_bytes,
-            pace,
-            until: Until::Elapsed(arguments.duration),
-        })?;
+            until: Until::Elapsed(duration),
+        };
+        let measured = if let (Some(requests), Pace::Closed(depth)) = (&trace, pace) {
+            generator.replay(requests, depth)?
+        } else {
+            generator.run(lasting(arguments.warm_up))?;
+            generator.run(lasting(arguments.duration))?
+        };
         say(&measured);
         steps.push(measured.clone());
         Ok(measured)

@@ -9,9 +9,7 @@ use std::path::PathBuf;
 use anyhow::{Result, bail};
 
 use crate::performance::record::{Record, Records};
-use crate::performance::rows::{
-    ROWS, efficiency, faults, footprint, lived_in, peers, verification,
-};
+use crate::performance::rows::{ROWS, efficiency, faults, footprint, lived_in, peers};
 use crate::performance::table::Table;
 use crate::performance::{Arguments, plots};
 
@@ -33,8 +31,6 @@ pub(crate) fn draw(arguments: &Arguments) -> Result<PathBuf> {
         ("ceph", peers::table_of_ceph(&records)),
         ("from-disk", peers::table_of_disk(&records)),
         ("depth-1", peers::table_of_nbdkit(&records)),
-        ("intake", verification::table_of_intake(&records)),
-        ("verification", verification::table(&records)),
         ("slow-liars", faults::table_of_liars(&records)),
         ("tail", plots::tail(&records, &folder)?),
         ("killed", faults::table_of_kills(&records)),

@@ -103,12 +103,6 @@ pub(crate) fn disk_bytes(path: &Path) -> u64 {
     inside.sum::<u64>() + fs::symlink_metadata(path).map_or(0, |metadata| metadata.blocks() * 512)
 }
 
-pub(crate) fn resident_bytes(pid: u32) -> Result<u64> {
-    let resident = field(&format!("/proc/{pid}/status"), "VmRSS");
-    let kibibytes = resident.and_then(|text| text.split(' ').next()?.parse::<u64>().ok());
-    Ok(kibibytes.with_context(|| format!("process {pid} is not running"))? << 10)
-}
-
 /// Some of a node's Prometheus metrics, each named with its labels, all from one moment.
 pub(crate) fn metrics<const N: usize>(address: SocketAddr, names: [&str; N]) -> Option<[f64; N]> {
     let mut stream = TcpStream::connect(address).ok()?;

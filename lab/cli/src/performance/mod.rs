@@ -7,7 +7,7 @@
 
 mod document;
 pub mod lived_in;
-mod machine;
+pub(crate) mod machine;
 mod plots;
 mod record;
 mod rig;
@@ -48,9 +48,6 @@ pub struct Arguments {
     /// Where the data goes, in a folder named stonework-bench that is emptied. It stays under 55 GB
     #[arg(long, default_value = "target")]
     dir: PathBuf,
-    /// Where the intake of one server is measured
-    #[arg(long, default_value = "/dev/shm")]
-    tmpfs: PathBuf,
     /// Where the folder results/ with the tables and records goes [default: ., or target/quick with
     /// --quick]
     #[arg(long)]
@@ -58,9 +55,6 @@ pub struct Arguments {
     /// The `stonework` command of the baseline commit. Without it, its row is left as it is
     #[arg(long, value_name = "BINARY")]
     baseline: Option<PathBuf>,
-    /// The folder that holds `stonework` and `stonework-intake` of the crash-only build
-    #[arg(long, value_name = "FOLDER")]
-    crash_only: Option<PathBuf>,
     /// Be the process that measures this row
     #[arg(long, hide = true)]
     row: Option<String>,
@@ -79,10 +73,6 @@ impl Arguments {
 
     fn scratch(&self) -> PathBuf {
         self.dir.join("stonework-bench")
-    }
-
-    fn scratch_in_memory(&self) -> PathBuf {
-        self.tmpfs.join("stonework-bench")
     }
 }
 

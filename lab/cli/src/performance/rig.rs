@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde::Serialize;
 use stonework_lab_harness::{Generator, Measurement, Pace, Pattern, Step, Until};
 
@@ -72,12 +72,7 @@ impl<'a> Rig<'a> {
 
     /// Starts a cluster in the folder `name` of the scratch directory.
     pub fn start(&self, name: &str, shape: &Shape) -> Result<Stonework> {
-        let scratch = if shape.in_memory {
-            self.arguments.scratch_in_memory()
-        } else {
-            self.arguments.scratch()
-        };
-        Stonework::start_in(&scratch.join(name), shape)
+        Stonework::start_in(&self.arguments.scratch().join(name), shape)
     }
 
     pub fn runs(&self) -> usize {
@@ -114,8 +109,8 @@ impl<'a> Rig<'a> {
             volumes: 1,
             data_mib: self.data_mib(),
             connections: 4,
+            gateways: 1,
             settings: toml::Table::new(),
-            in_memory: false,
         }
     }
 
@@ -132,13 +127,6 @@ impl<'a> Rig<'a> {
     pub fn small_cache(&self) -> toml::Table {
         let cache_bytes = i64::from(self.data_mib() / 4 / 16) << 20;
         toml::toml! { store.cache_bytes = cache_bytes }
-    }
-
-    pub fn crash_only(&self, program: &str) -> Result<PathBuf> {
-        let folder = self.arguments.crash_only.as_ref();
-        Ok(folder
-            .context("there is no crash-only build: name it with --crash-only")?
-            .join(program))
     }
 
     /// Saves one run.

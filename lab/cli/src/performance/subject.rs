@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, ensure};
 use stonework_dev::{Cluster, Ports, Role};
 use stonework_lab_harness::nbd::Uri;
-use stonework_lab_harness::{Fixture, Generator, Options, Pattern, merge_settings};
+use stonework_lab_harness::{Fixture, Generator, Options, Pattern};
 use stonework_map::Code;
 use toml::Table;
 
@@ -33,15 +33,16 @@ pub(crate) struct Shape {
     pub data_mib: u32,
     /// The number of connections to each volume.
     pub connections: u32,
+    /// The first gateway serves the volumes.
+    pub gateways: u16,
     /// What is added to each server's configuration.
     pub settings: Table,
-    pub in_memory: bool,
 }
 
 /// A dev cluster, which ends when this is dropped.
 ///
-/// It is run through its own command, since the baseline and the crash-only build do not speak this
-/// build's protocols.
+/// It is run through its own command and NBD, since another release does not speak this build's
+/// protocols.
 pub(crate) struct Stonework {
     pub cluster: Fixture,
     pub shape: Shape,
@@ -52,28 +53,34 @@ impl Stonework {
         let code: Code = shape.code.parse()?;
         let mut cluster = Fixture::at(&shape.binary, directory)?;
 
-        // A store may lay out its files by its settings, so they must be there before the first
-        // start.
+        let dev = |words: &str| {
+            let mut command = Command::new(&shape.binary);
+            output_of(command.args(words.split(' ')).arg("--dir").arg(directory))
+        };
+        let (servers, port) = (code.width() as u16, cluster.port.first);
+        let up = format!("dev up --detach --code {code} --servers {servers} --port {port}");
+        let up = format!("{up} --gateways {}", shape.gateways);
+
+        // A small store lays out its files by its settings, so they should be there before its first
+        // start. But only its own command can make the cluster of another release.
         if !shape.settings.is_empty() {
-            let servers = Some(code.width() as u16);
-            cluster.create(stonework_dev::Shape {
-                code: Some(code),
-                servers,
-                ..Default::default()
-            })?;
+            let binary = shape.binary.canonicalize()?;
+            if stonework_dev::binary_beside_this().is_ok_and(|own| own == binary) {
+                cluster.create(stonework_dev::Shape {
+                    code: Some(code),
+                    servers: Some(servers),
+                    gateways: Some(shape.gateways),
+                    ..Default::default()
+                })?;
+            } else {
+                dev(&up)?;
+                dev("dev down")?;
+                cluster.reopen()?;
+            }
             cluster.configure_servers(|_| shape.settings.clone())?;
         }
 
-        let up = format!(
-            "dev up --detach --code {code} --servers {} --port {} --dir",
-            code.width(),
-            cluster.port.first
-        );
-        output_of(
-            Command::new(&shape.binary)
-                .args(up.split(' '))
-                .arg(directory),
-        )?;
+        dev(&up)?;
         cluster.reopen()?;
         let this = Self {
             cluster,
@@ -87,18 +94,9 @@ impl Stonework {
                 "volume create bench-{index} --size {size_mib}M --block-size {block}K --code {}",
                 shape.code
             ))?;
-            this.admin(&format!("volume attach bench-{index}"))?;
+            this.admin(&format!("volume attach bench-{index} --node gateway-0"))?;
         }
         Ok(this)
-    }
-
-    /// Stops all servers, adds to their configuration, and starts them again.
-    pub fn restart_servers(&self, settings: &Table) -> Result<()> {
-        for server in self.cluster.servers() {
-            self.cluster.stop(&server.name)?;
-            server.configure(|table| merge_settings(table, settings))?;
-        }
-        self.cluster.start(&[]).map(drop)
     }
 
     /// Kills a server, and returns how long it then takes to open its store and listen again.
@@ -110,7 +108,15 @@ impl Stonework {
         Ok(started.elapsed())
     }
 
-    fn admin(&self, words: &str) -> Result<String> {
+    /// Kills a server, and starts it again with an empty disk.
+    pub fn wipe_and_start(&self, name: &str) -> Result<()> {
+        let disk = self.cluster.node(name)?.data_dir;
+        self.cluster.kill(name)?;
+        fs::remove_dir_all(disk.ok_or_else(|| anyhow!("{name} has no disk"))?)?;
+        self.cluster.start(&[name]).map(drop)
+    }
+
+    pub fn admin(&self, words: &str) -> Result<String> {
         let mut command = Command::new(&self.shape.binary);
         output_of(
             command
@@ -138,7 +144,7 @@ impl Stonework {
     pub fn uris(&self) -> Result<Vec<String>> {
         // Attaching again only prints the URI, and does so whichever release the binary is from.
         (0..self.shape.volumes)
-            .map(|index| self.admin(&format!("volume attach bench-{index}")))
+            .map(|index| self.admin(&format!("volume attach bench-{index} --node gateway-0")))
             .collect()
     }
 

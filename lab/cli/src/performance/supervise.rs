@@ -163,13 +163,12 @@ fn watch(
 
 /// Ends every daemon but those of `kept`, and deletes their data.
 fn clear(arguments: &Arguments, kept: Option<Peer>) {
-    for scratch in [arguments.scratch(), arguments.scratch_in_memory()] {
-        for entry in fs::read_dir(&scratch).into_iter().flatten().flatten() {
-            if kept.is_none_or(|peer| entry.file_name() != peer.name()) {
-                subject::remove(&entry.path());
-            }
+    let scratch = arguments.scratch();
+    for entry in fs::read_dir(&scratch).into_iter().flatten().flatten() {
+        if kept.is_none_or(|peer| entry.file_name() != peer.name()) {
+            subject::remove(&entry.path());
         }
-        // This fails, as it should, while a peer is kept.
-        let _ = fs::remove_dir(scratch);
     }
+    // This fails, as it should, while a peer is kept.
+    let _ = fs::remove_dir(scratch);
 }

@@ -14,11 +14,12 @@ use rand::seq::IndexedRandom;
 use stonework_client::{Node, Runtime, Volume};
 use stonework_control::{VolumeSpec, load_key};
 use stonework_dev::Cluster;
-use stonework_lab_harness::nbd::{Command, Uri};
+use stonework_lab_harness::nbd::{Command, Request, Uri};
 use stonework_lab_harness::{HOT_SPOT_BYTES, Profile};
 use stonework_lab_history::clock::{Clock, monotonic_ns};
 use stonework_map::Access;
 
+use crate::performance::machine::metrics;
 use crate::torture::load::{Plan, Recorder, Session, Zeroings};
 use crate::torture::nodes::{LAB, Nodes, TIMEOUT};
 
@@ -33,9 +34,23 @@ pub(crate) const ROAMING: &str = "roaming";
 pub(crate) const WIDE: &str = "wide";
 /// An exclusive volume of a library client.
 const PRIVATE: &str = "private";
+/// A volume that the gateways share, and write so seldom that its entries stay in the log for many
+/// rounds.
+pub(crate) const CALM: &str = "calm";
+pub(crate) const VOLUMES: [&str; 5] = [ROAMING, WIDE, PRIVATE, CALM, SHARED];
+/// The library clients that hold [`PRIVATE`], that share [`SHARED`], and that only read.
+const OWNER: &str = "owner";
+const SHARERS: [&str; 2] = ["plain", "picky"];
+const ONLOOKER: &str = "onlooker";
+const PAGE_BYTES: u32 = 4 << 10;
+const CALM_PAGES: u32 = 64;
 pub(crate) const VOLUME_BYTES: u64 = 32 << 20;
 /// This much of each volume is filled at the start, and the rest begins unwritten.
 const FILLED_BYTES: u64 = 22 << 20;
+const READ_ALL: Plan = Plan::Sweep {
+    command: Command::Read,
+    span_bytes: VOLUME_BYTES,
+};
 const AVOID_INTERVAL: Duration = Duration::from_millis(70);
 
 pub(crate) struct Clients {
@@ -48,8 +63,9 @@ pub(crate) struct Clients {
     /// Those of [`SHARED`], by gateway.
     zeroings: HashMap<String, Arc<Zeroings>>,
     private: Volume,
-    shared: [Volume; 2],
-    readers: Vec<(&'static str, Volume)>,
+    owner: Node,
+    sharers: [Node; 2],
+    onlooker: Node,
     /// Dropping this sender ends [`avoid_servers`].
     avoiding: Option<mpsc::Sender<()>>,
 }
@@ -59,7 +75,7 @@ impl Clients {
     /// trying, and gets in again when the volume returns, which tests the fences harder than an
     /// address that has ended.
     pub(crate) fn name_volumes(cluster: &Cluster) -> Result<()> {
-        let names = || vec![SHARED, ROAMING, WIDE].into();
+        let names = || vec![SHARED, ROAMING, WIDE, CALM].into();
         let name = |gateway: &stonework_dev::Node| {
             gateway.configure(|table| table["named_volumes"] = names())
         };
@@ -72,7 +88,12 @@ impl Clients {
         let mut admin = nodes.admin()?;
         let runtime = Runtime::new()?;
         let code = cluster.settings().code;
-        for (name, block_bytes) in [(ROAMING, 4 << 10), (WIDE, 64 << 10), (PRIVATE, 16 << 10)] {
+        for (name, block_bytes) in [
+            (ROAMING, 4 << 10),
+            (WIDE, 64 << 10),
+            (PRIVATE, 16 << 10),
+            (CALM, PAGE_BYTES),
+        ] {
             admin.create_volume(VolumeSpec {
                 name: name.into(),
                 size_bytes: VOLUME_BYTES,
@@ -82,24 +103,15 @@ impl Clients {
         }
         admin.attach(ROAMING, GATEWAYS[0], Access::Exclusive, false)?;
         admin.attach(WIDE, GATEWAYS[1], Access::Exclusive, false)?;
-        let mut open = |name: &str, volume: &str, access| -> Result<(Node, Volume)> {
-            let node = Node::new(
-                &runtime,
-                load_key(&cluster.add_client(name)?.key_file)?,
-                nodes.manager.clone(),
-            )?;
-            admin.attach(volume, name, access, false)?;
-            Ok((node.clone(), node.open(volume)?))
+        for gateway in GATEWAYS {
+            admin.attach(CALM, gateway, Access::Shared, false)?;
+        }
+        let join = |name: &str| -> Result<Node> {
+            let key = load_key(&cluster.add_client(name)?.key_file)?;
+            Ok(Node::new(&runtime, key, nodes.manager.clone())?)
         };
-        let private = open("owner", PRIVATE, Access::Exclusive)?.1;
-        let (plain, (avoider_node, avoider)) = (
-            open("plain", SHARED, Access::Shared)?.1,
-            open("picky", SHARED, Access::Shared)?,
-        );
-        let (avoiding, ended) = mpsc::channel();
-        let volume = avoider.clone();
-        let max_avoided = 2 * code.faults();
-        std::thread::spawn(move || avoid_servers(&avoider_node, &volume, max_avoided, &ended));
+        let owner = join(OWNER)?;
+        admin.attach(PRIVATE, OWNER, Access::Exclusive, false)?;
 
         let mut clients = Self {
             recorder: Recorder::create(&nodes.testbed.directory().join("history"), Clock::local())?,
@@ -107,13 +119,23 @@ impl Clients {
             locations: HashMap::new(),
             sessions: Vec::new(),
             zeroings: HashMap::new(),
-            private,
-            shared: [plain, avoider],
-            readers: Vec::new(),
-            avoiding: Some(avoiding),
+            private: owner.open(PRIVATE)?,
+            owner,
+            sharers: [join(SHARERS[0])?, join(SHARERS[1])?],
+            onlooker: join(ONLOOKER)?,
+            avoiding: None,
         };
         clients.sweep(nodes, Command::Write, FILLED_BYTES)?;
         Ok(clients)
+    }
+
+    /// Names a node that the volume is attached to.
+    pub(crate) fn host_of(&self, volume: &str) -> &'static str {
+        match volume {
+            ROAMING => self.holder,
+            PRIVATE => OWNER,
+            _ => GATEWAYS[1],
+        }
     }
 
     fn over_nbd(
@@ -160,33 +182,58 @@ impl Clients {
     }
 
     pub(crate) fn start_load(&mut self, nodes: &Nodes, seed: u64, rate: u32) -> Result<()> {
+        for host in GATEWAYS.into_iter().chain(SHARERS) {
+            nodes.admin()?.attach(SHARED, host, Access::Shared, false)?;
+        }
+        let [plain, picky] = self.sharers.clone();
+        let shared = [plain.open(SHARED)?, picky.open(SHARED)?];
+        let (avoiding, ended) = mpsc::channel();
+        self.avoiding = Some(avoiding);
+        let volume = shared[1].clone();
+        let max_avoided = 2 * nodes.testbed.cluster.settings().code.faults();
+        std::thread::spawn(move || avoid_servers(&picky, &volume, max_avoided, &ended));
+
         let mut seeds = seed << 16..;
-        let mut plan = |rate, depth| Plan::Random {
-            profile: Profile::HotSpot,
+        let mut plan = |profile, rate, depth| Plan::Random {
+            profile,
             seed: seeds.next().unwrap_or(0),
             rate,
             depth,
             span_bytes: VOLUME_BYTES,
         };
         let mut sessions = Vec::new();
-        for depth in [2, 12] {
+        // In the hot spot the next write hides a lost one, so some writes are spread.
+        for (profile, rate, depth) in [
+            (Profile::HotSpot, rate, 2),
+            (Profile::HotSpot, rate, 12),
+            (Profile::Spread, rate.div_ceil(2), 4),
+        ] {
             for gateway in GATEWAYS {
-                sessions.push(self.over_nbd(nodes, gateway, SHARED, plan(rate, depth))?);
-                sessions.push(self.over_nbd(nodes, gateway, ROAMING, plan(rate, depth))?);
+                sessions.push(self.over_nbd(nodes, gateway, SHARED, plan(profile, rate, depth))?);
+                sessions.push(self.over_nbd(
+                    nodes,
+                    gateway,
+                    ROAMING,
+                    plan(profile, rate, depth),
+                )?);
             }
             sessions.push(self.over_nbd(
                 nodes,
                 GATEWAYS[1],
                 WIDE,
-                plan(rate.div_ceil(3), depth),
+                plan(profile, rate.div_ceil(3), depth),
             )?);
             sessions.push(self.over_library(
                 PRIVATE,
                 &self.private.clone(),
-                plan(rate.div_ceil(2), 1),
+                plan(profile, rate.div_ceil(2), 1),
             ));
-            for volume in self.shared.clone() {
-                sessions.push(self.over_library(SHARED, &volume, plan(rate.div_ceil(2), 1)));
+            for volume in shared.clone() {
+                sessions.push(self.over_library(
+                    SHARED,
+                    &volume,
+                    plan(profile, rate.div_ceil(2), 1),
+                ));
             }
         }
         self.sessions = sessions;
@@ -200,35 +247,79 @@ impl Clients {
         nodes: &Nodes,
         chosen: impl Fn(&Session) -> bool,
     ) -> Result<()> {
-        let now_ns = monotonic_ns();
-        nodes.wait(|| Ok(self.describe_stuck(now_ns, &chosen)))
+        self.wait_progress_unless(nodes, chosen, || false).map(drop)
     }
 
-    /// Names the attached clients, among those that `chosen` picks, that have made no such progress
-    /// since `since_ns`.
-    pub(crate) fn describe_stuck(
+    /// Like [`Self::wait_progress`], but returns `false` as soon as the clients that wait have an
+    /// excuse.
+    pub(crate) fn wait_progress_unless(
         &self,
-        since_ns: u64,
+        nodes: &Nodes,
         chosen: impl Fn(&Session) -> bool,
-    ) -> Option<String> {
+        has_excuse: impl Fn() -> bool,
+    ) -> Result<bool> {
+        let (now_ns, mut is_excused) = (monotonic_ns(), false);
         let attached = |session: &&Session| {
             chosen(session) && (session.volume != ROAMING || session.host == self.holder)
         };
-        let stuck = self
-            .sessions
-            .iter()
-            .filter(attached)
-            .filter(|session| !session.is_served_through(since_ns));
-        let stuck: Vec<_> = stuck.map(Session::to_string).collect();
-        (!stuck.is_empty()).then(|| format!("calls have not ended for {}", stuck.join(", ")))
+        nodes.wait(|| {
+            let sessions = self.sessions.iter().filter(attached);
+            let stuck = sessions.filter(|session| !session.is_served_through(now_ns));
+            let stuck: Vec<_> = stuck.map(Session::to_string).collect();
+            is_excused = !stuck.is_empty() && has_excuse();
+            Ok((!stuck.is_empty() && !is_excused)
+                .then(|| format!("calls have not ended for {}", stuck.join(", "))))
+        })?;
+        Ok(!is_excused)
     }
 
-    /// Names a sharer that may have had only a fenced grant since `since_ns`. A spared grant serves
-    /// reads and writes, but not the search with which every trim begins.
-    pub(crate) fn describe_ungranted(&self, since_ns: u64) -> Option<String> {
-        let mut sharers = self.sessions.iter().filter(|it| it.volume == SHARED);
-        let session = sharers.find(|it| !it.has_trimmed_since(since_ns))?;
-        Some(format!("no trim has ended for {session}"))
+    /// Whether any volume at this one's host is between two logs.
+    pub(crate) fn is_host_changing_logs(&self, nodes: &Nodes, volume: &str) -> bool {
+        if volume == PRIVATE {
+            return self.owner.counters().changing_logs > 0;
+        }
+        let gateway = nodes.node(self.host_of(volume)).ok();
+        gateway
+            .and_then(|it| metrics(it.metrics, ["stonework_gateway_volumes_changing_logs"]))
+            .is_some_and(|[volumes]| volumes > 0.0)
+    }
+
+    /// Has each gateway write one page of [`CALM`], and read all that are ever written.
+    pub(crate) fn use_calm_volume(&mut self, nodes: &Nodes) -> Result<()> {
+        let write = Request {
+            command: Command::Write,
+            offset: (rand::random_range(0..CALM_PAGES) * PAGE_BYTES).into(),
+            length: PAGE_BYTES,
+        };
+        let read = Request {
+            command: Command::Read,
+            offset: 0,
+            length: CALM_PAGES * PAGE_BYTES,
+        };
+        self.call_at_each_gateway(nodes, CALM, &[read, write])
+    }
+
+    /// Reads the busiest blocks of [`SHARED`], on connections where no write is waiting.
+    pub(crate) fn read_hot_spot(&mut self, nodes: &Nodes) -> Result<()> {
+        let read = Request {
+            command: Command::Read,
+            offset: HOT_SPOT_BYTES - u64::from(8 * PAGE_BYTES),
+            length: 16 * PAGE_BYTES,
+        };
+        self.call_at_each_gateway(nodes, SHARED, &[read])
+    }
+
+    fn call_at_each_gateway(
+        &mut self,
+        nodes: &Nodes,
+        volume: &str,
+        calls: &[Request],
+    ) -> Result<()> {
+        let start = |gateway| self.over_nbd(nodes, gateway, volume, Plan::Listed(calls.into()));
+        Self::await_passes(
+            nodes,
+            GATEWAYS.into_iter().map(start).collect::<Result<_>>()?,
+        )
     }
 
     pub(crate) fn read_everything(&mut self, nodes: &Nodes) -> Result<()> {
@@ -241,56 +332,50 @@ impl Clients {
             command,
             span_bytes,
         };
-        let sessions = vec![
-            self.over_nbd(nodes, GATEWAYS[0], SHARED, plan.clone())?,
+        let mut sessions = self.at_each_holder(nodes, &plan)?;
+        sessions.push(self.over_nbd(nodes, GATEWAYS[0], SHARED, plan)?);
+        Self::await_passes(nodes, sessions)
+    }
+
+    fn at_each_holder(&mut self, nodes: &Nodes, plan: &Plan) -> Result<Vec<Session>> {
+        Ok(vec![
             self.over_nbd(nodes, self.holder, ROAMING, plan.clone())?,
             self.over_nbd(nodes, GATEWAYS[1], WIDE, plan.clone())?,
-            self.over_library(PRIVATE, &self.private.clone(), plan),
-        ];
-        Self::await_sweeps(nodes, sessions)
+            self.over_library(PRIVATE, &self.private.clone(), plan.clone()),
+        ])
     }
 
-    /// Attaches a reader to each volume whose holders have died, and has it read everything.
-    pub(crate) fn attach_readers(&mut self, nodes: &Nodes) -> Result<()> {
-        let key = load_key(&nodes.testbed.cluster.add_client("onlooker")?.key_file)?;
-        let node = Node::new(&Runtime::new()?, key, nodes.manager.clone())?;
-        for name in [ROAMING, WIDE] {
-            nodes
-                .admin()?
-                .attach(name, "onlooker", Access::ReadOnly, false)?;
-            self.readers.push((name, node.open(name)?));
-        }
-        self.read_everything_without_writing(nodes)
+    pub(crate) fn read_at_each_holder(&mut self, nodes: &Nodes) -> Result<()> {
+        nodes.note("read everything at the holders");
+        Self::await_passes(nodes, self.at_each_holder(nodes, &READ_ALL)?)
     }
 
-    /// Reads everything in a way that needs only m servers of each group. A reader is admitted only
-    /// after the holder has closed its generation, so no rewrite is left to do.
-    pub(crate) fn read_everything_without_writing(&mut self, nodes: &Nodes) -> Result<()> {
-        nodes.note("read everything, without writing");
-        let plan = Plan::Sweep {
-            command: Command::Read,
-            span_bytes: VOLUME_BYTES,
-        };
-        let mut sessions = vec![self.over_nbd(nodes, GATEWAYS[0], SHARED, plan.clone())?];
-        for (name, holder) in [(ROAMING, self.holder), (WIDE, GATEWAYS[1])] {
-            sessions.push(self.over_nbd(nodes, holder, name, plan.clone())?);
-        }
-        for (name, volume) in self
-            .readers
-            .clone()
-            .into_iter()
-            .chain([(PRIVATE, self.private.clone())])
-        {
-            sessions.push(self.over_library(name, &volume, plan.clone()));
-        }
-        Self::await_sweeps(nodes, sessions)
+    pub(crate) fn attach_reader(&self, nodes: &Nodes, volume: &str) -> Result<Volume> {
+        nodes.note(&format!("  attach a reader to {volume}"));
+        nodes
+            .admin()?
+            .attach(volume, ONLOOKER, Access::ReadOnly, false)?;
+        Ok(self.onlooker.open(volume)?)
     }
 
-    fn await_sweeps(nodes: &Nodes, sessions: Vec<Session>) -> Result<()> {
+    pub(crate) fn detach_reader(&self, nodes: &Nodes, volume: &str) -> Result<()> {
+        nodes.note(&format!("  detach the reader from {volume}"));
+        nodes.wait_with_admin(|admin| admin.detach(volume, Some(ONLOOKER)).map(|_| None))
+    }
+
+    pub(crate) fn read_through(
+        &mut self,
+        nodes: &Nodes,
+        name: &str,
+        reader: &Volume,
+    ) -> Result<()> {
+        Self::await_passes(nodes, vec![self.over_library(name, reader, READ_ALL)])
+    }
+
+    fn await_passes(nodes: &Nodes, sessions: Vec<Session>) -> Result<()> {
         let waited = nodes.wait(|| {
             let stuck = sessions.iter().find(|session| !session.has_ended());
-            Ok(stuck
-                .map(|session| format!("a pass over the whole volume has not ended for {session}")))
+            Ok(stuck.map(|session| format!("a pass has not ended for {session}")))
         });
         Session::finish(sessions, Duration::ZERO).and(waited)
     }

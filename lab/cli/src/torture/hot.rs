@@ -9,7 +9,7 @@
 //! with its counts as a line of JSON.
 //!
 //! With `--faults`, some clients die in the middle of a write, others lie, and so does one server.
-//! The volume then has cold blocks too, on which nothing but garbage collection can remove what
+//! The volume then has cold blocks too, on which nothing but a close can remove what
 //! they leave.
 
 use std::io::{BufRead, BufReader, Lines, Write};
@@ -33,17 +33,17 @@ use stonework_map::NodeKey;
 
 use crate::torture::load::{Call, Caller, Recorder};
 use crate::torture::manual::check_files;
-use crate::torture::nodes::TIMEOUT;
+use crate::torture::nodes::{MANAGER, TIMEOUT};
 use crate::torture::testbed::{Testbed, TestbedArguments};
 
 const VOLUME: &str = "hot";
 const BLOCK_BYTES: u32 = 4096;
 const SETTLE_LIMIT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// A server allows one volume this many pending versions, whoever its writers are.
-const MAX_PENDING_VERSIONS: u64 = 131_072;
+/// The most blocks that a server may hold in its logs, whoever their writers are.
+const MAX_LOGGED_BLOCKS: u64 = 131_072;
 const LYING_SERVER: &str = "server-0";
-/// The volume's size with `--faults`. It is one extent, and so in one group.
+/// The volume's size with `--faults`.
 const HOT_AND_COLD_BLOCKS: u64 = 1024;
 /// One client in this many dies.
 const DYING_ONE_IN: usize = 20;
@@ -56,7 +56,7 @@ pub struct Arguments {
     /// Each has its own key and connections, and one call in progress at all times
     #[arg(long, default_value_t = 5000, value_parser = clap::value_parser!(u32).range(1..))]
     clients: u32,
-    /// The blocks that they share, all in one group
+    /// The blocks that they share
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u64).range(1..=1024))]
     blocks: u64,
     /// Seconds of load
@@ -72,6 +72,9 @@ pub struct Arguments {
     /// garbage falsely
     #[arg(long)]
     faults: bool,
+    /// Kill the manager once all clients are connected, so that no close can empty the log
+    #[arg(long, conflicts_with = "faults")]
+    without_manager: bool,
     #[command(flatten)]
     testbed: TestbedArguments,
 }
@@ -197,6 +200,9 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         started.elapsed().as_secs_f64()
     );
 
+    if arguments.without_manager {
+        testbed.cluster.kill(MANAGER)?;
+    }
     let end_ns = monotonic_ns() + arguments.duration * 1_000_000_000;
     for worker in &mut workers {
         writeln!(worker.child.stdin.as_mut().context("no pipe")?, "{end_ns}")?;
@@ -217,9 +223,13 @@ pub fn run(arguments: &Arguments) -> Result<()> {
                 Ok(())
             }
         });
-        let versions = watch_versions(&mut admin, arguments.faults.then_some(LYING_SERVER), || {
-            counts.is_finished() && lies.is_finished()
-        });
+        let load_has_ended = || counts.is_finished() && lies.is_finished();
+        let resumed = match arguments.without_manager {
+            true => start_manager_after(&testbed.cluster, load_has_ended),
+            false => Ok(()),
+        };
+        let liar = arguments.faults.then_some(LYING_SERVER);
+        let versions = resumed.and_then(|()| watch_versions(&mut admin, liar, load_has_ended));
         let lies = lies
             .join()
             .unwrap_or_else(|_| bail!("the liars have failed"));
@@ -248,11 +258,16 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     testbed.conclude([counted, versions, lies, blamed, checked, alive])
 }
 
-/// Has the lying server report garbage, and one lying client after another attack a hot block,
-/// until `end_ns`.
+fn start_manager_after(cluster: &Cluster, load_has_ended: impl Fn() -> bool) -> Result<()> {
+    while !load_has_ended() {
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    cluster.start(&[MANAGER]).map(drop)
+}
+
+/// Has one lying client after another attack a hot block, until `end_ns`.
 fn lie(cluster: &Cluster, history: &Path, blocks: u64, end_ns: u64) -> Result<()> {
     use client::Mode::*;
-    server::report_garbage_falsely(cluster, LYING_SERVER, VOLUME)?;
     let target = client::Target::of(cluster)?;
     let recorder = Recorder::create(history, Clock::local())?;
 
@@ -325,7 +340,7 @@ fn watch_versions(
     liar: Option<&str>,
     load_has_ended: impl Fn() -> bool,
 ) -> Result<()> {
-    let (mut peak_pending, mut peak_recent, mut ended) = (0, 0, None);
+    let (mut peak_pending, mut ended) = (0, None);
     let held = loop {
         if ended.is_none() && load_has_ended() {
             ended = Some(Instant::now());
@@ -336,25 +351,16 @@ fn watch_versions(
             .iter()
             .map(|server| server.pending_versions)
             .fold(peak_pending, u64::max);
-        peak_recent = servers
-            .iter()
-            .map(|server| server.recent_versions)
-            .fold(peak_recent, u64::max);
         servers.retain(|server| Some(server.name.as_str()) != liar);
-        let held: u64 = servers
-            .iter()
-            .map(|server| server.pending_versions + server.recent_versions)
-            .sum();
+        let held: u64 = servers.iter().map(|server| server.pending_versions).sum();
         if ended.is_some_and(|ended| held == 0 || ended.elapsed() > SETTLE_LIMIT) {
             break held;
         }
     };
-    println!(
-        "versions on one server, at their peaks: {peak_pending} pending, {peak_recent} recent"
-    );
+    println!("versions in the log of one server, at their peak: {peak_pending}");
     ensure!(
-        peak_pending <= MAX_PENDING_VERSIONS,
-        "a server held more than {MAX_PENDING_VERSIONS} pending versions"
+        peak_pending <= MAX_LOGGED_BLOCKS,
+        "a server held more than {MAX_LOGGED_BLOCKS} blocks in logs"
     );
     ensure!(
         held == 0,

@@ -135,14 +135,15 @@ impl Run<'_> {
         await_progress(&old_writer)?;
         let began_ns = monotonic_ns();
         let mut admin = self.cluster.admin()?;
-        let generation = admin.attach_standby(VOLUME, new, false)?.generation;
+        admin.attach_standby(VOLUME, new, false)?;
         self.await_serving(new)?;
         let reader = self.reader(new)?;
         [&reader, &old_writer]
             .into_iter()
             .try_for_each(await_progress)?;
+        let attachments = admin.show_volume(VOLUME)?.attachments;
         ensure!(
-            admin.show_volume(VOLUME)?.generation == generation,
+            attachments.len() == 2 && attachments.iter().all(|it| it.standby == (it.node == new)),
             "a standby that only read has taken over"
         );
         self.check_undisturbed(&old_writer, began_ns)?;

@@ -9,6 +9,7 @@
 //! | `clients`, `load` | the volumes, and the correct clients that record their calls |
 //! | `faults` | the nemesis, which injects and heals faults |
 //! | `nodes`, `relay`, `testbed` | the processes, the links between them, and their files |
+//! | `records` | what the manager has decided, by which faults are aimed |
 //! | `outages` | which errors a client may see |
 //! | `hot`, `migrate`, `manual` | other commands that are built from the same parts |
 
@@ -20,6 +21,7 @@ pub mod manual;
 pub mod migrate;
 mod nodes;
 mod outages;
+mod records;
 mod relay;
 mod testbed;
 
@@ -32,7 +34,7 @@ use rand::seq::IndexedRandom;
 use stonework_control::Size;
 use stonework_dev::Shape;
 
-use crate::torture::clients::{Clients, GATEWAYS, VOLUME_BYTES};
+use crate::torture::clients::{Clients, GATEWAYS, ROAMING, SHARED, VOLUME_BYTES, WIDE};
 use crate::torture::faults::{FaultPools, Nemesis, exceed_the_bound};
 use crate::torture::manual::check_files;
 use crate::torture::nodes::Nodes;
@@ -60,9 +62,6 @@ pub struct Arguments {
     /// Also have Porcupine judge the start of the busiest blocks. This needs Go and the source tree
     #[arg(long)]
     porcupine: bool,
-    /// Kill 2f servers before the last reads, also at the codes whose reads can spare one fewer
-    #[arg(long)]
-    read_beside_2f_dead: bool,
     #[command(flatten)]
     testbed: TestbedArguments,
 }
@@ -95,11 +94,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let mut rounds = (1..).take_while(|_| Instant::now() < deadline);
     let played = rounds.try_for_each(|number| nemesis.play_round(&mut pools, number));
     let played = nemesis.clients.stop_load(played.is_err()).and(played);
-    let needed = match arguments.read_beside_2f_dead {
-        true => code.decision_quorum(),
-        false => code.decision_quorum().max(code.lasting_quorum()),
-    };
-    let played = played.and_then(|()| final_reads(&mut nemesis, seed, code.width() - needed));
+    let played = played
+        .and_then(|()| final_reads(&mut nemesis, seed, 2 * code.faults()).context("at the end"));
     let played = played.and_then(|()| {
         nemesis
             .clients
@@ -117,26 +113,32 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     Ok(())
 }
 
-/// Reads everything, and then again without that many servers. A health of `ok` claims that every member
-/// holds all its fragments, so any quorum must be enough.
+/// Reads everything, and then again without that many servers. A health of `ok` claims that every
+/// member holds all its fragments, so any m must be enough, both for a running holder and for the
+/// first reader of a volume that was detached.
 fn final_reads(nemesis: &mut Nemesis, seed: u64, victims: usize) -> Result<()> {
     let Nemesis { nodes, clients, .. } = nemesis;
-    clients
-        .read_everything(nodes)
-        .and_then(|()| clients.attach_readers(nodes))
-        .context("at the end")?;
-    nodes.wait_ok().context("at the end")?;
+    clients.read_everything(nodes)?;
+    for volume in [ROAMING, WIDE] {
+        clients.read_through(nodes, volume, &clients.attach_reader(nodes, volume)?)?;
+        clients.detach_reader(nodes, volume)?;
+    }
+    nodes.admin()?.detach(SHARED, None)?;
+    nodes.wait_ok()?;
+    clients.read_at_each_holder(nodes)?;
+    nodes.wait_ok()?;
+
     let victims: Vec<_> = nodes
         .servers()
         .choose_multiple(&mut SmallRng::seed_from_u64(seed), victims)
         .cloned()
         .collect();
     nodes.kill(&victims)?;
-    clients
-        .read_everything_without_writing(nodes)
-        .with_context(|| format!("at the end, with {} of the servers killed", victims.len()))?;
+    (clients.read_at_each_holder(nodes))
+        .and_then(|()| clients.read_through(nodes, SHARED, &clients.attach_reader(nodes, SHARED)?))
+        .with_context(|| format!("with {} of the servers killed", victims.len()))?;
     victims.iter().try_for_each(|server| nodes.start(server))?;
-    nodes.wait_ok().context("at the end")
+    nodes.wait_ok()
 }
 
 /// Saves what the manager says of the cluster. It ignores errors, since the manager may be what has
@@ -169,6 +171,9 @@ fn check_run(nemesis: &Nemesis, porcupine: bool) -> Vec<Result<()>> {
         .map(|(name, count)| format!("{name} {count}"))
         .collect();
     println!("faults: {}", counts.join(", "));
+    for (outcome, count) in &nemesis.tallies {
+        println!("{outcome}: {count}");
+    }
     println!("partitions held up {} links", nodes.network.held());
     println!("{}", clients.recorder.summary());
     let checker = OutageChecker::new(outages, &clients.locations, clients.recorder.incidents());
@@ -193,8 +198,8 @@ fn check_run(nemesis: &Nemesis, porcupine: bool) -> Vec<Result<()>> {
                 inspect,
             )
         });
-    let fenced = unfenced.map_or(Ok(()), |write| {
-        Err(anyhow!("a fenced gateway acknowledged a write: {write}"))
+    let fenced = unfenced.map_or(Ok(()), |call| {
+        Err(anyhow!("a fenced gateway answered a call: {call}"))
     });
     vec![checked, fenced, checker.check_incidents()]
 }

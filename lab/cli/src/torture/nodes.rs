@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use stonework_control::{Health, ManagerAddress, ManagerClient};
+use stonework_control::{Health, HeartbeatReport, ManagerAddress, ManagerClient};
 use stonework_dev::{Node, Role, Signal, wait_until};
 use stonework_lab_history::clock::monotonic_ns;
 use stonework_lab_lies::server::{self, Mode};
@@ -26,10 +26,6 @@ pub(crate) const MANAGER: &str = "manager";
 /// How long anything that must happen may take. It is generous, because the machine may be small
 /// and busy.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(120);
-/// These two are lower than the defaults, so that lying clients meet their quota, and garbage
-/// collection races with the faults, within one round.
-const QUOTA_BYTES: u32 = 32 << 20;
-const ABANDONED_AFTER_SECONDS: u32 = 2;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,9 +84,6 @@ impl Nodes {
         node.configure(|config| {
             config["manager"]["addresses"] = self.manager.addresses.clone().into();
             if let Some(front) = front {
-                let protocol =
-                    toml::toml! { quota_bytes = QUOTA_BYTES abandoned_after_seconds = ABANDONED_AFTER_SECONDS };
-                config.insert("protocol".into(), protocol.into());
                 config.insert("advertise".into(), front.to_string().into());
             }
         })
@@ -197,6 +190,30 @@ impl Nodes {
         self.check()?;
         self.note(&format!("  make {name} {mode}"));
         server::set_mode(&self.testbed.cluster, name, mode, &std::env::current_exe()?)?;
+        self.register_restart(name)
+    }
+
+    /// Restarts a server, whose heartbeats then pass through `falsify`, and through no cut.
+    pub(crate) fn falsify_reports(
+        &mut self,
+        name: &str,
+        falsify: fn(&mut HeartbeatReport),
+    ) -> Result<()> {
+        self.check()?;
+        self.note(&format!("  falsify the reports of {name}"));
+        server::falsify_reports(&self.testbed.cluster, name, falsify)?;
+        self.register_restart(name)
+    }
+
+    /// Restarts a server, which then reports to the manager itself again.
+    pub(crate) fn restore_reports(&mut self, name: &str) -> Result<()> {
+        self.stop(name)?;
+        let addresses = self.manager.addresses.clone();
+        (self.node(name)?).configure(|config| config["manager"]["addresses"] = addresses.into())?;
+        self.start(name)
+    }
+
+    fn register_restart(&self, name: &str) -> Result<()> {
         self.network.register_process(
             self.node(name)?
                 .pid()
@@ -264,6 +281,10 @@ impl Nodes {
     ) -> Result<()> {
         let mut admin = self.admin()?;
         self.wait(|| Ok(blocker(&mut admin).unwrap_or_else(|error| Some(error.to_string()))))
+    }
+
+    pub(crate) fn wait_for_manager(&self) -> Result<()> {
+        self.wait_with_admin(|admin| admin.list_servers().map(|_| None))
     }
 
     /// Waits until fresh reports say that every member is in sync, and that no move is under way.

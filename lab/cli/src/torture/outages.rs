@@ -135,10 +135,9 @@ impl<'a> OutageChecker<'a> {
             .min()
     }
 
-    /// Says whether a fenced gateway acknowledged a write that began after the new holder had
-    /// served.
+    /// Says whether a fenced gateway answered a call that began after the new holder had served.
     pub(crate) fn is_unfenced(&self, record: &Record) -> bool {
-        matches!(record.action, Action::Write(_))
+        matches!(record.action, Action::Write(_) | Action::Read(_))
             && (self.takeovers_of(record.client)).any(|(it, succeeded_ns)| {
                 succeeded_ns < record.invoked_ns && record.ended_ns < it.return_began_ns
             })
@@ -159,7 +158,7 @@ impl<'a> OutageChecker<'a> {
     pub(crate) fn check_incidents(&self) -> Result<()> {
         let unexcused = self.incidents.iter().filter(|incident| {
             let overlaps =
-                |from_ns, until_ns| incident.at_ns >= from_ns && incident.connected_ns <= until_ns;
+                |from_ns, until_ns| incident.at_ns >= from_ns && incident.linked_ns <= until_ns;
             let died = self
                 .deaths_of(incident.client)
                 .any(|death| overlaps(death.signalled_ns, death.gone_ns));

@@ -1,5 +1,6 @@
 //! A dev cluster with two gateways, a lying server, and a volume that Linux boots from.
 
+use std::io::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -39,18 +40,7 @@ impl Site {
 
     /// The same, on the servers of one group of this code, and with so many gateways.
     pub fn with(code: Code, gateways: u16, init: &str) -> Self {
-        let mut cluster = Fixture::for_test(product());
-        cluster
-            .create(Shape {
-                code: Some(code),
-                servers: Some(code.width() as u16),
-                gateways: Some(gateways),
-                ..Shape::default()
-            })
-            .unwrap();
-        cluster.up().unwrap();
-
-        let site = Self { cluster };
+        let site = Self::empty(code, gateways);
         site.run(&format!(r#""$MAKE_IMAGE" "$PARTS" disk.img {init}"#));
         site.run(&format!(
             "stonework volume import {VOLUME} disk.img --create --code {code} && rm disk.img"
@@ -61,9 +51,23 @@ impl Site {
         site
     }
 
-    /// Runs a line of shell as the admin. Returns what it printed.
-    #[track_caller]
-    pub fn run(&self, line: &str) -> String {
+    /// The same, with no volume for a guest.
+    pub fn empty(code: Code, gateways: u16) -> Self {
+        let mut cluster = Fixture::for_test(product());
+        cluster
+            .create(Shape {
+                code: Some(code),
+                servers: Some(code.width() as u16),
+                gateways: Some(gateways),
+                ..Shape::default()
+            })
+            .unwrap();
+        cluster.up().unwrap();
+        Self { cluster }
+    }
+
+    /// A line of shell, to be run as the admin.
+    pub fn shell(&self, line: &str) -> Command {
         let [product, lab] = [product(), LAB.into()].map(|binary| binary.with_file_name(""));
         let path = std::env::var("PATH").unwrap();
         let mut shell = Command::new("sh");
@@ -85,13 +89,21 @@ impl Site {
             "MAKE_IMAGE",
             concat!(env!("CARGO_MANIFEST_DIR"), "/tests/guests/image/make"),
         );
-        let output = shell
-            .env(
-                "PARTS",
-                concat!(env!("CARGO_TARGET_TMPDIR"), "/guest-system"),
-            )
-            .output()
-            .unwrap();
+        shell.env(
+            "SCRIPTS",
+            concat!(env!("CARGO_MANIFEST_DIR"), "/tests/guests/scripts"),
+        );
+        shell.env(
+            "PARTS",
+            concat!(env!("CARGO_TARGET_TMPDIR"), "/guest-system"),
+        );
+        shell
+    }
+
+    /// Runs such a line, and returns what it printed.
+    #[track_caller]
+    pub fn run(&self, line: &str) -> String {
+        let output = self.shell(line).output().unwrap();
         let [printed, error_text] =
             [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
         assert!(
@@ -129,10 +141,14 @@ impl Site {
 
     /// Shuts the guest down, and checks its file system and every file from outside.
     pub fn check(&self, guest: Qemu) {
-        let sums = guest.shut_down();
+        self.check_files(VOLUME, &guest.shut_down());
+    }
+
+    /// The same, for a guest that has printed these checksums and has ended.
+    pub fn check_files(&self, volume: &str, sums: &[String]) {
         assert!(sums.len() >= 6, "{sums:?}");
         self.run(&format!(
-            "stonework volume detach {VOLUME} && stonework volume export {VOLUME} disk.img"
+            "stonework volume detach {volume} && stonework volume export {volume} disk.img"
         ));
         let root = "'disk.img?offset=33554432'";
         let report = self.run(&format!("e2fsck -fn {root}"));
@@ -145,6 +161,17 @@ impl Site {
         ));
         assert_eq!(found.lines().collect::<Vec<_>>(), sums);
     }
+}
+
+/// Says so if it is true, past the capture of a test's output.
+pub fn lacks_root() -> bool {
+    let lacks = !rustix::process::geteuid().is_root();
+    if lacks {
+        let test = std::thread::current();
+        let name = test.name().unwrap();
+        let _ = writeln!(std::io::stderr(), "SKIPPED {name}: it needs root");
+    }
+    lacks
 }
 
 #[track_caller]

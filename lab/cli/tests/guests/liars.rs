@@ -130,13 +130,11 @@ fn carries_a_guest_and_fio_beside_each_liar(code: &str) {
 }
 
 #[test]
-#[ignore = "it needs the second engine and its proxy: cargo xtask next"]
 fn a_guest_and_fio_outlive_their_gateway_beside_each_lie_of_one_server_in_six() {
     carries_a_guest_and_fio_beside_each_liar("4+2");
 }
 
 #[test]
-#[ignore = "it needs the second engine and its proxy: cargo xtask next"]
 fn a_guest_and_fio_outlive_their_gateway_beside_each_lie_of_two_servers_in_twelve() {
     carries_a_guest_and_fio_beside_each_liar("8+4");
 }

@@ -1,8 +1,12 @@
 //! Linux under QEMU, booted from a volume, writes files while the cluster fails around it.
 
+mod clones;
 mod harness;
 mod liars;
+mod libvirt;
+mod postgresql;
 mod qemu;
+mod resizing;
 
 use std::time::Duration;
 
@@ -58,6 +62,30 @@ fn a_guest_loses_nothing_while_a_server_lies_and_other_processes_are_killed() {
     site.check(guest);
 }
 
+#[test]
+fn a_guest_boots_from_a_clone_of_a_deleted_image_which_is_flattened_under_it() {
+    let site = Site::up();
+    site.run(&format!(
+        "stonework snap create {VOLUME}@v1
+         stonework volume clone {VOLUME}@v1 golden
+         stonework volume delete {VOLUME} --force
+         stonework snap create golden@v1
+         stonework volume clone golden@v1 {VOLUME}
+         stonework volume delete golden
+         stonework volume attach {VOLUME} --node gateway-0"
+    ));
+    site.lie("server-0", "honest");
+    site.wait_ok();
+    site.lie("server-0", "corrupt");
+
+    let mut guest = Qemu::boot(site.gateway(0), &site.export_name(0));
+    guest.await_files(3);
+    site.run(&format!("stonework volume flatten {VOLUME}"));
+    assert_eq!(site.volume().parent, None);
+    guest.await_files(3);
+    site.check(guest);
+}
+
 /// Starts a QEMU that waits for the guest, on a standby at this gateway.
 fn stand_by(site: &Site, guest: &Qemu, gateway: usize) -> Qemu {
     site.run(&format!(
@@ -75,7 +103,11 @@ fn a_writing_guest_migrates_there_and_back_and_outlives_migrations_that_fail() {
     let mut guest = Qemu::boot(site.gateway(0), &site.export_name(0));
     guest.await_files(6);
 
-    let generation = site.volume().generation;
+    let holders = || {
+        let attachments = site.volume().attachments.into_iter();
+        Vec::from_iter(attachments.map(|it| (it.node, it.standby)))
+    };
+    let export_name = site.export_name(0);
     for outcome in ["cancelled", "failed"] {
         let destination = stand_by(&site, &guest, 1);
         guest.begin_migration(&destination, SLOW_BYTES_PER_SECOND);
@@ -91,7 +123,8 @@ fn a_writing_guest_migrates_there_and_back_and_outlives_migrations_that_fail() {
         ));
         guest.await_files(3);
     }
-    assert_eq!(site.volume().generation, generation);
+    assert_eq!(holders(), [("gateway-0".into(), false)]);
+    assert_eq!(site.export_name(0), export_name);
 
     for (gateway, victim) in [
         (1, None),
@@ -109,13 +142,7 @@ fn a_writing_guest_migrates_there_and_back_and_outlives_migrations_that_fail() {
             site.cluster.start(&[victim]).unwrap();
         }
         guest.await_files(6);
-        let holders: Vec<_> = site
-            .volume()
-            .attachments
-            .into_iter()
-            .map(|it| (it.node, it.standby))
-            .collect();
-        assert_eq!(holders, [(format!("gateway-{gateway}"), false)]);
+        assert_eq!(holders(), [(format!("gateway-{gateway}"), false)]);
         // It goes only now, so it has tried meanwhile to reconnect to the gateway that lost the
         // volume.
         source.quit();

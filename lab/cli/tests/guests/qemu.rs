@@ -27,7 +27,21 @@ impl Console {
         text
     }
 
-    fn follow(&self, mut output: impl Read + Send + 'static) -> JoinHandle<()> {
+    pub fn files_written(&self) -> usize {
+        self.text().matches("wrote ").count()
+    }
+
+    /// The checksums that the guest has printed at its end, as `md5sum` prints them.
+    pub fn sums(&self) -> Vec<String> {
+        let text = self.text();
+        let sum = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
+            ["sum", name, sum, "-"] => Some(format!("{sum}  {name}")),
+            _ => None,
+        };
+        text.lines().filter_map(sum).collect()
+    }
+
+    pub fn follow(&self, mut output: impl Read + Send + 'static) -> JoinHandle<()> {
         let (text, mut buffer) = (self.0.clone(), [0; 4096]);
         std::thread::spawn(move || {
             while let Ok(len @ 1..) = output.read(&mut buffer) {
@@ -43,6 +57,7 @@ enum Extra {
     None,
     Network,
     Incoming,
+    Paused,
 }
 
 pub struct Qemu {
@@ -62,6 +77,15 @@ impl Qemu {
     /// The same, with the network that QEMU gives a guest unless it is told otherwise.
     pub fn boot_with_network(gateway: SocketAddr, export: &str) -> Self {
         Self::start(gateway, export, Console::default(), Extra::Network)
+    }
+
+    /// Like [`Qemu::boot`], but the guest does not run until [`Qemu::resume`].
+    pub fn paused(gateway: SocketAddr, export: &str) -> Self {
+        Self::start(gateway, export, Console::default(), Extra::Paused)
+    }
+
+    pub fn resume(&mut self) {
+        self.ask("cont", json!({}));
     }
 
     /// Another process, which has opened the volume at `gateway` and waits for this one's guest.
@@ -103,6 +127,7 @@ impl Qemu {
         ]);
         match extra {
             Extra::None => &mut command,
+            Extra::Paused => command.arg("-S"),
             Extra::Network => command.args([
                 "-netdev",
                 "user,id=net",
@@ -138,7 +163,12 @@ impl Qemu {
         qemu
     }
 
+    #[track_caller]
     pub fn ask(&mut self, command: &str, arguments: Value) -> Value {
+        self.try_ask(command, arguments).expect(command)
+    }
+
+    pub fn try_ask(&mut self, command: &str, arguments: Value) -> Result<Value, Value> {
         writeln!(
             self.monitor.get_mut(),
             "{}",
@@ -147,9 +177,11 @@ impl Qemu {
         .unwrap();
         for line in (&mut self.monitor).lines() {
             let mut message: Value = serde_json::from_str(&line.unwrap()).unwrap();
-            assert!(message.get("error").is_none(), "{command}: {message}");
+            if message.get("error").is_some() {
+                return Err(message);
+            }
             if let Some(answer) = message.get_mut("return") {
-                return answer.take();
+                return Ok(answer.take());
             }
         }
         panic!("QEMU ended before it answered {command}")
@@ -183,17 +215,13 @@ impl Qemu {
         });
     }
 
-    fn files_written(&self) -> usize {
-        self.console.text().matches("wrote ").count()
-    }
-
     /// Waits until the guest has written and synced this many more files.
     #[track_caller]
     pub fn await_files(&mut self, count: usize) {
-        let goal = self.files_written() + count;
+        let goal = self.console.files_written() + count;
         wait_until("the guest has written more files", || {
             assert_eq!(self.child.try_wait().unwrap(), None, "QEMU has ended");
-            self.files_written() >= goal
+            self.console.files_written() >= goal
         });
     }
 
@@ -208,15 +236,19 @@ impl Qemu {
         assert!(self.child.wait().unwrap().success());
     }
 
-    /// Types a line once the guest is ready for it, and returns all that the guest has printed by
-    /// the time it is off.
-    pub fn run_to_end(self, line: &str) -> String {
+    pub fn await_ready(&self) {
         wait_until("the guest is ready", || {
             self.console
                 .text()
                 .lines()
                 .any(|line| line.trim() == "ready")
         });
+    }
+
+    /// Types a line once the guest is ready for it, and returns all that the guest has printed by
+    /// the time it is off.
+    pub fn run_to_end(self, line: &str) -> String {
+        self.await_ready();
         self.finish_with(line)
     }
 
@@ -231,15 +263,11 @@ impl Qemu {
         text
     }
 
-    /// Has the guest check its files and power off. Returns their checksums, as `md5sum` prints
-    /// them.
+    /// Has the guest check its files and power off. Returns their checksums.
     pub fn shut_down(self) -> Vec<String> {
-        let text = self.finish_with("stop");
-        let sum = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
-            ["sum", name, sum, "-"] => Some(format!("{sum}  {name}")),
-            _ => None,
-        };
-        text.lines().filter_map(sum).collect()
+        let console = self.console.clone();
+        self.finish_with("stop");
+        console.sums()
     }
 }
 

@@ -5,8 +5,7 @@ use std::time::Duration;
 use stonework_control::load_key;
 use stonework_dev::VOLUME;
 use stonework_lab_lies::client::{HonestClient, Mode, Plan, Target, attack, prove};
-use stonework_map::Access;
-use stonework_protocol::Misbehaviour;
+use stonework_map::{Access, Misbehaviour};
 
 use crate::harness::{BLOCK_LEN, Lab, wait_until};
 
@@ -14,16 +13,18 @@ const MIB: u64 = 1 << 20;
 
 fn misbehaviour(mode: Mode) -> Option<Misbehaviour> {
     match mode {
-        Mode::MixedBlocks | Mode::WrongFingerprints => Some(Misbehaviour::InconsistentWrite),
-        Mode::JunkHashes => Some(Misbehaviour::InvalidHash),
+        Mode::MixedBlocks
+        | Mode::WrongFingerprints
+        | Mode::JunkHashes
+        | Mode::InconsistentFragments
+        | Mode::JunkSeals => Some(Misbehaviour::InconsistentWrite),
         Mode::ForgedTags | Mode::ReplayedTags => Some(Misbehaviour::ForgedTags),
         Mode::LargestStamp => Some(Misbehaviour::Unauthorized),
-        Mode::Hoard => Some(Misbehaviour::OverQuota),
+        Mode::HoardSegments => Some(Misbehaviour::OverQuota),
         Mode::ReadOnly | Mode::OtherVolume | Mode::NoGrant => Some(Misbehaviour::Unauthorized),
         Mode::Deposed => Some(Misbehaviour::Fenced),
-        // The first two look like a crash, and the others like a busy client until they have gone
-        // on for long.
-        Mode::PartialCommit | Mode::NeverCommit | Mode::Flood | Mode::NeverRead => None,
+        // The others look like a crash or like a busy client, or differ from run to run.
+        _ => None,
     }
 }
 
@@ -87,8 +88,7 @@ fn play_alone_and_in_league(lab: &Lab, mode: Mode) {
 
 fn no_lie_spoils_a_block(code: &str) {
     let lab = Lab::up(code, "");
-    let modes: Vec<_> = Mode::ALL
-        .into_iter()
+    let modes: Vec<_> = Mode::all()
         .filter(|mode| !mode.is_denial_of_service())
         .collect();
     std::thread::scope(|scope| {
@@ -113,7 +113,7 @@ fn no_lying_client_spoils_a_block_on_twelve_servers() {
 }
 
 fn a_siege_stops_only_the_besieger(code: &str) {
-    let limits = "protocol.quota_bytes = 4194304\nstore.cache_bytes = 16777216\n\
+    let limits = "store.cache_bytes = 16777216\n\
                   limits = { link_bytes = 4194304, total_bytes = 16777216, unread_seconds = 1 }";
     let lab = Lab::up(code, limits);
     for (mode, in_league) in [
@@ -121,6 +121,11 @@ fn a_siege_stops_only_the_besieger(code: &str) {
         (Mode::Hoard, true),
         (Mode::Flood, false),
         (Mode::NeverRead, false),
+        (Mode::RetireLoop, false),
+        (Mode::HoardSegments, false),
+        (Mode::FloodSegments, false),
+        (Mode::CommitLoop, false),
+        (Mode::CloseLoop, false),
     ] {
         let proof = prove(
             &Target::of(&lab.cluster).unwrap(),
@@ -139,19 +144,7 @@ fn a_siege_stops_only_the_besieger(code: &str) {
     }
     wait_until_named(&lab, Mode::NeverRead, Misbehaviour::Flooding);
 
-    // A full quota is no misbehaviour until its versions count as abandoned, and each siege's
-    // volume is deleted before that.
-    lab.cluster
-        .admin()
-        .unwrap()
-        .attach(VOLUME, "gateway-0", Access::Shared, true)
-        .unwrap();
-    attack(
-        &Target::of(&lab.cluster).unwrap(),
-        &plan_against_block_0(Mode::Hoard),
-    )
-    .unwrap();
-    wait_until_named(&lab, Mode::Hoard, Misbehaviour::OverQuota);
+    wait_until_named(&lab, Mode::HoardSegments, Misbehaviour::OverQuota);
     let mut hoarders = lab
         .suspects()
         .into_iter()
@@ -175,8 +168,8 @@ fn a_siege_of_twelve_servers_stops_only_the_besieger() {
 
 /// A cluster whose first volume is shared, a correct client that has written its block 0, and a
 /// plan against that.
-fn shared_volume(settings: &str, mode: Mode) -> (Lab, HonestClient, Plan) {
-    let lab = Lab::up("4+2", settings);
+fn shared_volume(mode: Mode) -> (Lab, HonestClient, Plan) {
+    let lab = Lab::up("4+2", "");
     lab.cluster
         .admin()
         .unwrap()
@@ -208,10 +201,7 @@ fn plan_against_block_0(mode: Mode) -> Plan {
 
 #[test]
 fn abandoned_writes_are_collected_and_the_quota_comes_back() {
-    let (lab, mut honest, plan) = shared_volume(
-        "protocol = { quota_bytes = 1048576, abandoned_after_seconds = 3 }",
-        Mode::Hoard,
-    );
+    let (lab, mut honest, plan) = shared_volume(Mode::Hoard);
     let pending = || {
         lab.cluster
             .admin()
@@ -244,7 +234,7 @@ fn abandoned_writes_are_collected_and_the_quota_comes_back() {
 
 #[test]
 fn a_hoarder_that_is_fenced_opens_the_volume_again_and_goes_on_to_its_quota() {
-    let (lab, _honest, plan) = shared_volume("protocol.quota_bytes = 4194304", Mode::Hoard);
+    let (lab, _honest, plan) = shared_volume(Mode::Hoard);
     let (target, plan) = (
         Target::of(&lab.cluster).unwrap(),
         Plan {
@@ -266,7 +256,7 @@ fn a_hoarder_that_is_fenced_opens_the_volume_again_and_goes_on_to_its_quota() {
                 .list_servers()
                 .unwrap()
                 .iter()
-                .any(|it| it.pending_versions >= 1024)
+                .any(|it| it.pending_versions >= 16)
         });
         admin.detach(VOLUME, Some("witness")).unwrap();
         lab.cluster.start(&[]).unwrap();
@@ -280,18 +270,7 @@ fn a_hoarder_that_is_fenced_opens_the_volume_again_and_goes_on_to_its_quota() {
 
 #[test]
 fn a_block_with_junk_hashes_is_read_from_the_servers_that_had_to_rebuild_it() {
-    read_a_block_with_junk_hashes_without(1);
-}
-
-/// A known issue, N1376's price: the read waits for 4f+1 members.
-#[test]
-#[should_panic(expected = "a correct client's call has not ended")]
-fn it_is_read_from_any_four() {
-    read_a_block_with_junk_hashes_without(2);
-}
-
-fn read_a_block_with_junk_hashes_without(dead: usize) {
-    let (lab, mut honest, plan) = shared_volume("", Mode::JunkHashes);
+    let (lab, mut honest, plan) = shared_volume(Mode::JunkHashes);
     let plan = Plan {
         league: vec!["server-0".into()],
         ..plan
@@ -303,11 +282,27 @@ fn read_a_block_with_junk_hashes_without(dead: usize) {
             >= 4
     );
     lab.wait_ok();
-    for gone in lab.cluster.servers().chunks(dead) {
-        gone.iter()
-            .for_each(|server| lab.cluster.kill(&server.name).unwrap());
+    for gone in lab.cluster.servers() {
+        lab.cluster.kill(&gone.name).unwrap();
         assert!(honest.read(0, &[]).unwrap().0 == plan.values[0]);
         lab.cluster.start(&[]).unwrap();
         lab.wait_ok();
+    }
+
+    // A holder needs only four servers.
+    let mut admin = lab.cluster.admin().unwrap();
+    admin.detach(VOLUME, None).unwrap();
+    (admin.attach(VOLUME, "gateway-0", Access::Exclusive, false)).unwrap();
+    wait_until("it is served", || {
+        admin.show_volume(VOLUME).unwrap().attachments[0].serving
+    });
+    let mut disk = lab.disk();
+    let mut check = || assert!(disk.read(0, BLOCK_LEN as u32).unwrap() == plan.values[0]);
+    for gone in lab.cluster.servers().chunks(2) {
+        lab.wait_ok();
+        check();
+        (gone.iter()).for_each(|server| lab.cluster.kill(&server.name).unwrap());
+        check();
+        lab.cluster.start(&[]).unwrap();
     }
 }

@@ -1,11 +1,13 @@
-//! Takeovers and garbage collection beside a server that lists blocks, and reports garbage,
-//! falsely.
+//! Takeovers beside a server that lists entries falsely, and reports a log that is never empty.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Instant;
 
-use stonework_control::{Confidence, ManagerClient, load_key};
+use stonework_client::{Node, Runtime};
+use stonework_control::{Confidence, load_key};
 use stonework_dev::VOLUME;
-use stonework_lab_lies::server::report_garbage_falsely;
+use stonework_lab_lies::server::falsify_reports;
 use stonework_map::Access;
 
 use crate::harness::{Guest, Lab, wait_until};
@@ -21,7 +23,9 @@ fn false_lists_hold_up_no_takeover_and_false_reports_depose_no_holder() {
     lab.run("lie", &[LIAR, "overlist"]);
     lab.wait_ok();
     guest.work(&mut lab.disk());
-    let reader = lab.cluster.add_client("reader").unwrap();
+    let config = lab.cluster.add_client("reader").unwrap();
+    let key = load_key(&config.key_file).unwrap();
+    let reader = Node::new(&Runtime::new().unwrap(), key, config.manager).unwrap();
 
     for takeover in 0..4 {
         // With one server away, no list can be left out.
@@ -47,22 +51,26 @@ fn false_lists_hold_up_no_takeover_and_false_reports_depose_no_holder() {
             admin
                 .attach(VOLUME, "reader", Access::ReadOnly, false)
                 .unwrap();
-            reader.client().unwrap().open(VOLUME).unwrap();
+            reader.open(VOLUME).unwrap().read(0, 512).unwrap();
             println!("a reader was let in after {:?}", began.elapsed());
         }
     }
 
     lab.cluster.start(&["server-1"]).unwrap();
-    report_garbage_falsely(&lab.cluster, LIAR, VOLUME).unwrap();
+    let reports = Arc::new(AtomicU32::new(0));
+    let count = reports.clone();
+    falsify_reports(&lab.cluster, LIAR, move |report| {
+        for volume in &mut report.member.volumes {
+            volume.log_bytes = u64::MAX;
+        }
+        count.fetch_add(1, Ordering::Relaxed);
+    })
+    .unwrap();
     let generation = admin.show_volume(VOLUME).unwrap().generation;
-    let gateway_key = load_key(&lab.cluster.gateways()[0].key_file).unwrap();
-    let (mut disk, mut watcher) = (
-        lab.disk(),
-        ManagerClient::new(gateway_key, lab.cluster.manager_address().unwrap()),
-    );
-    wait_until("the holder is asked to collect", || {
+    let mut disk = lab.disk();
+    wait_until("it has gone on lying", || {
         guest.work(&mut disk);
-        watcher.watch(0, &[], Default::default()).unwrap().list[0].collection != 0
+        reports.load(Ordering::Relaxed) > 10
     });
     guest.work(&mut disk);
     assert_eq!(admin.show_volume(VOLUME).unwrap().generation, generation);

@@ -8,11 +8,13 @@ use stonework_control::{Size, SuspectView};
 use stonework_dev::{Shape, VOLUME};
 use stonework_lab_harness::nbd::{self, Request};
 use stonework_lab_harness::{Disk, Fixture, Profile, Region, connect, eventually};
-use stonework_map::{Code, EXTENT_BYTES};
+use stonework_map::Code;
 
 pub const LAB: &str = env!("CARGO_BIN_EXE_stonework-lab");
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 pub const BLOCK_LEN: usize = 4096;
+const VOLUME_BYTES: u64 = 4 << 20;
+const GUEST_BYTES: u64 = 32 * BLOCK_LEN as u64;
 
 pub struct Lab {
     pub cluster: Fixture,
@@ -36,7 +38,7 @@ impl Lab {
             .create(Shape {
                 code: Some(code),
                 servers,
-                size: Some(Size(EXTENT_BYTES)),
+                size: Some(Size(VOLUME_BYTES)),
                 ..Shape::default()
             })
             .unwrap();
@@ -94,19 +96,26 @@ impl Lab {
     }
 }
 
-/// The only client of the volume's first 32 blocks.
-pub struct Guest(Region);
+/// The volume's only client. It works on the first 32 blocks, and rewrites the rest in bulk.
+pub struct Guest {
+    hot: Region,
+    bulk: Region,
+}
 
 impl Guest {
     pub fn new() -> Self {
-        Self(Region::new(0..32 * BLOCK_LEN as u64))
+        Self {
+            hot: Region::new(0..GUEST_BYTES),
+            bulk: Region::new(GUEST_BYTES..VOLUME_BYTES),
+        }
     }
 
-    /// Makes a few small writes and reads each back at once. Then it reads all of its blocks.
+    /// Makes a few small writes and reads each back at once. Then it writes more than the log
+    /// holds, so that the gateway must store segments, and reads everything.
     pub fn work(&mut self, disk: &mut Disk) {
         for _ in 0..16 {
-            let written = self.0.step(disk, Profile::SmallWrites).unwrap();
-            self.0
+            let written = self.hot.step(disk, Profile::SmallWrites).unwrap();
+            self.hot
                 .send(
                     disk,
                     Request {
@@ -116,15 +125,13 @@ impl Guest {
                 )
                 .unwrap();
         }
+        self.bulk.sweep(disk, nbd::Command::Write).unwrap();
         self.verify(disk);
     }
 
-    pub fn overwrite_all(&mut self, disk: &mut Disk) {
-        self.0.sweep(disk, nbd::Command::Write).unwrap();
-    }
-
     pub fn verify(&mut self, disk: &mut Disk) {
-        self.0.check(disk);
+        self.hot.check(disk);
+        self.bulk.check(disk);
     }
 }
 

@@ -7,7 +7,6 @@ mod closing;
 mod commands;
 mod demo;
 mod harness;
-mod intake;
 mod membership;
 mod old_disk;
 mod page;

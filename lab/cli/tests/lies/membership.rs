@@ -20,7 +20,7 @@ fn every_honest_server_is_replaced(leave: impl Fn(&Lab, &str)) {
         lab.cluster.add_server().unwrap();
         leave(&lab, &leaver);
         guest.work(&mut disk);
-        wait_until(&format!("{leaver} has no shard left, under {mode}"), || {
+        wait_until(&format!("{leaver} has no seat left, under {mode}"), || {
             guest.verify(&mut disk);
             admin
                 .list_servers()

@@ -59,9 +59,10 @@ fn a_liars_name_appears_on_an_open_page_and_in_the_metrics() {
         address: "<img/src=x/onerror=alert(1)>:1".into(),
         ..HeartbeatReport::default()
     };
-    ManagerClient::new(key, lab.cluster.manager_address().unwrap())
-        .heartbeat(report.clone())
-        .unwrap();
+    let mut manager = ManagerClient::new(key, lab.cluster.manager_address().unwrap());
+    wait_until("the manager takes the new address", || {
+        manager.heartbeat(report.clone()).is_ok()
+    });
     browser.type_into("#find", &liar.name);
     shows("#detail", &report.address);
 

@@ -21,7 +21,6 @@ const MODES: [&str; 7] = [
 
 /// At 8+4 the liar and one empty disk are within the fault bound. The last reads need seven rebuilt columns.
 #[test]
-#[ignore = "it needs the second engine and its proxy: cargo xtask next"]
 fn empty_disks_are_rebuilt_beside_each_lie_and_then_carry_the_data() {
     let lab = Lab::up("8+4", "");
     lab.run("lie", &[LIAR, "honest"]);

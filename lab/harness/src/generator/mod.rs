@@ -14,7 +14,7 @@ pub(crate) mod worker;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::nbd::{Client, Export, Uri};
+use crate::nbd::{Client, Export, Request, Uri};
 use anyhow::{Result, anyhow, ensure};
 use stonework_lab_history::clock::monotonic_ns;
 use stonework_lab_history::pattern::volume_number;
@@ -172,33 +172,49 @@ impl Generator {
 
     /// Runs a step, and waits for every reply.
     pub fn run(&mut self, step: Step) -> Result<Measurement> {
-        let own = [std::process::id()];
-        let cpu_before = cpu_seconds(&self.pids)?;
-        let own_before = cpu_seconds(&own)?;
         let offered_iops = if let Pace::Open(rate) = step.pace {
             Some(rate)
         } else {
             None
         };
-        // An open loop must not count the start of its threads as latency.
-        let start_ns = monotonic_ns() + offered_iops.map_or(0, |_| 10_000_000);
-        let mut total = StepStats::new();
         let busy_workers = match step.pace {
-            Pace::Lone => 1,
+            Pace::Lone(_) => 1,
             Pace::Open(_) | Pace::Closed(_) => self.workers.len(),
         };
-        std::thread::scope(|scope| {
-            let running: Vec<_> = self
-                .workers
-                .iter_mut()
-                .take(busy_workers)
-                .map(|worker| scope.spawn(move || worker.run(step, start_ns)))
-                .collect();
-            running.into_iter().try_for_each(|thread| -> Result<()> {
-                total.merge(&thread.join().map_err(|_| anyhow!("a worker panicked"))??);
-                Ok(())
+        self.measure(offered_iops, |workers, start_ns| {
+            std::thread::scope(|scope| {
+                let running: Vec<_> = workers[..busy_workers]
+                    .iter_mut()
+                    .map(|worker| scope.spawn(move || worker.run(step, start_ns)))
+                    .collect();
+                let mut total = StepStats::new();
+                for thread in running {
+                    total.merge(&thread.join().map_err(|_| anyhow!("a worker panicked"))??);
+                }
+                Ok(total)
             })
-        })?;
+        })
+    }
+
+    /// Sends these requests in order to the first volume, with so many in flight.
+    pub fn replay(&mut self, requests: &[Request], depth: usize) -> Result<Measurement> {
+        self.measure(None, |workers, _| workers[0].replay(requests, depth))
+    }
+
+    /// Times `work`, which is given the workers and the time at which they are to start.
+    fn measure(
+        &mut self,
+        offered_iops: Option<f64>,
+        work: impl FnOnce(&mut [Worker], u64) -> Result<StepStats>,
+    ) -> Result<Measurement> {
+        let own = [std::process::id()];
+        let cpu_before = cpu_seconds(&self.pids)?;
+        let own_before = cpu_seconds(&own)?;
+        // An open loop must not count the start of its threads as latency.
+        let start_ns = monotonic_ns() + offered_iops.map_or(0, |_| 10_000_000);
+
+        let total = work(&mut self.workers, start_ns)?;
+
         let seconds = monotonic_ns().saturating_sub(start_ns) as f64 / 1e9;
         let cpu = Some(cpu_seconds(&self.pids)? - cpu_before).filter(|_| !self.pids.is_empty());
         Ok(Measurement::new(

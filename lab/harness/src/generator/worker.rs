@@ -49,8 +49,8 @@ pub enum Pace {
     Open(f64),
     /// A closed loop, with this many requests in flight on each connection.
     Closed(usize),
-    /// One request at a time, on the first connection alone.
-    Lone,
+    /// A closed loop, with this many requests in flight on the first connection alone.
+    Lone(usize),
 }
 
 /// The end of a step.
@@ -212,7 +212,26 @@ impl Worker {
             Pace::Closed(depth) => {
                 self.run_closed(depth, &mut requests, end_ns, passes, &mut stats)?
             }
-            Pace::Lone => self.run_closed(1, &mut requests[..1], end_ns, passes, &mut stats)?,
+            Pace::Lone(depth) => {
+                self.run_closed(depth, &mut requests[..1], end_ns, passes, &mut stats)?
+            }
+        }
+        while self.in_flight > 0 {
+            self.poll_once(MAX_WAIT_NS, &mut stats)?;
+        }
+        Ok(stats)
+    }
+
+    /// Sends these requests in order on the first connection, and waits for every reply.
+    pub(crate) fn replay(&mut self, requests: &[Request], depth: usize) -> Result<StepStats> {
+        let mut stats = StepStats::new();
+        for &request in requests {
+            while self.in_flight >= depth {
+                self.poll_once(MAX_WAIT_NS, &mut stats)?;
+            }
+            self.connections[0].start(request, monotonic_ns());
+            self.in_flight += 1;
+            self.touched.push(0);
         }
         while self.in_flight > 0 {
             self.poll_once(MAX_WAIT_NS, &mut stats)?;

@@ -50,6 +50,7 @@ pub type Reply<'a> = Result<&'a [u8], u32>;
 /// One connection, which never blocks once it is made. Each request carries a `T` until its reply.
 pub struct Client<T> {
     socket: Socket,
+    linked_at: std::time::Instant,
     export: Export,
     in_flight: Slab<(Request, T)>,
     output: Buffer,
@@ -90,16 +91,23 @@ impl<T> Client<T> {
         let socket = uri
             .connect(timeout)
             .with_context(|| format!("cannot connect to {uri}"))?;
+        let linked_at = std::time::Instant::now();
         let export = handshake::negotiate(&socket, uri.export())
             .with_context(|| format!("cannot open {uri}"))?;
         socket.set_nonblocking(true)?;
         Ok(Self {
             socket,
+            linked_at,
             export,
             in_flight: Slab::new(),
             output: Buffer::default(),
             input: Buffer::default(),
         })
+    }
+
+    /// The time since the socket was connected, which was before the handshake.
+    pub fn age(&self) -> std::time::Duration {
+        self.linked_at.elapsed()
     }
 
     /// What the server said of the export.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use stonework_control::message::{self, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, PROTOCOL, Request};
-use stonework_control::{Garbage, HeartbeatReport, load_key};
+use stonework_control::{HeartbeatReport, load_key};
 use stonework_dev::Cluster;
 use stonework_map::NodeKey;
 use stonework_net::{Connection, tls};
@@ -24,21 +24,6 @@ struct Relay {
     manager_key: NodeKey,
     manager_address: String,
     falsify: Arc<dyn Fn(&mut HeartbeatReport) + Send + Sync>,
-}
-
-/// Restarts the server `name`, which from then on reports that `volume` is near its cap in every
-/// group.
-pub fn report_garbage_falsely(cluster: &Cluster, name: &str, volume: &str) -> Result<()> {
-    let volume = cluster.admin()?.show_volume(volume)?;
-    let near_cap = |&group| Garbage {
-        volume: volume.id,
-        group,
-        is_near_cap: true,
-    };
-    let garbage: Vec<_> = volume.groups.iter().map(near_cap).collect();
-    falsify_reports(cluster, name, move |report| {
-        report.garbage = garbage.clone()
-    })
 }
 
 /// Restarts the server `name`, each of whose reports from then on passes through `falsify`.

@@ -1,15 +1,16 @@
 //! Applies a lie to the frames that pass the proxy. It decodes them, pairs each response with its
 //! request, and encodes the result. It has no sockets and no clock, so tests can drive it.
 
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use stonework_map::{NodeKey, PublicKey};
-use stonework_protocol::Time;
-use stonework_protocol::wire::{Message, Request, RequestBody, RequestId, Response, ResponseBody};
+use stonework_wire::{Body, Request, Response};
 
 use super::Mode;
 use super::lies::{self, Delivery, Handling, Lie, LieContext};
@@ -23,78 +24,16 @@ const MAX_QUESTIONS: usize = 8192;
 pub(super) enum Output {
     Nothing,
     ToServer(Bytes),
-    /// A frame in two parts.
-    ToCaller(Vec<u8>, Bytes),
+    ToCaller(Bytes),
     /// A frame for the caller.
     Later(Duration, Bytes),
 }
 
-/// One caller's link. A call may use one id for requests of several kinds, so the kind is part of
-/// the key.
+/// One caller's link.
 pub(super) struct Conversation {
     caller: PublicKey,
-    questions: FxHashMap<(RequestId, Kind), Request>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Kind {
-    Authorize,
-    Tags,
-    Commit,
-    Read,
-    Fetch,
-    Scan,
-    Pending,
-    AnnounceIncarnation,
-    ListDigests,
-    ListVersions,
-}
-
-impl Kind {
-    const ALL: [Self; 10] = [
-        Self::Tags,
-        Self::Commit,
-        Self::Read,
-        Self::Authorize,
-        Self::Fetch,
-        Self::Scan,
-        Self::Pending,
-        Self::AnnounceIncarnation,
-        Self::ListDigests,
-        Self::ListVersions,
-    ];
-
-    fn of_request(body: &RequestBody) -> Self {
-        match body {
-            RequestBody::Authorize(_) => Self::Authorize,
-            RequestBody::Prepare { .. } | RequestBody::Vouch { .. } => Self::Tags,
-            RequestBody::Commit { .. } => Self::Commit,
-            RequestBody::Read { .. } | RequestBody::SparedRead { .. } => Self::Read,
-            RequestBody::Fetch { .. } => Self::Fetch,
-            RequestBody::Scan { .. } => Self::Scan,
-            RequestBody::ListPending { .. } | RequestBody::ListAbandoned { .. } => Self::Pending,
-            RequestBody::AnnounceIncarnation { .. } => Self::AnnounceIncarnation,
-            RequestBody::ListDigests { .. } => Self::ListDigests,
-            RequestBody::ListVersions { .. } => Self::ListVersions,
-        }
-    }
-
-    fn of_response(answer: &ResponseBody) -> &'static [Self] {
-        match answer {
-            ResponseBody::Authorized => &[Self::Authorize],
-            ResponseBody::Tags { .. } => &[Self::Tags],
-            ResponseBody::Committed { .. } => &[Self::Commit],
-            ResponseBody::Reports { .. } => &[Self::Read],
-            ResponseBody::Fetched { .. } => &[Self::Fetch],
-            ResponseBody::Scanned { .. } => &[Self::Scan],
-            ResponseBody::Pending { .. } => &[Self::Pending],
-            ResponseBody::IncarnationRecorded { .. } => &[Self::AnnounceIncarnation],
-            ResponseBody::Digests { .. } => &[Self::ListDigests],
-            ResponseBody::Versions(_) => &[Self::ListVersions],
-            ResponseBody::Refused(_) => &Self::ALL,
-            ResponseBody::SlowDown { .. } => &[],
-        }
-    }
+    /// Each with the number of responses to come, since a caller repeats a request under its id.
+    questions: FxHashMap<u64, (Request, usize)>,
 }
 
 impl Conversation {
@@ -104,12 +43,37 @@ impl Conversation {
             questions: FxHashMap::default(),
         }
     }
+
+    fn note(&mut self, mut request: Request) {
+        if self.questions.len() >= MAX_QUESTIONS {
+            self.questions.clear();
+        }
+        (request.shown, request.payload) = (None, Bytes::new());
+        if let Body::Put { evidence, .. } = &mut request.body {
+            *evidence = Bytes::new();
+        }
+        self.questions.entry(request.id).or_insert((request, 0)).1 += 1;
+    }
+
+    fn take(&mut self, id: u64) -> Option<Request> {
+        let Entry::Occupied(mut entry) = self.questions.entry(id) else {
+            return None;
+        };
+        entry.get_mut().1 -= 1;
+        match entry.get() {
+            (_, 0) => Some(entry.remove().0),
+            (request, _) => Some(request.clone()),
+        }
+    }
 }
 
 pub(super) struct Liar {
     mode: Mode,
     lie: Box<dyn Lie>,
     context: LieContext,
+    /// The labels of the requests that this mode has lied about.
+    lied_about: FxHashSet<&'static str>,
+    news: VecDeque<String>,
 }
 
 impl Liar {
@@ -118,82 +82,90 @@ impl Liar {
             mode,
             lie: lies::make(mode),
             context: LieContext::new(key, SmallRng::seed_from_u64(seed)),
+            lied_about: FxHashSet::default(),
+            news: VecDeque::new(),
         }
     }
 
     pub fn set_mode(&mut self, mode: Mode) {
         if std::mem::replace(&mut self.mode, mode) != mode {
             self.lie = lies::make(mode);
+            self.lied_about.clear();
         }
     }
 
-    pub fn set_time(&mut self, now: Time) {
+    pub fn set_time(&mut self, now: Duration) {
         self.context.now = now;
     }
 
+    /// The next line for the log.
+    pub fn poll_news(&mut self) -> Option<String> {
+        self.news.pop_front()
+    }
+
     pub fn handle_request(&mut self, conversation: &mut Conversation, frame: Bytes) -> Output {
-        let Ok(mut request) = Request::decode(frame.clone()) else {
+        let Ok(request) = Request::decode(frame.clone()) else {
             return Output::ToServer(frame);
         };
         self.context.caller = conversation.caller;
         // Even an honest proxy notes the records, since it may be told to lie at any moment.
-        if let RequestBody::Authorize(auth_records) = &request.body {
-            self.context.learn(auth_records);
+        if let Some(shown) = &request.shown {
+            self.context.learn(shown);
         }
-        match self.lie.request(&mut self.context, &request) {
-            Handling::Pass => Output::ToServer(frame),
-            Handling::Intercept => {
-                if conversation.questions.len() >= MAX_QUESTIONS {
-                    conversation.questions.clear();
-                }
-                request.pieces_mut().map(std::mem::take);
-                conversation
-                    .questions
-                    .insert((request.id, Kind::of_request(&request.body)), request);
-                Output::ToServer(frame)
+
+        let output = match self.lie.request(&mut self.context, &request) {
+            Handling::Pass => {
+                conversation.note(request);
+                return Output::ToServer(frame);
             }
             Handling::Drop => Output::Nothing,
-            Handling::Answer(answer) => encode(Response {
+            Handling::Answer(result) => Output::ToCaller(encode(&Response {
                 id: request.id,
-                epoch: request.epoch,
-                is_full: false,
-                body: answer,
-            }),
-        }
+                result,
+                payload: Bytes::new(),
+            })),
+        };
+        self.note_lie(&request);
+        output
     }
 
     pub fn handle_response(&mut self, conversation: &mut Conversation, frame: Bytes) -> Output {
-        let questions = &mut conversation.questions;
-        let response = (!questions.is_empty())
-            .then(|| Response::decode(frame.clone()).ok())
-            .flatten();
-        let watched = response.and_then(|response| {
-            let request = Kind::of_response(&response.body)
-                .iter()
-                .find_map(|&kind| questions.remove(&(response.id, kind)));
-            Some((request?, response))
-        });
-        self.context.caller = conversation.caller;
-        let Some((request, mut response)) = watched else {
-            return self.deliver(frame);
+        let truth = Response::decode(frame.clone()).ok();
+        let paired = truth.and_then(|truth| Some((conversation.take(truth.id)?, truth)));
+        let Some((request, truth)) = paired else {
+            return Output::ToCaller(frame);
         };
-        self.lie
-            .answer(&mut self.context, &request, &mut response.body);
-        encode(response)
+
+        self.context.caller = conversation.caller;
+        let mut response = truth.clone();
+        self.lie.answer(&mut self.context, &request, &mut response);
+        let told = match response == truth {
+            true => frame.clone(),
+            false => encode(&response),
+        };
+        let output = match self.lie.deliver(&mut self.context, &told) {
+            Delivery::Now => Output::ToCaller(told),
+            Delivery::After(delay) => Output::Later(delay, told),
+            Delivery::Never => Output::Nothing,
+            Delivery::Instead(other) => Output::ToCaller(other),
+        };
+        if output != Output::ToCaller(frame) {
+            self.note_lie(&request);
+        }
+        output
     }
 
-    fn deliver(&mut self, frame: Bytes) -> Output {
-        match self.lie.deliver(&mut self.context, &frame) {
-            Delivery::Now => Output::ToCaller(Vec::new(), frame),
-            Delivery::After(delay) => Output::Later(delay, frame),
-            Delivery::Never => Output::Nothing,
-            Delivery::Instead(other) => Output::ToCaller(Vec::new(), other),
+    fn note_lie(&mut self, request: &Request) {
+        let label = request.body.label();
+        if self.lied_about.insert(label) {
+            (self.news).push_back(format!("{}: lied about {label}", self.mode));
         }
     }
 }
 
-fn encode(response: Response) -> Output {
-    let mut head = Vec::with_capacity(256);
-    let tail = response.encode(&mut head);
-    Output::ToCaller(head, tail)
+pub(super) fn encode(response: &Response) -> Bytes {
+    let mut frame = Vec::with_capacity(1024 + response.payload.len());
+    let payload = response.encode(&mut frame);
+    frame.extend_from_slice(&payload);
+    frame.into()
 }

@@ -13,7 +13,7 @@ use mio::{Events, Poll};
 use rustc_hash::{FxHashMap, FxHashSet};
 use stonework_map::{NodeKey, PublicKey};
 use stonework_net::{Connection, Event, LinkId, Links, Options};
-use stonework_protocol::wire::{MAX_MESSAGE_BYTES, PROTOCOL_NAME};
+use stonework_wire::{MAX_MESSAGE_BYTES, PROTOCOL_NAME};
 
 use super::Mode;
 use super::liar::{Conversation, Liar, Output};
@@ -128,6 +128,9 @@ impl Proxy {
                     Event::Partial { .. } => {}
                 }
             }
+            while let Some(lie) = self.liar.poll_news() {
+                eprintln!("{lie}");
+            }
             self.release(now);
             self.links.flush(now);
             self.resume();
@@ -159,10 +162,10 @@ impl Proxy {
         let relay = caller.relay;
         match output {
             Output::Nothing => {}
-            Output::ToServer(frame) => self.send(link, relay, &[], frame),
-            Output::ToCaller(head, tail) => self.send(link, near, &head, tail),
+            Output::ToServer(frame) => self.send(link, relay, frame),
+            Output::ToCaller(frame) => self.send(link, near, frame),
             Output::Later(_, frame) if self.held_bytes >= MAX_HELD_BYTES => {
-                self.send(link, near, &[], frame)
+                self.send(link, near, frame)
             }
             Output::Later(delay, frame) => {
                 self.held_count += 1;
@@ -189,9 +192,9 @@ impl Proxy {
         _ = self.links.send(link, &[], order);
     }
 
-    fn send(&mut self, from: LinkId, to: LinkId, head: &[u8], tail: Bytes) {
+    fn send(&mut self, from: LinkId, to: LinkId, frame: Bytes) {
         // A link that is down has its event on the way.
-        _ = self.links.send(to, head, tail);
+        _ = self.links.send(to, &[], frame);
         if self.links.queued_bytes(to) >= PAUSE_BYTES && self.paused.insert((from, to)) {
             self.links.set_paused(from, true);
         }

@@ -27,7 +27,7 @@ function verdict(status) {
   return ["Unavailable", `${counted(lost, "volume")} cannot be written: ${some(names.slice(0, lost), lost)}`];
 }
 
-function showSummary({ status, gateways, gateways_up }) {
+function showSummary({ status, gateways, gateways_up, available: [available] }) {
   const [word, meaning] = verdict(status);
   document.title = `${word} · Stonework`;
   byId("verdict").className = status.health;
@@ -48,6 +48,7 @@ function showSummary({ status, gateways, gateways_up }) {
     part("Gateways up", gateways_up, gateways),
     stat("Volumes", "", integer(status.volumes), `· ${bytes(space.provisioned_bytes)}`),
     stat("Space used", usedShare(space) > 0.8 ? "filling" : "", bytes(space.used_bytes), size, bar(usedShare(space))),
+    stat("Guests can write", "", bytes(available.bytes), `at ${available.code}`),
   );
 }
 
@@ -99,6 +100,16 @@ function showGateways(busiest) {
   fill(byId("busiest"), ...busiest.map(gateway));
 }
 
+function showVolumes({ busiest_volumes: busiest, largest_volumes: largest }) {
+  const volumes = [...busiest, ...largest.filter(({ name }) => !busiest.some((it) => it.name === name))];
+  byId("volumes").hidden = !volumes.length;
+  const volume = ({ name, size_bytes, usage, io_per_second: io }) => {
+    const sizes = [io.read_bytes, io.written_bytes, size_bytes, usage.used_bytes, usage.snapshot_bytes];
+    return row("", [name], [amount(io.reads), amount(io.writes), ...sizes.map(bytes)]);
+  };
+  fill(byId("volume-loads"), ...volumes.map(volume));
+}
+
 function warn(title, words) {
   document.title = `${title} · Stonework`;
   byId("banner").hidden = false;
@@ -120,6 +131,7 @@ function show({ leads, overview }) {
   showAttention(overview.status);
   showRepair(overview.status);
   showGateways(overview.busiest);
+  showVolumes(overview);
 }
 
 async function fetchOverview() {

@@ -80,7 +80,7 @@ function showDetail() {
   const reported = [
     `${server.in_sync_groups} of ${counted(server.groups, "group")} in sync`,
     `${bytes(server.used_bytes)} used, ${bytes(server.free_bytes)} free`,
-    `${integer(server.pending_versions)} pending and ${integer(server.recent_versions)} recent versions`,
+    `${integer(server.pending_versions)} blocks in logs`,
     `${bytes(server.rebuilt_bytes)} rebuilt`,
     `${integer(server.damaged)} damaged`,
   ];

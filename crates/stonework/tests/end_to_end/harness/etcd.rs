@@ -60,6 +60,7 @@ impl TestCluster {
             std::fs::copy(&config, &copy).unwrap();
             edit(&copy, |table| {
                 table["listen"] = this.manager_address_of(name).into();
+                table["api"]["listen"] = this.api_address_of(name).into();
                 table.retain(|key, _| key != "web" && key != "metrics");
             });
         }
@@ -89,6 +90,10 @@ impl TestCluster {
             self.settings().host,
             self.manager().address.port() - index(MANAGERS, name)
         )
+    }
+
+    pub fn api_address_of(&self, name: &str) -> String {
+        format!("{}:{}", self.settings().host, 26443 + index(MANAGERS, name))
     }
 
     pub fn start_manager(&self, name: &str) {

@@ -81,17 +81,27 @@ impl Load {
     /// Waits until every connection has had 50 more changes acknowledged.
     #[track_caller]
     pub fn await_progress(&self) {
+        self.await_progress_unless(|| false);
+    }
+
+    /// The same, but gives up once the load is excused. Returns whether it has made that progress.
+    #[track_caller]
+    pub fn await_progress_unless(&self, is_excused: impl Fn() -> bool) -> bool {
         let before = self.acknowledged();
+        let has_progressed = || {
+            self.acknowledged()
+                .iter()
+                .zip(before)
+                .all(|(&now, before)| now >= before + 50)
+        };
         eventually("the load makes progress", || {
             assert!(
                 !self.workers.iter().any(JoinHandle::is_finished),
                 "the load has failed"
             );
-            self.acknowledged()
-                .iter()
-                .zip(before)
-                .all(|(&now, before)| now >= before + 50)
+            has_progressed() || is_excused()
         });
+        has_progressed()
     }
 
     /// Stops, and checks every byte. Returns the regions, to be checked again later.

@@ -1,6 +1,8 @@
 //! What these tests add to `stonework-lab-harness`: the `stonework` command, a guest in the
 //! background, and clusters that are set up as an operator would.
 
+mod api;
+pub mod caller;
 mod cluster;
 mod command;
 mod etcd;
@@ -11,6 +13,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+pub use api::{Answer, Api};
 pub use cluster::TestCluster;
 pub use command::{Background, Run, binary, stonework, tool};
 pub use etcd::{MANAGERS, MEMBERS};

@@ -8,8 +8,8 @@
 //!
 //! Invariant: every answer is checked, and a wrong one voids all figures of its subject.
 
-mod scale;
 mod summary;
+mod tails;
 mod trial;
 
 use std::fs;
@@ -32,7 +32,7 @@ pub(crate) use self::summary::table;
 use crate::performance::machine;
 use crate::performance::subject::{self, KIB, MIB, Shape};
 
-/// What a server stores with each fragment: its slice of the seal, its version and a checksum.
+/// What `--fill` allows each server for a block's proofs and index, beside its share of the data.
 const METADATA_BYTES: u64 = 128;
 const VOLUMES: u32 = 16;
 /// The most data of the `cached` subject, which the default cache holds with room to spare.
@@ -56,7 +56,7 @@ pub struct Arguments {
     /// Stored data as a percentage of `capacity_bytes`. Each gets a cluster of its own
     #[arg(long, value_delimiter = ',', default_value = "85", value_parser = clap::value_parser!(u8).range(1..=100))]
     fill: Vec<u8>,
-    /// The rows to measure [default: all but compare and scale]
+    /// The rows to measure [default: all]
     #[arg(long, value_enum, value_delimiter = ',')]
     rows: Vec<Row>,
     /// The erasure code. There are as many servers, or OSDs, as it is wide
@@ -145,14 +145,21 @@ enum Row {
     Start,
     /// The main load at --rate, while one server stutters
     Mix,
-    /// The main load with anti-entropy running all the time, and with none
-    Compare,
+    /// Reads with and without a server that keeps stopping, and the bare disk's. Only if it is named
+    Staller,
+    /// The longest waits in takeovers, and when a server dies. Only if it is named
+    Pauses,
+    /// A quiet volume beside loud ones. Only if it is named
+    Quiet,
+    /// The highest rate of the main load that keeps its bounds, from --rate/8 to 8 times it. Only if it is named
+    HighestRate,
+    /// The main load at --rate, while a wiped server rebuilds. It is measured only if it is named
+    Rebuild,
+    /// One volume alone, at QEMU's depth of 16. It is measured only if it is named
+    OneGuest,
     /// 1 MiB sequential writes
     #[value(name = "write-1m")]
     Write1m,
-    /// One server with 3 and with 30 million fragments, in clusters of their own. The counts follow
-    /// --data
-    Scale,
 }
 
 /// All that one run has measured.
@@ -229,11 +236,7 @@ impl Arguments {
     }
 
     fn has_row(&self, row: Row) -> bool {
-        if self.rows.is_empty() {
-            !matches!(row, Row::Compare | Row::Scale)
-        } else {
-            self.rows.contains(&row)
-        }
+        self.rows.is_empty() || self.rows.contains(&row)
     }
 
     fn folder(&self) -> PathBuf {
@@ -290,8 +293,8 @@ impl Arguments {
             volumes: VOLUMES,
             data_mib,
             connections: 1,
+            gateways: 1 + u16::from(self.rows.contains(&Row::Pauses)),
             settings,
-            in_memory: false,
         })
     }
 
@@ -383,9 +386,7 @@ pub(crate) fn measure(arguments: &Arguments, interrupted: &AtomicBool) -> Result
         eprintln!("== {}", column.name());
         fs::create_dir_all(arguments.folder())?;
 
-        if let Err(error) =
-            trial::measure(arguments, column).and_then(|()| scale::measure(arguments, column))
-        {
+        if let Err(error) = trial::measure(arguments, column) {
             let error = format!("{error:#}");
             eprintln!("== {} FAILED: {error}", column.name());
             if error.contains("WRONG ANSWER") {

@@ -28,7 +28,7 @@ enum Goal {
     TimesReplicas(f64),
 }
 
-const LINES: [(&str, Figure, Goal); 35] = {
+const LINES: [(&str, Figure, Goal); 47] = {
     use Figure::{Milliseconds, Plain, Quotient, Rate};
     [
         ("times overwritten", Plain("/age_passes"), Goal::None),
@@ -124,42 +124,92 @@ const LINES: [(&str, Figure, Goal); 35] = {
             Milliseconds("/overwrite/write/max_us"),
             Goal::None,
         ),
+        ("highest rate in bounds", Plain("/highest_rate"), Goal::None),
+        (
+            "calm mix: read p99.9/p50",
+            Quotient("/calm-mix/read/p999_us", "/calm-mix/read/p50_us"),
+            Goal::None,
+        ),
+        (
+            "with a staller",
+            Quotient("/stalled-mix/read/p999_us", "/stalled-mix/read/p50_us"),
+            Goal::AtMost(3.0),
+        ),
+        (
+            "bare disk",
+            Quotient("/bare-mix-p999_us", "/bare-mix-p50_us"),
+            Goal::None,
+        ),
+        (
+            "calm 4K reads: p99.9/p50",
+            Quotient("/calm-reads/read/p999_us", "/calm-reads/read/p50_us"),
+            Goal::None,
+        ),
+        (
+            "with a staller",
+            Quotient("/stalled-reads/read/p999_us", "/stalled-reads/read/p50_us"),
+            Goal::AtMost(3.0),
+        ),
+        (
+            "bare disk",
+            Quotient("/bare-reads-p999_us", "/bare-reads-p50_us"),
+            Goal::None,
+        ),
+        (
+            "takeover ms",
+            Milliseconds("/takeover_us"),
+            Goal::AtMost(100.0),
+        ),
+        (
+            "death: longest read ms",
+            Milliseconds("/death/read/max_us"),
+            Goal::AtMost(50.0),
+        ),
+        (
+            "longest write ms",
+            Milliseconds("/death/write/max_us"),
+            Goal::AtMost(50.0),
+        ),
+        (
+            "quiet: read p99 ms",
+            Milliseconds("/quiet_us/0"),
+            Goal::AtMost(5.0),
+        ),
+        (
+            "write p99 ms",
+            Milliseconds("/quiet_us/1"),
+            Goal::AtMost(10.0),
+        ),
+        ("rebuild s", Plain("/rebuild_seconds"), Goal::None),
+        (
+            "write p99 ms",
+            Milliseconds("/rebuild/write/p99_us"),
+            Goal::None,
+        ),
+        (
+            "lone read ms",
+            Milliseconds("/lone-read/read/p50_us"),
+            Goal::None,
+        ),
+        (
+            "one guest: 4K reads/s",
+            Plain("/one-read-4k/iops"),
+            Goal::None,
+        ),
+        ("4K writes/s", Plain("/one-write-4k/iops"), Goal::None),
+        (
+            "1M writes MB/s",
+            Plain("/one-write-1m/megabytes_per_second"),
+            Goal::None,
+        ),
+        (
+            "1M reads MB/s",
+            Plain("/one-read-1m/megabytes_per_second"),
+            Goal::None,
+        ),
         ("write errors", Plain("/write_errors"), Goal::AtMost(0.0)),
         ("peak files/data", Plain("/peak_space"), Goal::AtMost(1.8)),
         ("start s", Plain("/start_seconds"), Goal::AtMost(5.0)),
-        (
-            "CPU comparing/not",
-            Quotient(
-                "/not-comparing/ios_per_cpu_second",
-                "/comparing/ios_per_cpu_second",
-            ),
-            Goal::AtMost(1.05),
-        ),
-        ("pages compared", Plain("/comparing-pages"), Goal::None),
-        ("extents listed", Plain("/comparing-listings"), Goal::None),
-        (
-            "large: fragments",
-            Plain("/scale-large/fragments"),
-            Goal::None,
-        ),
-        (
-            "large: writes/s",
-            Plain("/scale-large/writes_per_second"),
-            Goal::None,
-        ),
-        (
-            "large/small",
-            Quotient(
-                "/scale-large/writes_per_second",
-                "/scale-small/writes_per_second",
-            ),
-            Goal::AtLeast(0.8),
-        ),
-        (
-            "large: start s",
-            Plain("/scale-large/start_seconds"),
-            Goal::AtMost(5.0),
-        ),
     ]
 };
 

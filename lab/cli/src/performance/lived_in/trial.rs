@@ -8,6 +8,7 @@ use anyhow::{Context, Result, anyhow};
 use stonework_lab_harness::{Generator, Measurement, Pace, Pattern, Until};
 use stonework_lab_lies::server::{Mode, set_mode};
 
+use super::tails::Tails;
 use super::{Arguments, Column, Row, Subject, VOLUMES};
 use crate::performance::machine::{Traffic, disk_bytes, metrics};
 use crate::performance::rig::Load;
@@ -16,11 +17,13 @@ use crate::performance::subject::{self, KIB, LIAR, MIB, Stonework, sweep};
 // The depths are for each of the 16 volumes.
 const READ_4K: Load = Load(Pattern::Randread, 4 * KIB, Pace::Closed(8));
 const WRITE_4K: Load = Load(Pattern::Randwrite, 4 * KIB, Pace::Closed(8));
-const LONE_WRITE: Load = Load(Pattern::Randwrite, 4 * KIB, Pace::Lone);
+const LONE_WRITE: Load = Load(Pattern::Randwrite, 4 * KIB, Pace::Lone(1));
 const WRITE_64K: Load = Load(Pattern::Randwrite, 64 * KIB, Pace::Closed(4));
 const READ_1M: Load = Load(Pattern::Read, MIB, Pace::Closed(2));
 const WRITE_1M: Load = Load(Pattern::Write, MIB, Pace::Closed(2));
 const OVERWRITE_DEPTH: usize = 32;
+/// The most requests that QEMU keeps in flight on an NBD connection.
+const QEMU_DEPTH: usize = 16;
 
 const GENERATOR_THREADS: u32 = 8;
 const MAX_WARM_UP: Duration = Duration::from_secs(2);
@@ -30,10 +33,6 @@ const VICTIM: &str = "server-1";
 
 /// Starts the column's subject, and measures the chosen rows on it.
 pub(super) fn measure(arguments: &Arguments, column: &mut Column) -> Result<()> {
-    if arguments.rows == [Row::Scale] {
-        return Ok(());
-    }
-
     let (mut stonework, mut pids) = (None, Vec::new());
     let uris = match column.subject {
         Subject::Stonework | Subject::Cached => {
@@ -175,7 +174,17 @@ impl Trial<'_> {
         }
         self.kill_and_start()?;
         self.main_load()?;
-        self.cost_of_comparing()?;
+        if let Some(stonework) = self.stonework {
+            let tails = Tails {
+                arguments: self.arguments,
+                column: self.column,
+                stonework,
+                generator: &mut self.generator,
+            };
+            tails.measure()?;
+        }
+        self.rebuild()?;
+        self.one_guest()?;
         self.row(Row::Write1m, "write-1m", WRITE_1M)?;
 
         self.step("read-back", READ_1M, Until::Passes(1)).map(drop)
@@ -361,6 +370,45 @@ impl Trial<'_> {
         self.await_health(stonework)
     }
 
+    /// Times the rebuild of a wiped server under the main load, and measures the start of that load.
+    fn rebuild(&mut self) -> Result<()> {
+        let is_wanted = self.arguments.rows.contains(&Row::Rebuild);
+        let Some(stonework) = self.stonework.filter(|_| is_wanted) else {
+            return Ok(());
+        };
+        let load = Load::mix(self.arguments.rate.into());
+
+        stonework.wipe_and_start(VICTIM)?;
+        self.generator.charge(stonework.charged());
+        let began = Instant::now();
+        let took = std::thread::scope(|scope| {
+            let healed = scope.spawn(|| stonework.await_health().map(|()| began.elapsed()));
+            self.step("rebuild", load, Until::Elapsed(self.arguments.duration))?;
+            while !healed.is_finished() {
+                self.warm_up(load)?;
+            }
+            healed.join().map_err(|_| anyhow!("the wait panicked"))?
+        })?;
+        self.column.add("rebuild_seconds", took.as_secs_f64())
+    }
+
+    fn one_guest(&mut self) -> Result<()> {
+        if !self.arguments.rows.contains(&Row::OneGuest) {
+            return Ok(());
+        }
+        for (name, pattern, size_bytes, depth) in [
+            ("lone-read", Pattern::Randread, 4 * KIB, 1),
+            ("one-read-4k", Pattern::Randread, 4 * KIB, QEMU_DEPTH),
+            ("one-write-4k", Pattern::Randwrite, 4 * KIB, QEMU_DEPTH),
+            ("one-write-1m", Pattern::Write, MIB, QEMU_DEPTH),
+            ("one-read-1m", Pattern::Read, MIB, QEMU_DEPTH),
+        ] {
+            let load = Load(pattern, size_bytes, Pace::Lone(depth));
+            self.step(name, load, Until::Elapsed(self.arguments.duration / 2))?;
+        }
+        Ok(())
+    }
+
     fn await_health(&mut self, stonework: &Stonework) -> Result<()> {
         stonework.await_health()?;
         self.generator.charge(stonework.charged());
@@ -385,38 +433,5 @@ impl Trial<'_> {
         stonework.cluster.stop(LIAR)?;
         stonework.cluster.start(&[LIAR])?;
         self.await_health(stonework)
-    }
-
-    /// Measures what anti-entropy costs when it runs all the time, as it nearly does on a full
-    /// server.
-    fn cost_of_comparing(&mut self) -> Result<()> {
-        let Some(stonework) = self
-            .stonework
-            .filter(|_| self.arguments.has_row(Row::Compare))
-        else {
-            return Ok(());
-        };
-
-        // Comparisons that rest cost nothing either, so the table also says how much was compared.
-        let names = [
-            "stonework_server_requests_total{op=\"list_digests\"}",
-            "stonework_server_requests_total{op=\"list_versions\"}",
-        ];
-        for (name, pause_seconds) in [("comparing", 1), ("not-comparing", 1_000_000)] {
-            stonework.restart_servers(
-                &format!("protocol.compare_every_seconds = {pause_seconds}").parse()?,
-            )?;
-            self.await_health(stonework)?;
-
-            let before = self.servers_counters(names);
-            self.timed_step(name, Load::mix(self.arguments.rate.into()))?;
-            if let Some((after, before)) = self.servers_counters(names).zip(before) {
-                self.column
-                    .add(&format!("{name}-pages"), after[0] - before[0])?;
-                self.column
-                    .add(&format!("{name}-listings"), after[1] - before[1])?;
-            }
-        }
-        Ok(())
     }
 }

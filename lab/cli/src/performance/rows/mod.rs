@@ -5,7 +5,6 @@ pub(crate) mod faults;
 pub(crate) mod footprint;
 pub(crate) mod lived_in;
 pub(crate) mod peers;
-pub(crate) mod verification;
 
 use anyhow::Result;
 
@@ -35,7 +34,7 @@ const fn row(name: &'static str, measure: fn(&mut Rig) -> Result<()>) -> Row {
 
 /// All rows, in the order of measuring. `number` finds the peak rate that `curve`, `slow-liars` and
 /// `killed` use.
-pub(crate) const ROWS: [Row; 20] = [
+pub(crate) const ROWS: [Row; 17] = [
     row(LIVED_IN, lived_in::measure),
     row("number", |rig| {
         efficiency::measure(rig, &rig.many_volumes(4 * KIB))
@@ -57,13 +56,6 @@ pub(crate) const ROWS: [Row; 20] = [
         ..row("depth-1", peers::depth_one)
     },
     row("from-disk", peers::from_disk),
-    row("verification-4k", |rig| {
-        verification::end_to_end(rig, 4 * KIB)
-    }),
-    row("verification-64k", |rig| {
-        verification::end_to_end(rig, 64 * KIB)
-    }),
-    row("intake", verification::intake),
     row("slow-liars", faults::liars_under_the_mix),
     row("slow-liars-4k", faults::liars_under_small_reads),
     row("killed", faults::killed),

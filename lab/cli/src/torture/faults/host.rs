@@ -9,13 +9,12 @@ use rand::seq::SliceRandom;
 use stonework_lab_history::clock::monotonic_ns;
 use stonework_map::Access;
 
-use super::{Fault, Nemesis, Undo, fault, undo};
-use crate::torture::clients::{GATEWAYS, ROAMING, SHARED};
-use crate::torture::nodes::MANAGER;
+use super::{Fault, Nemesis, Undo, fault, manager, undo};
+use crate::torture::clients::{GATEWAYS, ROAMING, WIDE};
 
-type NodeFault = fn(&mut Nemesis, String) -> Result<Undo>;
+pub(super) type NodeFault = fn(&mut Nemesis, String) -> Result<Undo>;
 
-const NODE_FAULTS: [(&str, NodeFault); 4] = [
+pub(super) const NODE_FAULTS: [(&str, NodeFault); 4] = [
     ("kill", |nemesis, name| nemesis.crash(vec![name])),
     ("stop", Nemesis::terminate),
     ("pause", |nemesis, name| nemesis.pause(vec![name])),
@@ -38,18 +37,16 @@ pub(super) fn faults() -> Vec<Fault> {
             let gateway = GATEWAYS[nemesis.random.random_range(0..GATEWAYS.len())];
             node_fault(nemesis, gateway.into())
         }));
-        faults.push(fault(format!("manager-{name}"), move |nemesis| {
-            do_without_manager(nemesis, node_fault)
-        }));
         faults.push(fault(format!("takeover-{name}"), move |nemesis| {
             take_over(nemesis, node_fault)
         }));
     }
+    faults.push(fault("reader", visit_by_a_reader));
+    faults.extend(manager::faults());
     faults
 }
 
-/// Leaves writes that are prepared everywhere and committed at too few servers for the next reader
-/// to be sure to see.
+/// Leaves unacknowledged entries in the log, some at every member and some at too few to count.
 fn cut_from_most_servers(nemesis: &mut Nemesis, gateway: String) -> Result<Undo> {
     let mut servers = nemesis.nodes.servers();
     servers.shuffle(&mut nemesis.random);
@@ -57,8 +54,7 @@ fn cut_from_most_servers(nemesis: &mut Nemesis, gateway: String) -> Result<Undo>
     nemesis
         .nodes
         .note(&format!("  let {gateway} reach only {reached:?}"));
-    // Holding the answers back for a moment first gathers many writes at the end of their first
-    // round.
+    // Holding the answers back for a moment first gathers the entries that every member has.
     let hear = nemesis.cut(
         nemesis
             .nodes
@@ -79,32 +75,22 @@ fn cut_from_most_servers(nemesis: &mut Nemesis, gateway: String) -> Result<Undo>
     Ok(heal)
 }
 
-/// Breaks the manager. Attached volumes must keep working meanwhile, unless sharers need a new
-/// generation.
-fn do_without_manager(nemesis: &mut Nemesis, node_fault: NodeFault) -> Result<Undo> {
-    let heal = node_fault(nemesis, MANAGER.into())?;
+/// Has a reader beside a holder for a while, which takes the volume to shared mode and back.
+fn visit_by_a_reader(nemesis: &mut Nemesis) -> Result<Undo> {
     let Nemesis {
         clients,
         nodes,
-        generations,
         round,
         ..
     } = nemesis;
+    let reader = clients.attach_reader(nodes, WIDE)?;
     if !round.may_stall {
-        let now_ns = monotonic_ns();
-        let mut excuse = None;
-        let waited = nodes.wait(|| {
-            excuse = generations.excuse(nodes, clients)?;
-            Ok(clients.describe_stuck(now_ns, |session| {
-                excuse.is_none() || session.volume != SHARED
-            }))
-        });
-        waited.context("without the manager")?;
-        excuse.inspect(|excuse| {
-            nodes.note(&format!("  the sharers may wait for the manager: {excuse}"))
-        });
+        clients.read_through(nodes, WIDE, &reader)?;
     }
-    Ok(heal)
+    undo(move |nemesis| {
+        drop(reader);
+        nemesis.clients.detach_reader(&nemesis.nodes, WIDE)
+    })
 }
 
 /// Breaks the holder in mid-write, attaches its volume to the other gateway by force, and lets the

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use stonework_control::{HeartbeatReport, VolumeSpec};
 use stonework_lab_harness::HOT_SPOT_BYTES;
 use stonework_lab_harness::nbd::{Command, Request};
 use stonework_lab_lies::{client, server};
@@ -23,18 +24,24 @@ pub(super) fn server_faults() -> Vec<Fault> {
     let lies = server::Mode::LIES
         .map(|mode| fault(format!("lie-{mode}"), move |nemesis| lie(nemesis, mode)));
     lies.into_iter()
-        .chain([fault("lie-and-rollback", lie_and_roll_back)])
+        .chain([
+            fault("lie-and-rollback", lie_and_roll_back),
+            fault("reports-flattering", |nemesis| {
+                report_falsely(nemesis, flatter)
+            }),
+            fault("reports-wild", |nemesis| report_falsely(nemesis, scramble)),
+        ])
         .collect()
 }
 
 pub(super) fn client_faults() -> Vec<Fault> {
-    client::Mode::ALL
+    client::Mode::all()
         .map(|mode| {
             fault(format!("client-{mode}"), move |nemesis| {
                 attack(nemesis, mode)
             })
         })
-        .into()
+        .collect()
 }
 
 fn lie(nemesis: &mut Nemesis, mode: server::Mode) -> Result<Undo> {
@@ -42,6 +49,49 @@ fn lie(nemesis: &mut Nemesis, mode: server::Mode) -> Result<Undo> {
     nemesis.nodes.set_mode(&liar, mode)?;
     nemesis.round.liars.push(liar.clone());
     undo(move |nemesis| nemesis.nodes.set_mode(&liar, server::Mode::Honest))
+}
+
+fn report_falsely(nemesis: &mut Nemesis, falsify: fn(&mut HeartbeatReport)) -> Result<Undo> {
+    let liar = nemesis.pick_server()?;
+    nemesis.nodes.falsify_reports(&liar, falsify)?;
+    nemesis.nodes.set_mode(&liar, server::Mode::Forget)?;
+    nemesis.round.liars.push(liar.clone());
+    undo(move |nemesis| {
+        nemesis.nodes.set_mode(&liar, server::Mode::Honest)?;
+        nemesis.nodes.restore_reports(&liar)
+    })
+}
+
+/// Claims to lack nothing.
+fn flatter(report: &mut HeartbeatReport) {
+    for volume in &mut report.member.volumes {
+        for share in &mut volume.shares {
+            (share.whole_at, share.lacking_parts) = (volume.revision, 0);
+        }
+    }
+}
+
+/// Makes half of the numbers as small or as large as they can be.
+fn scramble(report: &mut HeartbeatReport) {
+    let member = &mut report.member;
+    let mut numbers = vec![
+        &mut member.position,
+        &mut member.counters.rebuilt_bytes,
+        &mut member.counters.damaged,
+    ];
+    for volume in &mut member.volumes {
+        numbers.extend([&mut volume.revision, &mut volume.log_bytes]);
+        for share in &mut volume.shares {
+            numbers.extend([
+                &mut share.whole_at,
+                &mut share.lacking_parts,
+                &mut share.stored_parts,
+            ]);
+        }
+    }
+    for number in numbers.into_iter().filter(|_| rand::random()) {
+        *number = if rand::random() { 0 } else { u64::MAX };
+    }
 }
 
 /// Injects one fault more than f. The liar keeps what it is sent, so everything can be read again
@@ -85,12 +135,23 @@ pub(crate) fn exceed_the_bound(nemesis: &mut Nemesis) -> Result<()> {
 }
 
 /// Attacks a block that the correct clients are using, in league with the servers that are lying.
+/// A lying holder gets a volume of its own, and the correct clients are its neighbours.
 fn attack(nemesis: &mut Nemesis, mode: client::Mode) -> Result<Undo> {
     let cluster = &nemesis.nodes.testbed.cluster;
     let block_bytes = cluster.settings().block_bytes;
     let reach = if nemesis.random.random() { 3 } else { 48 };
     let block = HOT_SPOT_BYTES / block_bytes - reach + nemesis.random.random_range(0..2 * reach);
-    let mut caller = Caller::new(&nemesis.clients.recorder, SHARED);
+    let mut volume = SHARED.to_owned();
+    if mode.is_holder() {
+        volume = format!("{mode}-{:08x}", nemesis.random.random::<u32>());
+        nemesis.nodes.admin()?.create_volume(VolumeSpec {
+            name: volume.clone(),
+            size_bytes: 2 * HOT_SPOT_BYTES,
+            block_bytes: block_bytes as u32,
+            code: cluster.settings().code,
+        })?;
+    }
+    let mut caller = Caller::new(&nemesis.clients.recorder, &volume);
     caller.connected(block_bytes as u32);
     let request = Request {
         command: Command::Write,
@@ -111,7 +172,7 @@ fn attack(nemesis: &mut Nemesis, mode: client::Mode) -> Result<Undo> {
     ));
     let plan = client::Plan {
         mode,
-        volume: SHARED.into(),
+        volume,
         block,
         values,
         league,
@@ -133,8 +194,12 @@ fn attack(nemesis: &mut Nemesis, mode: client::Mode) -> Result<Undo> {
         "correct servers agreed to {}",
         report.breaches.join("; ")
     );
-    if mode == client::Mode::Deposed {
-        nemesis.generations.expect_close(&nemesis.nodes)?;
+    if mode.is_holder() {
+        // Its volume stays for as long as the round's faults, so that the steward has to deal with it.
+        return undo(move |nemesis| {
+            (nemesis.nodes)
+                .wait_with_admin(|admin| admin.delete_volume(&plan.volume, true).map(|_| None))
+        });
     }
     undo(|_| Ok(()))
 }

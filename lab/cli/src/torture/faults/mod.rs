@@ -2,16 +2,17 @@
 //!
 //! Faults that pile up would soon exceed what the code tolerates, and then a stall or a loss would
 //! prove nothing. So faults come in rounds. A round makes f servers faulty. On top of that it may
-//! break a gateway or the manager, let a client lie, change the membership, and add a *storm*,
-//! which is a fault that goes beyond f but destroys no data.
+//! break a gateway or the manager, let a client lie, change the membership, aim a crash at a
+//! commit or a close, and add a *storm*, which is a fault that goes beyond f but destroys no data.
 //!
 //! When all but the f servers have healed, calls must end. When those have healed too, health must
 //! return to `ok`, so that the next round's faults are again the only ones.
 
+mod aimed;
 mod disk;
-mod generations;
 mod host;
 mod lies;
+mod manager;
 mod membership;
 mod server;
 mod storm;
@@ -25,12 +26,13 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use stonework_lab_history::clock::monotonic_ns;
+use stonework_map::Credentials;
 
-use self::generations::Generations;
 pub(crate) use self::lies::exceed_the_bound;
 use crate::torture::clients::{Clients, GATEWAYS};
 use crate::torture::nodes::Nodes;
 use crate::torture::outages::Outages;
+use crate::torture::records::Records;
 use crate::torture::relay::Cut;
 
 /// Begins a fault.
@@ -79,6 +81,7 @@ pub(crate) struct FaultPools {
     membership: FaultPool,
     server: FaultPool,
     client: FaultPool,
+    aimed: FaultPool,
     host: FaultPool,
     storm: FaultPool,
     /// This is apart from the nemesis's generator, so that a seed draws the same faults however
@@ -94,6 +97,7 @@ impl FaultPools {
             membership::faults(),
             server::faults(),
             lies::client_faults(),
+            aimed::faults(),
             host::faults(),
             storm::faults(),
         ];
@@ -113,7 +117,7 @@ impl FaultPools {
         let matches = |fault: &Fault, prefixes: &[String]| {
             prefixes.iter().any(|prefix| fault.name.starts_with(prefix))
         };
-        let [membership, server, client, host, storm] = pools.map(|mut all| {
+        let [membership, server, client, aimed, host, storm] = pools.map(|mut all| {
             all.retain(|fault| (only.is_empty() || matches(fault, only)) && !matches(fault, skip));
             FaultPool {
                 all,
@@ -124,6 +128,7 @@ impl FaultPools {
             membership,
             server,
             client,
+            aimed,
             host,
             storm,
             random: SmallRng::seed_from_u64(seed),
@@ -136,6 +141,7 @@ impl FaultPools {
             &self.membership,
             &self.server,
             &self.client,
+            &self.aimed,
             &self.host,
             &self.storm,
         ];
@@ -153,9 +159,11 @@ pub(crate) struct Nemesis {
     pub nodes: Nodes,
     pub outages: Outages,
     pub counts: BTreeMap<String, u32>,
+    /// How often the faults and the checks have met the case that they are for.
+    pub tallies: BTreeMap<&'static str, u32>,
     random: SmallRng,
     round: Round,
-    generations: Generations,
+    records: Records,
     /// The server of whose disk there is an old copy.
     copied: Option<String>,
 }
@@ -175,7 +183,7 @@ impl Nemesis {
     pub(crate) fn new(nodes: Nodes, clients: Clients, pools: &FaultPools, seed: u64) -> Self {
         let random = SmallRng::seed_from_u64(!seed);
         let counts = pools.counts();
-        let (outages, round, generations) = Default::default();
+        let (outages, round, records) = Default::default();
         Self {
             nodes,
             clients,
@@ -183,7 +191,8 @@ impl Nemesis {
             counts,
             random,
             round,
-            generations,
+            records,
+            tallies: BTreeMap::new(),
             copied: None,
         }
     }
@@ -193,6 +202,7 @@ impl Nemesis {
             membership,
             server,
             client,
+            aimed,
             host,
             storm,
             random,
@@ -200,6 +210,7 @@ impl Nemesis {
         let mut lasting: Vec<_> = membership.draw(random, 0.15).into_iter().collect();
         lasting.extend((0..self.tolerated_faults()).filter_map(|_| server.draw(random, 1.0)));
         lasting.extend(client.draw(random, 0.5));
+        lasting.extend(aimed.draw(random, 0.4));
         let passing: Vec<_> = [host.draw(random, 0.6), storm.draw(random, 0.4)]
             .into_iter()
             .flatten()
@@ -229,7 +240,6 @@ impl Nemesis {
 
     fn play(&mut self, lasting: &[Fault], passing: &[Fault]) -> Result<()> {
         let lasting = self.inject(lasting)?;
-        self.generations.observe_fence(&self.nodes)?;
         let passing = self.inject(passing)?;
         self.sleep_ms(200..1500);
         self.heal(passing)?;
@@ -256,9 +266,18 @@ impl Nemesis {
                 .and_then(|()| self.nodes.wait_ok())
                 .context("after healing")?;
         }
-        self.generations
-            .settle(&self.nodes, &self.clients)
+        self.clients
+            .use_calm_volume(&self.nodes)
             .context("after healing")
+    }
+
+    fn tally(&mut self, outcome: &'static str, count: u32) {
+        *self.tallies.entry(outcome).or_default() += count;
+    }
+
+    fn credentials(&mut self, volume: &str) -> Result<Credentials> {
+        self.records
+            .fetch(&self.nodes, self.clients.host_of(volume), volume)
     }
 
     fn inject(&mut self, faults: &[Fault]) -> Result<Vec<Undo>> {

@@ -20,26 +20,41 @@ pub(super) fn faults() -> Vec<Fault> {
             let servers = some_servers(nemesis);
             nemesis.pause(servers)
         }),
-        fault("storm-restarts", restarts),
+        fault("storm-restarts", |nemesis| restarts(nemesis, some_servers)),
+        fault("storm-restarts-of-any", |nemesis| {
+            restarts(nemesis, some_nodes)
+        }),
+        fault("storm-pause-any", |nemesis| {
+            let nodes = some_nodes(nemesis);
+            nemesis.pause(nodes)
+        }),
         fault("storm-split", |nemesis| split(nemesis, true)),
         fault("storm-split-one-way", |nemesis| split(nemesis, false)),
     ]
 }
 
-fn some_servers(nemesis: &mut Nemesis) -> Vec<String> {
+pub(super) fn some_servers(nemesis: &mut Nemesis) -> Vec<String> {
     let servers = nemesis.nodes.servers();
     let mut running = nemesis.nodes.running();
     running.retain(|name| servers.contains(name));
+    some_of(nemesis, running)
+}
+
+fn some_nodes(nemesis: &mut Nemesis) -> Vec<String> {
+    some_of(nemesis, nemesis.nodes.running())
+}
+
+fn some_of(nemesis: &mut Nemesis, mut running: Vec<String>) -> Vec<String> {
     running.shuffle(&mut nemesis.random);
     running.truncate(nemesis.random.random_range(1..=running.len()));
     running
 }
 
-/// Kills servers again while they are still catching up from the last time.
-fn restarts(nemesis: &mut Nemesis) -> Result<Undo> {
+/// Kills nodes again while they are still catching up from the last time.
+fn restarts(nemesis: &mut Nemesis, pick: fn(&mut Nemesis) -> Vec<String>) -> Result<Undo> {
     for _ in 0..4 {
-        let servers = some_servers(nemesis);
-        nemesis.crash(servers)?(nemesis)?;
+        let victims = pick(nemesis);
+        nemesis.crash(victims)?(nemesis)?;
         nemesis.sleep_ms(0..400);
     }
     undo(|_| Ok(()))

@@ -6,8 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
-use stonework_client::{Access, Error, Reply, Request, Volume};
+use stonework_client::{Error, Reply, Request, Volume};
 use stonework_lab_harness::nbd::{Command, Export};
+use stonework_lab_history::SECTOR_BYTES;
 
 use super::schedule::Schedule;
 use super::{Call, Caller, IncidentKind, Plan, SessionState};
@@ -21,15 +22,10 @@ pub(super) fn run(
     plan: Plan,
 ) -> Result<()> {
     let block_bytes = volume.block_bytes();
-    let minimum_bytes = if volume.access() == Access::Exclusive {
-        512
-    } else {
-        block_bytes
-    };
     let export = Export {
         size_bytes: volume.size_bytes(),
         preferred_bytes: block_bytes,
-        minimum_bytes,
+        minimum_bytes: SECTOR_BYTES as u32,
         can_zero: true,
     };
     let mut schedule = Schedule::new(plan);
@@ -55,9 +51,6 @@ pub(super) fn run(
             break;
         }
         state.served_through_ns.store(call.invoked_ns, Relaxed);
-        if request.command == Command::Trim {
-            state.trimmed_ns.store(call.invoked_ns, Relaxed);
-        }
     }
     Ok(())
 }

@@ -30,8 +30,6 @@ pub(crate) use schedule::Plan;
 pub(crate) struct SessionState {
     /// A call begun no earlier than this has succeeded, and no earlier call is still open.
     served_through_ns: AtomicU64,
-    /// When the latest trim that has succeeded began.
-    trimmed_ns: AtomicU64,
     /// The client is to start no more calls.
     stop: AtomicBool,
     /// The client is to wait for no more answers.
@@ -101,10 +99,6 @@ impl Session {
 
     pub(crate) fn is_served_through(&self, ns: u64) -> bool {
         self.state.served_through_ns.load(Relaxed) >= ns
-    }
-
-    pub(crate) fn has_trimmed_since(&self, ns: u64) -> bool {
-        self.state.trimmed_ns.load(Relaxed) >= ns
     }
 
     pub(crate) fn has_ended(&self) -> bool {

@@ -85,17 +85,16 @@ fn run_connection(
 ) -> Result<Option<IncidentKind>> {
     static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
     let connection = CONNECTIONS.fetch_add(1, Relaxed);
-    let mut export = client.export();
-    // A shared volume takes only whole blocks, and does not tell its clients.
-    if zeroings.is_some() {
-        export.minimum_bytes = export.preferred_bytes;
-    }
+    let export = client.export();
     let (size_bytes, block_bytes) = (export.size_bytes, export.preferred_bytes);
     ensure!(
         block_bytes <= 64 << 10 && size_bytes >= block_bytes.into(),
         "cannot record calls on {export:?}"
     );
+    let age = client.age();
     caller.connected(block_bytes);
+    caller.backdate_link(age);
+    schedule.begin_with(caller.reads_of_recent_writes());
     let mut open = BTreeSet::new();
     let mut latest_success_ns = 0;
     while !state.abandon.load(Relaxed) {
@@ -127,9 +126,6 @@ fn run_connection(
                 Ok(_) if call.request.command == Command::Flush => {}
                 Ok(data) if recorded.is_ok() => {
                     latest_success_ns = call.invoked_ns.max(latest_success_ns);
-                    if call.request.command == Command::Trim {
-                        state.trimmed_ns.fetch_max(call.invoked_ns, Relaxed);
-                    }
                     recorded = caller.succeeded(call, data);
                 }
                 Ok(_) => {}

@@ -4,6 +4,7 @@
 //! came from. A write without an acknowledgement is held back until the run ends, because only then
 //! is it known how late it may take effect.
 
+use std::collections::{HashMap, VecDeque};
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
@@ -16,11 +17,14 @@ use stonework_lab_history::file::Writer;
 use stonework_lab_history::{Action, NEVER, Record, SECTOR_BYTES, Value, pattern};
 
 const SECTOR: u64 = SECTOR_BYTES as u64;
+const MAX_RECENT_WRITES: usize = 16;
 
 /// Something that happened to a client's connection, which only its owner can judge.
 #[derive(Clone, Debug)]
 pub(crate) struct Incident {
     pub client: u32,
+    /// Before the handshake. A gateway may die between its last answer in that and `connected_ns`.
+    pub linked_ns: u64,
     pub connected_ns: u64,
     pub at_ns: u64,
     pub kind: IncidentKind,
@@ -64,6 +68,8 @@ struct State {
     /// The writes without an acknowledgement. Each ends, for now, when its client gave up.
     attempts: Vec<Record>,
     incidents: Vec<Incident>,
+    /// Each volume's latest acknowledged writes.
+    recent_writes: HashMap<u32, VecDeque<Request>>,
 }
 
 impl Recorder {
@@ -146,6 +152,7 @@ pub(crate) struct Caller {
     recorder: Arc<Recorder>,
     volume: u32,
     block_sectors: u64,
+    linked_ns: u64,
     connected_ns: u64,
     served: bool,
     serial: u32,
@@ -159,6 +166,7 @@ impl Caller {
             recorder: recorder.clone(),
             volume: pattern::volume_number(volume),
             block_sectors: 1,
+            linked_ns: 0,
             connected_ns: 0,
             served: false,
             serial: 0,
@@ -169,6 +177,12 @@ impl Caller {
     pub(crate) fn connected(&mut self, block_bytes: u32) {
         self.block_sectors = u64::from(block_bytes) / SECTOR;
         (self.connected_ns, self.served) = (self.recorder.clock.earliest_ns(), false);
+        self.linked_ns = self.connected_ns;
+    }
+
+    /// The connection had this age when it was reported.
+    pub(crate) fn backdate_link(&mut self, age: std::time::Duration) {
+        self.linked_ns -= age.as_nanos() as u64;
     }
 
     pub(crate) fn begin(&mut self, request: Request) -> Call {
@@ -208,13 +222,28 @@ impl Caller {
             self.note(IncidentKind::Served);
         }
         match self.written(call) {
-            Some(value) => self.split(call, ended_ns, std::iter::repeat(Action::Write(value))),
+            Some(value) => {
+                self.split(call, ended_ns, std::iter::repeat(Action::Write(value)));
+                let mut state = self.recorder.state();
+                let recent = state.recent_writes.entry(self.volume).or_default();
+                recent.push_front(call.request);
+                recent.truncate(MAX_RECENT_WRITES);
+            }
             None => {
                 let values = pattern::identify(self.volume, call.request.offset / SECTOR, data);
                 self.split(call, ended_ns, values.map(Action::Read));
             }
         }
         self.recorder.append(&self.records)
+    }
+
+    /// The writes that a crash is likeliest to lose are the last ones, and later writes would hide
+    /// the loss. So a new connection first reads them.
+    pub(crate) fn reads_of_recent_writes(&self) -> Vec<Request> {
+        let state = self.recorder.state();
+        let writes = state.recent_writes.get(&self.volume).into_iter().flatten();
+        let command = Command::Read;
+        writes.map(|&write| Request { command, ..write }).collect()
     }
 
     /// Records a call that failed or got no answer.
@@ -247,6 +276,7 @@ impl Caller {
         let at_ns = self.recorder.clock.latest_ns();
         self.recorder.state().incidents.push(Incident {
             client,
+            linked_ns: self.linked_ns,
             connected_ns,
             at_ns,
             kind,

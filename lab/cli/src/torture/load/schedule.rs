@@ -37,8 +37,8 @@ pub(crate) struct Schedule {
     random: SmallRng,
     next_due: Instant,
     swept_bytes: u64,
-    /// The calls of a sweep or a list that failed, and are to be made again.
-    retries: Vec<Request>,
+    /// The calls that come before any other, such as those of a sweep or a list that failed.
+    queued: Vec<Request>,
 }
 
 impl Schedule {
@@ -54,7 +54,7 @@ impl Schedule {
             random,
             next_due: Instant::now(),
             swept_bytes: 0,
-            retries: Vec::new(),
+            queued: Vec::new(),
         }
     }
 
@@ -72,20 +72,30 @@ impl Schedule {
         self.next_due.saturating_duration_since(Instant::now())
     }
 
+    /// Has a random plan make these calls next.
+    pub(crate) fn begin_with(&mut self, requests: Vec<Request>) {
+        if matches!(self.plan, Plan::Random { .. }) {
+            self.queued = requests;
+        }
+    }
+
     pub(crate) fn lost(&mut self, request: Request) {
         if !matches!(self.plan, Plan::Random { .. }) {
-            self.retries.push(request);
+            self.queued.push(request);
         }
     }
 
     /// Returns the next call, or `None` when the plan has no more.
     pub(crate) fn next(&mut self, export: Export) -> Option<Request> {
+        if let Some(request) = self.queued.pop() {
+            return Some(request);
+        }
         match self.plan {
-            Plan::Listed(ref mut requests) => self.retries.pop().or_else(|| requests.pop()),
+            Plan::Listed(ref mut requests) => requests.pop(),
             Plan::Sweep {
                 command,
                 span_bytes,
-            } => self.retries.pop().or_else(|| {
+            } => {
                 let offset = self.swept_bytes;
                 self.swept_bytes = (offset + SWEEP_BYTES)
                     .min(span_bytes)
@@ -96,7 +106,7 @@ impl Schedule {
                     offset,
                     length,
                 })
-            }),
+            }
             Plan::Random {
                 profile,
                 rate,

@@ -1,133 +1,78 @@
-//! Tries to commit versions that fewer than m+f servers hold, with forged or misused tags. A commit
-//! that went through would leave a block that nobody can read.
+//! Tries to make every member drop a block's true entry, with forged or misused tags.
 //!
-//! A server also acknowledges a commit below its committed version, so an acknowledgement does not
-//! prove that the attack worked. The readers that come afterwards decide that.
+//! The members are given higher entries, each of which too few hold to decode it. If those became
+//! floors, the block could not be read. A member answers every `Collect` alike, so the readers that
+//! come afterwards decide whether the attack has worked.
 
 use anyhow::Result;
 use rand::Rng;
 use stonework_map::Position;
-use stonework_protocol::RunVersion;
-use stonework_protocol::tag::Tag;
+use stonework_wire::Tag;
 
-use super::LyingClient;
-use crate::client::lying_client::{Draft, tags_for};
+use super::Sharer;
+use crate::client::sharer::{Draft, Tags};
 
-/// Even with the league's tags, the liar has one valid tag too few. It tries every way to make up
-/// the number.
-pub(super) fn forge(client: &mut LyingClient) -> Result<()> {
-    let (draft, everyone) = (client.sound_draft(1), client.everyone());
-    let holders = client.victims(client.code().data() - 1);
-    let mut tags = client.prepare(&draft, &holders)?;
-    client.collude(&draft, &mut tags)?;
-    let others: Vec<Position> = everyone
-        .iter()
-        .copied()
-        .filter(|at| !tags.contains_key(at))
-        .collect();
-    let mac = client.rng.random();
-    // A forgery names its giver's true start, so that only its MAC gives it away.
-    let starts = Vec::from_iter(everyone.iter().map(|&at| client.start_of(at)));
-    let in_the_name_of = |from: Position, mac| Tag {
-        from,
-        start: starts[usize::from(from)],
-        mac,
-    };
-    let forgeries: [&dyn Fn(Tag, Position) -> Tag; 5] = [
-        &|_, from| in_the_name_of(from, mac),
-        &|good, from| in_the_name_of(from, good.mac),
+pub(super) fn forge(sharer: &mut Sharer) -> Result<()> {
+    type Forgery<'a> = &'a dyn Fn((Position, Tag), Position) -> (Position, Tag);
+    let (junk, width) = (sharer.rng.random(), sharer.code().width() as Position);
+    let forgeries: [Forgery; 5] = [
+        &|_, from| (from, junk),
+        &|(_, good), from| (from, good),
         &|good, _| good,
-        &|good, from| Tag {
-            from: Position::MAX - from,
-            ..good
-        },
-        &|_, from| in_the_name_of(from, [0; 16]),
+        &|(_, good), from| (Position::MAX - from, good),
+        &|_, from| (from, Tag::default()),
     ];
-    for forgery in forgeries {
-        client.commit_with(&draft, &everyone, |to| {
-            let good = tags_for(&tags, to);
-            let forged = good
-                .first()
-                .into_iter()
-                .flat_map(|&model| others.iter().map(move |&from| forgery(model, from)));
-            good.iter().copied().chain(forged).collect()
-        })?;
+
+    for (draft, tags) in scatter(sharer)? {
+        for forgery in forgeries {
+            sharer.collect(&draft, |sharer, to| {
+                let good = sharer.tags_for(&tags, to);
+                let model = good.first().copied().unwrap_or_default();
+                let given = |from| good.iter().copied().find(|tag| tag.0 == from);
+                Vec::from_iter((0..width).map(|from| given(from).unwrap_or(forgery(model, from))))
+            })?;
+        }
     }
     Ok(())
 }
 
-/// It gets every member's tag for one version, and shows them for others that differ in one
-/// respect.
-pub(super) fn replay(client: &mut LyingClient) -> Result<()> {
-    let (tagged, other, everyone) = (
-        client.sound_draft(1),
-        client.sound_draft(0),
-        client.everyone(),
-    );
-    let mut elsewhere = tagged.clone();
-    elsewhere.version.first.index ^= 1;
-    elsewhere.version.rank.timestamp += 1;
-    let (here, there) = (
-        client.prepare(&tagged, &everyone)?,
-        client.prepare(&elsewhere, &everyone)?,
-    );
-    let changed = |version: RunVersion, secret| Draft {
-        version,
-        secret,
-        pieces: Vec::new(),
-    };
-    let version = || tagged.version.clone();
-    let replays = [
-        (
-            changed(
-                RunVersion {
-                    digests: other.version.digests.clone(),
-                    ..version()
-                },
-                tagged.secret,
-            ),
-            &here,
-        ),
-        (
-            changed(
-                RunVersion {
-                    rank: other.version.rank,
-                    ..version()
-                },
-                tagged.secret,
-            ),
-            &here,
-        ),
-        (
-            changed(
-                RunVersion {
-                    secret_hash: other.version.secret_hash,
-                    ..version()
-                },
-                other.secret,
-            ),
-            &here,
-        ),
-        (
-            changed(
-                RunVersion {
-                    first: client.block,
-                    ..elsewhere.version
-                },
-                tagged.secret,
-            ),
-            &there,
-        ),
-        (changed(version(), other.secret), &here),
-    ];
-    for (draft, tags) in replays {
-        let mut tags = tags.clone();
-        client.collude(&draft, &mut tags)?;
-        client.commit(&draft, &tags, &everyone)?;
+/// It gets every member's tags for one entry, and shows them for the others. Then it shows the tags
+/// of all those entries together, to the right members and to the wrong ones.
+pub(super) fn replay(sharer: &mut Sharer) -> Result<()> {
+    let (value, width) = (&sharer.plan.values[0], sharer.code().width() as Position);
+    sharer.report().may_have_written.push(value.clone());
+    let whole = sharer.sound_draft(value)?;
+    let of_whole = sharer.store(&whole, &sharer.log_members())?;
+
+    let scattered = scatter(sharer)?;
+    let mixed: Tags = scattered
+        .iter()
+        .flat_map(|(_, tags)| tags.clone())
+        .collect();
+    for (draft, own) in scattered {
+        for (mut tags, shift) in [
+            (of_whole.clone(), 0),
+            (mixed.clone(), 0),
+            (mixed.clone(), 1),
+        ] {
+            tags.extend(own.clone());
+            sharer.collect(&draft, |sharer, to| {
+                sharer.tags_for(&tags, (to + shift) % width)
+            })?;
+        }
     }
-    // The right tags for the right version, each shown to the wrong member.
-    let width = everyone.len() as Position;
-    client
-        .commit_with(&tagged, &everyone, |to| tags_for(&here, (to + 1) % width))
-        .map(drop)
+    Ok(())
+}
+
+/// Gives each k − 1 members an entry of their own. The tags include the league's.
+fn scatter(sharer: &mut Sharer) -> Result<Vec<(Draft, Tags)>> {
+    let (value, mut scattered) = (&sharer.plan.values[1], Vec::new());
+    let mut draft = sharer.sound_draft(value)?;
+    for holders in sharer.log_members().chunks(sharer.code().data() - 1) {
+        draft.time = draft.time.wrapping_add(1);
+        let mut tags = sharer.store(&draft, holders)?;
+        sharer.collude(&draft, &mut tags);
+        scattered.push((draft.clone(), tags));
+    }
+    Ok(scattered)
 }

@@ -1,104 +1,147 @@
-//! Sends well-formed writes under a grant that does not allow them, or under none.
+//! Sends well-formed requests under a grant that does not allow them, or under none.
 
 use anyhow::Result;
+use bytes::Bytes;
 use stonework_control::{RefusalKind, VolumeSpec};
-use stonework_map::{Access, EXTENT_BYTES};
+use stonework_lab_lying_host::Spread;
+use stonework_map::{Access, Credentials, NodeKey, SECTOR_BYTES, ServerId, Statement};
+use stonework_wire::{Ask, Body, EntryHeader, EntryKind};
 
-use super::LyingClient;
+use super::Sharer;
 use crate::client::HonestClient;
-use crate::client::network::Network;
 
-pub(super) fn read_only(client: &mut LyingClient) -> Result<()> {
-    write_unauthorized(client, "a grant to read")
+pub(super) fn read_only(sharer: &mut Sharer) -> Result<()> {
+    write_unauthorized(sharer, "a grant to read")
 }
 
-pub(super) fn fenced(client: &mut LyingClient) -> Result<()> {
-    let (early, everyone) = (client.sound_draft(0), client.everyone());
-    let mut tags = client.prepare(&early, &everyone)?;
-    client.collude(&early, &mut tags)?;
-    client
-        .target
-        .admin()?
-        .detach(&client.plan.volume, Some(&client.name))?;
-    HonestClient::join(client.target, "liar-successor", &client.plan.volume)?
-        .introduce(client.plan.block)?;
+pub(super) fn deposed(sharer: &mut Sharer) -> Result<()> {
+    let (plan, old) = (sharer.plan, sharer.host.credentials());
+    let late = sharer.sound_draft(&plan.values[1])?;
+    let successor = HonestClient::join(sharer.target, "liar-successor", &plan.volume)?;
+    (sharer.target.admin()?).detach(&plan.volume, Some(&sharer.name))?;
+    successor.await_record(|record| record.log.id != old.volume.log.id)?;
 
-    // Only m+f members are sure to have seen the fence, so the other f may still commit the version
-    // that was durable before it, and a reader would then finish that. No new version can get its
-    // tags.
-    client.may_write();
-    let acknowledged = client.commit(&early, &tags, &everyone)?;
-    let late = client.sound_draft(1);
-    let givers = client.write(&late)?;
-    for (what, members) in [("a Commit", acknowledged), ("a Prepare", givers)] {
-        if members.len() > client.code().faults() {
-            client.breach(&format!("{what} under a revoked grant"), members);
-        }
+    // Only a quorum is sure to have seen the fence. What the other f take can never count.
+    let takers = sharer.write(&late)?;
+    if takers.len() > sharer.code().faults() {
+        sharer.breach("an entry of a fenced log", takers);
     }
-    Ok(())
+
+    let grant = old.grant.clone();
+    sharer.show(Credentials {
+        grant,
+        ..successor.credentials()
+    });
+    read_unauthorized(sharer, "a revoked grant")?;
+    write_unauthorized(sharer, "a revoked grant")
 }
 
-pub(super) fn other_volume(client: &mut LyingClient) -> Result<()> {
-    let (mut admin, name) = (client.target.admin()?, format!("{}-own", client.name));
-    let (block_bytes, code) = (client.volume.block_bytes, client.code());
+pub(super) fn other_volume(sharer: &mut Sharer) -> Result<()> {
+    let (mut admin, name) = (sharer.target.admin()?, format!("{}-own", sharer.name));
+    let victims = Credentials::clone(&sharer.host.credentials());
     match admin.show_volume(&name) {
-        // Long enough to lie on every group, the victim's among them.
         Err(error) if error.refusal() == Some(RefusalKind::NotFound) => {
             admin.create_volume(VolumeSpec {
                 name: name.clone(),
-                size_bytes: 1024 * EXTENT_BYTES,
-                block_bytes,
-                code,
+                size_bytes: victims.volume.block_bytes.into(),
+                block_bytes: victims.volume.block_bytes,
+                code: victims.volume.code,
             })?
         }
         found => found?,
     };
-    admin.attach(&name, &client.name, Access::Shared, false)?;
-    let own = client
-        .target
-        .add_client(&client.name)?
-        .client()?
-        .open(&name)?
-        .credentials;
-    (client.named_grant, client.grant) = (Some(own.grant.id), own.grant);
 
-    // First it shows its grant with the victim's record; then, properly, with its own volume's.
-    write_unauthorized(client, "a grant shown with another volume's record")?;
-    client.volume = own.volume;
-    write_unauthorized(client, "a grant for another volume")?;
+    // Only a volume with a second attachment has grants.
+    let (target, mut grant) = (sharer.target, None);
+    for node in [&sharer.plan.mode.bystander(), &sharer.name] {
+        let mut manager = target.add_client(node)?.client()?;
+        admin.attach(&name, node, Access::Shared, false)?;
+        grant = manager.find(&name)?.credentials.grant;
+    }
+    sharer.show(Credentials { grant, ..victims });
+    write_unauthorized(sharer, "a grant for another volume")?;
     admin.delete_volume(&name, true)?;
     Ok(())
 }
 
-pub(super) fn no_grant(client: &mut LyingClient) -> Result<()> {
-    let mut owner = HonestClient::join(client.target, "liar-victim", &client.plan.volume)?;
-    owner.introduce(client.plan.block)?;
-    // Every server of the group has seen such a grant.
-    (client.volume, client.grant) = (
-        owner.credentials.volume.clone(),
-        owner.credentials.grant.clone(),
-    );
-    let keys: Vec<_> = client.league.values().cloned().map(Some).collect();
-    for key in [None].into_iter().chain(keys) {
-        if let Some(key) = key {
-            client.network = Network::new(&key)?;
-        }
-        client.named_grant = Some(client.grant.id);
-        write_unauthorized(client, "another's grant")?;
-        client.named_grant = None;
-        write_unauthorized(client, "no grant")?;
+pub(super) fn no_grant(sharer: &mut Sharer) -> Result<()> {
+    // Every member of the log has seen the owner's grant.
+    let mut owner = HonestClient::join(sharer.target, "liar-victim", &sharer.plan.volume)?;
+    owner.read(sharer.plan.block, &[])?;
+    sharer.next_time()?;
+    sharer.show(owner.credentials());
+    write_unauthorized(sharer, "another's grant")?;
+
+    let stranger = NodeKey::from_seed(rand::random());
+    for key in [stranger]
+        .into_iter()
+        .chain(sharer.league.clone().into_values())
+    {
+        sharer.network.pose_as(&key)?;
+        sharer.key = key;
+        sharer.show(owner.credentials());
+        read_unauthorized(sharer, "no grant")?;
+        write_unauthorized(sharer, "no grant")?;
     }
     Ok(())
 }
 
-/// A write and a trim, each by Prepare and then by Vouch, which any reader or member may send.
-fn write_unauthorized(client: &mut LyingClient, under: &str) -> Result<()> {
-    for draft in [client.sound_draft(1), client.trim_draft()] {
-        let givers = client.write(&draft)?;
-        client.breach(&format!("a Prepare under {under}"), givers);
-        let mut tags = client.vouch(&draft)?;
-        client.collude(&draft, &mut tags)?;
-        client.commit(&draft, &tags, &client.everyone())?;
+/// A sharer's write and trim, and a holder's entry and segment.
+fn write_unauthorized(sharer: &mut Sharer, under: &str) -> Result<()> {
+    for data in [&sharer.plan.values[1][..], &[]] {
+        let draft = sharer.sound_draft(data)?;
+        let takers = sharer.write_falsely(&draft)?;
+        sharer.breach(&format!("an entry under {under}"), takers);
+
+        let header = EntryHeader {
+            log: sharer.host.volume().log.id,
+            number: 1,
+            kind: EntryKind::Data,
+        };
+        let append = Body::Append {
+            header,
+            seal: draft.seal,
+            drop_through: 0,
+        };
+        let takers = repliers(sharer, &append, draft.fragments)?;
+        sharer.breach(&format!("a holder's entry under {under}"), takers);
     }
+
+    let host = sharer.host.clone();
+    let stored = sharer.network.run(host.store(1, 1, &Spread::all()))?;
+    let group = host.group(stored.line.segment.group);
+
+    // A lying server's receipt may claim another's position.
+    let statement = Statement::receipt(&stored.line);
+    let seats = group.sources().filter(|&(position, seat)| {
+        (stored.certificate.0.iter()).any(|receipt| statement.is_signed_by(position, seat, receipt))
+    });
+    let signers = seats.map(|(_, seat)| seat.endpoint.server);
+    let signers = signers.filter(|server| !sharer.league.contains_key(server));
+    sharer.breach(&format!("a segment under {under}"), signers);
     Ok(())
+}
+
+fn read_unauthorized(sharer: &mut Sharer, under: &str) -> Result<()> {
+    let read = sharer.body(Ask::Highest {
+        sectors: sharer.block_in(SECTOR_BYTES),
+        below: None,
+        wants_data: true,
+    });
+    let tellers = repliers(sharer, &read, std::iter::repeat(Bytes::new()))?;
+    sharer.breach(&format!("a read under {under}"), tellers);
+    Ok(())
+}
+
+/// The members of the log, outside the league, that do not refuse.
+fn repliers(
+    sharer: &mut Sharer,
+    body: &Body,
+    payloads: impl IntoIterator<Item = Bytes>,
+) -> Result<Vec<ServerId>> {
+    let members = sharer.log_members().into_iter().zip(payloads);
+    let requests = members.map(|(server, payload)| (server, body.clone(), payload));
+    let answers = sharer.ask(requests.collect())?.into_iter();
+    let replies = answers.filter(|answer| answer.result.is_ok());
+    Ok(replies.map(|answer| answer.server).collect())
 }

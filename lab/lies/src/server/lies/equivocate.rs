@@ -1,10 +1,10 @@
-//! Tells different callers different things: the truth, an old version, that nothing was written,
-//! or an invented version.
+//! Tells different callers different things: the truth, something old, that nothing was written, an
+//! invention, or spoilt bytes.
 
 use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
-use stonework_protocol::wire::{Request, ResponseBody};
+use stonework_wire::{Request, Response};
 
 use super::{Handling, Lie, LieContext, Mode, make};
 
@@ -35,8 +35,8 @@ impl Lie for Equivocate {
         self.story(context, request).request(context, request)
     }
 
-    fn answer(&mut self, context: &mut LieContext, request: &Request, answer: &mut ResponseBody) {
+    fn answer(&mut self, context: &mut LieContext, request: &Request, response: &mut Response) {
         self.story(context, request)
-            .answer(context, request, answer);
+            .answer(context, request, response);
     }
 }

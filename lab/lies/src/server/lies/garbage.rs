@@ -5,20 +5,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::Rng;
-use stonework_protocol::Time;
-use stonework_protocol::wire::MAX_MESSAGE_BYTES;
+use stonework_wire::MAX_MESSAGE_BYTES;
 
 use super::{Delivery, Lie, LieContext};
 
-/// A response's id and epoch. With these left whole, the garbage gets as far as the call that is
+/// A response's format and id. With these left whole, the garbage gets as far as the call that is
 /// waiting.
-const ADDRESS_BYTES: usize = 16;
+const ADDRESS_BYTES: usize = 9;
 /// Huge frames are rare, or the proxy would spend all its time on them and test nothing else.
 const HUGE_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Garbage {
-    next_huge: Time,
+    next_huge: Duration,
     previous: Bytes,
 }
 

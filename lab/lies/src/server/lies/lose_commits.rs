@@ -1,7 +1,7 @@
-//! Loses every Commit. A network may do as much to a correct server, so this is for leaving a write
-//! half committed.
+//! Loses both steps of every commit: the change to the catalog, and the manager's proposal. A network
+//! may do as much to a correct server, which must then fetch the catalog from its peers.
 
-use stonework_protocol::wire::{Request, RequestBody};
+use stonework_wire::{Body, Request};
 
 use super::{Handling, Lie, LieContext};
 
@@ -9,10 +9,9 @@ pub(super) struct LoseCommits;
 
 impl Lie for LoseCommits {
     fn request(&mut self, _context: &mut LieContext, request: &Request) -> Handling {
-        if matches!(request.body, RequestBody::Commit { .. }) {
-            Handling::Drop
-        } else {
-            Handling::Pass
+        match request.body {
+            Body::Amend { .. } | Body::Propose(_) => Handling::Drop,
+            _ => Handling::Pass,
         }
     }
 }

@@ -1,55 +1,40 @@
-//! Lists blocks as pending or abandoned that are neither, so that whoever closes a generation must
-//! rewrite them.
+//! Makes work that nobody can show to be needless. It lists as many entries as a log may hold, and
+//! asks for the certificate of every segment that a commit adds.
 
-use rand::Rng;
-use stonework_protocol::wire::{
-    BlockAddress, MAX_LISTED_BLOCKS, Request, RequestBody, ResponseBody,
-};
+use stonework_map::Digest;
+use stonework_wire::{Body, EntryHeader, EntryName, Reply, Request, Response};
 
-use super::{Handling, Lie, LieContext};
-
-/// A closer leaves out a longer list than this if it can, so half of the lies stay within it.
-const INCONSPICUOUS_BLOCKS: usize = 256;
+use super::{Lie, LieContext};
 
 pub(super) struct Overlist;
 
 impl Lie for Overlist {
-    fn request(&mut self, _context: &mut LieContext, request: &Request) -> Handling {
-        if matches!(
-            request.body,
-            RequestBody::ListPending { .. } | RequestBody::ListAbandoned { .. }
-        ) {
-            Handling::Intercept
-        } else {
-            Handling::Pass
+    fn answer(&mut self, context: &mut LieContext, request: &Request, response: &mut Response) {
+        match (&request.body, &mut response.result) {
+            (_, Ok(Reply::Entries(names))) => {
+                let Some(volume) = context.volume(request.volume) else {
+                    return;
+                };
+                let max_entries = (volume.log.quota_bytes / EntryHeader::OVERHEAD_BYTES) as usize;
+
+                // Every liar adds the same names, which are above the mark and so cannot be obsolete.
+                let digest = Digest::default();
+                let false_names =
+                    (volume.mark.number + 1..).map(|number| EntryName { number, digest });
+                names.extend(false_names.take(max_entries.saturating_sub(names.len())));
+                names.sort();
+            }
+            (
+                Body::Amend {
+                    change,
+                    certificates,
+                    ..
+                },
+                result @ Ok(_),
+            ) if certificates.len() < change.adds.len() => {
+                *result = Ok(Reply::Lacks((0..change.adds.len() as u32).collect()));
+            }
+            _ => {}
         }
-    }
-
-    fn answer(&mut self, context: &mut LieContext, request: &Request, answer: &mut ResponseBody) {
-        let (RequestBody::ListPending { volume, .. } | RequestBody::ListAbandoned { volume, .. }) =
-            request.body
-        else {
-            return;
-        };
-        let (Some(volume), ResponseBody::Pending { blocks, .. }) =
-            (context.volumes.get(&volume), answer)
-        else {
-            return;
-        };
-        let count = if context.rng.random() {
-            INCONSPICUOUS_BLOCKS
-        } else {
-            MAX_LISTED_BLOCKS
-        };
-
-        // Every other block, so that no two can be rewritten together.
-        let extents =
-            (0..volume.extent_count()).filter(|&extent| volume.group_of(extent) == request.group);
-        let in_extent = |extent| {
-            (0..volume.blocks_in(extent))
-                .step_by(2)
-                .map(move |index| BlockAddress { extent, index })
-        };
-        *blocks = extents.flat_map(in_extent).take(count).collect();
     }
 }

@@ -6,15 +6,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use rand::seq::SliceRandom;
-use stonework_protocol::Time;
-use stonework_protocol::wire::{Request, ResponseBody};
+use stonework_wire::{Request, Response};
 
 use super::{Delivery, Handling, Lie, LieContext, Mode, make};
 
 pub(super) struct Random {
     lies: Vec<Box<dyn Lie>>,
     turn: usize,
-    turn_ends: Time,
+    turn_ends: Duration,
 }
 
 impl Random {
@@ -27,7 +26,7 @@ impl Random {
         Self {
             turn: lies.len() - 1,
             lies,
-            turn_ends: Time::ZERO,
+            turn_ends: Duration::ZERO,
         }
     }
 
@@ -48,8 +47,8 @@ impl Lie for Random {
         self.current(context).request(context, request)
     }
 
-    fn answer(&mut self, context: &mut LieContext, request: &Request, answer: &mut ResponseBody) {
-        self.current(context).answer(context, request, answer);
+    fn answer(&mut self, context: &mut LieContext, request: &Request, response: &mut Response) {
+        self.current(context).answer(context, request, response);
     }
 
     fn deliver(&mut self, context: &mut LieContext, frame: &Bytes) -> Delivery {

@@ -1,7 +1,7 @@
 //! Keeps its connections, takes every request, and answers none.
 
 use bytes::Bytes;
-use stonework_protocol::wire::Request;
+use stonework_wire::Request;
 
 use super::{Delivery, Handling, Lie, LieContext};
 

@@ -1,0 +1,24 @@
+//! The manager's HTTP API.
+//!
+//! A handler translates its request to the control requests that the command line sends, and hands
+//! them to the manager's loop with the caller's token. This crate has no state of the cluster and
+//! judges no right. `server` bounds what a client can cost, and `caller` is the way to the manager.
+//! The OpenAPI document is generated from the handlers and from [`model`].
+
+mod attachments;
+mod caller;
+mod clones;
+mod cluster;
+mod error;
+mod extract;
+pub mod model;
+mod queue;
+mod routes;
+mod server;
+mod snapshots;
+mod tenants;
+mod volumes;
+
+pub use queue::Responder;
+pub use routes::openapi;
+pub use server::{ApiConfig, Server, StartError};

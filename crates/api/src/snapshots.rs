@@ -1,0 +1,105 @@
+//! `/v1/volumes/{volume}/snapshots`.
+
+use axum::Json;
+use axum::http::StatusCode;
+use stonework_control::message::{AdminRequest, Reply};
+use stonework_control::{RefusalKind, SnapshotName, SnapshotState, SnapshotView};
+
+use crate::caller::{Caller, reply};
+use crate::error::{Error, Result, deleted};
+use crate::extract::{Body, Force, Paging, Path, Query};
+use crate::model::{NewSnapshot, Page, Snapshot};
+
+/// List a volume's snapshots
+#[utoipa::path(get, path = "/v1/volumes/{volume}/snapshots", params(Paging), responses(
+    (status = OK, body = Page<Snapshot>, description = "A page of snapshots, by name"),
+))]
+pub(crate) async fn list_snapshots(
+    caller: Caller,
+    Path(volume): Path<String>,
+    Query(paging): Query<Paging>,
+) -> Result<Json<Page<Snapshot>>> {
+    let all = kept(caller.ask(AdminRequest::ListSnapshots { volume }).await?);
+    let mut views = Vec::from_iter(all.filter(|it| Some(&it.name) > paging.after.as_ref()));
+    views.sort_by(|a, b| a.name.cmp(&b.name));
+    paging.page(views, |it| &it.name)
+}
+
+/// Take a snapshot
+///
+/// It has every write that was acknowledged before the request.
+#[utoipa::path(post, path = "/v1/volumes/{volume}/snapshots", request_body = NewSnapshot, responses(
+    (status = CREATED, body = Snapshot, description = "The new snapshot, which is ready"),
+    (status = OK, body = Snapshot, description = "The volume has a snapshot of that name already"),
+))]
+pub(crate) async fn create_snapshot(
+    caller: Caller,
+    Path(volume): Path<String>,
+    Body(NewSnapshot { name }): Body<NewSnapshot>,
+) -> Result<(StatusCode, Json<Snapshot>)> {
+    let request = AdminRequest::CreateSnapshot(SnapshotName {
+        volume: volume.clone(),
+        snapshot: name.clone(),
+    });
+    let status = match caller.ask_until(request, Ok).await {
+        Err(error) if error.is(RefusalKind::Exists) => StatusCode::OK,
+        outcome => outcome.map(|_| StatusCode::CREATED)?,
+    };
+
+    let judge = |reply| match kept(reply).find(|it| it.name == name) {
+        Some(it) if it.state == SnapshotState::Ready => Ok((status, Json(it.into()))),
+        Some(_) => Err(Error::unconfirmed(
+            "the snapshot is not taken yet: the volume's host or its servers do not answer",
+        )),
+        None => Err(Error::new(
+            RefusalKind::Overtaken,
+            "a later request has deleted the snapshot",
+        )),
+    };
+    (caller.ask_until(AdminRequest::ListSnapshots { volume }, judge)).await
+}
+
+/// Show a snapshot
+#[utoipa::path(get, path = "/v1/volumes/{volume}/snapshots/{snapshot}", responses(
+    (status = OK, body = Snapshot, description = "The snapshot"),
+))]
+pub(crate) async fn get_snapshot(
+    caller: Caller,
+    Path((volume, name)): Path<(String, String)>,
+) -> Result<Json<Snapshot>> {
+    let mut all = kept(caller.ask(AdminRequest::ListSnapshots { volume }).await?);
+    let found = all.find(|it| it.name == name).map(|it| Json(it.into()));
+    found.ok_or_else(|| Error::new(RefusalKind::NotFound, "the volume has no such snapshot"))
+}
+
+/// Delete a snapshot
+///
+/// Its clones keep their data.
+#[utoipa::path(delete, path = "/v1/volumes/{volume}/snapshots/{snapshot}", params(Force), responses(
+    (status = NO_CONTENT, description = "There is no such snapshot now, and it cannot come back"),
+))]
+pub(crate) async fn delete_snapshot(
+    caller: Caller,
+    Path((volume, snapshot)): Path<(String, String)>,
+    Query(Force { force }): Query<Force>,
+) -> Result<StatusCode> {
+    let name = SnapshotName {
+        volume: volume.clone(),
+        snapshot: snapshot.clone(),
+    };
+    let request = AdminRequest::DeleteSnapshot { name, force };
+    deleted(caller.ask_until(request, Ok).await)?;
+
+    let is_left = |it: &SnapshotView| it.name == snapshot && it.state == SnapshotState::Deleting;
+    let judge = |reply| match reply!(reply, Snapshots).iter().any(is_left) {
+        true => Err(Error::unconfirmed(
+            "the snapshot is deleted, but too few servers have confirmed that",
+        )),
+        false => Ok(StatusCode::NO_CONTENT),
+    };
+    (caller.ask_until(AdminRequest::ListSnapshots { volume }, judge)).await
+}
+
+fn kept(reply: Reply) -> impl Iterator<Item = SnapshotView> {
+    (reply!(reply, Snapshots).into_iter()).filter(|it| it.state != SnapshotState::Deleting)
+}

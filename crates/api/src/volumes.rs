@@ -1,0 +1,160 @@
+//! `/v1/volumes`.
+
+use axum::Json;
+use axum::http::StatusCode;
+use serde::Deserialize;
+use stonework_control::message::AdminRequest;
+use stonework_control::{Placement, Selection, VolumeSpec};
+use stonework_map::{BLOCK_BYTES, VolumeId};
+use utoipa::IntoParams;
+
+use crate::caller::{Caller, reply};
+use crate::error::{Result, deleted};
+use crate::extract::{Body, Force, Paging, Path, Query};
+use crate::model::{Limits, NewSize, NewVolume, Page, Volume};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Filter {
+    /// Only this tenant's volumes.
+    tenant: Option<String>,
+    /// Only the volumes that are attached to this host.
+    host: Option<String>,
+}
+
+impl From<Filter> for Selection {
+    fn from(Filter { tenant, host }: Filter) -> Self {
+        Self { tenant, host }
+    }
+}
+
+/// List the volumes that the token may see
+#[utoipa::path(get, path = "/v1/volumes", params(Filter, Paging), responses(
+    (status = OK, body = Page<Volume>, description = "A page of volumes, by name"),
+))]
+pub(crate) async fn list_volumes(
+    caller: Caller,
+    Query(filter): Query<Filter>,
+    Query(paging): Query<Paging>,
+) -> Result<Json<Page<Volume>>> {
+    let request = AdminRequest::SelectVolumes {
+        selection: filter.into(),
+        after: paging.after.clone(),
+        limit: paging.limit()? + 1,
+    };
+    paging.page(reply!(caller.ask(request).await?, Volumes), |it| &it.name)
+}
+
+/// Create an empty volume
+#[utoipa::path(post, path = "/v1/volumes", request_body = NewVolume, responses(
+    (status = CREATED, body = Volume, description = "The new volume"),
+    (status = OK, body = Volume, description = "Just such a volume exists already"),
+))]
+pub(crate) async fn create_volume(
+    caller: Caller,
+    Body(new): Body<NewVolume>,
+) -> Result<(StatusCode, Json<Volume>)> {
+    let spec = VolumeSpec {
+        name: new.name.clone(),
+        size_bytes: new.size_bytes,
+        block_bytes: new.block_bytes.unwrap_or(BLOCK_BYTES as u32),
+        code: new.code,
+    };
+    let placement = Placement {
+        near: new.near,
+        grow_to_bytes: new.grow_to_bytes.unwrap_or(0),
+        limits: new.limits.into(),
+    };
+    make(
+        &caller,
+        new.name,
+        AdminRequest::PlaceVolume(spec, placement),
+    )
+    .await
+}
+
+/// Sends a request about the volume `name` that may be done already.
+pub(crate) async fn make(
+    caller: &Caller,
+    name: String,
+    request: AdminRequest,
+) -> Result<(StatusCode, Json<Volume>)> {
+    match caller.volume(request).await {
+        Err(error) if error.is_done_already() => Ok((
+            StatusCode::OK,
+            get_volume(caller.clone(), Path(name)).await?,
+        )),
+        outcome => Ok((StatusCode::CREATED, Json(outcome?.into()))),
+    }
+}
+
+/// Show a volume, with its attachments and what it uses
+#[utoipa::path(get, path = "/v1/volumes/{volume}", responses(
+    (status = OK, body = Volume, description = "The volume"),
+))]
+pub(crate) async fn get_volume(caller: Caller, Path(name): Path<String>) -> Result<Json<Volume>> {
+    let request = AdminRequest::ShowVolume { name };
+    Ok(Json(caller.volume(request).await?.into()))
+}
+
+/// Destroy a volume and all its data
+#[utoipa::path(delete, path = "/v1/volumes/{volume}", params(Force), responses(
+    (status = NO_CONTENT, description = "There is no such volume now, and it cannot come back"),
+))]
+pub(crate) async fn delete_volume(
+    caller: Caller,
+    Path(name): Path<String>,
+    Query(Force { force }): Query<Force>,
+) -> Result<StatusCode> {
+    let request = AdminRequest::DeleteVolume { name, force };
+    let id = caller.ask_until(request, |it| Ok(VolumeId(reply!(it, Number))));
+    deleted(match id.await {
+        Ok(id) => caller.ask_until(AdminRequest::CheckDeletion(id), Ok).await,
+        Err(error) => Err(error),
+    })
+}
+
+/// Grow a volume, even while it is in use
+#[utoipa::path(put, path = "/v1/volumes/{volume}/size", request_body = NewSize, responses(
+    (status = OK, body = Volume, description = "The volume"),
+))]
+pub(crate) async fn resize_volume(
+    caller: Caller,
+    Path(name): Path<String>,
+    Body(NewSize {
+        size_bytes,
+        force,
+        reconnect,
+    }): Body<NewSize>,
+) -> Result<Json<Volume>> {
+    let request = AdminRequest::ResizeVolume {
+        name: name.clone(),
+        size_bytes,
+        force,
+    };
+    let volume = caller.volume(request).await?;
+    if reconnect {
+        let caller = caller.with_new_key();
+        let request = AdminRequest::ReconnectClients { name: name.clone() };
+        caller.ask(request).await?;
+        let check = AdminRequest::CheckReconnection { name };
+        caller.ask_until(check, Ok).await?;
+    }
+    Ok(Json(volume.into()))
+}
+
+/// Replace a volume's rate limits
+///
+/// Only an admin's token may.
+#[utoipa::path(put, path = "/v1/volumes/{volume}/limits", request_body = Limits, responses(
+    (status = OK, body = Volume, description = "The volume"),
+))]
+pub(crate) async fn limit_volume(
+    caller: Caller,
+    Path(name): Path<String>,
+    Body(limits): Body<Limits>,
+) -> Result<Json<Volume>> {
+    let limits = limits.into();
+    let request = AdminRequest::LimitVolume { name, limits };
+    Ok(Json(caller.volume(request).await?.into()))
+}

@@ -1,0 +1,82 @@
+//! Tells the library's open volumes of the manager's news.
+//!
+//! The manager never calls a node, and has a log closed if its holder ignores a demand. So a node
+//! keeps a long poll open, on a thread of its own, for as long as it has a volume open.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Duration;
+
+use stonework_control::{Attachments, ManagerClient, RefusalKind, Serving};
+
+use crate::attachment::Attachment;
+use crate::mutex::lock;
+use crate::uplink::Uplink;
+
+/// The thread outlives the node's last volume by at most this long.
+const POLL_WAIT: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// One node's open volumes. The thread runs while there are any.
+#[derive(Clone, Default)]
+pub(crate) struct Watch(Arc<Mutex<Vec<Attachment>>>);
+
+impl Watch {
+    pub fn add(&self, uplink: &Uplink, attachment: &Attachment) -> io::Result<()> {
+        let mut open = lock(&self.0);
+        if open.is_empty() {
+            let (watch, manager) = (self.clone(), uplink.client());
+            let thread = thread::Builder::new().name("watcher".into());
+            thread.spawn(move || watch.run(manager))?;
+        }
+        open.retain(|earlier| earlier.ended().is_none());
+        open.push(attachment.clone());
+        Ok(())
+    }
+
+    fn run(&self, mut manager: ManagerClient) {
+        let mut seen = 0;
+        loop {
+            let open = {
+                let mut open = lock(&self.0);
+                open.retain(|attachment| attachment.ended().is_none());
+                open.clone()
+            };
+            if open.is_empty() {
+                return;
+            }
+
+            let serving = open.iter().map(|attachment| Serving {
+                reconnects_below_bytes: 0,
+                attachment: attachment.id(),
+                volume: attachment.volume(),
+                revision: attachment.credentials().volume.revision,
+                uri: None,
+            });
+            match manager.watch(seen, &serving.collect::<Vec<_>>(), POLL_WAIT) {
+                Ok(listed) => {
+                    seen = listed.digest;
+                    self.follow(&listed);
+                }
+                Err(error) => {
+                    tracing::debug!("cannot watch the attachments: {error}");
+                    if error.refusal() == Some(RefusalKind::Unauthorized) {
+                        self.follow(&Attachments::default());
+                    }
+                    thread::sleep(RETRY_PAUSE.mul_f64(rand::random_range(0.5..1.5)));
+                }
+            }
+        }
+    }
+
+    /// The list may be older than an attachment, so only a petition's verdict ends one that it lacks.
+    fn follow(&self, listed: &Attachments) {
+        for attachment in lock(&self.0).iter() {
+            match listed.list.iter().find(|it| it.id == attachment.id()) {
+                Some(listed) => attachment.follow(listed),
+                None => attachment.refresh(),
+            }
+        }
+    }
+}

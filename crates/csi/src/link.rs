@@ -1,0 +1,181 @@
+//! The NBD connections to one attachment. While the gateway is away, requests wait and are then sent
+//! again, so a file system sees its restart as a pause. Once the attachment has ended, they fail, so
+//! that the file system can be unmounted.
+//!
+//! The attachment's secret comes straight from the API, and never leaves this module.
+
+use std::ffi::OsString;
+use std::io;
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::thread::sleep;
+use std::time::Duration;
+
+use rustix::io::Errno;
+use stonework_api::model::Attachment;
+use stonework_nbd::Probe;
+use tonic::{Code, Status};
+
+use crate::Result;
+use crate::api::Api;
+
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+
+type Connection = Probe<UnixStream>;
+
+/// Where a gateway serves an attachment. It has no `Debug`, so that it cannot be logged.
+pub(crate) struct Address {
+    socket: PathBuf,
+    secret: String,
+}
+
+impl Address {
+    pub(crate) fn fetch(api: &Api, volume: &str, host: &str) -> Result<Self> {
+        let attachment: Attachment = api.get(&format!("/volumes/{volume}/attachments/{host}"))?;
+        let uri = attachment.uri.ok_or_else(|| {
+            Status::unavailable(format!(
+                "{host} does not serve {volume}; hint: see whether its gateway runs"
+            ))
+        })?;
+        let parts = uri
+            .strip_prefix("nbd+unix:///")
+            .and_then(|it| it.split_once("?socket="));
+        let (secret, socket) = parts.ok_or_else(|| {
+            Status::failed_precondition(format!(
+                "{host} does not serve {volume} on a plain Unix socket; hint: give its gateway a `socket_dir`, and do not require TLS"
+            ))
+        })?;
+        Ok(Self {
+            socket: OsString::from_vec(percent_encoding::percent_decode_str(socket).collect())
+                .into(),
+            secret: secret.into(),
+        })
+    }
+
+    fn connect(&self) -> io::Result<Connection> {
+        Probe::open(UnixStream::connect(&self.socket)?, &self.secret)
+    }
+
+    /// Whether no block of the volume holds data.
+    pub(crate) fn is_blank(&self) -> Result<bool> {
+        UnixStream::connect(&self.socket)
+            .and_then(|it| Probe::is_blank(it, &self.secret))
+            .map_err(no_gateway)
+    }
+}
+
+fn no_gateway(error: io::Error) -> Status {
+    Status::unavailable(format!(
+        "cannot use the gateway: {error}; hint: it must run on the same host as the plugin"
+    ))
+}
+
+/// A link keeps its first address for good. A later attachment to the same host has another, and in
+/// between some other host may have written the volume under this one's mounted file system.
+pub(crate) struct Link {
+    address: Address,
+    idle: Mutex<Vec<Connection>>,
+    /// The greatest size that a connection has been told.
+    size_bytes: AtomicU64,
+    /// Whether a request has had to wait since `watch` last looked.
+    has_waited: AtomicBool,
+    has_ended: AtomicBool,
+}
+
+impl Link {
+    pub(crate) fn open(address: Address) -> Result<Self> {
+        let first = address.connect().map_err(no_gateway)?;
+        if !first.export().multi_connection {
+            return Err(Status::failed_precondition(
+                "the gateway allows only one connection; hint: do not set `behind_proxy`, or attach in shared mode",
+            ));
+        }
+        Ok(Self {
+            address,
+            size_bytes: first.export().size_bytes.into(),
+            idle: vec![first].into(),
+            has_waited: false.into(),
+            has_ended: false.into(),
+        })
+    }
+
+    pub(crate) fn size_bytes(&self) -> u64 {
+        self.size_bytes.load(SeqCst)
+    }
+
+    /// NBD tells a client the size only as it connects.
+    pub(crate) fn learn_size(&self) -> io::Result<()> {
+        self.connect().map(drop)
+    }
+
+    fn connect(&self) -> io::Result<Connection> {
+        while !self.has_ended.load(SeqCst) {
+            if let Ok(connection) = self.address.connect() {
+                self.size_bytes
+                    .fetch_max(connection.export().size_bytes, SeqCst);
+                return Ok(connection);
+            }
+            self.pause();
+        }
+        Err(Errno::IO.into())
+    }
+
+    fn pause(&self) {
+        self.has_waited.store(true, SeqCst);
+        sleep(RECONNECT_INTERVAL);
+    }
+
+    /// Sends a request until the gateway answers it. Sending a write twice is safe, since this host
+    /// is the only writer, and a gateway lets a new connection wait for the writes of a lost one.
+    pub(crate) fn request<T>(
+        &self,
+        send: impl Fn(&mut Connection) -> io::Result<T>,
+    ) -> io::Result<T> {
+        loop {
+            let idle = self.idle.lock().unwrap().pop();
+            let idle = idle.filter(|it| it.export().size_bytes == self.size_bytes());
+            let mut connection = idle.map_or_else(|| self.connect(), Ok)?;
+
+            match send(&mut connection) {
+                Err(error) if is_hang_up(&error) => {
+                    drop(connection);
+                    self.idle.lock().unwrap().clear();
+                    self.pause();
+                }
+                answer => {
+                    self.idle.lock().unwrap().push(connection);
+                    return answer;
+                }
+            }
+        }
+    }
+
+    /// Returns once the attachment is known to have ended. Only the manager can tell that from a
+    /// gateway that is restarting, so it is asked whenever requests wait.
+    pub(crate) fn watch(&self, api: &Api, volume: &str, host: &str) {
+        while !self.has_ended.load(SeqCst) {
+            sleep(WATCH_INTERVAL);
+            if self.has_waited.swap(false, SeqCst) {
+                tracing::warn!("requests to {volume} have had to wait for the gateway");
+                let has_ended = match Address::fetch(api, volume, host) {
+                    Ok(address) => address.secret != self.address.secret,
+                    // A host's token may not ask about a volume that the host does not have.
+                    Err(status) => matches!(status.code(), Code::NotFound | Code::PermissionDenied),
+                };
+                self.has_ended.store(has_ended, SeqCst);
+            }
+        }
+        tracing::error!("{volume} was detached while it was in use, so all its requests fail");
+    }
+}
+
+fn is_hang_up(error: &io::Error) -> bool {
+    matches!(
+        Errno::from_io_error(error),
+        None | Some(Errno::PIPE | Errno::CONNRESET | Errno::SHUTDOWN)
+    )
+}

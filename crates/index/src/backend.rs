@@ -1,0 +1,81 @@
+//! All that the index asks of servers, so that tests can play thousands of commits without them.
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use stonework_catalog::Catalogs;
+use stonework_map::{CatalogRoot, Certified, GroupId, Line, Mark, SegmentId};
+use stonework_segment::Segments;
+use stonework_task::Unavailable;
+use stonework_wire::Priority;
+
+pub(crate) type Attempt<'a, T> = LocalBoxFuture<'a, Result<T, Unavailable>>;
+
+/// Mostly the methods of [`Segments`] and [`Catalogs`] that have these names.
+pub(crate) trait Backend {
+    fn put(&self, mark: Mark, data: Vec<Bytes>) -> LocalBoxFuture<'static, Certified>;
+
+    fn free_parts(&self) -> u64;
+
+    /// Whether a snapshot waits for a commit, so that the one in flight should end soon.
+    fn is_awaited(&self) -> bool;
+
+    fn read<'a>(
+        &'a self,
+        line: &'a Line,
+        blocks: &'a [u16],
+        priority: Priority,
+    ) -> Attempt<'a, Vec<Bytes>>;
+
+    fn find(&self, root: CatalogRoot, segment: SegmentId) -> Attempt<'_, Option<Line>>;
+
+    fn lines(
+        &self,
+        group: GroupId,
+        root: CatalogRoot,
+        after: Option<SegmentId>,
+    ) -> Attempt<'_, Vec<Line>>;
+}
+
+pub(crate) struct Servers {
+    pub segments: Segments,
+    pub catalogs: Catalogs,
+}
+
+impl Backend for Servers {
+    fn put(&self, mark: Mark, data: Vec<Bytes>) -> LocalBoxFuture<'static, Certified> {
+        (self.segments.put(mark, data, Priority::Background)).boxed_local()
+    }
+
+    fn free_parts(&self) -> u64 {
+        self.segments.free_parts()
+    }
+
+    /// A close serves every snapshot itself, and must make room for the next log.
+    fn is_awaited(&self) -> bool {
+        let credentials = self.segments.session().credentials();
+        credentials.lacks_pins() && !credentials.volume.log.is_fenced
+    }
+
+    fn read<'a>(
+        &'a self,
+        line: &'a Line,
+        blocks: &'a [u16],
+        priority: Priority,
+    ) -> Attempt<'a, Vec<Bytes>> {
+        async move { Ok(self.segments.read(line, blocks, priority).await?.data) }.boxed_local()
+    }
+
+    fn find(&self, root: CatalogRoot, segment: SegmentId) -> Attempt<'_, Option<Line>> {
+        self.catalogs.find(root, segment).boxed_local()
+    }
+
+    fn lines(
+        &self,
+        group: GroupId,
+        root: CatalogRoot,
+        after: Option<SegmentId>,
+    ) -> Attempt<'_, Vec<Line>> {
+        self.catalogs.lines(group, root, after).boxed_local()
+    }
+}

@@ -1,0 +1,467 @@
+//! Decides what one commit does about garbage.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+
+use stonework_map::{CatalogChange, Certified, Mark, Parts, SegmentId, Volume};
+use stonework_wire::Priority;
+
+use crate::Cleaning;
+use crate::census::{Census, ENTRY_BYTES, Goal, Renewal, Survey, Victim};
+use crate::copy::{GENTLE, HASTY, copy, neighbours_together};
+use crate::extent::{Extent, gaps};
+use crate::tree::Tree;
+use crate::walk::{Place, Sight, Walk};
+use crate::writer;
+
+/// A census is due when a block has changed for so many bytes of the index, or so many parts. Its two
+/// walks then read an eighth of what the guest has written.
+const INDEX_BYTES_PER_CHANGE: u64 = 256;
+const PARTS_PER_CHANGE: u64 = 16;
+
+/// A commit that must be quick takes a census only if it costs less than this, which is an index of
+/// about a MiB.
+const MAX_QUICK_COST: u64 = 4096;
+
+/// A cleaning chooses among the emptiest victims that have so many times the blocks that it copies.
+const CHOICE_FACTOR: u64 = 4;
+
+const MAX_COPIED_BLOCKS: u64 = 1 << 18;
+const MAX_DATA_VICTIMS: usize = CatalogChange::MAX_DROPS / 4;
+const MAX_PAGE_VICTIMS: usize = 1024;
+
+/// Between two commits a quorum has answered, so a segment that fails this often is probably lost. It is
+/// left alone while there is other garbage, or it would stay the emptiest and stop all cleaning.
+const MAX_FAILURES: u8 = 3;
+
+/// Bounds on the cleaner's work and memory.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Limits {
+    /// The extents that a census walks in one commit.
+    pub steps: u64,
+    pub window_bytes: usize,
+    pub victim_bytes: usize,
+    /// The segments in which one commit drops dead parts.
+    pub dead_segments: usize,
+}
+
+impl Limits {
+    pub fn new(cache_bytes: usize) -> Self {
+        Self {
+            steps: 1 << 22,
+            window_bytes: (cache_bytes / 4).max(256 << 10),
+            victim_bytes: (cache_bytes / 8).max(256 << 10),
+            dead_segments: CatalogChange::MAX_DROPS / 2,
+        }
+    }
+}
+
+/// What a volume remembers even if its census is evicted.
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// The next census begins after this segment, if the last one did not reach the end.
+    window_start: Option<SegmentId>,
+    is_surveying: bool,
+    /// Whether there may be garbage that the census has not seen, since its first window began.
+    is_outdated: bool,
+    /// The number of commits in which each of these segments could not be read.
+    failures: BTreeMap<SegmentId, u8>,
+}
+
+/// What cleaning adds to a commit.
+#[derive(Default)]
+pub(crate) struct Cleaned {
+    /// The blocks that were copied, in order, and the segments that have them now.
+    pub extents: Vec<Extent>,
+    pub segments: Vec<Certified>,
+    /// The pages that must be written again.
+    pub pages: Vec<Place>,
+    /// The parts that the index then does not name. Some may be dead already.
+    pub drops: BTreeMap<SegmentId, Parts>,
+    pub has_begun_census: bool,
+    /// At least the number of live blocks, if a census has ended.
+    pub live_blocks: Option<u64>,
+    /// The same for those that no pin has.
+    pub unpinned_blocks: Option<u64>,
+    /// The blocks that were copied out of pinned parts, and whether those were the last.
+    pub renewed_blocks: u64,
+    pub has_ended_renewal: bool,
+    unread: Vec<SegmentId>,
+}
+
+/// The cleaning of one commit.
+pub(crate) struct Cleaner<'a> {
+    pub tree: &'a Rc<Tree>,
+    pub volume: &'a Volume,
+    pub mark: Mark,
+    pub changes: &'a [Extent],
+    /// The root's count, with the changes.
+    pub churn_blocks: u64,
+    pub cleaning: Cleaning,
+    /// Unlike that of `cleaning`, this may turn false during the copy.
+    pub is_gentle: &'a Cell<bool>,
+    /// The most blocks that it may copy out of pinned parts.
+    pub renewed_blocks: u64,
+    pub limits: Limits,
+}
+
+impl Cleaner<'_> {
+    pub async fn run(&self, census: &mut Census, progress: &mut Progress) -> Cleaned {
+        let mut cleaned = Cleaned::default();
+        // A victim may have been pinned since it was chosen.
+        let may_move = |victim: &Victim| Some(victim.segment.mark) > self.pinned_through();
+        census.data_victims.retain(may_move);
+        census.page_victims.retain(may_move);
+        self.survey(census, progress, &mut cleaned).await;
+
+        let kept = (census.dead.len()).saturating_sub(self.limits.dead_segments);
+        let mut wanted = self.cleaning.wanted_parts;
+        for (segment, parts) in census.dead.split_off(kept) {
+            wanted = wanted.saturating_sub(self.worth(segment, parts));
+            cleaned.drop_parts(segment, parts);
+        }
+        census.dead.shrink_to_fit();
+
+        match census.renewal.as_mut().filter(|_| self.renewed_blocks > 0) {
+            Some(renewal) => {
+                self.evacuate(
+                    &mut renewal.victims,
+                    u64::MAX,
+                    self.renewed_blocks,
+                    &mut cleaned,
+                )
+                .await;
+                cleaned.renewed_blocks = cleaned.extents.iter().map(Extent::len).sum();
+            }
+            None => {
+                let max_blocks = self.copy_parts() * self.tree.part_blocks();
+                let queue = &mut census.data_victims;
+                prefer_neighbours(queue.make_contiguous(), max_blocks, self.tree.part_blocks());
+                self.evacuate(queue, wanted, max_blocks, &mut cleaned).await;
+                (queue.make_contiguous()).sort_by_key(|victim| victim.counted_blocks);
+            }
+        }
+        let is_over = |it: &mut Renewal| {
+            it.has_surveyed && it.victims.is_empty() || self.volume.pins.is_empty()
+        };
+        cleaned.has_ended_renewal = census
+            .renewal
+            .take_if(is_over)
+            .is_some_and(|it| !it.is_partial);
+
+        // Moving one part's pages into another part gains nothing, unless that is written anyway.
+        let is_writing = !self.changes.is_empty() || !cleaned.extents.is_empty();
+        let count = self.movable_page_victims(census);
+        if is_writing || count > 1 {
+            (census.page_victims.drain(..count)).for_each(|victim| cleaned.drop_victim(victim));
+        }
+
+        progress.is_outdated &= !cleaned.has_begun_census;
+        progress.is_outdated |= is_writing || !cleaned.unread.is_empty();
+        let was_awaited = self.tree.backend.is_awaited();
+        for &segment in cleaned.unread.iter().filter(|_| !was_awaited) {
+            let failures = progress.failures.entry(segment).or_default();
+            *failures = failures.saturating_add(1);
+        }
+        cleaned
+    }
+
+    /// Whether another commit would get further, given what this one drops and takes.
+    pub fn has_more(
+        &self,
+        drops: &[(SegmentId, Parts)],
+        taken_parts: u64,
+        census: &Census,
+        progress: &mut Progress,
+    ) -> bool {
+        let dropped: u64 = drops.iter().map(|&(id, parts)| self.worth(id, parts)).sum();
+        // A census chooses only so many victims, so one that has gained anything may have left some.
+        progress.is_outdated |= dropped > taken_parts;
+
+        let is_short = self.cleaning.allowed_parts > 0
+            && dropped.saturating_sub(taken_parts) < self.cleaning.wanted_parts;
+        let has_more = progress.is_surveying
+            || progress.window_start.is_some()
+            || !census.dead.is_empty()
+            || is_short && progress.is_outdated;
+
+        if is_short && !has_more || progress.failures.len() > MAX_DATA_VICTIMS {
+            progress.failures.clear();
+        }
+        has_more
+    }
+
+    /// Pages may take half of the room that is left, and their ancestors the other half.
+    fn movable_page_victims(&self, census: &Census) -> usize {
+        let free_parts = self.tree.backend.free_parts();
+        let mut room = free_parts.saturating_mul(self.tree.part_blocks()) / 2;
+        let victims = census.page_victims.iter().take(MAX_PAGE_VICTIMS);
+        let fitting = victims.map_while(|victim| {
+            room = room.checked_sub(victim.counted_blocks.into())?;
+            Some(())
+        });
+        fitting.count()
+    }
+
+    /// The churn that pays for one census.
+    fn census_cost(&self) -> u64 {
+        let parts = self.tree.parts();
+        let windows = 1 + parts / 16 / (self.limits.window_bytes / ENTRY_BYTES).max(1) as u64;
+        let walks = (self.tree.bytes() / INDEX_BYTES_PER_CHANGE).saturating_mul(windows);
+        walks.saturating_add(parts / PARTS_PER_CHANGE)
+    }
+
+    fn pinned_through(&self) -> Option<Mark> {
+        self.volume.pins.iter().map(|pin| pin.view.mark).max()
+    }
+
+    /// The parts that dropping these gives back. What is live now was live at every earlier pin that
+    /// had its segment.
+    fn worth(&self, segment: SegmentId, parts: Parts) -> u64 {
+        let is_pinned = Some(segment.mark) <= self.pinned_through();
+        if is_pinned { 0 } else { parts.len() as u64 }
+    }
+
+    fn needs_census(&self, census: &Census, progress: &Progress) -> bool {
+        let Cleaning {
+            wanted_parts,
+            allowed_parts,
+            recount,
+            ..
+        } = self.cleaning;
+        let cost = self.census_cost();
+        let is_due = self.churn_blocks > cost;
+        if !census.dead.is_empty() {
+            return false;
+        }
+        if recount
+            || self.renewed_blocks > 0 && !census.renewal.as_ref().is_some_and(|it| it.has_surveyed)
+        {
+            return true;
+        }
+        if allowed_parts == 0 {
+            let has_time = wanted_parts > 0 || cost <= MAX_QUICK_COST;
+            return has_time && (is_due || progress.window_start.is_some());
+        }
+
+        let blocks: u64 = census.data_victims.iter().map(Victim::blocks).sum();
+        let parts = blocks.div_ceil(self.tree.part_blocks());
+        let gain = (census.data_victims.len() as u64).saturating_sub(parts);
+        let room = self.copy_parts();
+        let has_enough = gain > 0 && room > 0 && (gain >= wanted_parts || parts >= room);
+        is_due || !has_enough
+    }
+
+    async fn survey(&self, census: &mut Census, progress: &mut Progress, cleaned: &mut Cleaned) {
+        // A volume that needs space must get there even if others keep evicting its census.
+        let was_evicted = progress.is_surveying && census.survey.is_none();
+        let steps = if was_evicted && self.cleaning.allowed_parts > 0 {
+            u64::MAX
+        } else {
+            self.limits.steps
+        };
+
+        let mut survey = match census.survey.take() {
+            Some(survey) => survey,
+            None if was_evicted || self.needs_census(census, progress) => {
+                cleaned.has_begun_census = progress.window_start.is_none();
+                if self.renewed_blocks > 0 && cleaned.has_begun_census {
+                    census.renewal.get_or_insert_default();
+                }
+                Survey::begin(
+                    self.tree,
+                    progress.window_start,
+                    self.limits.window_bytes,
+                    self.pinned_through(),
+                )
+                .await
+            }
+            None => return,
+        };
+
+        let may_copy = self.cleaning.allowed_parts > 0;
+        let lost = progress
+            .failures
+            .iter()
+            .filter(|(_, n)| **n >= MAX_FAILURES);
+        let lost: Vec<_> = lost.map(|(&segment, _)| segment).collect();
+        let goal = Goal {
+            lost: &lost,
+            // Twice as many victims as are needed leave a choice of neighbours.
+            parts: (self.cleaning.wanted_parts).saturating_mul(2 * u64::from(may_copy)),
+            blocks: self.census_cost().saturating_mul(2),
+            memory_bytes: self.limits.victim_bytes,
+            pinned_through: self.pinned_through(),
+            unpinned_parts: self.volume.unpinned_parts(),
+        };
+        let walks = survey.advance(self.tree, self.changes, goal, steps, census);
+        cleaned.live_blocks = walks.await;
+        progress.is_surveying = cleaned.live_blocks.is_none();
+        if progress.is_surveying {
+            census.survey = Some(survey);
+        } else {
+            progress.window_start = survey.window_end();
+            cleaned.unpinned_blocks = Some(survey.blocks_above(goal.pinned_through));
+        }
+    }
+
+    /// The parts that copies may take, so that the allowance also covers their extents.
+    fn copy_parts(&self) -> u64 {
+        let (part_blocks, runs) = (self.tree.part_blocks(), self.changes.len() as u64);
+        let index_parts = |runs| writer::max_parts(&self.tree.root, self.volume, runs);
+        let (allowed, base) = (self.cleaning.allowed_parts, index_parts(runs));
+        let fits = |parts: &u64| parts + index_parts(runs + parts * part_blocks) - base <= allowed;
+        let most = allowed.min(MAX_COPIED_BLOCKS / part_blocks);
+        (1..=most).rev().find(fits).unwrap_or(0)
+    }
+
+    /// Copies the blocks of the first victims until the wanted parts are gained. The last new part
+    /// is filled from one more victim, so one free part is enough for progress.
+    async fn evacuate(
+        &self,
+        queue: &mut VecDeque<Victim>,
+        wanted: u64,
+        max_blocks: u64,
+        cleaned: &mut Cleaned,
+    ) {
+        let part_blocks = self.tree.part_blocks();
+
+        let (mut victims, mut blocks, mut room) = (Vec::new(), 0u64, max_blocks);
+        while blocks < room && victims.len() < MAX_DATA_VICTIMS {
+            if (victims.len() as u64).saturating_sub(blocks.div_ceil(part_blocks)) >= wanted {
+                room = blocks.next_multiple_of(part_blocks);
+            }
+            let Some(victim) = queue.pop_front_if(|_| blocks < room) else {
+                break;
+            };
+            blocks += victim.blocks();
+            victims.push(victim);
+        }
+
+        let live = self.live_extents(&victims).await;
+        let (mut extents, mut emptied) = (Vec::new(), Vec::new());
+        for (victim, live) in victims.into_iter().zip(live) {
+            if live.iter().map(Extent::len).sum::<u64>() <= room {
+                emptied.push(victim);
+            } else {
+                // It keeps all its runs, since their copying may yet fail.
+                queue.push_front(victim);
+            }
+            for extent in live {
+                if room > 0 {
+                    let piece = extent.within(extent.start..extent.start + room);
+                    room -= piece.len();
+                    extents.push(piece);
+                }
+            }
+        }
+
+        let extents = neighbours_together(extents, part_blocks);
+        let width = || if self.is_gentle.get() { GENTLE } else { HASTY };
+        let mut copies = copy(
+            self.tree,
+            self.mark,
+            self.volume.shares.len(),
+            width,
+            &extents,
+        )
+        .await;
+        emptied.retain(|victim| copies.unread.binary_search(&victim.segment).is_err());
+        emptied.into_iter().for_each(|v| cleaned.drop_victim(v));
+        copies.extents.sort_unstable_by_key(|extent| extent.start);
+        (cleaned.extents, cleaned.segments) = (copies.extents, copies.segments);
+        cleaned.unread = copies.unread;
+    }
+
+    /// For each victim, the extents that still point into it and that this commit does not change.
+    async fn live_extents(&self, victims: &[Victim]) -> Vec<Vec<Extent>> {
+        let mut runs = Vec::new();
+        for (index, victim) in victims.iter().enumerate() {
+            for run in victim.runs.iter() {
+                let first = self.changes.partition_point(|e| e.end <= run.start);
+                let count = self.changes[first..].partition_point(|e| e.start < run.end);
+                let unchanged = gaps(&self.changes[first..][..count], run);
+                runs.extend(unchanged.into_iter().map(|run| (run, index)));
+            }
+        }
+        runs.sort_unstable_by_key(|(run, _)| run.start);
+        let (ranges, owners): (Vec<_>, Vec<_>) = runs.into_iter().unzip();
+
+        let mut live = vec![Vec::new(); victims.len()];
+        let mut walk = Walk::new(self.tree, &ranges, Priority::Background);
+        let mut next = 0;
+        while !walk.is_finished() {
+            walk.advance(|sight| {
+                let Sight::Extent(extent) = sight else { return };
+                let owner: usize = owners[next];
+                next += usize::from(extent.end == ranges[next].end);
+                if (extent.source()).is_some_and(|(segment, _)| segment == victims[owner].segment) {
+                    live[owner].push(extent);
+                }
+            })
+            .await;
+            self.tree.pause().await;
+        }
+        live
+    }
+}
+
+/// Reorders victims that come emptiest first, so that a copy of `max_blocks` takes those whose addresses
+/// are nearest to the emptiest one's. Its new parts then hold neighbours, which large reads fetch together
+/// and large writes free together.
+///
+/// Only victims so empty that any choice of them gains two parts are moved up, so a volume that is short
+/// of garbage is cleaned greedily.
+fn prefer_neighbours(victims: &mut [Victim], max_blocks: u64, part_blocks: u64) {
+    let (parts, mut blocks) = (max_blocks / part_blocks, 0);
+    let choice = victims.iter().take_while(|victim| {
+        let live = u64::from(victim.counted_blocks);
+        blocks += live;
+        blocks <= CHOICE_FACTOR * max_blocks && live * (parts + 2) <= max_blocks
+    });
+    let count = choice.count();
+
+    let address = |victim: &Victim| victim.runs.median().expect("a victim has data");
+    if let Some(centre) = victims.first().map(address) {
+        victims[..count].sort_by_cached_key(|victim| address(victim).abs_diff(centre));
+    }
+}
+
+impl Cleaned {
+    fn drop_parts(&mut self, segment: SegmentId, parts: Parts) {
+        let dropped = self.drops.entry(segment).or_default();
+        *dropped = dropped.union(parts);
+    }
+
+    /// Drops a victim whose blocks have all been copied.
+    fn drop_victim(&mut self, victim: Victim) {
+        self.drop_parts(victim.segment, Parts::from_iter([victim.part]));
+        self.pages.extend(victim.pages);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_neighbour_goes_before_an_emptier_victim_only_if_the_cleaning_still_gains() {
+        let order_with_room = |parts: u64| {
+            let victims = [(5000, 40), (100, 41), (5200, 42), (5100, 63)];
+            let mut victims = victims.map(|(start, blocks)| {
+                let mut victim = Victim {
+                    counted_blocks: blocks as u32,
+                    ..Victim::default()
+                };
+                victim.runs.push(start..start + blocks);
+                victim
+            });
+            prefer_neighbours(&mut victims, parts * 64, 64);
+            victims.map(|victim| victim.runs.median().unwrap())
+        };
+
+        assert_eq!(order_with_room(16), [5000, 5200, 100, 5100]);
+        assert_eq!(order_with_room(2), [5000, 100, 5200, 5100]);
+    }
+}

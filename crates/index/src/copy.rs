@@ -1,0 +1,176 @@
+//! Copies live blocks into new segments.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, stream};
+use stonework_map::{Certified, MAX_SEGMENT_BLOCKS, Mark, SegmentId};
+use stonework_wire::Priority;
+
+use crate::extent::{Extent, Value};
+use crate::tree::Tree;
+
+/// A batch is read part by part, which takes the fewest disk operations, and is written in the order of
+/// the addresses, so that neighbours come together again.
+const BATCH_BLOCKS: u64 = MAX_SEGMENT_BLOCKS as u64;
+
+/// How much of a copy is in flight at once.
+#[derive(Clone, Copy)]
+pub(crate) struct Width {
+    batches: usize,
+    /// The segments that each batch reads.
+    reads: usize,
+}
+
+/// One batch is read while the last is written, and requests that leave together share their system calls.
+pub(crate) const HASTY: Width = Width {
+    batches: 2,
+    reads: 64,
+};
+
+/// The guests' requests share the disks with the copy, and the thread that checks what it has read.
+pub(crate) const GENTLE: Width = Width {
+    batches: 1,
+    reads: 4,
+};
+
+#[derive(Default)]
+pub(crate) struct Copies {
+    /// Where the blocks are now, in no order.
+    pub extents: Vec<Extent>,
+    pub segments: Vec<Certified>,
+    /// The segments, in order, that could not be read or were left because a snapshot waits.
+    pub unread: Vec<SegmentId>,
+}
+
+/// Orders extents for a copy: part by part, and the parts by their median addresses. Neighbours can come
+/// together again only within a batch, and each that does saves large reads a request.
+pub(crate) fn neighbours_together(mut extents: Vec<Extent>, part_blocks: u64) -> Vec<Extent> {
+    let part_of = |extent: &Extent| {
+        let (segment, blocks) = source(extent);
+        (segment, blocks.start as u64 / part_blocks)
+    };
+    extents.sort_unstable_by_key(|extent| (part_of(extent), extent.start));
+
+    let mut parts: Vec<_> = extents.chunk_by(|a, b| part_of(a) == part_of(b)).collect();
+    parts.sort_unstable_by_key(|part| part[part.len() / 2].start);
+    parts.concat()
+}
+
+/// Copies extents of data, each of which lies in a live part. Only the last new part is padded.
+pub(crate) async fn copy(
+    tree: &Tree,
+    mark: Mark,
+    groups: usize,
+    width: impl Fn() -> Width,
+    extents: &[Extent],
+) -> Copies {
+    let part_blocks = tree.part_blocks();
+    let segment_blocks = || tree.max_segment_blocks(groups) as u64;
+
+    let batches = cut(extents, || BATCH_BLOCKS / part_blocks * part_blocks);
+    let mut batches = batches.map(|batch| copy_batch(tree, mark, segment_blocks, width(), batch));
+    let mut running = FuturesUnordered::new();
+
+    let mut all = Copies::default();
+    loop {
+        let room = width().batches.saturating_sub(running.len());
+        running.extend(batches.by_ref().take(room));
+        let Some(copies) = running.next().await else {
+            break;
+        };
+        all.extents.extend(copies.extents);
+        all.segments.extend(copies.segments);
+        all.unread.extend(copies.unread);
+    }
+    all.unread.sort_unstable();
+    all
+}
+
+async fn copy_batch(
+    tree: &Tree,
+    mark: Mark,
+    segment_blocks: impl Fn() -> u64,
+    width: Width,
+    mut batch: Vec<Extent>,
+) -> Copies {
+    let mut wanted = BTreeMap::<_, Vec<u16>>::new();
+    for (segment, blocks) in batch.iter().map(source) {
+        let blocks = blocks.map(|block| block as u16);
+        wanted.entry(segment).or_default().extend(blocks);
+    }
+    if tree.backend.is_awaited() {
+        return Copies {
+            unread: wanted.into_keys().collect(),
+            ..Copies::default()
+        };
+    }
+    let reads = stream::iter(wanted)
+        .map(|(segment, blocks)| async move { (segment, read(tree, segment, blocks).await) });
+    let read: BTreeMap<_, _> = reads.buffer_unordered(width.reads).collect().await;
+
+    let mut copies = Copies::default();
+    let unread = read.iter().filter(|(_, blocks)| blocks.is_none());
+    copies.unread.extend(unread.map(|(segment, _)| segment));
+    batch.retain(|extent| read[&source(extent).0].is_some());
+    batch.sort_unstable_by_key(|extent| extent.start);
+
+    for extents in cut(&batch, segment_blocks) {
+        let data = extents.iter().map(source).flat_map(|(segment, blocks)| {
+            let read = read[&segment].as_ref().expect("it was read");
+            blocks.map(|block| read[&(block as u16)].clone())
+        });
+        let stored = tree.backend.put(mark, data.collect()).await;
+
+        let mut next = 0;
+        for mut extent in extents {
+            let length = extent.len() as u16;
+            if let Value::Data { segment, first, .. } = &mut extent.value {
+                (*segment, *first) = (stored.line.segment, next);
+            }
+            next += length;
+            copies.extents.push(extent);
+        }
+        copies.segments.push(stored);
+    }
+    copies
+}
+
+async fn read(
+    tree: &Tree,
+    segment: SegmentId,
+    mut blocks: Vec<u16>,
+) -> Option<BTreeMap<u16, Bytes>> {
+    // A liar may have pointed at a block twice.
+    blocks.sort_unstable();
+    blocks.dedup();
+    let line = tree.line(segment).await?;
+    let data = tree.backend.read(&line, &blocks, Priority::Background);
+    let data = data.await.ok()?;
+    Some(blocks.into_iter().zip(data).collect())
+}
+
+fn source(extent: &Extent) -> (SegmentId, std::ops::Range<usize>) {
+    extent.source().expect("only data is copied")
+}
+
+/// Cuts the extents into lots. Each but the last has the number of blocks that `size` gives for it.
+fn cut(extents: &[Extent], size: impl Fn() -> u64) -> impl Iterator<Item = Vec<Extent>> {
+    let mut extents = extents.iter().copied();
+    let mut next = extents.next();
+    std::iter::from_fn(move || {
+        let (mut lot, mut room) = (Vec::new(), size());
+        while let Some(extent) = next.filter(|_| room > 0) {
+            let piece = extent.within(extent.start..extent.start + room);
+            next = if piece.end < extent.end {
+                Some(extent.within(piece.end..extent.end))
+            } else {
+                extents.next()
+            };
+            room -= piece.len();
+            lot.push(piece);
+        }
+        (!lot.is_empty()).then_some(lot)
+    })
+}

@@ -1,0 +1,10 @@
+//! Tests against a plain model, over servers that are only a map.
+
+mod cleaning;
+mod differences;
+mod format;
+mod hostile;
+mod large;
+mod lookups;
+mod rig;
+mod servers;

@@ -1,0 +1,18 @@
+//! The rules by which the manager makes a volume's records.
+//!
+//! The manager makes one record of a volume at a time. It works out the next one with a function of
+//! [`next`], has it stored as a proposal with [`propose`], and only then signs it. It saves the signed
+//! record before anybody sees it. A manager that was restored first goes through [`relearn`].
+//!
+//! This crate knows nothing of names, rights, placement or databases, so the simulator runs it as it is.
+
+mod admission;
+mod clones;
+pub mod next;
+mod proposals;
+mod replacement;
+mod sharing;
+
+pub use admission::Standing;
+pub use proposals::{Relearned, propose, relearn};
+pub use replacement::{abandon_member, may_dismiss_former, replace_member};

@@ -1,0 +1,280 @@
+//! Carries a [`Driver`]'s requests to servers over TLS links, inside the caller's event loop.
+//!
+//! A server is dialled when there is first something to send to it, and the driver is told which
+//! servers are out of reach. Any request may be dropped, because the driver sends it again.
+//!
+//! A megabyte of columns ahead of it on a link would delay a small write by milliseconds. So each
+//! server has two links: one for `Put`s and background requests, and one for all else.
+
+mod overflow;
+mod stalled;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::time::{Duration, Instant};
+
+use rustc_hash::FxHashMap;
+use stonework_map::{Misbehaviour, NodeKey, ServerId};
+use stonework_net::{Error, Event, LinkId, Links, Options};
+use stonework_task::Driver;
+use stonework_wire::{Body, MAX_MESSAGE_BYTES, PROTOCOL_NAME, Priority, Request, Response};
+
+use crate::overflow::Overflow;
+use crate::stalled::StalledLinks;
+
+/// Reads go round a server that is down, so nothing else may ever find out that it is back.
+const PROBE_INTERVAL: Duration = Duration::from_secs(15);
+
+/// The indexes of the two lanes.
+const URGENT: usize = 0;
+const BULK: usize = 1;
+
+/// A guest's request takes several turns, and waits in each while the thread encrypts, decrypts and checks
+/// bulk data. So the bulk lane moves only about this much each way in a turn, and the rest causes the next.
+const BULK_TURN_BYTES: usize = 64 << 10;
+
+/// One driver's links. A turn of the caller's loop is:
+///
+/// 1. poll until [`ServerLinks::poll_timeout`], and pass each event to [`ServerLinks::handle_event`];
+/// 2. [`ServerLinks::receive`], which sets the driver's time, and then any other input;
+/// 3. [`Driver::run`];
+/// 4. [`ServerLinks::send`], and then the driver's other `poll_*`.
+pub struct ServerLinks {
+    lanes: [Lane; 2],
+    /// The moment at which the driver's time is zero.
+    origin: Instant,
+    /// The servers whose last link has failed.
+    down: BTreeSet<ServerId>,
+    avoided: BTreeSet<ServerId>,
+    probe_at: Instant,
+    /// A buffer for the encoded request, without its payload.
+    head: Vec<u8>,
+    sent: u64,
+    /// What the bulk lane has given to the driver in this turn.
+    bulk_received_bytes: usize,
+}
+
+/// At most one link to each server.
+struct Lane {
+    links: Links,
+    overflow: Overflow,
+    stalled: StalledLinks,
+    /// Where this turn's requests for each server go.
+    routes: FxHashMap<ServerId, Route>,
+}
+
+#[derive(Clone, Copy)]
+enum Route {
+    Link(LinkId),
+    Stalled,
+    /// The lane waits before it dials the server again.
+    Away,
+}
+
+impl ServerLinks {
+    /// The sockets are registered in the poll of `registry`, under tokens whose highest bit is set.
+    /// The driver's time counts from `origin`.
+    pub fn new(registry: &mio::Registry, key: &NodeKey, origin: Instant) -> io::Result<Self> {
+        let lane = || {
+            let options = Options::new(PROTOCOL_NAME, MAX_MESSAGE_BYTES);
+            io::Result::Ok(Lane {
+                links: Links::new(registry, key, options)?,
+                overflow: Overflow::default(),
+                stalled: StalledLinks::default(),
+                routes: FxHashMap::default(),
+            })
+        };
+        Ok(Self {
+            lanes: [lane()?, lane()?],
+            origin,
+            down: BTreeSet::new(),
+            avoided: BTreeSet::new(),
+            probe_at: origin,
+            head: Vec::new(),
+            sent: 0,
+            bulk_received_bytes: 0,
+        })
+    }
+
+    /// Takes note of an event from the poll. Returns false if it is for some other socket.
+    pub fn handle_event(&mut self, event: &mio::event::Event) -> bool {
+        (self.lanes.iter_mut()).any(|lane| lane.links.handle_event(event))
+    }
+
+    /// The [`Links::set_number_of`] that this value's tokens have.
+    pub fn set_numbers(&self) -> [usize; 2] {
+        self.lanes.each_ref().map(|lane| lane.links.set_number())
+    }
+
+    /// Sets the driver's time, and gives it what has arrived.
+    pub fn receive(&mut self, driver: &Driver, now: Instant) {
+        driver.set_time(now.saturating_duration_since(self.origin));
+        while let Some(event) = self.lanes[URGENT].links.poll_event(now) {
+            self.handle_link_event(driver, event);
+        }
+        while self.bulk_received_bytes < BULK_TURN_BYTES
+            && let Some(event) = self.lanes[BULK].links.poll_event(now)
+        {
+            if let Event::Frame { frame, .. } = &event {
+                self.bulk_received_bytes += frame.len();
+            }
+            self.handle_link_event(driver, event);
+        }
+    }
+
+    /// Takes all the driver's requests, and writes each socket at most once.
+    pub fn send(&mut self, driver: &Driver, now: Instant) {
+        let mut is_busy = false;
+        while let Some((server, request)) = driver.poll_request() {
+            is_busy = true;
+            self.sent += 1;
+            if !self.avoided.contains(&server) {
+                self.queue(driver, server, &request, now);
+            }
+        }
+        if is_busy && self.probe_at <= now {
+            self.probe_at = now + PROBE_INTERVAL;
+            for &server in self.down.difference(&self.avoided) {
+                self.lanes[URGENT].route(driver, server, now);
+            }
+        }
+
+        self.bulk_received_bytes = 0;
+        for (lane, bytes) in self.lanes.iter_mut().zip([usize::MAX, BULK_TURN_BYTES]) {
+            lane.routes.clear();
+            lane.overflow
+                .flush(&mut lane.links, |id| driver.is_awaited(id), bytes, now);
+        }
+    }
+
+    /// How many requests the driver has had for servers so far.
+    pub fn sent(&self) -> u64 {
+        self.sent
+    }
+
+    /// When the next turn of the links or the driver is due, if the poll reports nothing. It may be in
+    /// the past.
+    pub fn poll_timeout(&self, driver: &Driver) -> Option<Instant> {
+        let tasks = (driver.poll_timeout()).and_then(|due| self.instant_at(due));
+        let links = self.lanes.iter().map(|lane| lane.links.poll_timeout());
+        links.chain([tasks]).flatten().min()
+    }
+
+    /// The moment at which the driver's clock shows this time, if it ever does.
+    pub fn instant_at(&self, time: Duration) -> Option<Instant> {
+        self.origin.checked_add(time)
+    }
+
+    /// Treats exactly these servers as unreachable from now on.
+    pub fn avoid(&mut self, driver: &Driver, servers: BTreeSet<ServerId>) {
+        let before = std::mem::replace(&mut self.avoided, servers);
+        for &server in self.avoided.difference(&before) {
+            driver.handle_link_down(server);
+        }
+        for &server in before.difference(&self.avoided) {
+            if !self.down.contains(&server) {
+                driver.handle_link_up(server);
+            }
+        }
+    }
+
+    fn queue(&mut self, driver: &Driver, server: ServerId, request: &Request, now: Instant) {
+        let is_bulk =
+            request.priority == Priority::Background || matches!(request.body, Body::Put { .. });
+
+        // The two lanes find a server that has come back at different moments. Until both have, the
+        // first carries everything.
+        for lane in if is_bulk {
+            [BULK, URGENT]
+        } else {
+            [URGENT, BULK]
+        } {
+            let lane = &mut self.lanes[lane];
+            match lane.route(driver, server, now) {
+                Route::Link(link) => {
+                    self.head.clear();
+                    let tail = request.encode(&mut self.head);
+                    lane.overflow
+                        .send(&mut lane.links, link, request.id, (&self.head, tail));
+                    return;
+                }
+                Route::Stalled => return,
+                Route::Away => {}
+            }
+        }
+    }
+
+    fn handle_link_event(&mut self, driver: &Driver, event: Event) {
+        match event {
+            Event::Frame {
+                server: Some(server),
+                frame,
+                ..
+            } if !self.avoided.contains(&server) => {
+                // One lane may have failed while the other goes on.
+                self.mark_up(driver, server);
+                match Response::decode(frame) {
+                    Ok(response) => driver.handle_response(server, response),
+                    Err(_) => driver.context().accuse(server, Misbehaviour::Malformed),
+                }
+            }
+            Event::Up {
+                server: Some(server),
+                ..
+            } => self.mark_up(driver, server),
+            Event::Down {
+                server: Some(server),
+                error,
+                ..
+            } => self.handle_failure(driver, server, &error),
+            _ => {}
+        }
+    }
+
+    /// The driver hears only of links that come back. Requests that were sent while a link was first
+    /// being made have waited in its queue, and need not be sent again.
+    fn mark_up(&mut self, driver: &Driver, server: ServerId) {
+        if self.down.remove(&server) && !self.avoided.contains(&server) {
+            tracing::debug!("server {server} is within reach again");
+            driver.handle_link_up(server);
+        }
+    }
+
+    fn handle_failure(&mut self, driver: &Driver, server: ServerId, error: &Error) {
+        match error {
+            Error::Idle => return,
+            // A server that merely says nothing does not count as down. Otherwise a liar's silence
+            // would never be reported.
+            Error::Silent => {
+                tracing::info!(
+                    server_id = server.0,
+                    "server {server} answers nothing, so it is dialled again"
+                );
+                return;
+            }
+            Error::FrameTooLong { .. } => driver.context().accuse(server, Misbehaviour::Malformed),
+            _ => {}
+        }
+
+        if self.down.insert(server)
+            && let Some(endpoint) = driver.endpoint(server)
+        {
+            let address = &endpoint.address;
+            tracing::info!(server_id = server.0, address, %error, "server {server} is out of reach");
+        }
+        driver.handle_link_down(server);
+    }
+}
+
+impl Lane {
+    fn route(&mut self, driver: &Driver, server: ServerId, now: Instant) -> Route {
+        *self.routes.entry(server).or_insert_with(|| {
+            let endpoint = driver.endpoint(server);
+            match endpoint.and_then(|endpoint| self.links.reach(&endpoint)) {
+                Some(link) if self.stalled.has_room(&self.links, link, now) => Route::Link(link),
+                Some(_) => Route::Stalled,
+                None => Route::Away,
+            }
+        })
+    }
+}

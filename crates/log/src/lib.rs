@@ -1,0 +1,26 @@
+//! The user's side of a volume's log.
+//!
+//! A log lives on t = 6f servers, and its entries are coded k+3f with k = 3f. A quorum is q = t − f, so
+//! two quorums share k correct members, which is enough to decode. The holder [`append`]s, and covers
+//! each read with a [`FenceCheck`]. Nobody reads the log until it is fenced, and a closer [`recover`]s it.
+//! A [`SharedLog`] has no holder, and all its clients write and read it.
+//!
+//! What a payload means is the caller's business. No call here fails: one that cannot succeed, because
+//! the log is fenced or its members are away, waits until the caller drops it.
+
+mod append;
+mod decide;
+mod fence_check;
+mod recover;
+pub mod replica;
+mod shared;
+mod shared_read;
+mod tops;
+
+pub use append::{Entry, append, charge};
+pub use fence_check::FenceCheck;
+pub use recover::{Recovered, drop_entries, recover};
+pub use shared::SharedLog;
+pub use shared_read::Reading;
+pub use stonework_wire::EntryKind;
+pub use tops::Tops;

@@ -1,0 +1,286 @@
+//! Writing to a shared log, in which each sector is a register with many writers.
+//!
+//! A write takes two rounds. The first finds a timestamp above that of every write or read that has
+//! ended, and also proves that the log was open after the write began. The second stores the entry.
+//! Each member's acknowledgement has a tag for every other member. The writer passes those on, so that
+//! the members learn which entries a quorum has, and drop the older ones by themselves.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use stonework_map::{Grant, LogCode, NodeKey, Position, SECTOR_BYTES, Signed, Verified, Volume};
+use stonework_mutant::mutant;
+use stonework_seal::EntrySeal;
+use stonework_task::{Round, Session, Signal};
+use stonework_wire::{
+    Ask, Body, EntryHeader, EntryKind, EntryName, Priority, Refusal, Replica, Reply, Sectors, Tag,
+};
+
+use crate::decide::Counted;
+use crate::replica::{self, shared_charge};
+
+/// Tags wait this long for the acknowledgements beyond a quorum, and then as long again for the tags of
+/// other entries, with which they share a message.
+const TAGS_DELAY: Duration = Duration::from_millis(5);
+
+/// How long a client waits for a member whose answer it can do without.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// The acknowledgements of one entry, each with its member's position.
+type Acknowledgements = Vec<(Position, Vec<Tag>)>;
+
+pub(crate) struct State {
+    pub session: Session,
+    /// A record in which the log is open.
+    pub volume: Verified<Volume>,
+    unsent_tags: RefCell<Vec<(EntryName, Acknowledgements)>>,
+    lacks_room: Cell<bool>,
+    changed: Signal,
+}
+
+/// One client's use of one shared log. Cheap to clone.
+#[derive(Clone)]
+pub struct SharedLog(pub(crate) Rc<State>);
+
+impl SharedLog {
+    /// For the log of the session's record, which is shared.
+    pub fn new(session: &Session) -> Self {
+        assert!(session.volume().is_shared());
+        Self(Rc::new(State {
+            session: session.clone(),
+            volume: session.volume(),
+            unsent_tags: RefCell::default(),
+            lacks_room: Cell::new(false),
+            changed: Signal::default(),
+        }))
+    }
+
+    /// A record in which the log is open.
+    pub fn volume(&self) -> &Volume {
+        &self.0.volume
+    }
+
+    /// The most sectors that one entry should write: so few that a writer's share holds several, but at
+    /// least a block of the size that the volume writes atomically. It is 0 if the log has no room for that.
+    pub fn entry_sectors(&self) -> u64 {
+        let quota = self.volume().log.quota_bytes;
+        let charge = |end: u64| {
+            let sectors = Sectors {
+                start: 0,
+                end,
+                is_trim: false,
+            };
+            shared_charge(self.volume(), sectors, 1)
+        };
+        let mut sectors = u64::from(self.volume().block_bytes) / SECTOR_BYTES as u64;
+        while sectors < Sectors::MAX_WRITTEN && 8 * charge(2 * sectors) <= quota {
+            sectors *= 2;
+        }
+        if charge(sectors) <= replica::writers_bytes(quota) {
+            sectors
+        } else {
+            0
+        }
+    }
+
+    /// Notes that a request cannot go on in this log.
+    pub fn note_lack_of_room(&self) {
+        self.0.lacks_room.set(true);
+        self.0.changed.notify();
+    }
+
+    /// Ends once a request has lacked room, so that the log should be closed.
+    pub async fn until_full(&self) {
+        self.0.changed.until(|| self.0.lacks_room.get()).await;
+    }
+
+    /// The first round of a write, which gives its timestamp.
+    ///
+    /// Whatever has ended is held by k correct members of any quorum, so the k-th highest timestamp is
+    /// high enough. A higher one may come from a liar or a fast clock, and the others would refuse it.
+    pub async fn next_time(&self) -> u64 {
+        mutant!(skips_first_round => return self.0.session.context().now().as_nanos() as u64);
+        let (code, mut round) = (self.code(), self.0.session.round(Priority::Guest));
+        for seat in &self.volume().log.members {
+            round.send(seat.server, self.body(Ask::Time), Bytes::new());
+        }
+        let mut times = Vec::with_capacity(code.quorum());
+        while times.len() < code.quorum() - usize::from(mutant!(few_times)) {
+            match round.next().await.result {
+                Ok(Reply::Time(time)) => times.push(time),
+                _ => round.reject(),
+            }
+        }
+
+        times.sort_unstable_by(|a, b| b.cmp(a));
+        let rank = code.data() - 1;
+        mutant!(highest_time => let rank = 0);
+        mutant!(second_highest_time => let rank = code.faults());
+        mutant!(low_time => let rank = code.data());
+        times[rank].saturating_add(1)
+    }
+
+    /// The second round of a write. It ends when q members have the entry on their disks.
+    pub async fn append(
+        &self,
+        (key, grant): (&NodeKey, &Signed<Grant>),
+        time: u64,
+        sectors: Sectors,
+        data: &[u8],
+    ) {
+        let header = EntryHeader {
+            log: self.volume().log.id,
+            number: time,
+            kind: EntryKind::Shared(sectors),
+        };
+        let (seal, fragments) = EntrySeal::new(self.code(), &[data]);
+        let replica = Replica {
+            author: replica::sign(key, grant, header.name(&seal)),
+            header,
+            seal,
+            positions: Vec::new(),
+        };
+        let own = |position: Position| (vec![position], fragments[usize::from(position)].clone());
+        let needed = self.code().quorum() - usize::from(mutant!(few_shared_acks));
+        self.store(replica, own, false, needed).await;
+    }
+
+    /// Stores an entry that a read has found, so that no later read can miss it. A member whose hash in
+    /// the seal is junk could never check its own fragment, and gets k others.
+    pub(crate) async fn write_back(&self, entry: &Counted) {
+        let code = self.code();
+        let (_, fragments) = EntrySeal::new(code, &[&entry.payload]);
+        let mut others: Vec<_> = entry.fragments.iter().collect();
+        others.sort_by_key(|fragment| fragment.position());
+        others.dedup_by_key(|fragment| fragment.position());
+        others.truncate(code.data());
+
+        let share = |position: Position| {
+            let own = fragments[usize::from(position)].clone();
+            if entry.seal.check(code, position, own.clone()).is_ok() {
+                return (vec![position], own);
+            }
+            let bytes: Vec<_> = others.iter().map(|other| other.bytes()).collect();
+            let positions = others.iter().map(|other| other.position());
+            (positions.collect(), bytes.concat().into())
+        };
+        let replica = Replica {
+            header: entry.header,
+            seal: entry.seal.clone(),
+            author: (entry.author.clone()).expect("the author of a doubtful entry is checked"),
+            positions: Vec::new(),
+        };
+        let needed = code.quorum() - usize::from(mutant!(short_write_back));
+        self.store(replica, share, true, needed).await;
+    }
+
+    /// `share` gives the positions and the fragments for the member at a position.
+    async fn store(
+        &self,
+        replica: Replica,
+        share: impl Fn(Position) -> (Vec<Position>, Bytes),
+        is_write_back: bool,
+        needed: usize,
+    ) {
+        let (context, code) = (self.0.session.context(), self.code());
+        let mut round = self.0.session.round(Priority::Guest);
+        for (position, seat) in (0..).zip(&self.volume().log.members) {
+            let (positions, payload) = share(position);
+            let replica = Box::new(Replica {
+                positions,
+                ..replica.clone()
+            });
+            let ask = Ask::Store {
+                replica,
+                is_write_back,
+            };
+            round.send(seat.server, self.body(ask), payload);
+        }
+
+        // A liar alone must not have the log closed, unless a silent member leaves no quorum without it.
+        let (began, mut full, mut acknowledgements) = (context.now(), 0u32, Vec::new());
+        while acknowledgements.len() < needed {
+            let answer = round.next().await;
+            match answer.result {
+                Ok(Reply::Tags(tags)) => acknowledgements.push((answer.index as Position, tags)),
+                Err(Refusal::OverQuota) => {
+                    full |= 1 << answer.index;
+                    if full.count_ones() as usize > code.faults()
+                        || context.now() > began + PATIENCE
+                    {
+                        self.note_lack_of_room();
+                    }
+                }
+                _ => round.reject(),
+            }
+        }
+
+        let name = replica.header.name(&replica.seal);
+        let passing = self.clone().pass_on(name, acknowledgements, round);
+        context.spawn(passing).detach();
+    }
+
+    /// A liar's tags may be junk, and a silent member's never come. So the tags of a quorum go at once,
+    /// and all of them again if the rest arrive later.
+    async fn pass_on(
+        self,
+        name: EntryName,
+        mut acknowledgements: Acknowledgements,
+        mut round: Round,
+    ) {
+        let (context, mut passed_on) = (self.0.session.context(), 0);
+        for wait in [TAGS_DELAY, PATIENCE] {
+            let the_rest = async {
+                while acknowledgements.len() < self.code().width() {
+                    let answer = round.next().await;
+                    if let Ok(Reply::Tags(tags)) = answer.result {
+                        acknowledgements.push((answer.index as Position, tags));
+                    }
+                }
+            };
+            context.timeout(wait, the_rest).await;
+
+            if acknowledgements.len() > passed_on {
+                passed_on = acknowledgements.len();
+                let mut unsent = self.0.unsent_tags.borrow_mut();
+                unsent.push((name, acknowledgements.clone()));
+                if unsent.len() == 1 {
+                    context.spawn(self.clone().send_tags()).detach();
+                }
+            }
+        }
+    }
+
+    async fn send_tags(self) {
+        let (session, context) = (&self.0.session, self.0.session.context());
+        context.sleep(TAGS_DELAY).await;
+
+        let (mut round, mut sent) = (session.round(Priority::Guest), 0);
+        for batch in self.0.unsent_tags.take().chunks(Ask::MAX_COLLECTED) {
+            for (position, seat) in self.volume().log.members.iter().enumerate() {
+                let entries = batch.iter().map(|(name, acknowledgements)| {
+                    let tag = |(from, tags): &(_, Vec<Tag>)| Some((*from, *tags.get(position)?));
+                    (*name, acknowledgements.iter().filter_map(tag).collect())
+                });
+                round.send(
+                    seat.server,
+                    self.body(Ask::Collect(entries.collect())),
+                    Bytes::new(),
+                );
+                sent += 1;
+            }
+        }
+        context.timeout(2 * PATIENCE, round.count_done(sent)).await;
+    }
+
+    pub(crate) fn code(&self) -> LogCode {
+        self.volume().code.log()
+    }
+
+    pub(crate) fn body(&self, ask: Ask) -> Body {
+        let log = self.volume().log.id;
+        Body::Shared { log, ask }
+    }
+}

@@ -1,0 +1,415 @@
+//! Where a volume's next log goes, and how large it is.
+//!
+//! A log is never repaired, only replaced, so it goes on the t best servers of the moment. A host
+//! sends fewer packets if all its volumes have their logs on the same servers. A cluster of exactly t
+//! servers has no choice, and must go on while f are down, so a server that is down is the last choice
+//! and no obstacle.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use stonework_ledger::next::{self, LogPlan};
+use stonework_map::{Log, LogSeat, LostMembers, PublicKey, ServerId, Volume};
+
+use crate::liveness::Liveness;
+use crate::planner::placement::placement_hash;
+use crate::quotas::{self, Quotas};
+use crate::registry::{Intent, Registry, log_members, members};
+use crate::small_disks::{is_undersized, is_undersized_for_logs};
+
+/// A log's quota is at most this fraction of its volume, but no volume is too small for a mebibyte.
+const VOLUME_FRACTION: u64 = 16;
+const SMALL_VOLUME_QUOTA_BYTES: u64 = 1 << 20;
+
+/// A log is larger if that gives each of its writers room for two small entries. It would otherwise be full
+/// of writes in flight, and be closed again and again.
+const WRITER_QUOTA_BYTES: u64 = 8 << 10;
+
+/// A server's first logs leave room for this many.
+const MIN_SHARES: u64 = 4;
+
+/// No log grows into this fraction of a server's room.
+const KEPT_FRACTION: u64 = 4;
+
+/// How many of a host's other volumes are looked at for the servers that it uses.
+const MAX_NEIGHBOURS: usize = 16;
+
+/// How many servers that neither the volume nor its host uses are tried before all are.
+const STRANGERS: usize = 32;
+
+/// A close without a quorum has no slack, so it first waits this long for members that are down.
+const SLACK_PATIENCE: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Copy)]
+pub(crate) struct LogPlacer<'a> {
+    pub(crate) registry: &'a Registry,
+    pub(crate) liveness: &'a Liveness,
+    pub(crate) quotas: &'a Quotas,
+}
+
+impl LogPlacer<'_> {
+    /// A log that no writer will have, and that so takes no space. It only stores proposals.
+    pub(crate) fn idle_plan(&self, volume: &Volume) -> LogPlan {
+        self.plan_on(&self.choose(volume, false), 0)
+    }
+
+    /// A log for a writer, or `None` if its servers lack the room.
+    pub(crate) fn plan(&self, volume: &Volume) -> Option<LogPlan> {
+        let servers = self.choose(volume, true);
+        let quota_bytes = self.quota_on(volume, &servers);
+        (quota_bytes >= min_quota_bytes(volume)).then(|| self.plan_on(&servers, quota_bytes))
+    }
+
+    /// The log that a commit leaves to its writer. No commit waits for room: the old log's is there.
+    pub(crate) fn successor(&self, volume: &Volume) -> LogPlan {
+        self.plan(volume).unwrap_or_else(|| {
+            let servers = Vec::from_iter(log_members(volume));
+            self.plan_on(
+                &servers,
+                volume.log.quota_bytes.min(min_quota_bytes(volume)),
+            )
+        })
+    }
+
+    fn plan_on(&self, servers: &[ServerId], quota_bytes: u64) -> LogPlan {
+        let seat = |&server: &ServerId| -> LogSeat {
+            let entry = self.registry.servers.get(&server);
+            entry
+                .map(|it| it.standing)
+                .unwrap_or_default()
+                .seat(server, self.registry.meta.term)
+        };
+        LogPlan {
+            members: servers.iter().map(seat).collect(),
+            quota_bytes,
+            keys: (servers.iter().map(|it| self.registry.servers.get(it)))
+                .map(|entry| entry.map_or(PublicKey([0; 32]), |it| it.key))
+                .collect(),
+        }
+    }
+
+    fn choose(&self, volume: &Volume, needs_room: bool) -> Vec<ServerId> {
+        let Self {
+            registry, liveness, ..
+        } = *self;
+        let mut nearness = BTreeMap::<ServerId, usize>::new();
+        // A volume counts for its first host alone. A shared one would otherwise draw the logs of all its
+        // hosts to the same servers.
+        let host_of = |it: &Volume| registry.attached(it.id).next().map(|(_, it)| &it.node);
+        let host = host_of(volume);
+        let neighbours = (host.and_then(|it| registry.attachments_of(it).ok()))
+            .into_iter()
+            .flatten()
+            .map(|id| registry.volume(registry.attachments[id].volume))
+            .filter(|it| host_of(it) == host);
+        for other in neighbours.filter(|it| !it.is_idle()).take(MAX_NEIGHBOURS) {
+            log_members(other).for_each(|server| *nearness.entry(server).or_default() += 1);
+        }
+        let stores = BTreeSet::from_iter(
+            volume
+                .shares
+                .iter()
+                .flat_map(|it| members(registry.group(it.group))),
+        );
+
+        let drawbacks = |server: ServerId| {
+            let intent = registry.servers[&server].intent;
+            [
+                intent == Intent::Abandon,
+                !liveness.is_probably_up(server),
+                needs_room && self.room_on(volume, server) < min_quota_bytes(volume),
+                intent != Intent::Keep,
+            ]
+        };
+        let width = volume.code.log().width();
+        let best_of = |mut servers: Vec<ServerId>| {
+            servers.retain(|it| {
+                registry
+                    .servers
+                    .get(it)
+                    .is_some_and(|it| it.address.is_some())
+            });
+            servers.sort_by_cached_key(|&server| {
+                (
+                    drawbacks(server),
+                    Reverse((nearness.get(&server).copied(), stores.contains(&server))),
+                    registry.logs_on(server).volumes.len(),
+                    placement_hash(volume.id, server),
+                )
+            });
+
+            // A group has at least t members, so there are enough servers, even if an admin has since said
+            // that two of them share a failure domain.
+            let mut domains = BTreeSet::new();
+            let (spread, rest): (Vec<_>, Vec<_>) =
+                (servers.into_iter()).partition(|it| domains.insert(&registry.servers[it].domain));
+            Vec::from_iter(spread.into_iter().chain(rest).take(width))
+        };
+
+        // Ranking a whole fleet for each log of a dead rack would take the manager seconds. So it tries the
+        // familiar servers, then a few strangers beside them, and only then all.
+        let familiar = BTreeSet::from_iter(nearness.keys().chain(&stores).copied());
+        let first =
+            placement_hash(volume.id, ServerId::default()) as usize % registry.servers.len();
+        let is_ideal = |chosen: &Vec<ServerId>| {
+            chosen.len() == width
+                && chosen.iter().all(|&it| !drawbacks(it).contains(&true))
+                && registry.two_in_one_domain(chosen.iter().copied()).is_none()
+        };
+        let with_strangers = |count| {
+            let all = registry.servers.keys().copied();
+            let in_turn = all.clone().skip(first).chain(all.take(first));
+            let strangers =
+                in_turn.filter(|&it| !familiar.contains(&it) && liveness.is_probably_up(it));
+            best_of(
+                familiar
+                    .iter()
+                    .copied()
+                    .chain(strangers.take(count))
+                    .collect(),
+            )
+        };
+        let ideal = [0, STRANGERS]
+            .into_iter()
+            .map(with_strangers)
+            .find(is_ideal);
+        ideal.unwrap_or_else(|| best_of(registry.servers.keys().copied().collect()))
+    }
+
+    /// What the server could give to the volume's next log, which replaces any that it has there.
+    fn room_on(&self, volume: &Volume, server: ServerId) -> u64 {
+        let own_bytes = volume
+            .log
+            .seat_of(server)
+            .map_or(0, |_| volume.log.quota_bytes);
+        self.quotas.free_log_bytes(self.registry, server) + own_bytes
+    }
+
+    /// A log gets less than its equal share, and a part of what is left, so that further volumes can be
+    /// opened before this one has to shrink. Its holder may refuse to, so the last of a server's room is
+    /// only for logs of the least size.
+    fn quota_on(&self, volume: &Volume, servers: &[ServerId]) -> u64 {
+        let at = |&server: &ServerId| {
+            let room_bytes = self.room_on(volume, server);
+            if room_bytes < min_quota_bytes(volume) && is_undersized_for_logs(self.registry, server)
+            {
+                return min_quota_bytes(volume);
+            }
+            let kept_bytes = quotas::usable_log_bytes(self.registry, server) / KEPT_FRACTION;
+            let modest_bytes = (self.equal_share(server) / 3 * 2)
+                .min(room_bytes / 4 + volume.log.quota_bytes)
+                .min(room_bytes.saturating_sub(kept_bytes));
+            modest_bytes.max(min_quota_bytes(volume)).min(room_bytes)
+        };
+        let writers = self.registry.count_writers(volume.id) as u64;
+        let wanted_bytes = (volume.size_bytes / VOLUME_FRACTION)
+            .max(writers * WRITER_QUOTA_BYTES * volume.unit_blocks())
+            .clamp(SMALL_VOLUME_QUOTA_BYTES, Log::MAX_QUOTA_BYTES);
+        servers.iter().map(at).fold(wanted_bytes, u64::min)
+    }
+
+    fn equal_share(&self, server: ServerId) -> u64 {
+        let logs = self.registry.logs_on(server).volumes.len() as u64;
+        quotas::usable_log_bytes(self.registry, server) / logs.max(MIN_SHARES)
+    }
+
+    fn registered_members(&self, volume: &Volume) -> impl Iterator<Item = ServerId> {
+        log_members(volume).filter(|it| self.registry.servers.contains_key(it))
+    }
+
+    /// Whether the log has more than its equal share of a member that is short of room.
+    pub(crate) fn is_too_large(&self, volume: &Volume) -> bool {
+        self.registered_members(volume).any(|server| {
+            let usable_bytes = quotas::usable_log_bytes(self.registry, server);
+            volume.log.quota_bytes > self.equal_share(server).max(min_quota_bytes(volume))
+                && self.registry.logs_on(server).quota_bytes > usable_bytes / 2
+        })
+    }
+
+    /// Whether a new log on the same servers would be several times as large.
+    pub(crate) fn is_too_small(&self, volume: &Volume) -> bool {
+        let is_small = |server| volume.log.quota_bytes < self.equal_share(server) / 4;
+        volume.user.is_some()
+            && volume.log.quota_bytes < volume.size_bytes / VOLUME_FRACTION / 4
+            && self.registered_members(volume).all(is_small)
+            && volume.log.quota_bytes
+                < self.quota_on(volume, &Vec::from_iter(self.registered_members(volume))) / 4
+    }
+
+    /// Whether a member has restarted, which in an idle log matters only if it has lost its disk.
+    pub(crate) fn has_stale_seat(&self, volume: &Volume) -> bool {
+        volume.log.members.iter().any(|&seat| {
+            self.registry
+                .servers
+                .get(&seat.server)
+                .is_some_and(|entry| match volume.is_idle() {
+                    true => entry.standing.has_forgotten(seat),
+                    false => entry.standing.has_restarted_since(seat),
+                })
+        })
+    }
+
+    /// Whether a member says that it does not speak for the log, as one does that has found an entry damaged.
+    pub(crate) fn has_mute_member(&self, volume: &Volume) -> bool {
+        !volume.is_idle()
+            && self
+                .registered_members(volume)
+                .any(|it| self.liveness[it].is_mute_in(volume))
+    }
+
+    /// The flaps of the least steady of the volume's servers that have come back since this moment.
+    pub(crate) fn flaps(&self, volume: &Volume, since: Option<Instant>) -> u32 {
+        let stores = volume
+            .shares
+            .iter()
+            .flat_map(|it| members(self.registry.group(it.group)));
+        let servers = stores.chain(self.registered_members(volume));
+        servers
+            .filter(|&it| self.liveness[it].returned_at() >= since)
+            .map(|it| self.liveness[it].flaps(self.liveness.now()))
+            .max()
+            .unwrap_or(0)
+    }
+
+    /// Whether a member is to leave, or has been down for this long, and another server can take its place.
+    pub(crate) fn has_replaceable_member(&self, volume: &Volume, patience: Duration) -> bool {
+        let is_unfit = |&server: &ServerId| {
+            self.registry.servers.get(&server).is_none_or(|entry| {
+                self.is_dead_for(server, patience) || entry.intent != Intent::Keep
+            })
+        };
+        let unfit = log_members(volume).filter(is_unfit).count();
+        unfit > 0
+            && self.can_be_left(volume)
+            && self
+                .choose(volume, !volume.is_idle())
+                .into_iter()
+                .filter(is_unfit)
+                .count()
+                < unfit
+    }
+
+    /// Whether two members are in one failure domain, and a new log would be on running servers that are not.
+    pub(crate) fn can_be_spread(&self, volume: &Volume) -> bool {
+        let registry = self.registry;
+        if registry.two_in_one_domain(log_members(volume)).is_none() {
+            return false;
+        }
+        let chosen = self.choose(volume, !volume.is_idle());
+        chosen.iter().all(|&it| self.liveness[it].is_up())
+            && registry.two_in_one_domain(chosen.into_iter()).is_none()
+            && (volume.is_idle() || self.plan(volume).is_some())
+    }
+
+    /// Whether a commit with a new log would go through now. A holder stops reading while it tries, so it
+    /// must not be told to unless that is so.
+    pub(crate) fn can_be_replaced(&self, volume: &Volume) -> bool {
+        let is_up = |&server: &ServerId| self.liveness.get(server).is_some_and(|it| it.is_up());
+        let code = volume.code.log();
+        self.can_be_left(volume)
+            && (volume.is_idle() || self.can_commit(volume))
+            && self
+                .choose(volume, !volume.is_idle())
+                .into_iter()
+                .filter(is_up)
+                .count()
+                >= code.quorum()
+    }
+
+    /// The part of that which is quick to tell: whether enough of the volume's present servers are up.
+    fn can_be_left(&self, volume: &Volume) -> bool {
+        let is_up = |&server: &ServerId| self.liveness.get(server).is_some_and(|it| it.is_up());
+        log_members(volume).filter(is_up).count() >= volume.code.log().witnesses()
+            && (volume.is_idle() || self.can_store(volume))
+    }
+
+    /// Whether enough servers are up for a close.
+    pub(crate) fn can_be_closed(&self, volume: &Volume) -> bool {
+        self.speakers(volume) >= volume.closing_quorum() && self.can_store(volume)
+    }
+
+    /// The record that lets a close do without some members, if one is due. Where that may lose writes
+    /// within the fault bound, it takes an admin to give one up. If the admin calls that off and a quorum
+    /// is back, the record names none again.
+    pub(crate) fn without_lost_members(&self, volume: &Volume) -> Option<Volume> {
+        let entry = |seat: &LogSeat| self.registry.servers.get(&seat.server);
+        let is_given_up = |seat| entry(seat).is_some_and(|it| it.intent == Intent::Abandon);
+        let lost = (0..).zip(&volume.log.members).filter(|&(position, seat)| {
+            let is_gone = || {
+                volume.log.lost_members.contains(position)
+                    || !self.liveness.is_probably_up(seat.server)
+            };
+            is_given_up(seat) && is_gone()
+                || entry(seat).is_some_and(|it| it.standing.has_forgotten(*seat))
+        });
+        let has_consent = lost.clone().any(|(_, seat)| is_given_up(seat));
+        let lost = LostMembers::from_iter(lost.map(|(position, _)| position));
+
+        let code = volume.code.log();
+        let given_up = Some(lost).filter(|_| has_consent && lost.count() > code.faults());
+        match given_up.or_else(|| self.dispensable_members(volume)) {
+            Some(lost) => next::give_up_members(volume, lost),
+            None => next::give_up_members(volume, LostMembers::default())
+                .filter(|_| self.speakers(volume) >= code.quorum()),
+        }
+    }
+
+    /// Up to f members that have forgotten the log and up to f that stay down, if they leave no quorum.
+    /// Each that has forgotten is one of the f faulty ones, so the rest still have k fragments of every
+    /// acknowledged entry.
+    fn dispensable_members(&self, volume: &Volume) -> Option<LostMembers> {
+        let (mut forgetful, mut dead) = (Vec::new(), Vec::new());
+        for (position, &seat) in (0..).zip(&volume.log.members) {
+            if self
+                .registry
+                .servers
+                .get(&seat.server)?
+                .standing
+                .has_forgotten(seat)
+            {
+                forgetful.push(position);
+            } else if self.is_dead_for(seat.server, SLACK_PATIENCE) {
+                dead.push(position);
+            }
+        }
+        let faults = volume.code.faults();
+        (forgetful.len().max(dead.len()) <= faults && forgetful.len() + dead.len() > faults)
+            .then(|| forgetful.into_iter().chain(dead).collect())
+    }
+
+    fn is_dead_for(&self, server: ServerId, time: Duration) -> bool {
+        !self.liveness.is_probably_up(server)
+            && self.liveness[server].down_since + time <= self.liveness.now()
+    }
+
+    /// How many members are up and speak for the log.
+    pub(crate) fn speakers(&self, volume: &Volume) -> usize {
+        log_members(volume)
+            .filter(|&it| self.liveness.speaks_for(self.registry, it, volume))
+            .count()
+    }
+
+    /// A full server that its groups write past keeps the rest of its disk for closers.
+    fn can_commit(&self, volume: &Volume) -> bool {
+        let has_room = |&it: &ServerId| {
+            self.liveness[it].is_up()
+                && !(is_undersized(self.registry, it)
+                    && self.quotas.free_parts(self.registry, it) == 0)
+        };
+        let mut groups = volume.shares.iter().map(|it| self.registry.group(it.group));
+        volume.is_shared()
+            || groups.all(|group| members(group).filter(has_room).count() >= group.code.quorum())
+    }
+
+    fn can_store(&self, volume: &Volume) -> bool {
+        let mut groups = volume.shares.iter().map(|it| self.registry.group(it.group));
+        groups.all(|group| self.liveness.can_write(group))
+    }
+}
+
+/// The least quota with which a holder can work. An entry takes about a third of its size at each member,
+/// so this holds one of a whole unit, and the notice of its pack.
+fn min_quota_bytes(volume: &Volume) -> u64 {
+    u64::from(volume.block_bytes).max(32 << 10)
+}

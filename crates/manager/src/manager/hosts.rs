@@ -1,0 +1,231 @@
+//! Hands the requests of gateways and library clients to the parts, and responds once those have acted.
+
+use std::time::Duration;
+
+use stonework_control::message::{NodeRequest, PETITION_WAIT, Reply, Response};
+use stonework_control::{AttachmentId, Refusal, RefusalKind, Serving, SignedAttachment};
+use stonework_map::{GoodSignatures, Petition, PublicKey, VolumeId};
+
+use super::{Awaited, Held, Manager};
+use crate::audit::act_as;
+use crate::claims::{self};
+use crate::long_polls::Link;
+use crate::records::{Sender, Ticket};
+use crate::requests::attachments;
+
+const MAX_WATCH_WAIT: Duration = Duration::from_secs(60);
+
+impl Manager {
+    pub(super) fn hold_for_record(
+        &mut self,
+        volume: VolumeId,
+        ticket: Ticket,
+        link: Link,
+        awaited: Awaited,
+    ) {
+        let held = if self.vote_checks.takes(&self.registry, volume, &ticket) {
+            let present = self.registry.credentials(volume);
+            Held::Votes(self.vote_checks.begin(present, ticket), awaited)
+        } else {
+            self.records.submit(volume, ticket);
+            Held::Record(volume, awaited)
+        };
+        self.polls
+            .hold(link, self.liveness.now() + PETITION_WAIT, held);
+    }
+
+    pub(super) fn respond_after_record(
+        &mut self,
+        link: Link,
+        volume: VolumeId,
+        awaited: Awaited,
+    ) -> Response {
+        let is_late = self.records.withdraw(volume, Sender::Link(link));
+        match awaited {
+            Awaited::Change(snapshot) => Ok(Reply::Volume(self.views().subject(volume, snapshot))),
+            Awaited::Petition {
+                key,
+                attachment,
+                is_refresh,
+            } => {
+                self.check_attached(attachment, volume, &key)?;
+                if is_late && !is_refresh || self.registry.volumes[&volume].needs_relearning {
+                    let message = "the volume's next record waits for its servers, or for space";
+                    return Err(Refusal::new(RefusalKind::Unavailable, message)
+                        .hint("see `stonework status`"));
+                }
+                Ok(Reply::Credentials(
+                    self.registry.credentials_of(attachment).signed().into(),
+                ))
+            }
+            Awaited::Find { key, attachment } => {
+                self.check_attached(attachment, volume, &key)?;
+                Ok(Reply::Attachment(Box::new(SignedAttachment {
+                    attachment: attachments::describe(&self.registry, attachment),
+                    credentials: self.registry.credentials_of(attachment).signed(),
+                })))
+            }
+        }
+    }
+
+    fn check_attached(
+        &self,
+        id: AttachmentId,
+        volume: VolumeId,
+        key: &PublicKey,
+    ) -> Result<(), Refusal> {
+        if self.registry.is_attached(id, volume, key) {
+            return Ok(());
+        }
+        // A recovery that has begun meanwhile may yet find the attachment.
+        self.registry.check_current()?;
+        if claims::is_awaited(&self.registry, id, volume) {
+            let message =
+                "the manager's state is from a back-up or a copy, and lacks this attachment";
+            return Err(Refusal::new(RefusalKind::Unavailable, message));
+        }
+        let message = format!(
+            "the volume was detached from {}",
+            self.registry.name_of(key)
+        );
+        Err(Refusal::new(RefusalKind::NotAttached, message))
+    }
+
+    pub(super) fn handle_node_request(
+        &mut self,
+        link: Link,
+        key: PublicKey,
+        node: String,
+        request: NodeRequest,
+    ) -> Result<Option<Reply>, Refusal> {
+        let (now, sender) = (self.liveness.now(), Sender::Link(link));
+        let (volume, petition, awaited) = match request {
+            NodeRequest::Find { volume } => {
+                let (attachment, volume) = attachments::find(&self.registry, &node, &volume)?;
+                (volume, None, Awaited::Find { key, attachment })
+            }
+            NodeRequest::Petition {
+                attachment,
+                volume,
+                petition,
+            } => {
+                self.check_attached(attachment, volume, &key)?;
+                let is_snapshots = self.registry.attachments[&attachment].snapshot.is_some();
+                if self.registry.holder(volume) == Some(&node) && !is_snapshots {
+                    self.upkeep.note_word_from_holder(volume);
+                }
+                if let Petition::Share | Petition::Retire(_) | Petition::Rest = petition
+                    && !is_snapshots
+                {
+                    attachments::note_petition(&mut self.registry, attachment, &petition);
+                    self.upkeep.review_now(volume);
+                }
+                // A snapshot's reader has no say in the volume.
+                let is_refresh = petition == Petition::Refresh || is_snapshots;
+                let petition = (!is_refresh).then_some((attachment, petition));
+                (
+                    volume,
+                    petition,
+                    Awaited::Petition {
+                        key,
+                        attachment,
+                        is_refresh,
+                    },
+                )
+            }
+            NodeRequest::TakeOver { attachment, volume } => {
+                self.check_attached(attachment, volume, &key)?;
+                let _acting = act_as(node);
+                attachments::take_over(&mut self.registry, attachment)?;
+                let is_refresh = false;
+                (
+                    volume,
+                    None,
+                    Awaited::Petition {
+                        key,
+                        attachment,
+                        is_refresh,
+                    },
+                )
+            }
+            NodeRequest::Watch {
+                seen,
+                serving,
+                max_volumes,
+                wait_ms,
+            } => {
+                self.watchers.note_max_volumes(&node, max_volumes);
+                return self
+                    .handle_watch(link, node, seen, serving, wait_ms)
+                    .map(|()| None);
+            }
+            NodeRequest::Claim(mut claims) => {
+                claims.retain(|it| self.claims.submit(&mut self.registry, key, it));
+                return Ok(Some(Reply::Kept(claims.iter().map(|it| it.id).collect())));
+            }
+            NodeRequest::Traffic(mut traffic) => {
+                let attached = self.registry.attachments_of(&node)?;
+                traffic.volumes.retain(|id, _| attached.contains(id));
+                let interval =
+                    self.loads
+                        .handle_traffic(node, traffic, self.registry.nodes.len(), now);
+                return Ok(Some(Reply::Number(interval.as_millis() as u64)));
+            }
+            NodeRequest::Accuse(accusations) => {
+                self.suspects
+                    .handle_accusations(&self.registry, &self.liveness, key, &accusations);
+                return Ok(Some(Reply::Done));
+            }
+        };
+
+        let ticket = match petition {
+            Some((attachment, petition)) => Ticket {
+                sender,
+                key,
+                attachment: Some(attachment),
+                petition,
+                votes: GoodSignatures::default(),
+            },
+            // An opening that followed the present generation would come to nothing.
+            None if self.registry.volumes[&volume].needs_fence => Ticket::to_wait(sender, key),
+            None => return self.respond_after_record(link, volume, awaited).map(Some),
+        };
+        self.hold_for_record(volume, ticket, link, awaited);
+        Ok(None)
+    }
+
+    /// Holds the watch if the node has `seen` its attachments as they are.
+    fn handle_watch(
+        &mut self,
+        link: Link,
+        node: String,
+        seen: u64,
+        serving: Vec<Serving>,
+        wait_ms: u32,
+    ) -> Result<(), Refusal> {
+        let is_unchanged = attachments::list(&self.registry, &node)?.digest == seen;
+        let wait = if is_unchanged {
+            Duration::from_millis(wait_ms.into()).min(MAX_WATCH_WAIT)
+        } else {
+            Duration::ZERO
+        };
+        let until = self.liveness.now() + wait;
+
+        if self.may_be_full(&node) {
+            self.release_early_requests();
+        }
+        self.watchers.handle_watch(
+            &node,
+            link,
+            (self.liveness.now(), until),
+            serving,
+            self.registry.attachments_of(&node)?,
+        );
+        self.polls.hold(link, until, Held::Watch(node));
+        Ok(())
+    }
+
+    pub(super) fn respond_to_watch(&self, node: &str) -> Response {
+        attachments::list(&self.registry, node).map(Reply::Attachments)
+    }
+}

@@ -1,0 +1,503 @@
+//! The manager's decisions, as a state machine: no sockets, no clock, no disk.
+//!
+//! [`Manager`] owns the parts and has no rules of its own but who may ask for what. It hands each
+//! request to the part that has the rule, and then passes the registry's [events](crate::registry::Event) on to the
+//! others. No part calls the manager.
+//!
+//! | part | what it owns | stored |
+//! |---|---|---|
+//! | [`Registry`] | all that has been decided, and the key that signs it | yes |
+//! | [`Liveness`], [`Watchers`] | which servers and nodes are up, and what they last said; the time | no |
+//! | [`Heartbeats`] | what each server has yet to be told | no |
+//! | [`Records`] | the petitions that wait, and the proposals that are on their way | no |
+//! | [`VoteChecks`] | the commits whose signatures are being checked | no |
+//! | [`Quotas`] | how the servers' space is promised | no |
+//! | [`Upkeep`] | when a log is retired, and when the steward closes one | no |
+//! | [`Planner`] | where shards go, and when a member is replaced | no |
+//! | [`Recovery`] | relearning what an old copy of the state lacks | no |
+//! | [`Claims`] | the attachments that hosts have claimed, until they can be judged | no |
+//! | [`LongPolls`] | the requests that wait, and the responses that are ready | no |
+//! | [`Rights`] | what the bearers of API tokens may ask and see | no |
+//! | [`Suspects`], [`Loads`] | what nodes say of each other and of their traffic, for the admin | no |
+//!
+//! **Invariants.** Whenever a public method returns, every event has been passed on. A response or a
+//! command to the steward leaves only together with the changes that it rests on
+//! ([`Manager::take_outputs`]), so that the driver can commit those first.
+
+mod admins;
+mod events;
+mod hosts;
+mod reports;
+mod routing;
+
+use std::time::{Duration, Instant};
+
+use stonework_control::message::{Reply, Request, Response};
+use stonework_control::{AttachmentId, DatabaseSpace, Overview, Refusal, RefusalKind, Role};
+use stonework_map::{GoodSignatures, NodeKey, PinId, PublicKey, ServerId, VolumeId};
+
+use crate::claims::Claims;
+use crate::confirmation::Revoked;
+use crate::database::Change;
+use crate::heartbeats::Heartbeats;
+use crate::liveness::Liveness;
+use crate::long_polls::{Link, LongPolls};
+use crate::planner::Planner;
+use crate::quotas::Quotas;
+use crate::records::{Parts, Records, Sender, Stale, Ticket};
+use crate::recovery::Recovery;
+use crate::registry::{Principal, Registry, State};
+use crate::requests::{keys, maintenance};
+use crate::rights::Rights;
+use crate::settings::Settings;
+use crate::status::{HealthReport, Loads, Suspects, Views};
+use crate::steward::{StewardCommand, StewardReport};
+use crate::upkeep::Upkeep;
+use crate::vote_checks::{CheckId, VoteCheck, VoteChecks};
+use crate::watchers::Watchers;
+
+/// How often the manager looks for servers that have fallen silent or have been down for too long.
+const TICK: Duration = Duration::from_millis(500);
+
+/// How often the servers' journal positions are stored. A disk that goes back by less is not noticed
+/// by a manager that has restarted too.
+const SAVE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A request whose response waits for news, or for its time.
+enum Held {
+    Heartbeat(ServerId),
+    Watch(String),
+    /// One that depends on who is up or on what they hold, before the servers have had time to
+    /// report. Or a petition to close a shared log that has only just been made.
+    Early(PublicKey, Request),
+    /// One that rests on the right of an admin who may be revoked.
+    Doubted(PublicKey, Request),
+    /// One that has a ticket for the volume's next records.
+    Record(VolumeId, Awaited),
+    /// A commit that gets such a ticket once its votes are checked.
+    Votes(CheckId, Awaited),
+}
+
+/// What is answered once a volume's records are made.
+#[derive(Clone, Copy)]
+enum Awaited {
+    Petition {
+        key: PublicKey,
+        attachment: AttachmentId,
+        is_refresh: bool,
+    },
+    Find {
+        key: PublicKey,
+        attachment: AttachmentId,
+    },
+    /// An admin's change, which stands even if its record is late.
+    Change(Option<PinId>),
+}
+
+/// What a turn has brought. The rest may leave only once the changes are durable.
+pub(crate) struct Outputs {
+    pub(crate) changes: Vec<Change>,
+    pub(crate) responses: Vec<(Link, Response)>,
+    pub(crate) commands: Vec<StewardCommand>,
+}
+
+pub(crate) struct Manager {
+    registry: Registry,
+    liveness: Liveness,
+    watchers: Watchers,
+    heartbeats: Heartbeats,
+    records: Records,
+    vote_checks: VoteChecks,
+    quotas: Quotas,
+    upkeep: Upkeep,
+    planner: Planner,
+    recovery: Recovery,
+    claims: Claims,
+    polls: LongPolls<Held>,
+    rights: Rights,
+    suspects: Suspects,
+    loads: Loads,
+    commands: Vec<StewardCommand>,
+
+    /// Since 1970.
+    wall_clock: Duration,
+    database_space: Option<DatabaseSpace>,
+    tick_at: Instant,
+    save_at: Instant,
+    /// The findings with which a status has shown the scrub as over. Servers that were down may add more.
+    shown_findings: Vec<(ServerId, u64)>,
+}
+
+impl Manager {
+    /// `wall_clock` is the time since 1970.
+    pub(crate) fn new(
+        state: State,
+        key: NodeKey,
+        admins: &[PublicKey],
+        settings: Settings,
+        wall_clock: Duration,
+        now: Instant,
+    ) -> Self {
+        let mut registry = Registry::new(state, key, admins);
+        registry.begin_term(wall_clock.as_millis() as u64);
+        let mut manager = Self {
+            liveness: Liveness::new(&registry, now),
+            watchers: Watchers::default(),
+            heartbeats: Heartbeats::new(now),
+            records: Records::default(),
+            vote_checks: VoteChecks::default(),
+            quotas: Quotas::new(&registry),
+            upkeep: Upkeep::new(&settings),
+            planner: Planner::new(settings, now),
+            recovery: Recovery::default(),
+            claims: Claims::default(),
+            polls: LongPolls::new(),
+            rights: Rights::default(),
+            suspects: Suspects::default(),
+            loads: Loads::new(now),
+            commands: Vec::new(),
+            wall_clock,
+            database_space: None,
+            tick_at: now,
+            save_at: now,
+            shown_findings: registry.scrub_findings(|_| true).unwrap_or_default(),
+            registry,
+        };
+        manager.set_wall_clock(wall_clock);
+        manager.dispatch_events();
+        manager
+    }
+
+    pub(crate) fn registry(&self) -> &Registry {
+        &self.registry
+    }
+
+    /// Says how long ago 1970 was. Only tokens, terms and maintenance depend on it.
+    pub(crate) fn set_wall_clock(&mut self, wall_clock: Duration) {
+        self.wall_clock = wall_clock;
+        self.recovery.wall_clock_ms = wall_clock.as_millis() as u64;
+    }
+
+    pub(crate) fn set_database_space(&mut self, space: Option<DatabaseSpace>) {
+        self.database_space = space;
+    }
+
+    pub(crate) fn allow_for_takeover(&mut self, takeover: Duration) {
+        self.liveness.allow_for_takeover(takeover);
+    }
+
+    /// Whether the link has a request that has had no response yet. It may not send another.
+    pub(crate) fn owes(&self, link: Link) -> bool {
+        self.polls.owes(link)
+    }
+
+    // Inputs.
+
+    pub(crate) fn handle_request(
+        &mut self,
+        link: Link,
+        key: PublicKey,
+        request: Request,
+        now: Instant,
+    ) {
+        self.liveness.set_time(now);
+        self.polls.handle_request(link);
+        if let Some(response) = self.route(link, key, request).transpose() {
+            self.polls.respond(link, response);
+        }
+        self.dispatch_events();
+    }
+
+    pub(crate) fn handle_link_down(&mut self, link: Link, key: PublicKey, now: Instant) {
+        self.liveness.set_time(now);
+        self.rights.forget(link);
+        if let Some(Held::Record(volume, _)) = self.polls.handle_link_down(link) {
+            self.records.withdraw(volume, Sender::Link(link));
+        }
+        match self.registry.principal(&key) {
+            Some(&Principal::Server(server)) => {
+                self.liveness.handle_link_down(&self.registry, server, link)
+            }
+            Some(Principal::Node(node)) => self.watchers.handle_link_down(node, link),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn handle_steward_report(&mut self, report: StewardReport, now: Instant) {
+        self.liveness.set_time(now);
+        let (own_term, key) = (self.registry.meta.term, self.registry.meta.manager);
+        match report {
+            StewardReport::Stored { term, .. } | StewardReport::Relearned { term, .. }
+                if term != own_term => {}
+            StewardReport::Stored {
+                volume, revision, ..
+            } => {
+                let (records, mut parts) = self.records();
+                records.handle_stored(&mut parts, volume, revision);
+            }
+            StewardReport::Relearned {
+                volume,
+                revision,
+                found,
+                ..
+            } => {
+                let (records, mut parts) = self.records();
+                if let Err(Stale) = records.handle_relearned(&mut parts, volume, revision, found) {
+                    self.recovery
+                        .note_stale(&mut self.registry, &mut self.records);
+                }
+                self.claims.review(&mut self.registry, volume);
+            }
+            StewardReport::Outdated(volume) => {
+                self.recovery
+                    .handle_volume(&mut self.registry, &mut self.records, volume)
+            }
+            StewardReport::Petition(id, volume, petition) => {
+                let sender = Sender::Steward(id);
+                self.records.submit(
+                    volume,
+                    Ticket {
+                        sender,
+                        key,
+                        attachment: None,
+                        petition,
+                        votes: GoodSignatures::default(),
+                    },
+                );
+            }
+            StewardReport::Settled { volume, after } => self.upkeep.handle_settled(volume, after),
+            StewardReport::Accusation(accusation) => {
+                self.suspects
+                    .handle_accusations(&self.registry, &self.liveness, key, &[accusation])
+            }
+        }
+        self.dispatch_events();
+    }
+
+    /// Takes back a check that has been run. Its commit is dropped if the sender waits no longer.
+    pub(crate) fn handle_vote_check(&mut self, check: VoteCheck) {
+        self.vote_checks.end(&check);
+        if let Sender::Link(link) = check.ticket.sender
+            && let Some(held) = self.polls.held_mut(link)
+            && let Held::Votes(id, awaited) = *held
+            && id == check.id
+        {
+            *held = Held::Record(check.volume(), awaited);
+            self.records.submit(check.volume(), check.ticket);
+        }
+    }
+
+    /// Does what joining with a token for a change of key does, without the token.
+    pub(crate) fn change_key(&mut self, name: &str, key: PublicKey, now: Instant) -> Response {
+        self.liveness.set_time(now);
+        self.registry.check_current()?;
+        keys::change(&mut self.registry, name, key)?;
+        self.plan();
+        Ok(Reply::Done)
+    }
+
+    /// Does the work that is due.
+    pub(crate) fn advance(&mut self, now: Instant) {
+        self.liveness.set_time(now);
+        self.records.begin_turn();
+        let is_tick = self.tick_at <= now;
+        if is_tick {
+            self.tick();
+        }
+        if self.planner.is_due(now, is_tick) {
+            self.plan();
+        }
+
+        // A request that was held for the servers may call for a record, whose ticket is due at once.
+        self.make_records();
+        while let Some((link, held)) = self.polls.take_due(now) {
+            let response = match held {
+                Held::Heartbeat(server) => self.respond_to_report(server, link),
+                Held::Watch(node) => self.respond_to_watch(&node),
+                Held::Record(volume, awaited) => self.respond_after_record(link, volume, awaited),
+                Held::Votes(..) => Err(Refusal::new(
+                    RefusalKind::Unavailable,
+                    "the manager is overloaded",
+                )
+                .hint("give its machine more cores")),
+                Held::Doubted(key, ref request)
+                    if let Err(refusal) = self.check_undoubted(key, request) =>
+                {
+                    Err(refusal)
+                }
+                Held::Early(key, request) | Held::Doubted(key, request) => {
+                    self.handle_request(link, key, request, now);
+                    self.make_records();
+                    continue;
+                }
+            };
+            self.polls.respond(link, response);
+        }
+    }
+
+    // Outputs.
+
+    /// When to call [`Manager::advance`] if nothing else happens.
+    pub(crate) fn poll_timeout(&self) -> Instant {
+        let next_turn = self.records.needs_turn().then(|| self.liveness.now());
+        [
+            self.polls.next_deadline(),
+            self.planner.plan_at(),
+            next_turn,
+        ]
+        .into_iter()
+        .flatten()
+        .fold(self.tick_at, Instant::min)
+    }
+
+    /// The driver runs each and [hands it back](Self::handle_vote_check). They wait for no commit to the
+    /// database, since they tell nobody anything.
+    pub(crate) fn take_vote_checks(&mut self) -> Vec<VoteCheck> {
+        self.vote_checks.take_due()
+    }
+
+    pub(crate) fn take_outputs(&mut self) -> Outputs {
+        let responses = self.polls.take_responses().into_iter();
+        Outputs {
+            changes: self.registry.take_changes(),
+            responses: Vec::from_iter(responses.map(|(to, it)| (to, self.rights.screen(to, it)))),
+            commands: std::mem::take(&mut self.commands),
+        }
+    }
+
+    /// It changes nothing. Between two turns it shows only what has been committed, and volumes' records that
+    /// their logs have stored as proposals.
+    pub(crate) fn overview(&self) -> Overview {
+        self.health().overview()
+    }
+
+    pub(crate) fn views(&self) -> Views<'_> {
+        Views {
+            registry: &self.registry,
+            liveness: &self.liveness,
+            watchers: &self.watchers,
+            planner: &self.planner,
+            wall_clock: self.wall_clock,
+            database_space: self.database_space,
+            loads: &self.loads,
+        }
+    }
+
+    fn health(&self) -> HealthReport<'_> {
+        HealthReport::new(self.views(), &self.records, &self.suspects)
+    }
+
+    fn revoked(&self) -> Revoked<'_> {
+        Revoked {
+            registry: &self.registry,
+            liveness: &self.liveness,
+            heartbeats: &self.heartbeats,
+        }
+    }
+
+    fn records(&mut self) -> (&mut Records, Parts<'_>) {
+        let Self {
+            registry,
+            liveness,
+            quotas,
+            upkeep,
+            commands,
+            ..
+        } = self;
+        (
+            &mut self.records,
+            Parts {
+                heartbeats: &self.heartbeats,
+                registry,
+                liveness,
+                quotas,
+                upkeep,
+                commands,
+            },
+        )
+    }
+
+    // Work that no request asks for.
+
+    fn tick(&mut self) {
+        let now = self.liveness.now();
+        self.tick_at = now + TICK;
+        self.liveness.notice_silence(&self.registry);
+        self.liveness.review_blank_disks(&mut self.registry);
+        maintenance::expire(&mut self.registry, self.wall_clock.as_secs());
+        self.notice_absent_nodes();
+        self.review_doubts();
+        self.records.check_more(&self.registry);
+        self.loads.advance(now);
+        for server in self.liveness.servers() {
+            self.quotas.release(&self.registry, &self.liveness, server);
+        }
+        self.records.unpark();
+        self.upkeep.review_more(&self.registry, &self.liveness);
+        if self.save_at <= now {
+            self.save_at = now + SAVE_INTERVAL;
+            self.registry.save_standings();
+        }
+    }
+
+    /// Takes each volume as far as it can go without an answer from the steward.
+    fn make_records(&mut self) {
+        // A petition may call for a review, and a review for a record.
+        for _ in 0..2 {
+            (self.quotas).review(&mut self.registry, self.liveness.now());
+            self.upkeep.review(
+                &mut self.registry,
+                &self.liveness,
+                &self.watchers,
+                &self.quotas,
+                &mut self.commands,
+            );
+            self.dispatch_events();
+            let (records, mut parts) = self.records();
+            records.advance(&mut parts);
+        }
+
+        for (sender, volume) in self.records.take_answered() {
+            match sender {
+                Sender::Link(link) => self.polls.expedite(link, self.liveness.now()),
+                Sender::Steward(id) => self.commands.push(StewardCommand::Verdict(
+                    id,
+                    self.registry.credentials(volume),
+                )),
+            }
+        }
+    }
+
+    fn plan(&mut self) {
+        self.dispatch_events();
+        self.planner.plan(
+            &mut self.registry,
+            &self.liveness,
+            &mut self.quotas,
+            &mut self.upkeep,
+        );
+        self.dispatch_events();
+    }
+
+    fn notice_absent_nodes(&mut self) {
+        // A recovering manager accepts no watches, so it misses nobody.
+        let is_listening = self.registry.is_current() && !self.liveness.is_in_grace_period();
+        let now = self.liveness.now();
+        // A manager that often pauses must still come to miss a gateway.
+        if is_listening || !self.registry.is_current() {
+            self.watchers.set_listening(is_listening, now);
+        }
+        let ephemeral = self
+            .registry
+            .nodes
+            .iter()
+            .filter(|(_, node)| node.role == Role::Ephemeral);
+        let absent =
+            ephemeral.filter(|(name, _)| self.watchers.review_absence(name, is_listening, now));
+
+        for name in absent.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
+            self.registry.remove_node(&name);
+        }
+        self.dispatch_events();
+    }
+}

@@ -1,0 +1,174 @@
+//! Passes a server's report through the parts that go by it, and gathers their commands for the response.
+
+use stonework_control::message::{Reply, Response};
+use stonework_control::{HeartbeatReport, Refusal, RefusalKind};
+use stonework_map::{PublicKey, ServerId};
+
+use super::{Held, Manager};
+use crate::heartbeats::{self};
+use crate::long_polls::Link;
+use crate::registry::{Capacity, Principal};
+
+/// No disk has more slots or bytes than this, and sums of such claims cannot overflow.
+const MAX_SLOTS: u64 = 1 << 36;
+const MAX_ROW_BYTES: u64 = 1 << 48;
+
+impl Manager {
+    pub(super) fn takes_changes(&self, link: Link, key: &PublicKey) -> bool {
+        let principal = self.registry.principal(key);
+        matches!(principal, Some(&Principal::Server(it)) if self.liveness[it].takes_changes(link))
+    }
+
+    /// Holds the report, unless it is refused.
+    pub(super) fn handle_report(
+        &mut self,
+        link: Link,
+        server: ServerId,
+        report: HeartbeatReport,
+    ) -> Result<(), Refusal> {
+        let now = self.liveness.now();
+        heartbeats::check_address(&report.address)?;
+        let responded_at = self.heartbeats.responded_at(server, link);
+        let has_come_up = !self.liveness[server].is_up();
+        let was_admitted = self.liveness[server].is_admitted();
+        self.handle_stored_facts(server, &report)?;
+
+        let before = self.registry.servers[&server].last_seat(server);
+        let admission = self.registry.admit(server, &report.member);
+        let entry = &self.registry.servers[&server];
+        let has_restarted = before.start.0 > 0 && entry.standing.has_restarted_since(before);
+        if has_restarted && entry.standing.has_forgotten(before) {
+            tracing::warn!(
+                server = entry.name,
+                "a server is back with an empty or different disk"
+            );
+            self.liveness
+                .note_disk_change(&mut self.registry, server, &report.member);
+        }
+        let entry = &self.registry.servers[&server];
+        if has_come_up {
+            tracing::info!(
+                server = entry.name,
+                address = report.address,
+                "a server is up"
+            );
+        }
+        self.suspects.handle_accusations(
+            &self.registry,
+            &self.liveness,
+            entry.key,
+            &report.accusations,
+        );
+        if has_restarted || has_come_up && self.liveness[server].has_reported() {
+            self.liveness.note_return(server);
+            self.registry.note_absence(server);
+            for volume in self.registry.volumes_on(server) {
+                self.liveness.require(self.registry.volume(volume));
+            }
+        }
+        if report.scrub.finished {
+            self.registry
+                .note_scrubbed(server, report.scrub.number, report.scrub.damaged);
+        }
+        let was_awaited = self.recovery.awaits(&self.registry, server);
+        let is_enrolled = (report.enrolment.as_ref())
+            .is_some_and(|it| *it.claim() == self.registry.enrolment(server));
+        self.recovery
+            .handle_report(server, responded_at.is_none(), &report.shown);
+        self.liveness
+            .handle_report(&self.registry, server, link, report, responded_at);
+
+        if self.liveness[server].ahead_in.is_empty() {
+            self.registry.note_agreement(server);
+        }
+        if was_awaited && !self.recovery.awaits(&self.registry, server) {
+            let server = self.registry.server_name(server);
+            tracing::info!(server, "a server has shown all its records");
+            self.review_doubts();
+        }
+        if self.recovery.awaits(&self.registry, server) || self.liveness[server].is_newly_ahead() {
+            self.heartbeats.note_new_commands(server);
+        }
+        let admission =
+            admission.filter(|_| !self.liveness.awaits_former_disk(&self.registry, server));
+        let until =
+            self.heartbeats
+                .handle_report(&self.registry, &self.liveness, server, link, admission);
+        self.polls.hold(link, until, Held::Heartbeat(server));
+        if !is_enrolled {
+            self.heartbeats.queue_enrolment(server);
+        }
+
+        if self.quotas.release(&self.registry, &self.liveness, server) {
+            self.records.unpark();
+        }
+        if self.liveness[server].is_admitted() && !was_admitted {
+            self.upkeep.attend_to(self.registry.volumes_on(server));
+            self.upkeep.review_soon();
+        }
+        if has_come_up
+            || self
+                .registry
+                .groups_of(server)
+                .any(|it| it.former.is_some())
+        {
+            self.planner.plan_soon(now);
+        }
+        if has_come_up
+            && self.liveness.is_in_grace_period()
+            && !self.liveness.expects_servers(&self.registry)
+        {
+            self.release_early_requests();
+        }
+        Ok(())
+    }
+
+    /// Stores a new address or capacity, and refuses a server whose address or run changes too often.
+    fn handle_stored_facts(
+        &mut self,
+        server: ServerId,
+        report: &HeartbeatReport,
+    ) -> Result<(), Refusal> {
+        let entry = &self.registry.servers[&server];
+        let capacity = Capacity {
+            slots: report.usage.slots.min(MAX_SLOTS),
+            row_bytes: report.usage.row_bytes.min(MAX_ROW_BYTES),
+        };
+        // A store that shares its file system has another capacity in each report.
+        let differs = |old: u64, new: u64| old.abs_diff(new) > old / 128;
+        let has_new_capacity = differs(entry.capacity.slots, capacity.slots)
+            || differs(entry.capacity.row_bytes, capacity.row_bytes);
+        let has_new_address = entry.address.as_ref() != Some(&report.address);
+        let has_moved = has_new_address && entry.address.is_some();
+
+        let mut standing = entry.standing;
+        standing.handle_report(server, &report.member, self.registry.meta.term);
+        let is_urgent = has_new_address || standing.has_restarted_since(entry.last_seat(server));
+        if (is_urgent || has_new_capacity) && self.liveness.allow_change(server, has_moved) {
+            self.registry.set_capacity(server, capacity);
+            if has_new_address {
+                self.registry.set_address(server, &report.address);
+                self.planner.plan_soon(self.liveness.now());
+            }
+        } else if is_urgent {
+            let message = "this server restarts or changes its address too often";
+            return Err(Refusal::new(RefusalKind::Unavailable, message)
+                .hint("run one process for each key"));
+        }
+        Ok(())
+    }
+
+    pub(super) fn respond_to_report(&mut self, server: ServerId, link: Link) -> Response {
+        if self.liveness.get(server).and_then(|server| server.link()) != Some(link) {
+            let message = "this server was removed, or has reported on another connection";
+            return Err(Refusal::new(RefusalKind::Unavailable, message));
+        }
+        let mut commands =
+            self.heartbeats
+                .take_commands(&self.registry, server, self.liveness.now());
+        self.recovery
+            .ask(&self.registry, &self.liveness, &mut commands);
+        commands.takes_changes = self.liveness[server].takes_changes(link);
+        Ok(Reply::ManagerCommands(commands))
+    }
+}

@@ -1,0 +1,949 @@
+//! How the servers' space is promised to volumes.
+//!
+//! A server refuses only what would pass a volume's quota, so the quotas on one server must fit its
+//! disk. Volumes are thin, so a quota starts at nothing and is raised as its holder asks. What a holder
+//! *needs* for new blocks is granted while there is any room. What it *wishes* for, to make cleaning
+//! cheap, is granted only up to a fair share of the spare space.
+//!
+//! A holder counts on its quota for the writes that it has acknowledged since its last commit. So a
+//! quota falls only in a record that ends a log, when there are none. To win space back from a live
+//! holder, the manager has it clean its garbage away, and then leave its log. The steward cleans an idle volume.
+//!
+//! **Invariant.** No quota is raised beyond what each member has left after the signed records, the
+//! proposed ones, and the lowered ones that the member has yet to act on. Only an
+//! [undersized](crate::small_disks) member is left out.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stonework_map::{BLOCK_BYTES, MAX_PART_ROWS, Mode, ServerId, Share, Volume, VolumeId};
+use stonework_mutant::mutant;
+use stonework_volume::{
+    cleanable_parts, committed_parts, excess_garbage_parts, live_parts, quota_beside_pins,
+    rollback_quota_parts, working_quota_parts,
+};
+
+use crate::liveness::{Liveness, MAX_SILENCE};
+use crate::registry::{Intent, Registry, log_members, members, sources};
+use crate::small_disks::is_undersized;
+
+/// So many parts of a disk are not promised to holders, within these shares. Only the steward may borrow them.
+const CLOSERS_PARTS: u64 = 384;
+const MIN_PROMISED_PERCENT: u64 = 97;
+const MAX_PROMISED_PERCENT: u64 = 99;
+
+/// The holders on one server are given room for at least this many bytes of writes between them, ahead
+/// of their need, so that their guests do not notice a manager's restart.
+const MIN_AHEAD_BYTES: u64 = 512 << 20;
+
+/// A large disk gives this fraction of itself instead, but no holder gets more than these bytes.
+const AHEAD_FRACTION: u64 = 256;
+const MAX_AHEAD_BYTES: u64 = 8 << 30;
+
+/// No holder gets less, or the first writes of a whole fleet would wait for the manager, one after another.
+const FIRST_WRITES_BYTES: u64 = 2 << 20;
+
+/// How often idle volumes are searched for garbage, and those that could give nothing are forgiven.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(60);
+
+/// How long a holder may clean without gaining anything.
+const CLEANING_PATIENCE: Duration = Duration::from_secs(10);
+
+/// How long others wait for a volume that gains nothing. That is time enough to depose its holder.
+const RECLAIMING_PATIENCE: Duration = Duration::from_secs(120);
+
+/// So many volumes of one server give space back at a time, beside those that have taken this long.
+const ROUNDS_PER_SERVER: usize = 8;
+const SLOW_ROUND: Duration = Duration::from_secs(3);
+
+const MIN_ROW_BYTES: u64 = 512 << 10;
+
+const QUIET_TIME: Duration = Duration::from_secs(5);
+
+/// A server with less room than this refuses a large write.
+const FULL_MARGIN_PARTS: u64 = 16;
+
+/// What one share of a volume needs at each member of its group.
+pub(crate) struct Needs {
+    /// For the data that it has.
+    pub(crate) present_parts: u64,
+    /// If the volume were written in full.
+    pub(crate) full_parts: u64,
+}
+
+impl Needs {
+    pub(crate) fn of(volume: &Volume, share: &Share) -> Self {
+        // The data lies where the quota is, which on unequal disks is not evenly.
+        let all_parts = quota_parts(volume);
+        let needed_parts = need(volume, live_parts(volume)).min(all_parts);
+        let present_parts = u128::from(share.quota_parts) * u128::from(needed_parts);
+        Self {
+            present_parts: present_parts.div_ceil(all_parts.max(1).into()) as u64,
+            full_parts: full_need(volume).div_ceil(volume.shares.len() as u64),
+        }
+    }
+}
+
+/// The quota at which a holder with so many parts of live data can overwrite for ever, even after a rollback.
+fn need(volume: &Volume, live_parts: u64) -> u64 {
+    working_quota_parts(volume, live_parts * part_blocks(volume)).max(rollback_quota_parts(volume))
+}
+
+/// The same once every block has been written anew.
+fn full_need(volume: &Volume) -> u64 {
+    quota_beside_pins(volume, volume.blocks(), volume.blocks())
+}
+
+/// The parts of the last commit and of the pins.
+fn held_parts(volume: &Volume) -> u64 {
+    committed_parts(volume) + volume.retained_parts()
+}
+
+/// The least quota for the last commit. Garbage takes the place of the room that is meant for it, but not
+/// that of the reserves.
+fn settled_quota_parts(volume: &Volume) -> u64 {
+    need(volume, live_parts(volume)) + excess_garbage_parts(volume)
+}
+
+fn part_blocks(volume: &Volume) -> u64 {
+    (MAX_PART_ROWS * volume.code.data()) as u64
+}
+
+fn parts_for(volume: &Volume, bytes: u64) -> u64 {
+    bytes.div_ceil(part_blocks(volume) * BLOCK_BYTES as u64)
+}
+
+fn size_parts(volume: &Volume) -> u64 {
+    parts_for(volume, volume.size_bytes)
+}
+
+/// The most that the volume's user may ask for. No correct holder asks for more, and a liar must not take
+/// what it could not fill. The steward has no limit, since a liar may have filled all this with litter.
+pub(crate) fn limit_parts(registry: &Registry, volume: &Volume) -> u64 {
+    match volume.is_used_by(&registry.meta.manager) {
+        true => u64::MAX / 2,
+        false => 2 * full_need(volume),
+    }
+}
+
+pub(crate) fn quota_parts(volume: &Volume) -> u64 {
+    volume.shares.iter().map(|share| share.quota_parts).sum()
+}
+
+/// Some of one server's space.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Space {
+    parts: u64,
+    log_bytes: u64,
+}
+
+/// Space that the registry's records do not promise, and that is not free all the same.
+struct Hold {
+    volume: VolumeId,
+    revision: u64,
+    space: Space,
+    /// `None` while the record that takes the space is a proposal. Otherwise a record has given the space
+    /// up, and this is how long the server gets to say that it has acted on that.
+    until: Option<Instant>,
+}
+
+/// One round of winning a volume's spare space back.
+struct Shrinking {
+    /// The fewest parts that its commits have had in this round, and since when.
+    fewest: Option<(u64, Instant)>,
+    began_at: Option<Instant>,
+    is_slow: bool,
+    is_overdue: bool,
+    has_had_steward: bool,
+    /// Whether a shared log has been open in this round, so that its closer knows of the demand.
+    has_been_shared: bool,
+    /// The sum of its quotas when the round began.
+    quota_parts: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Quotas {
+    holds: BTreeMap<ServerId, Vec<Hold>>,
+    /// The servers at which each volume's proposals have holds.
+    proposed_on: BTreeMap<VolumeId, BTreeSet<ServerId>>,
+    /// What each holder has been granted of its need since its last commit.
+    needs: BTreeMap<VolumeId, u64>,
+    /// The volumes whose spare space is wanted back.
+    shrinking: BTreeMap<VolumeId, Shrinking>,
+    /// The spare parts that each of these volumes has lately failed to give back.
+    unyielding: BTreeMap<VolumeId, u64>,
+    sweep_at: Option<Instant>,
+    /// The servers that may have been promised more than they now have, and on which there is space to win.
+    shrunken: BTreeSet<ServerId>,
+    /// The holders that have had to give up their room ahead, and when any volume last had to shrink.
+    stripped: BTreeSet<VolumeId>,
+    pressed_at: Option<Instant>,
+    /// The most that each volume has needed or stored since its quotas last fell.
+    peaks: BTreeMap<VolumeId, u64>,
+    /// The volumes that need less than half of that, each with the time of its last commit.
+    surplus_since: BTreeMap<VolumeId, Instant>,
+    /// The servers on which a wish lacks a quarter of its fair share, and when they are next looked at.
+    contested: BTreeSet<ServerId>,
+    contest_at: Option<Instant>,
+    is_spare_space_withheld: bool,
+}
+
+/// What a quota is raised for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    Wish,
+    Need,
+    Close,
+}
+
+/// Whether quotas must fit the server. One that is given up may be gone, and must not hold up the others.
+/// No wish overfills a server that still has room for the data.
+fn is_binding(registry: &Registry, server: ServerId, purpose: Purpose) -> bool {
+    let may_overflow = || {
+        purpose != Purpose::Wish || needed_parts(registry, server) >= usable_parts(registry, server)
+    };
+    registry.servers[&server].intent != Intent::Abandon
+        && !(is_undersized(registry, server) && may_overflow())
+}
+
+/// The space is held by others, who are about to give it back.
+pub(crate) struct Reclaiming;
+
+impl Quotas {
+    /// A proposal that the last manager has left may yet be signed, so its space stays set aside.
+    pub(crate) fn new(registry: &Registry) -> Self {
+        let mut quotas = Self::default();
+        for entry in registry.volumes.values() {
+            quotas.hold(entry.proposed_space.clone(), &entry.record, None);
+        }
+        quotas
+    }
+
+    /// The parts that the server can still promise to holders.
+    pub(crate) fn free_parts(&self, registry: &Registry, server: ServerId) -> u64 {
+        usable_parts(registry, server).saturating_sub(self.promised_parts(registry, server))
+    }
+
+    /// The bytes that the server can still promise to logs.
+    pub(crate) fn free_log_bytes(&self, registry: &Registry, server: ServerId) -> u64 {
+        let held_bytes: u64 = self.held(server).map(|it| it.log_bytes).sum();
+        usable_log_bytes(registry, server)
+            .saturating_sub(registry.logs_on(server).quota_bytes + held_bytes)
+    }
+
+    fn promised_parts(&self, registry: &Registry, server: ServerId) -> u64 {
+        let quotas = (registry.groups_of(server)).map(|it| registry.volumes_in(it.id).quota_parts);
+        quotas.chain(self.held(server).map(|it| it.parts)).sum()
+    }
+
+    fn held(&self, server: ServerId) -> impl Iterator<Item = Space> {
+        self.holds
+            .get(&server)
+            .into_iter()
+            .flatten()
+            .map(|it| it.space)
+    }
+
+    /// Raises the quotas in a volume's `next` record. It fails if none of the need can be met until others
+    /// have given space back. What is free is taken at once, or their wishes would take it again.
+    pub(crate) fn grant(
+        &mut self,
+        registry: &Registry,
+        next: &mut Volume,
+        needed_parts: u64,
+        wished_parts: u64,
+    ) -> Result<(), Reclaiming> {
+        let limit_parts = limit_parts(registry, next);
+        let needed_parts = needed_parts.min(limit_parts);
+        let mut granted = next.clone();
+        let is_sharing = next.log.sharing.is_some();
+        if next.log.is_fenced {
+            // A closer cannot tell how much litter takes its room, so its wish may be its need. Sharers
+            // leave no litter, and what their closer asks for is mostly room for new blocks.
+            let borrowed_parts = match is_sharing {
+                true if committed_parts(next) == 0 => 0,
+                true => needed_parts.min(settled_quota_parts(next) + 2),
+                false => wished_parts.min(limit_parts).max(needed_parts),
+            };
+            // Any host can pose as a closer, and even a correct one would go on holding what it got.
+            let purpose = match next.is_used_by(&registry.meta.manager) {
+                true => Purpose::Close,
+                false => Purpose::Need,
+            };
+            self.raise(registry, &mut granted, borrowed_parts, purpose);
+        }
+        let short = self.raise(registry, &mut granted, needed_parts, Purpose::Need);
+        // No sharer can read while a close waits, or a holder that is to share. That holder would be
+        // deposed meanwhile, and its writes would fail.
+        if self.reclaim(registry, &short, Some(next.id))
+            && granted.shares == next.shares
+            && !is_sharing
+            && registry.mode(next.id) == Mode::Sole
+        {
+            return Err(Reclaiming);
+        }
+        self.needs
+            .insert(next.id, needed_parts.min(quota_parts(&granted)));
+
+        let least_parts = needed_parts.max(need(next, live_parts(next)));
+        let wished_parts = wished_parts
+            .min(limit_parts)
+            .max(least_parts + ahead_parts(registry, next));
+        self.grant_wish(registry, &mut granted, needed_parts, wished_parts);
+        *next = granted;
+        Ok(())
+    }
+
+    /// Raises the quotas to what the volume's data needs, as far as there is room.
+    pub(crate) fn restore_reserves(&self, registry: &Registry, next: &mut Volume) {
+        if registry.is_current() {
+            self.raise(registry, next, self.least_parts(next), Purpose::Need);
+        }
+    }
+
+    /// Restores the room ahead in a commit's record, once data has taken some of it.
+    pub(crate) fn top_up(&mut self, registry: &Registry, next: &mut Volume) {
+        let (least_parts, ahead_parts) =
+            (need(next, live_parts(next)), ahead_parts(registry, next));
+        if quota_parts(next) < least_parts + ahead_parts / 16 * 15
+            && !next.is_used_by(&registry.meta.manager)
+            && !self.surplus_since.contains_key(&next.id)
+        {
+            self.grant_wish(registry, next, 0, least_parts + ahead_parts);
+        }
+    }
+
+    /// Whether the holder should commit to get its room ahead back. Otherwise another tenant's passing need
+    /// would leave a quiet guest unable to write at all while no manager runs.
+    pub(crate) fn is_owed_room(&self, volume: VolumeId, now: Instant) -> bool {
+        self.stripped.contains(&volume) && self.pressed_at.is_some_and(|at| at + QUIET_TIME <= now)
+    }
+
+    /// Gives that room in a commit's record.
+    pub(crate) fn give_owed_room(&mut self, registry: &Registry, next: &mut Volume, now: Instant) {
+        if self.is_owed_room(next.id, now) && next.user.is_some() && registry.is_current() {
+            self.stripped.remove(&next.id);
+            self.top_up(registry, next);
+        }
+    }
+
+    fn grant_wish(
+        &mut self,
+        registry: &Registry,
+        next: &mut Volume,
+        needed_parts: u64,
+        wished_parts: u64,
+    ) {
+        if !self.is_spare_space_withheld && !self.shrinking.contains_key(&next.id) {
+            let due_parts = wished_parts.min(fair_parts(registry, next, needed_parts));
+            let short = self.raise(registry, next, due_parts, Purpose::Wish);
+            let share_parts = due_parts.saturating_sub(need(next, live_parts(next)));
+            if quota_parts(next) + share_parts / 4 < due_parts {
+                self.contested.extend(short);
+            }
+        }
+    }
+
+    /// What was fair on empty disks is not once they have filled, and a volume without its share of the
+    /// spare space copies twice as much. So the holders that have more than theirs give it back.
+    fn settle_contests(&mut self, registry: &Registry) {
+        let has_too_much = |quotas: &Self, volume: &Volume| {
+            let share_parts =
+                fair_parts(registry, volume, 0).saturating_sub(need(volume, live_parts(volume)));
+            let trifle_parts = (quota_parts(volume) / 64)
+                .max(share_parts / 8)
+                .max(FULL_MARGIN_PARTS);
+            volume.user.is_some() && quotas.yield_parts(volume) > share_parts + trifle_parts
+        };
+        for server in std::mem::take(&mut self.contested) {
+            if registry.servers.contains_key(&server) {
+                self.press(registry, server, has_too_much);
+            }
+        }
+    }
+
+    /// Raises the lowest quotas towards this sum. If it is not reached, returns the servers that are full.
+    fn raise(
+        &self,
+        registry: &Registry,
+        next: &mut Volume,
+        target_parts: u64,
+        purpose: Purpose,
+    ) -> Vec<ServerId> {
+        let mut left = BTreeMap::new();
+        let raised = excess(registry, next, registry.volume(next.id));
+        for server in next
+            .shares
+            .iter()
+            .flat_map(|it| sources(registry.group(it.group)))
+        {
+            let limit_parts = match purpose {
+                _ if !is_binding(registry, server, purpose) => u64::MAX,
+                Purpose::Close => registry.servers[&server].capacity.slots,
+                _ => usable_parts(registry, server),
+            };
+            let taken_parts = self.promised_parts(registry, server)
+                + raised.get(&server).map_or(0, |it| it.parts);
+            left.insert(server, limit_parts.saturating_sub(taken_parts));
+        }
+
+        while let missing_parts @ 1.. = target_parts.saturating_sub(quota_parts(next)) {
+            let shares = next.shares.len() as u64;
+            let room = |share: &Share| {
+                members(registry.group(share.group))
+                    .map(|it| left[&it])
+                    .min()
+                    .unwrap_or(0)
+            };
+            let open = next.shares.iter_mut().filter(|share| room(share) > 0);
+            let Some(share) = open.min_by_key(|share| share.quota_parts) else {
+                left.retain(|_, parts| *parts == 0);
+                return left.into_keys().collect();
+            };
+
+            // Groups share their servers, so the first must not take all the room.
+            let step_parts = missing_parts.min(room(share)).div_ceil(shares);
+            share.quota_parts += step_parts;
+            for server in members(registry.group(share.group)) {
+                left.entry(server).and_modify(|parts| *parts -= step_parts);
+            }
+        }
+        Vec::new()
+    }
+
+    /// Asks for the spare space of the holders on these servers. Returns whether any is on its way.
+    pub(crate) fn reclaim(
+        &mut self,
+        registry: &Registry,
+        servers: &[ServerId],
+        except: Option<VolumeId>,
+    ) -> bool {
+        // A holder is not disturbed for a trifle.
+        let can_give = |quotas: &Self, volume: &Volume| {
+            Some(volume.id) != except
+                && (quotas.yield_parts(volume) > quota_parts(volume) / 32
+                    || volume.is_overcounted())
+        };
+        for &server in servers {
+            self.press(registry, server, can_give);
+        }
+
+        let mut holds = servers.iter().filter_map(|it| self.holds.get(it)).flatten();
+        let volumes = servers.iter().flat_map(|&it| volumes_on(registry, it));
+        let others = volumes.filter(|&id| Some(id) != except);
+        let mut rounds = others.filter_map(|id| self.shrinking.get(&id));
+        holds.any(|hold| hold.until.is_some() && hold.space.parts > 0)
+            || rounds.any(|it| !it.is_overdue)
+    }
+
+    /// Begins rounds for some of the server's volumes that `can_give`.
+    ///
+    /// Each round costs commits and pauses a guest, and a server has hundreds of volumes. So only a few are
+    /// asked at a time, the richest first, for as long as somebody calls for space. Liars must not keep
+    /// those places, so a slow round gives its place up, and a holder that has been asked goes last.
+    fn press(
+        &mut self,
+        registry: &Registry,
+        server: ServerId,
+        can_give: impl Fn(&Self, &Volume) -> bool,
+    ) {
+        let (pressed, others): (BTreeSet<_>, BTreeSet<_>) =
+            volumes_on(registry, server).partition(|id| self.shrinking.contains_key(id));
+        let has_place =
+            |id: &&VolumeId| !self.shrinking[id].is_slow || mutant!(slow_rounds_keep_places);
+        let places = ROUNDS_PER_SERVER.saturating_sub(pressed.iter().filter(has_place).count());
+        mutant!(presses_all_volumes => let places = usize::MAX);
+        if places == 0 {
+            return;
+        }
+
+        let others = others.into_iter().map(|id| registry.volume(id));
+        let mut able = Vec::from_iter(others.filter(|it| can_give(self, it)));
+        able.sort_by_cached_key(|it| {
+            (
+                self.stripped.contains(&it.id),
+                Reverse(self.yield_parts(it)),
+            )
+        });
+        for volume in able.into_iter().take(places) {
+            self.begin_round(volume);
+        }
+    }
+
+    fn begin_round(&mut self, volume: &Volume) {
+        self.shrinking.entry(volume.id).or_insert(Shrinking {
+            fewest: None,
+            began_at: None,
+            is_slow: false,
+            is_overdue: false,
+            has_had_steward: false,
+            has_been_shared: false,
+            quota_parts: quota_parts(volume),
+        });
+    }
+
+    /// Whether the volume's spare space is wanted back.
+    pub(crate) fn is_pressed(&self, volume: VolumeId) -> bool {
+        self.shrinking.contains_key(&volume)
+    }
+
+    /// All such volumes.
+    pub(crate) fn pressed(&self) -> impl Iterator<Item = VolumeId> {
+        self.shrinking.keys().copied()
+    }
+
+    /// What the volume may be able to give back.
+    fn spare_parts(&self, volume: &Volume) -> u64 {
+        let kept_parts = self
+            .least_parts(volume)
+            .saturating_sub(cleanable_parts(volume));
+        quota_parts(volume).saturating_sub(kept_parts.max(self.asked_parts(volume)))
+    }
+
+    /// The same, less what it has lately failed to give.
+    fn yield_parts(&self, volume: &Volume) -> u64 {
+        let kept_parts = self.unyielding.get(&volume.id).unwrap_or(&0);
+        self.spare_parts(volume).saturating_sub(*kept_parts)
+    }
+
+    /// Says which of the volumes that are to shrink must be cleaned first.
+    pub(crate) fn review(&mut self, registry: &mut Registry, now: Instant) {
+        if *self.sweep_at.get_or_insert(now + SWEEP_INTERVAL) <= now {
+            self.sweep_at = None;
+            self.sweep(registry);
+        }
+        self.relieve_shrunken(registry);
+        if *self.contest_at.get_or_insert(now + QUIET_TIME) <= now {
+            self.contest_at = None;
+            self.settle_contests(registry);
+        }
+
+        if !self.shrinking.is_empty() {
+            self.pressed_at = Some(now);
+            self.stripped.extend(self.shrinking.keys());
+        }
+        (self.stripped).retain(|&id| registry.volume(id).user.is_some());
+
+        let mut cleanings = BTreeSet::new();
+        for (&id, round) in &mut self.shrinking {
+            let volume = registry.volume(id);
+            let parts = committed_parts(volume);
+            let earlier = round.fewest.filter(|&(fewest, _)| fewest <= parts);
+            let (_, since) = *round.fewest.insert(earlier.unwrap_or((parts, now)));
+            round.is_slow = *round.began_at.get_or_insert(now) + SLOW_ROUND <= now;
+            round.is_overdue = since + RECLAIMING_PATIENCE <= now;
+
+            let is_stewards = volume.is_used_by(&registry.meta.manager) && !volume.log.is_fenced;
+            round.has_had_steward |= is_stewards;
+            round.has_been_shared |= volume.is_shared();
+            let is_gaining = !round.has_had_steward && now < since + CLEANING_PATIENCE;
+            if is_stewards
+                || volume.log.sharing.is_some()
+                || is_gaining && cleanable_parts(volume) > 0
+            {
+                cleanings.insert(id);
+            }
+        }
+        registry.want_cleanings(cleanings);
+    }
+
+    /// Servers allocate what they promise, so an idle volume gives much garbage back unasked. So does
+    /// every volume on a server whose capacity has been lowered below its promises.
+    fn sweep(&mut self, registry: &Registry) {
+        self.unyielding.clear();
+        self.shrunken.extend(registry.servers.keys());
+
+        for &id in registry.kept_volumes() {
+            let volume = registry.volume(id);
+            if volume.is_idle() && cleanable_parts(volume) > quota_parts(volume) / 4 {
+                self.begin_round(volume);
+            }
+        }
+    }
+
+    fn relieve_shrunken(&mut self, registry: &Registry) {
+        for id in std::mem::take(&mut self.shrunken) {
+            let slots = registry.servers.get(&id).map(|it| it.capacity.slots);
+            if slots.is_some_and(|slots| self.promised_parts(registry, id) > slots)
+                && is_binding(registry, id, Purpose::Wish)
+                && self.reclaim(registry, &[id], None)
+            {
+                self.shrunken.insert(id);
+            }
+        }
+    }
+
+    /// While a rebuild waits for the space that is being reclaimed, no wish may take it.
+    pub(crate) fn withhold_spare_space(&mut self, is_withheld: bool) {
+        self.is_spare_space_withheld = is_withheld;
+    }
+
+    /// Whether the volume should leave its log, so that its quotas can fall. That pauses the guest, so a
+    /// surplus that nobody needs waits until the volume has been quiet for a while.
+    pub(crate) fn is_shrinking(
+        &self,
+        registry: &Registry,
+        liveness: &Liveness,
+        volume: &Volume,
+    ) -> bool {
+        let has_waited = |since: &Instant| *since + QUIET_TIME <= liveness.now();
+        self.shrinking.contains_key(&volume.id)
+            && (volume.is_shared() || !registry.is_cleaning_wanted(volume.id))
+            || self.surplus_since.get(&volume.id).is_some_and(has_waited)
+                && stored_parts(registry, liveness, volume) <= held_parts(volume)
+    }
+
+    /// The sum below which the volume's quotas never fall, so that overwrites and the cleaner go on.
+    fn least_parts(&self, volume: &Volume) -> u64 {
+        if volume.is_idle() && held_parts(volume) == 0 {
+            return 0;
+        }
+        settled_quota_parts(volume).max(self.asked_parts(volume))
+    }
+
+    fn asked_parts(&self, volume: &Volume) -> u64 {
+        let asked_parts = self.needs.get(&volume.id).filter(|_| !volume.is_idle());
+        asked_parts.copied().unwrap_or(0)
+    }
+
+    /// Takes a commit's record, before it is proposed. Servers allocate what they promise, so a volume
+    /// whose guest has trimmed half its data is to give the space back unasked.
+    pub(crate) fn handle_commit(
+        &mut self,
+        registry: &Registry,
+        liveness: &Liveness,
+        next: &Volume,
+    ) {
+        self.needs.remove(&next.id);
+        let least_parts = need(next, live_parts(next));
+        let peak_parts = self.peaks.entry(next.id).or_default();
+        *peak_parts = least_parts
+            .max(stored_parts(registry, liveness, next).min(size_parts(next)))
+            .max(*peak_parts);
+        match least_parts <= *peak_parts / 2 {
+            true => self.surplus_since.insert(next.id, liveness.now()),
+            false => self.surplus_since.remove(&next.id),
+        };
+    }
+
+    /// Takes the spare space out of a record that begins a new log, if the volume is idle or its space is
+    /// wanted back. A shared log keeps the parts that it counts on.
+    pub(crate) fn lower(&mut self, registry: &Registry, next: &mut Volume, counted_on_parts: u64) {
+        assert_eq!(
+            next.log.id.0, next.revision,
+            "acknowledged writes may count on the quota"
+        );
+        let has_surplus = self.surplus_since.remove(&next.id).is_some();
+        let is_over = |it: &Shrinking| match next.is_shared() {
+            true if !it.has_been_shared => false,
+            // Only its closes clean a shared volume.
+            true => {
+                cleanable_parts(next) == 0
+                    || cleanable_parts(next) >= cleanable_parts(registry.volume(next.id))
+            }
+            false => it.has_had_steward || !registry.is_cleaning_wanted(next.id),
+        };
+        let ends_round = self.shrinking.get(&next.id).is_some_and(is_over);
+        let is_wanted = ends_round || has_surplus || next.is_idle();
+        if !is_wanted {
+            return;
+        }
+
+        self.peaks.remove(&next.id);
+        let ahead_parts = match ends_round || next.is_idle() {
+            true => 0,
+            false => ahead_parts(registry, next) / 4,
+        };
+        let kept_parts = (self.least_parts(next) + ahead_parts)
+            .max(counted_on_parts.min(limit_parts(registry, registry.volume(next.id))));
+        let excess_parts = quota_parts(next).saturating_sub(kept_parts);
+        cut(next, excess_parts);
+
+        // Nobody waits again for a volume that has nothing more to give, or gives nothing.
+        if ends_round
+            && let Some(round) = self.shrinking.remove(&next.id)
+            && (cleanable_parts(next) == 0 || quota_parts(next) >= round.quota_parts)
+        {
+            self.unyielding.insert(next.id, self.spare_parts(next));
+        }
+    }
+
+    /// Sets aside what a proposal takes beyond the volume's record.
+    pub(crate) fn handle_proposal(&mut self, registry: &mut Registry, next: &Volume) {
+        let spaces = excess(registry, next, registry.volume(next.id));
+        let mut most = registry.volumes[&next.id].proposed_space.clone();
+        for (&server, space) in &spaces {
+            let most = most.entry(server).or_default();
+            most.parts = most.parts.max(space.parts);
+            most.log_bytes = most.log_bytes.max(space.log_bytes);
+        }
+        if !spaces.is_empty() {
+            registry.set_proposed_space(next.id, most);
+        }
+        self.hold(spaces, next, None);
+    }
+
+    /// The registry now has the `new` record, and the servers are yet to give up what only the `old` one
+    /// took.
+    pub(crate) fn handle_record(
+        &mut self,
+        registry: &Registry,
+        old: &Volume,
+        new: &Volume,
+        now: Instant,
+    ) {
+        for server in self.proposed_on.remove(&new.id).unwrap_or_default() {
+            let holds = self.holds.entry(server).or_default();
+            holds.retain(|hold| hold.volume != new.id || hold.until.is_some());
+        }
+        self.hold(excess(registry, old, new), new, Some(now + MAX_SILENCE));
+        if new.is_idle() || new.is_deleted {
+            self.needs.remove(&new.id);
+            self.peaks.remove(&new.id);
+            self.surplus_since.remove(&new.id);
+        }
+        if new.is_deleted {
+            self.shrinking.remove(&new.id);
+        }
+    }
+
+    fn hold(&mut self, spaces: BTreeMap<ServerId, Space>, record: &Volume, until: Option<Instant>) {
+        let (volume, revision) = (record.id, record.revision);
+        for (server, space) in spaces {
+            if until.is_none() {
+                self.proposed_on.entry(volume).or_default().insert(server);
+            }
+            self.holds.entry(server).or_default().push(Hold {
+                volume,
+                revision,
+                space,
+                until,
+            });
+        }
+    }
+
+    /// Frees what the server has given up, by its last report. Returns whether there was any.
+    ///
+    /// A server that is down or says nothing must not stop the others' growth. It hears of the lower
+    /// quota as soon as it is back, and until then can only refuse a part for a moment.
+    pub(crate) fn release(
+        &mut self,
+        registry: &Registry,
+        liveness: &Liveness,
+        server: ServerId,
+    ) -> bool {
+        let Some(holds) = self.holds.get_mut(&server) else {
+            return false;
+        };
+        let is_released = |hold: &Hold| {
+            let status = liveness.get(server).and_then(|it| it.volume(hold.volume));
+            let has_acted = status.is_none_or(|status| {
+                let volume = registry.volume(hold.volume);
+                let quota = |group| {
+                    volume
+                        .share(group)
+                        .filter(|_| !volume.is_deleted)
+                        .map_or(0, |it| it.quota_parts)
+                };
+                status.revision >= hold.revision
+                    && status
+                        .shares
+                        .iter()
+                        .all(|it| it.stored_parts <= quota(it.group))
+            });
+            hold.until
+                .is_some_and(|until| has_acted || until <= liveness.now())
+        };
+        holds.extract_if(.., |hold| is_released(hold)).count() > 0
+    }
+}
+
+/// The volumes in the server's groups, each as often as it has such a group.
+fn volumes_on(registry: &Registry, server: ServerId) -> impl Iterator<Item = VolumeId> {
+    let groups = registry.groups_of(server);
+    groups.flat_map(|it| registry.volumes_in(it.id).live.iter().copied())
+}
+
+/// Takes so many parts out of the quotas, in proportion to what each has unused.
+fn cut(next: &mut Volume, excess_parts: u64) {
+    let unused = |share: &Share| share.quota_parts.saturating_sub(next.held_parts(share));
+    let unused = Vec::from_iter(next.shares.iter().map(unused));
+    let (mut excess_parts, mut unused_parts) = (excess_parts, unused.iter().sum::<u64>());
+    for (share, own_parts) in next.shares.iter_mut().zip(unused).filter(|(_, it)| *it > 0) {
+        let cut = u128::from(excess_parts) * u128::from(own_parts) / u128::from(unused_parts);
+        let cut_parts = (cut as u64).min(own_parts);
+        share.quota_parts -= cut_parts;
+        excess_parts -= cut_parts;
+        unused_parts -= own_parts;
+    }
+}
+
+/// The room that the volume's holder is given beyond its need, if there is plenty.
+fn ahead_parts(registry: &Registry, volume: &Volume) -> u64 {
+    let servers = volume
+        .shares
+        .iter()
+        .flat_map(|it| members(registry.group(it.group)));
+    let at = |server| {
+        let present = registry.volume(volume.id);
+        let is_counted = !present.is_idle() && present.log.seat_of(server).is_some();
+        let holders = registry.logs_on(server).in_use + u64::from(!is_counted);
+        let parts = usable_parts(registry, server) / AHEAD_FRACTION;
+        // The earlier holders keep what they have, so later ones get less than an equal share.
+        parts.max(parts_for(volume, MIN_AHEAD_BYTES)) / (2 * holders - 1)
+    };
+    servers
+        .map(at)
+        .fold(parts_for(volume, MAX_AHEAD_BYTES), u64::min)
+        .max(parts_for(volume, FIRST_WRITES_BYTES))
+}
+
+/// The parts that the volume has, committed or not, by what f+1 members of each group say.
+fn stored_parts(registry: &Registry, liveness: &Liveness, volume: &Volume) -> u64 {
+    let of_share = |share: &Share| {
+        let statuses = members(registry.group(share.group))
+            .filter_map(|it| liveness[it].share(volume.id, share.group));
+        let mut claims = Vec::from_iter(statuses.map(|it| it.stored_parts.min(share.quota_parts)));
+        claims.sort_unstable();
+        claims
+            .into_iter()
+            .nth_back(volume.code.faults())
+            .unwrap_or(0)
+    };
+    volume.shares.iter().map(of_share).sum()
+}
+
+/// Whether a member says that it has no room in the quota for what it must rebuild. Only a lying holder
+/// can cause that, and only a close frees its litter.
+pub(crate) fn is_littered(registry: &Registry, liveness: &Liveness, volume: &Volume) -> bool {
+    volume.shares.iter().any(|share| {
+        let up = members(registry.group(share.group)).filter(|&it| liveness[it].is_up());
+        up.filter_map(|it| liveness[it].share(volume.id, share.group))
+            .any(|it| it.stored_parts.saturating_add(it.lacking_parts) > share.quota_parts)
+    })
+}
+
+/// What a record takes at each server.
+fn footprint(registry: &Registry, volume: &Volume) -> BTreeMap<ServerId, Space> {
+    let mut spaces = BTreeMap::<_, Space>::new();
+    if volume.is_deleted {
+        return spaces;
+    }
+    for share in &volume.shares {
+        for server in sources(registry.group(share.group)) {
+            spaces.entry(server).or_default().parts += share.quota_parts;
+        }
+    }
+    for server in log_members(volume) {
+        spaces.entry(server).or_default().log_bytes = volume.log.quota_bytes;
+    }
+    spaces
+}
+
+/// What one record of a volume takes beyond another, at each server where it takes more.
+fn excess(registry: &Registry, one: &Volume, other: &Volume) -> BTreeMap<ServerId, Space> {
+    let (mut spaces, others) = (footprint(registry, one), footprint(registry, other));
+    spaces.retain(|server, space| {
+        let other = others.get(server).copied().unwrap_or_default();
+        space.parts = space.parts.saturating_sub(other.parts);
+        space.log_bytes = space.log_bytes.saturating_sub(other.log_bytes);
+        *space != Space::default()
+    });
+    spaces
+}
+
+/// The parts of the server that holders may be promised.
+pub(crate) fn usable_parts(registry: &Registry, server: ServerId) -> u64 {
+    let slots = registry.servers[&server].capacity.slots;
+    (slots.saturating_sub(CLOSERS_PARTS)).clamp(
+        slots * MIN_PROMISED_PERCENT / 100,
+        slots * MAX_PROMISED_PERCENT / 100,
+    )
+}
+
+/// The bytes of the server's rows that logs may be promised. Records and catalogs need the rest.
+pub(crate) fn usable_log_bytes(registry: &Registry, server: ServerId) -> u64 {
+    match registry.servers[&server].capacity.row_bytes {
+        // No store has so little. A liar must not shrink the logs that it is in.
+        ..MIN_ROW_BYTES => u64::MAX / 4,
+        row_bytes => row_bytes / 4 * 3,
+    }
+}
+
+/// What the server's volumes need for the data that they have.
+fn needed_parts(registry: &Registry, server: ServerId) -> u64 {
+    let groups = registry.groups_of(server);
+    groups
+        .map(|it| registry.volumes_in(it.id).present_need_parts)
+        .sum()
+}
+
+/// The parts that the volumes' data leaves for new blocks, unless the server's groups write past it.
+pub(crate) fn room_parts(registry: &Registry, server: ServerId) -> Option<u64> {
+    is_binding(registry, server, Purpose::Need)
+        .then(|| usable_parts(registry, server).saturating_sub(needed_parts(registry, server)))
+}
+
+/// Whether the volumes' data leaves less than a fifth of the server.
+pub(crate) fn is_nearly_full(registry: &Registry, server: ServerId) -> bool {
+    needed_parts(registry, server) > usable_parts(registry, server) / 5 * 4
+}
+
+/// Whether the volumes' data leaves the server next to no room for new blocks.
+pub(crate) fn is_full(registry: &Registry, server: ServerId) -> bool {
+    let (needed_parts, usable_parts) = (
+        needed_parts(registry, server),
+        usable_parts(registry, server),
+    );
+    needed_parts > 0 && needed_parts + (usable_parts / 100).max(FULL_MARGIN_PARTS) >= usable_parts
+}
+
+/// Whether the volume needs more room to be written in full, and each of its groups has a full member.
+pub(crate) fn is_out_of_room(registry: &Registry, volume: &Volume) -> bool {
+    let is_closed = |share: &Share| {
+        members(registry.group(share.group))
+            .any(|it| is_binding(registry, it, Purpose::Need) && is_full(registry, it))
+    };
+    quota_parts(volume) < full_need(volume) && volume.shares.iter().all(is_closed)
+}
+
+/// The sum of quotas up to which a volume's wishes are granted: its need, and its share of the spare
+/// space at the tightest member of each group.
+///
+/// Where all volumes would fit if they were written in full, that space is not spare, so none can take
+/// what another will need. Elsewhere half of what the data leaves is shared equally. On disks so full that
+/// cleaning is costly, nearly all is shared in proportion to the data, and won back when data needs it.
+fn fair_parts(registry: &Registry, volume: &Volume, asked_parts: u64) -> u64 {
+    let at = |server: ServerId, share: &Share| {
+        let groups = || {
+            registry
+                .groups_of(server)
+                .map(|it| registry.volumes_in(it.id))
+        };
+        let (usable_parts, needs) = (usable_parts(registry, server), Needs::of(volume, share));
+        let full_need_parts: u128 = groups().map(|it| it.full_need_parts).sum();
+        if let Some(spare_parts) = u128::from(usable_parts).checked_sub(full_need_parts) {
+            return needs.full_parts
+                + (spare_parts * u128::from(needs.full_parts) / full_need_parts) as u64;
+        }
+
+        let spare_parts = usable_parts.saturating_sub(needed_parts(registry, server));
+        let shares = groups().map(|it| it.in_use).sum::<u64>() + 1;
+        let own_parts = needs
+            .present_parts
+            .max(asked_parts / volume.shares.len() as u64);
+        let by_data = u128::from(spare_parts - spare_parts.div_ceil(16))
+            * u128::from(needs.present_parts)
+            / u128::from(needed_parts(registry, server).max(1));
+        let for_garbage = by_data.min(needs.present_parts.into()) as u64;
+        own_parts + for_garbage.max(spare_parts / 2 / shares)
+    };
+    let of_share = |share: &Share| {
+        let kept = members(registry.group(share.group))
+            .filter(|&it| is_binding(registry, it, Purpose::Wish));
+        kept.map(|server| at(server, share)).min().unwrap_or(0)
+    };
+    volume.shares.iter().map(of_share).sum()
+}

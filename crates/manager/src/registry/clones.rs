@@ -1,0 +1,123 @@
+//! Which pins the clones need, and the rollbacks and flattenings that admins have asked for.
+//!
+//! A snapshot's record says nothing of its clones, so any number of them cost it nothing. Each clone's own
+//! record names the pins that it inherits. An old copy of the state may lack a clone, and would take such
+//! a pin for needless. So the servers that store a pin also keep the records of its heirs, and report them.
+//!
+//! **Invariant.** A clone is confirmed once 2f+1 members of one of a pin's groups have its record. A pin
+//! goes only after n − f members of each have reported, in this term, no record that the state lacks. One
+//! correct member is in both sets.
+
+use stonework_map::{Ancestor, GroupId, Pin, PinId, ServerId, Verified, Volume, VolumeId};
+use stonework_mutant::mutant;
+
+use super::{Registry, members};
+
+impl Registry {
+    /// Whether nothing needs a pin that has no name.
+    pub(crate) fn may_drop_pin(&self, volume: VolumeId, pin: &Pin) -> bool {
+        !self.may_have_heirs(volume, pin) && !self.volume(volume).is_fork(pin)
+    }
+
+    pub(crate) fn may_have_heirs(&self, volume: VolumeId, pin: &Pin) -> bool {
+        let has_agreed = |&(group, _): &(GroupId, _)| {
+            let group = self.group(group);
+            let agreeing = members(group).filter(|it| self.agreeing_servers.contains(it));
+            agreeing.count() >= group.code.quorum() || mutant!(trusts_list_of_clones)
+        };
+        let is_meant = |it: &Ancestor| key_of(it) == (volume, pin.id);
+        self.heir_counts.contains_key(&(volume, pin.id)) && !mutant!(clone_without_pin)
+            || (self.strays.values()).any(|it| it.ancestors().iter().any(is_meant))
+            || !pin.view.catalogs.iter().all(has_agreed)
+    }
+
+    /// Whether each of the clone's ancestors has a group in which more than `faults` times f members pass
+    /// the test.
+    pub(crate) fn has_witnesses(
+        &self,
+        clone: &Volume,
+        faults: usize,
+        test: impl Fn(ServerId) -> bool,
+    ) -> bool {
+        let is_enough = |&(group, _): &(GroupId, _)| {
+            members(self.group(group)).filter(|&it| test(it)).count() > faults * clone.code.faults()
+        };
+        let mut ancestors = clone.ancestors().iter();
+        ancestors.all(|it| it.catalogs.is_empty() || it.catalogs.iter().any(is_enough))
+    }
+
+    /// The server has reported no record that the state lacks.
+    pub(crate) fn note_agreement(&mut self, server: ServerId) {
+        if self.agreeing_servers.insert(server) {
+            let mut pinned = self.volumes_on(server);
+            pinned.retain(|&id| !self.volume(id).pins.is_empty());
+            pinned.into_iter().for_each(|id| self.want_record(id));
+        }
+    }
+
+    /// A recovery has done without this record's groups. Its servers would otherwise never agree, and so
+    /// keep every pin for ever.
+    pub(crate) fn note_stray(&mut self, record: Verified<Volume>) {
+        if self.is_current() && record.revision > self.known_revision(record.id) {
+            mutant!(ignores_strays => return);
+            self.strays.insert(record.id, record);
+        }
+    }
+
+    /// The newest of the volume's revisions that is no news, or 0.
+    pub(crate) fn known_revision(&self, id: VolumeId) -> u64 {
+        let kept = self.volumes.get(&id).map_or(0, |it| it.record.revision);
+        kept.max(self.strays.get(&id).map_or(0, |it| it.revision))
+    }
+
+    pub(crate) fn want_rollback(&mut self, id: VolumeId, pin: PinId) {
+        if !mutant!(rollback_keeps_grants) {
+            self.doubt_inherited_grants(id);
+        }
+        self.end_unknown_attachments(id);
+        let entry = self.want(id);
+        (entry.wanted_rollback, entry.wanted_flattening) = (Some(pin), None);
+        entry.needs_fence = true;
+    }
+
+    pub(crate) fn want_flattening(&mut self, id: VolumeId, is_wanted: bool) {
+        self.want(id).wanted_flattening = Some(is_wanted);
+    }
+
+    pub(super) fn index_heir(&mut self, id: VolumeId) {
+        let volume = self.state.volume(id);
+        for ancestor in volume.ancestors() {
+            *self.heir_counts.entry(key_of(ancestor)).or_default() += 1;
+        }
+        for group in volume.inherited_groups() {
+            self.group_volumes
+                .entry(group)
+                .or_default()
+                .heirs
+                .insert(id);
+        }
+    }
+
+    pub(super) fn unindex_heir(&mut self, id: VolumeId) {
+        let volume = self.state.volumes[&id].record.clone();
+        for group in volume.inherited_groups() {
+            self.group_volumes
+                .entry(group)
+                .or_default()
+                .heirs
+                .remove(&id);
+        }
+        for ancestor in volume.ancestors() {
+            let count = self.heir_counts.remove(&key_of(ancestor));
+            if let left @ 1.. = count.expect("the heir was counted") - 1 {
+                self.heir_counts.insert(key_of(ancestor), left);
+            } else if self.volumes.contains_key(&ancestor.volume) {
+                self.want_record(ancestor.volume);
+            }
+        }
+    }
+}
+
+fn key_of(ancestor: &Ancestor) -> (VolumeId, PinId) {
+    (ancestor.volume, ancestor.pin)
+}

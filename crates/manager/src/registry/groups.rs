@@ -1,0 +1,131 @@
+//! The records of groups: how each is signed, and who hears of it.
+
+use stonework_map::{Code, Epoch, Group, GroupId, Position, Seat, ServerId, Verified};
+
+use super::state::Stored;
+use super::{Event, GroupVolumes, RecordRef, Registry, next, sources};
+
+impl Registry {
+    pub(crate) fn volumes_in(&self, group: GroupId) -> &GroupVolumes {
+        &self.group_volumes[&group]
+    }
+
+    /// Each group with its volumes, which is quicker than looking them up one by one.
+    pub(crate) fn groups_with_volumes(&self) -> impl Iterator<Item = (&Group, &GroupVolumes)> {
+        self.state.all_groups().zip(self.group_volumes.values())
+    }
+
+    pub(crate) fn next_group_id(&self) -> GroupId {
+        GroupId(self.state.meta.last_group + 1)
+    }
+
+    /// The servers take the positions in the order given.
+    pub(crate) fn create_group(&mut self, code: Code, servers: &[ServerId]) -> GroupId {
+        let (id, epoch) = (GroupId(next(&mut self.state.meta.last_group)), Epoch(1));
+        let seat = |&server| Seat {
+            endpoint: self
+                .endpoint(server)
+                .expect("only servers that are up get seats"),
+            since: epoch,
+        };
+        let members = servers.iter().map(seat).collect();
+        if self.doubts_admins() {
+            self.state.meta.doubts.later_groups.insert(id);
+        }
+        self.sign_group(Group {
+            id,
+            revision: 1,
+            epoch,
+            code,
+            members,
+            abandoned: Vec::new(),
+            former: None,
+        });
+        id
+    }
+
+    /// Gives a position to `joiner`, under its present key. The group must have no former member.
+    pub(crate) fn replace_member(&mut self, id: GroupId, position: Position, joiner: ServerId) {
+        let joiner = self.endpoint(joiner).expect("a joiner has reported");
+        let group = self.state.group(id);
+        let next = match group.former {
+            None => stonework_ledger::replace_member(group, position, joiner),
+            Some(_) => stonework_ledger::abandon_member(group, position, joiner),
+        };
+        self.sign_group(next.expect("the record has room for the leaver"));
+    }
+
+    /// The former member deletes its parts when it hears of this.
+    pub(crate) fn dismiss_former(&mut self, id: GroupId) {
+        let old = self.state.group(id);
+        self.sign_group(Group {
+            revision: old.revision + 1,
+            abandoned: Vec::new(),
+            former: None,
+            ..old.clone()
+        });
+    }
+
+    /// Whether the group's record lacks a server's latest address.
+    pub(crate) fn has_old_address(&self, group: &Group) -> bool {
+        group.sources().any(|(_, seat)| {
+            let latest = &self.state.servers[&seat.endpoint.server].address;
+            latest
+                .as_ref()
+                .is_some_and(|it| *it != seat.endpoint.address)
+        })
+    }
+
+    pub(crate) fn update_addresses(&mut self, id: GroupId) {
+        let mut group = self.state.group(id).clone();
+        group.revision += 1;
+        let former = group.former.iter_mut().map(|former| &mut former.seat);
+        for Seat { endpoint, .. } in group.members.iter_mut().chain(former) {
+            if let Some(address) = &self.state.servers[&endpoint.server].address {
+                endpoint.address.clone_from(address);
+            }
+        }
+        self.sign_group(group);
+    }
+
+    fn sign_group(&mut self, mut group: Group) {
+        assert!(self.is_current());
+        // A lost manager may have signed the next few revisions.
+        group.revision = group.revision.max(self.state.meta.resumed_at);
+        self.put_group(self.sign(group));
+    }
+
+    /// Stores a group's record, and has it sent to whoever this one or the last names.
+    pub(super) fn put_group(&mut self, record: Verified<Group>) {
+        let id = record.id;
+        let before = Vec::from_iter(
+            self.state
+                .groups
+                .get(&id)
+                .into_iter()
+                .flat_map(|it| sources(it)),
+        );
+        let volumes = Vec::from_iter(self.group_volumes.entry(id).or_default().readers());
+        for server in sources(&record).filter(|server| !before.contains(server)) {
+            self.state.servers.edit(&server).groups_ever.insert(id);
+            let records = volumes
+                .iter()
+                .copied()
+                .map(RecordRef::Volume)
+                .chain([RecordRef::Group(id)]);
+            self.events
+                .extend(records.map(|record| Event::RecordChanged(server, record)));
+        }
+        self.events.extend(
+            before
+                .iter()
+                .map(|&server| Event::RecordChanged(server, RecordRef::Group(id))),
+        );
+
+        self.state.groups.insert(id, Stored(record));
+        for volume in volumes {
+            self.tell_attached(volume);
+            self.events.push(Event::RecordWanted(volume));
+        }
+    }
+}

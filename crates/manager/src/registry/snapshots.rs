@@ -1,0 +1,133 @@
+//! The snapshots that admins have asked for or deleted, until a record says the same.
+//!
+//! A snapshot that is taken is a pin in the volume's record and nothing else, so a restored manager relearns
+//! it with the record. Its deletion takes the pin's name away, and the pin goes once nothing else needs it.
+
+use stonework_control::{
+    Refusal, Role, SnapshotName, is_temporary_snapshot_name, temporary_snapshot_name,
+};
+use stonework_ledger::next;
+use stonework_map::{Pin, PinId, Volume, VolumeId};
+
+use super::Registry;
+use super::state::WantedSnapshot;
+use crate::names;
+
+impl Registry {
+    /// A snapshot that is taken, and not being deleted.
+    pub(crate) fn find_snapshot(&self, name: &SnapshotName) -> Result<(VolumeId, &Pin), Refusal> {
+        let volume = self.find_volume(&name.volume)?;
+        let id = self.snapshot_named(volume, &name.snapshot);
+        let pin = self
+            .volume(volume)
+            .snapshot(id.ok_or_else(|| names::no_snapshot(name))?);
+        Ok((volume, pin.ok_or_else(|| name.not_taken_yet())?))
+    }
+
+    /// What `VOL` or `VOL@SNAP` names.
+    pub(crate) fn find_subject(&self, name: &str) -> Result<(VolumeId, Option<PinId>), Refusal> {
+        match name.parse() {
+            Ok(name) => (self.find_snapshot(&name)).map(|(volume, pin)| (volume, Some(pin.id))),
+            Err(_) => Ok((self.find_volume(name)?, None)),
+        }
+    }
+
+    /// The same, for a change.
+    pub(crate) fn find_subject_to_change(
+        &self,
+        name: &str,
+    ) -> Result<(VolumeId, Option<PinId>), Refusal> {
+        self.find_volume_to_change(names::volume_of(name))?;
+        self.find_subject(name)
+    }
+
+    /// The snapshot that has this name, whether it is taken or pending.
+    pub(crate) fn snapshot_named(&self, volume: VolumeId, name: &str) -> Option<PinId> {
+        let entry = &self.volumes[&volume];
+        let taken = entry.record.snapshots().map(|it| (it.id, &it.name));
+        let mut all = taken.chain(entry.wanted_snapshots.iter().map(|it| (it.id, &it.name)));
+        let found = all.find(|(id, it)| *it == name && !entry.deleted_snapshots.contains(id));
+        found.map(|(id, _)| id)
+    }
+
+    pub(crate) fn want_snapshot(&mut self, volume: VolumeId, name: String, asked_at_seconds: u64) {
+        let id = PinId(super::next(&mut self.state.meta.last_number));
+        self.want(volume).wanted_snapshots.push(WantedSnapshot {
+            id,
+            name,
+            asked_at_seconds,
+        });
+        self.tell_attached(volume);
+    }
+
+    /// Ends the snapshot's attachments too. A pending one stays wanted, since a proposal may have it.
+    pub(crate) fn want_snapshot_deleted(&mut self, volume: VolumeId, id: PinId) {
+        for attachment in Vec::from_iter(self.attached_to(volume, Some(id)).map(|(it, _)| it)) {
+            self.detach(attachment);
+        }
+        self.want(volume).deleted_snapshots.push(id);
+    }
+
+    /// Whether this is the name of a temporary snapshot whose ephemeral client is gone.
+    pub(crate) fn is_abandoned(&self, snapshot: &str) -> bool {
+        is_temporary_snapshot_name(snapshot)
+            && !(self.nodes.values()).any(|node| {
+                node.role == Role::Ephemeral && temporary_snapshot_name(&node.key) == snapshot
+            })
+    }
+
+    /// A command that is killed cannot delete the snapshot that it has taken for its own use, and a
+    /// recovery forgets both deletions and clients.
+    pub(super) fn delete_abandoned_snapshots(&mut self) {
+        for volume in Vec::from_iter(self.volume_names().values().copied()) {
+            self.delete_abandoned_snapshots_of(volume);
+        }
+    }
+
+    pub(super) fn delete_abandoned_snapshots_of(&mut self, volume: VolumeId) {
+        // Until a recovery ends, the client may yet call.
+        let entry = &self.volumes[&volume];
+        if !self.is_current() || entry.is_deleted {
+            return;
+        }
+        let taken = entry.record.snapshots().map(|it| &it.name);
+        let names = taken.chain(entry.wanted_snapshots.iter().map(|it| &it.name));
+        let abandoned = names.filter(|name| self.is_abandoned(name));
+        for id in Vec::from_iter(abandoned.filter_map(|name| self.snapshot_named(volume, name))) {
+            self.want_snapshot_deleted(volume, id);
+        }
+    }
+
+    /// The next record, if the volume's pins call for one that needs no commit.
+    pub(crate) fn change_of_pins(&self, id: VolumeId) -> Option<Volume> {
+        let (entry, volume) = (&self.volumes[&id], self.volume(id));
+        let is_dropped = |pin: &Pin| pin.name.is_empty() && self.may_drop_pin(id, pin);
+        let is_committed = volume.is_idle() || volume.is_shared() && volume.log.quota_bytes == 0;
+        let taken = Vec::from_iter(entry.demanded_pins().filter(|_| is_committed));
+        let is_due = !taken.is_empty()
+            || !entry.deleted_snapshots.is_empty()
+            || volume.pins.iter().any(is_dropped);
+        if !is_due || volume.is_deleted {
+            return None;
+        }
+
+        let mut next = next::copy(volume);
+        let deleted = (next.pins.iter_mut()).filter(|it| entry.deleted_snapshots.contains(&it.id));
+        deleted.for_each(|pin| pin.name.clear());
+        next::unpin(&mut next, is_dropped);
+        taken
+            .into_iter()
+            .for_each(|it| _ = next::pin(&mut next, it));
+        self.name_snapshots(&mut next);
+        Some(next)
+    }
+
+    /// Gives the pins that a record adds their names and times.
+    pub(crate) fn name_snapshots(&self, next: &mut Volume) {
+        for wanted in &self.volumes[&next.id].wanted_snapshots {
+            if let Some(pin) = next.pins.iter_mut().rfind(|pin| pin.id == wanted.id) {
+                (pin.name, pin.taken_at_seconds) = (wanted.name.clone(), wanted.asked_at_seconds);
+            }
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! Cloning a snapshot, flattening a clone, and rolling a volume back.
+
+use stonework_control::message::{AdminRequest, Response};
+use stonework_control::{ParentView, Placement, Refusal, RefusalKind, SnapshotName, VolumeSpec};
+use stonework_ledger::next;
+use stonework_map::{Ancestry, BLOCK_BYTES, View, Volume, VolumeId};
+
+use super::volumes;
+use crate::audit::audit;
+use crate::liveness::Liveness;
+use crate::logs::LogPlacer;
+use crate::names;
+use crate::planner::Planner;
+use crate::quotas::Quotas;
+use crate::registry::Registry;
+
+pub(crate) fn create(
+    registry: &mut Registry,
+    liveness: &Liveness,
+    planner: &mut Planner,
+    quotas: &Quotas,
+    (source, name): (SnapshotName, String),
+    placement: Placement,
+) -> Result<VolumeId, Refusal> {
+    names::check_volume(&name)?;
+    let parent_id = registry.find_volume_to_change(&source.volume)?;
+    let pin = registry.find_snapshot(&source).map(|it| it.1.clone());
+    // The snapshot by which a volume is cloned loses its name once the clone exists.
+    if let Some(id) = registry.volume_names().get(&name)
+        && (pin.is_ok() || source.snapshot.starts_with(SnapshotName::FOR_CLONE_PREFIX))
+    {
+        let is_source = |origin| match &pin {
+            Ok(pin) => pin.id == origin,
+            Err(_) => parent_of(registry, *id, &registry.volume(*id).view)
+                .is_some_and(|it| it.snapshot.is_none()),
+        };
+        let (entry, taken) = (&registry.volumes[id], volumes::name_is_taken(&name));
+        let origin = entry.record.ancestry.ancestors.last();
+        let is_same = origin.is_some_and(|it| it.volume == parent_id && is_source(it.pin))
+            && entry.limits == placement.limits
+            && registry.find_volume_to_change(&name).is_ok();
+        return Err(if is_same { taken.done_already() } else { taken });
+    }
+    let pin = pin?;
+    // An old copy of the state may have a snapshot whose blocks are long gone.
+    if registry.unchecked().contains(&parent_id) {
+        let message = format!("too few servers have confirmed that {source} still exists");
+        return Err(
+            Refusal::new(RefusalKind::Unconfirmed, message).hint("start the servers that are down")
+        );
+    }
+
+    let (parent, limits) = (
+        registry.volumes[&parent_id].record.clone(),
+        placement.limits,
+    );
+    let ancestors = next::ancestors_of(&parent, &pin);
+    if ancestors.len() > Ancestry::MAX_DEPTH {
+        let (volume, most) = (&source.volume, Ancestry::MAX_DEPTH);
+        let message = format!("{source} is a clone of clones {most} deep, which is the most");
+        return Err(Refusal::new(RefusalKind::Invalid, message).hint(format!(
+            "run `stonework volume flatten {volume}`, and clone a later snapshot"
+        )));
+    }
+    let inherited = ancestors.iter().flat_map(|it| &it.catalogs);
+    volumes::check_reports_have_room(registry, inherited.map(|&(group, _)| group))?;
+
+    let spec = VolumeSpec {
+        name: name.clone(),
+        size_bytes: pin.size_bytes,
+        block_bytes: parent.block_bytes,
+        code: parent.code,
+    };
+    let (id, shares) = volumes::place(registry, liveness, planner, &spec, placement)?;
+
+    let placer = LogPlacer {
+        registry,
+        liveness,
+        quotas,
+    };
+    let first = next::clone_of(&parent, &pin, (id, spec.name), shares, |it| {
+        placer.idle_plan(it)
+    });
+    audit!(INFO, volume = name, volume_id = id.0, snapshot = %source, "cloned a snapshot");
+    registry.create_volume(name, Volume { limits, ..first });
+    Ok(id)
+}
+
+/// Whether the answer about a new clone must wait until [enough servers](Registry::may_have_heirs)
+/// have its record. It is refused if too few are up for that.
+pub(crate) fn awaits_witnesses(
+    registry: &Registry,
+    liveness: &Liveness,
+    request: &AdminRequest,
+    response: &Response,
+) -> Result<bool, Refusal> {
+    let is_made = response.as_ref().err().is_none_or(|it| it.is_done_already);
+    let (AdminRequest::CloneVolume { name, .. }, true) = (request, is_made) else {
+        return Ok(false);
+    };
+    stonework_mutant::mutant!(reports_no_heirs => return Ok(false));
+    let clone = registry.volume(registry.find_volume(name)?);
+    if registry.has_witnesses(clone, 2, |it| {
+        liveness[it]
+            .volume(clone.id)
+            .is_some_and(|it| it.revision > 0)
+    }) {
+        return Ok(false);
+    }
+    if registry.has_witnesses(clone, 3, |it| liveness[it].is_up()) {
+        return Ok(true);
+    }
+    let message =
+        format!("{name} is made, but too few of its snapshot's servers have confirmed it");
+    Err(Refusal::new(RefusalKind::Unconfirmed, message).hint("start the servers that are down"))
+}
+
+pub(crate) fn flatten(
+    registry: &mut Registry,
+    name: &str,
+    cancel: bool,
+) -> Result<VolumeId, Refusal> {
+    let id = registry.find_volume_to_change(name)?;
+    check_not_rolling_back(registry, id)?;
+    if !registry.volume(id).view.inherits {
+        let message = format!("{name} shares no blocks with a parent");
+        return Err(Refusal::new(RefusalKind::NotFound, message)
+            .hint("only a clone needs flattening")
+            .done_already());
+    }
+    audit!(INFO, volume = name, cancel, "asked for a flattening");
+    registry.want_flattening(id, !cancel);
+    Ok(id)
+}
+
+pub(crate) fn roll_back(registry: &mut Registry, name: &SnapshotName) -> Result<VolumeId, Refusal> {
+    let (volume, id) = (&name.volume, registry.find_volume_to_change(&name.volume)?);
+    let pin = registry.find_snapshot(name)?.1.id;
+    let nodes = names::list(registry.attached(id).map(|(_, it)| it.node.as_str()));
+    if !nodes.is_empty() {
+        return Err(Refusal::new(
+            RefusalKind::InUse,
+            format!("{volume} is attached to {nodes}"),
+        )
+        .hint(format!(
+            "stop its guest, and run `stonework volume detach {volume}` first"
+        )));
+    }
+
+    let entry = &registry.volumes[&id];
+    if entry.wanted_rollback == Some(pin) {
+        return Ok(id);
+    }
+    check_not_rolling_back(registry, id)?;
+    if entry.demanded_pins().next().is_some() {
+        let message = format!("a snapshot of what {volume} holds now is still being taken");
+        return Err(Refusal::new(RefusalKind::InUse, message).hint(format!(
+            "wait until `stonework snap ls {volume}` shows it as ready"
+        )));
+    }
+    audit!(
+        INFO,
+        volume,
+        snapshot = name.snapshot,
+        "rolled a volume back"
+    );
+    registry.want_rollback(id, pin);
+    Ok(id)
+}
+
+/// Refuses what would mean the contents that a rollback is about to replace.
+pub(crate) fn check_not_rolling_back(registry: &Registry, id: VolumeId) -> Result<(), Refusal> {
+    let entry = &registry.volumes[&id];
+    if entry.wanted_rollback.is_none() {
+        return Ok(());
+    }
+    let message = format!("the rollback of {} waits for its servers", entry.name);
+    Err(Refusal::new(RefusalKind::InUse, message).hint("see `stonework status`"))
+}
+
+/// What an admin is told of the parent of one of the volume's commits.
+pub(crate) fn parent_of(registry: &Registry, id: VolumeId, view: &View) -> Option<ParentView> {
+    let (entry, volume) = (&registry.volumes[&id], registry.volume(id));
+    let ancestor = volume.ancestors().last().filter(|_| view.inherits)?;
+    let parent = registry
+        .volumes
+        .get(&ancestor.volume)
+        .filter(|it| !it.is_deleted);
+    let is_named = parent.is_some_and(|it| {
+        it.record.snapshot(ancestor.pin).is_some() && !it.deleted_snapshots.contains(&ancestor.pin)
+    });
+
+    let is_flattening = entry.wanted_flattening.unwrap_or(volume.is_flattening());
+    let blocks = volume
+        .ancestry
+        .flattened_blocks
+        .unwrap_or(0)
+        .min(volume.blocks());
+    Some(ParentView {
+        volume: parent.map(|it| it.name.clone()),
+        snapshot: is_named.then(|| registry.subject_name(ancestor.volume, Some(ancestor.pin))),
+        flattened_bytes: is_flattening.then_some(blocks * BLOCK_BYTES as u64),
+    })
+}

@@ -1,0 +1,39 @@
+//! Making a volume's NBD clients connect again, which is the only way to tell them a new size.
+//!
+//! A gateway cannot tell a client that will come back from one that will lose its disk, so this happens only
+//! when an admin asks. The request is kept as a size and not as an event. So repeating it does nothing, and a
+//! client that knows the size is never disturbed.
+
+use stonework_control::{Refusal, RefusalKind, Role};
+use stonework_map::VolumeId;
+
+use crate::audit::audit;
+use crate::names;
+use crate::registry::Registry;
+use crate::watchers::Watchers;
+
+pub(crate) fn ask(registry: &mut Registry, name: &str) -> Result<VolumeId, Refusal> {
+    let id = registry.find_volume_to_change(name)?;
+    let entry = &registry.volumes[&id];
+    if entry.reconnect_below_bytes < entry.size_bytes {
+        audit!(INFO, volume = name, "had a volume's clients reconnect");
+        registry.want_reconnection(id);
+    }
+    Ok(id)
+}
+
+/// Refuses until no gateway takes another request of a client that has an older size.
+pub(crate) fn check(registry: &Registry, watchers: &Watchers, name: &str) -> Result<(), Refusal> {
+    let id = registry.find_volume(name)?;
+    let size_bytes = registry.volumes[&id].reconnect_below_bytes;
+    let late = registry.attached(id).filter(|(attachment, it)| {
+        registry.nodes[&it.node].role == Role::Gateway
+            && !watchers.reconnects_below(&it.node, *attachment, size_bytes)
+    });
+    let late = names::list(late.map(|(_, it)| it.node.as_str()));
+    if late.is_empty() {
+        return Ok(());
+    }
+    let message = format!("the new size of {name} has yet to reach {late}");
+    Err(Refusal::new(RefusalKind::Unconfirmed, message).hint("see `stonework status`"))
+}

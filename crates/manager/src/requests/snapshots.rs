@@ -1,0 +1,76 @@
+//! Asking for snapshots, and deleting them. Either is only a wish until a record has it.
+
+use stonework_control::{Refusal, RefusalKind, SnapshotName};
+use stonework_map::{Pin, VolumeId};
+
+use crate::audit::audit;
+use crate::names;
+use crate::registry::Registry;
+
+pub(crate) fn create(
+    registry: &mut Registry,
+    name: &SnapshotName,
+    now_seconds: u64,
+) -> Result<VolumeId, Refusal> {
+    let volume = registry.find_volume_to_change(&name.volume)?;
+    names::check("snapshot", &name.snapshot)?;
+    if registry.is_abandoned(&name.snapshot) {
+        let message =
+            format!("{name} is named like a snapshot that a running command takes for itself");
+        return Err(Refusal::new(RefusalKind::Invalid, message).hint("choose another name"));
+    }
+    if registry.snapshot_named(volume, &name.snapshot).is_some() {
+        registry.find_snapshot(name)?;
+        return Err(
+            Refusal::new(RefusalKind::Exists, format!("{name} already exists"))
+                .hint("choose another name, or delete that snapshot")
+                .done_already(),
+        );
+    }
+    let entry = &registry.volumes[&volume];
+    if entry.record.pins.len() + entry.wanted_snapshots.len() >= Pin::MAX {
+        let message = format!(
+            "{} has {} snapshots, which is the most; deleted ones count while clones need them",
+            name.volume,
+            Pin::MAX
+        );
+        return Err(Refusal::new(RefusalKind::InUse, message).hint("delete some first"));
+    }
+
+    audit!(
+        INFO,
+        volume = name.volume,
+        snapshot = name.snapshot,
+        "asked for a snapshot"
+    );
+    registry.want_snapshot(volume, name.snapshot.clone(), now_seconds);
+    Ok(volume)
+}
+
+pub(crate) fn delete(
+    registry: &mut Registry,
+    name: &SnapshotName,
+    force: bool,
+) -> Result<VolumeId, Refusal> {
+    let volume = registry.find_volume_to_change(&name.volume)?;
+    let id = registry.snapshot_named(volume, &name.snapshot);
+    let id = id.ok_or_else(|| names::no_snapshot(name))?;
+    let readers = registry.attached_to(volume, Some(id));
+    let nodes = names::list(readers.map(|(_, it)| it.node.as_str()));
+    if !force && !nodes.is_empty() {
+        let hint = format!("run `stonework volume detach {name}` first, or use --force");
+        return Err(
+            Refusal::new(RefusalKind::InUse, format!("{name} is attached to {nodes}")).hint(hint),
+        );
+    }
+
+    audit!(
+        INFO,
+        volume = name.volume,
+        snapshot = name.snapshot,
+        force,
+        "deleted a snapshot"
+    );
+    registry.want_snapshot_deleted(volume, id);
+    Ok(volume)
+}

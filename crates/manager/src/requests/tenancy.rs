@@ -1,0 +1,191 @@
+//! Keeping tenants and API tokens. What a token may do is judged in [`crate::rights`].
+
+use std::collections::BTreeSet;
+
+use stonework_control::message::{Reply, Response};
+use stonework_control::{
+    ApiTokenView, Refusal, RefusalKind, Scope, TenancyRequest, TenantView, tenant_of,
+};
+use stonework_map::PublicKey;
+use stonework_mutant::mutant;
+
+use crate::audit::{self, audit};
+use crate::names;
+use crate::registry::{ApiTokenEntry, Registry, VolumeEntry};
+use crate::status::usage_of;
+
+const MAX_API_TOKENS: usize = 65_536;
+const MAX_LIFETIME_SECONDS: u64 = 100 * 366 * 24 * 60 * 60;
+/// It is more than a page of the HTTP API has, which therefore knows whether another follows.
+const MAX_PAGE_ROWS: usize = 128;
+
+/// Applies a request that concerns only the registry.
+pub(crate) fn apply(
+    registry: &mut Registry,
+    admin: PublicKey,
+    request: TenancyRequest,
+    wall_clock_seconds: u64,
+) -> Response {
+    use TenancyRequest::*;
+    match request {
+        SetTenant { name, allowance } => {
+            names::check_tenant(&name)?;
+            for host in &allowance.hosts {
+                names::check("node", host)?;
+            }
+            audit!(INFO, tenant = name, ?allowance, "set a tenant's allowance");
+            registry.put_tenant(name, allowance);
+        }
+        RemoveTenant { name } => remove_tenant(registry, &name)?,
+        ShowTenant { name } => return view(registry, &name).map(|it| Reply::Tenants(vec![it])),
+        ListTenants { after } => {
+            let page = registry.tenants.range(names::after(after));
+            let views = page.take(MAX_PAGE_ROWS).map(|(it, _)| view(registry, it));
+            return views.collect::<Result<_, _>>().map(Reply::Tenants);
+        }
+
+        CreateToken {
+            name,
+            scope,
+            hash,
+            lifetime_seconds,
+        } => {
+            if lifetime_seconds.is_some_and(|it| !(1..=MAX_LIFETIME_SECONDS).contains(&it)) {
+                let message = "a token lasts from a second to 100 years, or until it is revoked";
+                return Err(Refusal::new(RefusalKind::Invalid, message));
+            }
+            registry.remove_api_tokens(|registry, it| !registry.is_valid(it, wall_clock_seconds));
+            let view = ApiTokenView {
+                name,
+                scope,
+                made_by: audit::actor(),
+                expires_at_seconds: lifetime_seconds.map(|it| wall_clock_seconds + it),
+            };
+            create_token(registry, admin, hash, view)?;
+        }
+        RevokeToken { name } => {
+            if registry.remove_api_tokens(|_, it| it.view.name == name) == 0 {
+                // A mistyped name must not pass for a token that is revoked.
+                return Err(names::not_found("api-token", &name));
+            }
+            audit!(WARN, token = name, "revoked an API token");
+        }
+        ShowToken { hash } => {
+            let view = registry.api_tokens.get(&hash).map(|it| it.view.clone());
+            return Ok(Reply::ApiTokens(Vec::from_iter(view)));
+        }
+        ListTokens { after } => {
+            let mut views = Vec::from_iter(
+                (registry.api_tokens.values())
+                    .filter(|it| Some(&it.view.name) > after.as_ref())
+                    .filter(|it| registry.is_valid(it, wall_clock_seconds))
+                    .map(|it| &it.view),
+            );
+            views.sort_unstable_by_key(|it| &it.name);
+            let page = views.into_iter().take(MAX_PAGE_ROWS).cloned();
+            return Ok(Reply::ApiTokens(page.collect()));
+        }
+    }
+    Ok(Reply::Done)
+}
+
+/// The next tenant of the name must inherit neither volumes nor tokens.
+fn remove_tenant(registry: &mut Registry, name: &str) -> Result<(), Refusal> {
+    registry.allowance(name)?;
+    if registry.volumes_of(Some(name), None).next().is_some() {
+        let refusal = Refusal::new(RefusalKind::InUse, format!("{name} still has volumes"));
+        return Err(refusal.hint("delete or rename them first"));
+    }
+
+    let scope = Scope::Tenant {
+        tenant: name.into(),
+    };
+    let tokens = registry.remove_api_tokens(|_, it| it.view.scope == scope);
+    registry.remove_tenant(name);
+    audit!(INFO, tenant = name, tokens, "removed a tenant");
+    Ok(())
+}
+
+fn create_token(
+    registry: &mut Registry,
+    admin: PublicKey,
+    hash: [u8; 32],
+    view: ApiTokenView,
+) -> Result<(), Refusal> {
+    let ApiTokenView { name, scope, .. } = &view;
+    names::check("token", name)?;
+    // A token that is made through the API rests on no admin's key, so a platform can change its own
+    // token without ending those of all its tenants.
+    let mut rests_on = Vec::from_iter(registry.is_admin(&admin).then_some(admin));
+    match scope {
+        Scope::Admin => {}
+        Scope::Tenant { tenant } => _ = registry.allowance(tenant)?,
+        Scope::Host { host } => {
+            let node = registry.nodes.get(host);
+            rests_on.push(node.ok_or_else(|| names::not_found("node", host))?.key);
+        }
+    }
+
+    if registry.ended_api_tokens.contains_key(&hash) && !mutant!(revives_tokens) {
+        let message = "this request has made a token before, which has ended since";
+        return Err(Refusal::new(RefusalKind::Overtaken, message)
+            .hint("send it with a new idempotency key, to get a new secret"));
+    }
+    let mut tokens = registry.api_tokens.iter();
+    if tokens.any(|(other, it)| it.view.name == *name || *other == hash) {
+        let message = format!("an API token named {name} already exists");
+        return Err(Refusal::new(RefusalKind::Exists, message)
+            .hint("choose another name, or revoke that token"));
+    }
+    if registry.api_tokens.len() >= MAX_API_TOKENS {
+        let message = format!("there are {MAX_API_TOKENS} API tokens");
+        return Err(Refusal::new(RefusalKind::OverQuota, message).hint("revoke some"));
+    }
+
+    audit!(INFO, token = name, %scope, view.expires_at_seconds, "made an API token");
+    registry.put_api_token(hash, ApiTokenEntry { view, rests_on });
+    Ok(())
+}
+
+/// A tenant, and what counts against its allowance.
+///
+/// Nothing stops a guest from overwriting all of its volume, so a snapshot or a clone counts in full. So
+/// does a snapshot that the tenant has deleted, for as long as its own clones or snapshots need it. The
+/// charge must not show what another tenant's clone needs.
+pub(crate) fn view(registry: &Registry, name: &str) -> Result<TenantView, Refusal> {
+    let allowance = registry.allowance(name)?.clone();
+    let own = Vec::from_iter(
+        registry
+            .volumes_of(Some(name), None)
+            .map(|id| &registry.volumes[&id]),
+    );
+
+    let ancestors = own.iter().flat_map(|it| it.record.ancestors());
+    let inherited = BTreeSet::from_iter(ancestors.map(|it| (it.volume, it.pin)));
+    let sources = inherited.iter().map(|&(volume, _)| volume);
+    let pinned = BTreeSet::from_iter(sources.chain(own.iter().map(|it| it.record.id)))
+        .into_iter()
+        .filter_map(|id| registry.volumes.get(&id))
+        .filter(|it| tenant_of(&it.name) == Some(name))
+        .flat_map(|it| it.record.pins.iter().map(|pin| (&it.record, pin)))
+        .filter(|(volume, pin)| {
+            !pin.name.is_empty() || inherited.contains(&(volume.id, pin.id)) || volume.is_fork(pin)
+        })
+        .map(|(_, pin)| pin.size_bytes);
+    let unpinned = own
+        .iter()
+        .map(|it| it.size_bytes.saturating_mul(copies(it)));
+
+    Ok(TenantView {
+        name: name.into(),
+        allowance,
+        charged_bytes: pinned.chain(unpinned).fold(0, u64::saturating_add),
+        volumes: own.len() as u64,
+        usage: own.iter().map(|it| usage_of(&it.record)).sum(),
+    })
+}
+
+/// How often a volume's present size counts: a pending snapshot gets the size that it has when it is taken.
+pub(crate) fn copies(volume: &VolumeEntry) -> u64 {
+    1 + volume.wanted_snapshots.len() as u64
+}

@@ -1,0 +1,495 @@
+//! What the bearer of an API token may ask, and what it may be told. Nothing else judges that.
+//!
+//! **Problem.** The handlers of requests were written for an admin. They act on any volume, and their
+//! replies and refusals may name any volume or server.
+//!
+//! **Rule.** A limited token's request reaches a handler only if [`Rights::permit`] lists its kind, and
+//! the response leaves only as far as [`Rights::screen`] lists it. So a request or a reply that is added
+//! later is closed to such tokens.
+//!
+//! **Invariant.** Whether a name is a tenant's own follows from the name alone. So no response to a
+//! tenant depends on whether another's volume exists.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use stonework_control::message::{AdminRequest, Reply, Request, Response, Stamp};
+use stonework_control::{
+    Allowance, BearerRequest, NodeView, Placement, Refusal, RefusalKind, Role, Scope, Selection,
+    Size, SnapshotName, TENANT_SEPARATOR, TenancyRequest, TenantView, VolumeView, tenant_of,
+};
+use stonework_map::Limits;
+use stonework_mutant::mutant;
+
+use crate::long_polls::Link;
+use crate::names;
+use crate::registry::{Registry, VolumeEntry};
+use crate::requests::{attachments, tenancy};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// See [`note_refusal`]. The marks are part of the database's format.
+const DONE_ALREADY_MARK: u128 = 1;
+const FINAL_REFUSAL_MARKS: [(RefusalKind, u128); 6] = [
+    (RefusalKind::NotFound, 2),
+    (RefusalKind::NotAttached, 3),
+    (RefusalKind::Exists, 4),
+    (RefusalKind::InUse, 5),
+    (RefusalKind::NoPlacement, 6),
+    (RefusalKind::OverQuota, 7),
+];
+
+#[derive(Default)]
+pub(crate) struct Rights {
+    /// The scopes of the permitted requests that have had no response yet.
+    open: HashMap<Link, Scope>,
+    /// When each scope's changes so far would be over, had they come at its allowed rate.
+    paid_at: HashMap<String, Instant>,
+}
+
+impl Rights {
+    /// Returns the token's name, and the request to handle as if it were an admin's.
+    pub(crate) fn permit(
+        &mut self,
+        registry: &mut Registry,
+        link: Link,
+        bearer: &BearerRequest,
+        (now, wall_clock): (Instant, Duration),
+    ) -> Result<(String, Request), Refusal> {
+        // A request that was held is judged anew.
+        self.forget(link);
+        let hash = bearer.secret.hash();
+        let token = (registry.api_tokens.get(&hash))
+            .filter(|token| registry.is_valid(token, wall_clock.as_secs()))
+            .map(|token| token.view.clone())
+            .ok_or_else(unknown_token)?;
+        assert!(registry.is_current(), "a recovery voids every token");
+
+        let mut request = bearer.request.clone();
+        let key = idempotency_key(bearer);
+        check_not_refused(registry, key)?;
+        let is_repeated = request.is_change() && registry.has_applied(key);
+        let is_new_change = request.is_change() && !is_repeated;
+        if is_new_change && registry.has_applied_like(key) {
+            let message = "this token has used the idempotency key for another request";
+            return Err(Refusal::new(RefusalKind::KeyReused, message)
+                .hint("give each request a key of its own, such as a UUID"));
+        }
+
+        let verdict = match &token.scope {
+            _ if request == TenancyRequest::ShowToken { hash }.into() => Ok(()),
+            Scope::Admin => permit_admin(&request),
+            Scope::Host { host } => permit_host(registry, host, is_repeated, &mut request),
+            Scope::Tenant { tenant } => TenantRights {
+                registry,
+                tenant: &tenancy::view(registry, tenant)?,
+                is_repeated,
+            }
+            .permit(&mut request),
+        };
+        let earlier_refusal = bearer.earlier_refusal.clone().filter(|_| is_new_change);
+        let verdict = earlier_refusal.map_or(verdict, Err);
+        match (&verdict, &token.scope) {
+            (Ok(()), Scope::Tenant { .. }) if is_new_change => {
+                self.charge_change(registry, &token.scope, now)?
+            }
+            (Err(refusal), scope) if is_new_change && mark_of(refusal).is_some() => {
+                self.charge_change(registry, scope, now)?;
+                note_refusal(registry, key, refusal);
+            }
+            _ => {}
+        }
+        verdict?;
+
+        self.open.insert(link, token.scope);
+        let seen_changes = registry.count_applied();
+        let request = match request.is_change() {
+            true => Request::Once(Stamp { key, seen_changes }, request),
+            false => Request::Admin(request),
+        };
+        Ok((token.name, request))
+    }
+
+    /// Each change costs a line of the audit log and a place among the idempotency keys, and a deleted
+    /// volume keeps its row. So a tenant has a rate, and may run a minute ahead of it. A host has the
+    /// default rate for its refused changes, which nothing else bounds.
+    fn charge_change(
+        &mut self,
+        registry: &Registry,
+        scope: &Scope,
+        now: Instant,
+    ) -> Result<(), Refusal> {
+        let rate = match scope {
+            Scope::Tenant { tenant } => registry.allowance(tenant)?.changes_per_minute,
+            _ => Allowance::new(0).changes_per_minute,
+        };
+        let paid_at = self.paid_at.entry(scope.to_string()).or_insert(now);
+        let price = MINUTE.checked_div(rate.try_into().unwrap_or(u32::MAX));
+        let next = price.map(|it| now.max(*paid_at) + it);
+        *paid_at = next.filter(|&it| it <= now + MINUTE).ok_or_else(|| {
+            let message = format!("{scope} may make {rate} changes in a minute");
+            Refusal::new(RefusalKind::TooFast, message).hint("repeat the request in a moment")
+        })?;
+        Ok(())
+    }
+
+    /// Takes out of a response all that its receiver may not know.
+    pub(crate) fn screen(&mut self, link: Link, response: Response) -> Response {
+        match (self.open.remove(&link), response) {
+            (None | Some(Scope::Admin), response) => response,
+            (Some(scope), Ok(reply)) => screen_reply(&scope, reply),
+            (Some(_), Err(refusal)) => Err(screen_refusal(refusal)),
+        }
+    }
+
+    pub(crate) fn forget(&mut self, link: Link) {
+        self.open.remove(&link);
+    }
+}
+
+/// The upper half stands for the caller's key, and the lower for the request too. Both depend on the
+/// token, so no caller can meet another's keys, or those from before a restore.
+fn idempotency_key(bearer: &BearerRequest) -> u128 {
+    let half = |request: Option<&AdminRequest>| {
+        let bytes = bearer.secret.derive(&(&bearer.idempotency_key, request));
+        u128::from(u64::from_le_bytes(bytes.as_chunks().0[0]))
+    };
+    half(None) << 64 | half(Some(&bearer.request))
+}
+
+/// A caller takes a final refusal, or "done already", for the end of its request, and may go on to use the
+/// name for another volume. A late copy of the request must not act on that one, so such an answer spends
+/// the idempotency key too. The key is stored with a *mark* in its low bits, which says what the answer was.
+pub(crate) fn note_refusal(registry: &mut Registry, key: u128, refusal: &Refusal) {
+    if let Some(mark) = mark_of(refusal).filter(|_| !registry.has_applied(key)) {
+        registry.note_applied(registry.count_applied(), key ^ mark, Vec::new());
+    }
+}
+
+fn mark_of(refusal: &Refusal) -> Option<u128> {
+    if refusal.is_done_already {
+        return Some(DONE_ALREADY_MARK);
+    }
+    mutant!(refusals_spend_no_key => return None);
+    (FINAL_REFUSAL_MARKS.iter()).find_map(|&(kind, mark)| (kind == refusal.kind).then_some(mark))
+}
+
+fn check_not_refused(registry: &Registry, key: u128) -> Result<(), Refusal> {
+    if registry.has_applied(key ^ DONE_ALREADY_MARK) {
+        let message = "an earlier copy of this request has found its work done";
+        return Err(Refusal::new(RefusalKind::Exists, message).done_already());
+    }
+    match FINAL_REFUSAL_MARKS
+        .iter()
+        .find(|(_, mark)| registry.has_applied(key ^ mark))
+    {
+        Some(&(kind, _)) => Err(
+            Refusal::new(kind, "an earlier copy of this request was refused")
+                .hint("to try again, send it with a new idempotency key"),
+        ),
+        None => Ok(()),
+    }
+}
+
+/// A stolen token must not be able to outlive its revocation as another admin.
+fn permit_admin(request: &AdminRequest) -> Result<(), Refusal> {
+    match request {
+        AdminRequest::Invite(_)
+        | AdminRequest::AddNode { .. }
+        | AdminRequest::Tenancy(TenancyRequest::CreateToken {
+            scope: Scope::Admin,
+            ..
+        }) => Err(forbidden("only an admin's key can make another admin")),
+        _ => Ok(()),
+    }
+}
+
+/// A host that could attach volumes to itself could read them all.
+fn permit_host(
+    registry: &Registry,
+    host: &str,
+    is_repeated: bool,
+    request: &mut AdminRequest,
+) -> Result<(), Refusal> {
+    use AdminRequest::*;
+    let check_attached = |name: &str| attachments::find(registry, host, name).map(drop);
+    match request {
+        ShowVolume { name } => check_attached(name),
+        Detach { volume, node } if node.as_deref() == Some(host) => match is_repeated {
+            true => Ok(()),
+            false => check_attached(volume),
+        },
+        SelectVolumes {
+            selection: Selection { host: wanted, .. },
+            after: _,
+            limit: _,
+        }
+        | SelectHealth(Selection { host: wanted, .. }) => narrow(wanted, host),
+        ShowNode { name } if name == host => Ok(()),
+        _ => Err(forbidden(format!(
+            "this token can only see and end the attachments of {host}"
+        ))),
+    }
+}
+
+struct TenantRights<'a> {
+    registry: &'a Registry,
+    tenant: &'a TenantView,
+    /// The request has been applied before, and was charged then.
+    is_repeated: bool,
+}
+
+impl TenantRights<'_> {
+    /// The patterns name every field, so that a new field does not compile until it is judged here.
+    fn permit(&self, request: &mut AdminRequest) -> Result<(), Refusal> {
+        use AdminRequest::*;
+        let (registry, tenant) = (self.registry, &self.tenant.name);
+        // A lost manager may have given such a volume to another tenant.
+        if (registry.volumes_of(Some(tenant), None)).any(|id| registry.doubts_name(id))
+            && !mutant!(tenant_trusts_names)
+        {
+            let message = "since a restore, an admin has yet to confirm the tenant's volumes";
+            return Err(Refusal::new(RefusalKind::Unavailable, message));
+        }
+
+        match request {
+            ShowVolume { name }
+            | DeleteVolume { name, force: _ }
+            | FlattenVolume { name, cancel: _ }
+            | ReconnectClients { name }
+            | CheckReconnection { name }
+            | ListSnapshots { volume: name } => self.check_own(name),
+            RollBack {
+                volume,
+                snapshot: _,
+            } => self.check_own(volume),
+            DeleteSnapshot { name, force: _ } => self.check_own(&name.volume),
+            Detach { volume, node } => {
+                self.check_own(volume)?;
+                // An admin may have attached the volume to a host that the tenant could not choose.
+                let is_attached = |node| attachments::find(registry, node, volume).is_ok();
+                match node {
+                    Some(node) if !self.is_repeated && !is_attached(node) => self.check_host(node),
+                    _ => Ok(()),
+                }
+            }
+            CheckDeletion(id) => self.check_own(registry.volumes.get(id).map_or("", |it| &it.name)),
+            Attach {
+                volume,
+                node,
+                access: _,
+                force: _,
+            }
+            | AttachStandby {
+                volume,
+                node,
+                force: _,
+            } => {
+                self.check_own(volume).and(self.check_host(node))?;
+                self.check_attachments(volume, node)
+            }
+            ShowNode { name } => self.check_host(name),
+
+            PlaceVolume(spec, placement) => self.admit(&spec.name, spec.size_bytes, placement),
+            CloneVolume {
+                volume,
+                snapshot,
+                name,
+                placement,
+            } => {
+                self.check_own(volume)?;
+                let (volume, snapshot) = (volume.clone(), snapshot.clone());
+                let source = registry.find_snapshot(&SnapshotName { volume, snapshot });
+                self.admit(name, source.map_or(0, |it| it.1.size_bytes), placement)
+            }
+            ResizeVolume {
+                name,
+                size_bytes,
+                force: false,
+            } => {
+                let volume = self.find_own(name)?;
+                let growth_bytes = size_bytes.saturating_sub(volume.size_bytes);
+                self.check_quota(growth_bytes.saturating_mul(tenancy::copies(volume)), 0)
+            }
+            CreateSnapshot(name) => {
+                let volume = self.find_own(&name.volume)?;
+                match registry.snapshot_named(volume.record.id, &name.snapshot) {
+                    Some(_) => Ok(()),
+                    None => self.check_quota(volume.size_bytes, 0),
+                }
+            }
+
+            SelectVolumes {
+                selection: Selection { tenant: wanted, .. },
+                after: _,
+                limit: _,
+            }
+            | SelectHealth(Selection { tenant: wanted, .. }) => narrow(wanted, tenant),
+            Tenancy(TenancyRequest::ShowTenant { name }) if name == tenant => Ok(()),
+            _ if mutant!(open_by_default) => Ok(()),
+            _ => Err(forbidden("a tenant's token cannot ask for this")),
+        }
+    }
+
+    fn check_own(&self, name: &str) -> Result<(), Refusal> {
+        let tenant = &self.tenant.name;
+        if tenant_of(name) == Some(tenant) {
+            return Ok(());
+        }
+        let prefix = format!("{tenant}{TENANT_SEPARATOR}");
+        Err(
+            forbidden(format!("this token is only for the volumes of {tenant}"))
+                .hint(format!("begin the name with {prefix} as in {prefix}web1")),
+        )
+    }
+
+    fn find_own(&self, name: &str) -> Result<&VolumeEntry, Refusal> {
+        self.check_own(name)?;
+        let id = self.registry.find_volume(name).map_err(screen_refusal)?;
+        Ok(&self.registry.volumes[&id])
+    }
+
+    fn check_host(&self, host: &String) -> Result<(), Refusal> {
+        let is_allowed = match &self.tenant.allowance.hosts[..] {
+            [] => (self.registry.nodes.get(host)).is_some_and(|it| it.role == Role::Gateway),
+            hosts => hosts.contains(host),
+        };
+        (is_allowed.then_some(())).ok_or_else(|| screen_refusal(names::not_found("node", host)))
+    }
+
+    /// A gateway serves only so many attachments, and that of a snapshot takes a place as any other does.
+    fn check_attachments(&self, volume: &str, host: &str) -> Result<(), Refusal> {
+        let (registry, tenant) = (self.registry, &self.tenant.name);
+        let max_volumes = self.tenant.allowance.max_volumes;
+        let attached = registry.attachments_of(host).map_err(screen_refusal)?;
+        let own = (attached.iter())
+            .map(|id| &registry.volumes[&registry.attachments[id].volume])
+            .filter(|it| tenant_of(&it.name) == Some(tenant));
+        let is_new = !self.is_repeated && attachments::find(registry, host, volume).is_err();
+        if is_new && own.count() as u64 >= max_volumes {
+            let message =
+                format!("{tenant} may attach {max_volumes} volumes and snapshots to a host");
+            return Err(Refusal::new(RefusalKind::OverQuota, message).hint("detach some first"));
+        }
+        Ok(())
+    }
+
+    /// Judges a new volume, and gives it the tenant's rate limits.
+    fn admit(&self, name: &str, size_bytes: u64, placement: &mut Placement) -> Result<(), Refusal> {
+        let allowance = &self.tenant.allowance;
+        let Placement {
+            near,
+            grow_to_bytes,
+            limits,
+        } = placement;
+        self.check_own(name)?;
+        near.iter().try_for_each(|it| self.check_host(it))?;
+        if ![Limits::default(), allowance.limits].contains(limits) {
+            return Err(forbidden("a tenant cannot choose its own rate limits"));
+        }
+        *limits = allowance.limits;
+        *grow_to_bytes = allowance.quota_bytes.min(*grow_to_bytes);
+
+        // The handler refuses a name that is taken, and tells whether the request is done already.
+        match self.registry.volume_names().contains_key(name) {
+            true => Ok(()),
+            false => self.check_quota(size_bytes, 1),
+        }
+    }
+
+    fn check_quota(&self, added_bytes: u64, added_volumes: u64) -> Result<(), Refusal> {
+        let TenantView {
+            name, allowance, ..
+        } = self.tenant;
+        let left_bytes = (allowance.quota_bytes).saturating_sub(self.tenant.charged_bytes);
+        let message = if self.is_repeated {
+            return Ok(());
+        } else if added_bytes > left_bytes {
+            let [added, left, quota] = [added_bytes, left_bytes, allowance.quota_bytes].map(Size);
+            format!("this needs {added}, and {name} has {left} left of its quota of {quota}")
+        } else if added_volumes > allowance.max_volumes.saturating_sub(self.tenant.volumes) {
+            format!("{name} may have {} volumes", allowance.max_volumes)
+        } else {
+            return Ok(());
+        };
+        Err(Refusal::new(RefusalKind::OverQuota, message)
+            .hint("delete volumes or snapshots, or ask for a higher quota"))
+    }
+}
+
+/// Limits a selection to the token's own tenant or host.
+fn narrow(wanted: &mut Option<String>, own: &str) -> Result<(), Refusal> {
+    match wanted.get_or_insert_with(|| own.into()) == own {
+        true => Ok(()),
+        false => Err(forbidden(format!("this token is only for {own}"))),
+    }
+}
+
+fn screen_reply(scope: &Scope, reply: Reply) -> Response {
+    let is_own = |view: &VolumeView| match scope {
+        Scope::Tenant { tenant } => {
+            tenant_of(&view.name) == Some(tenant) || mutant!(shows_given_volume)
+        }
+        _ => true,
+    };
+    let volume = |view| screen_volume(scope, view);
+    let node = |view| NodeView { volumes: 0, ..view };
+    Ok(match reply {
+        // An admin may have given the volume away while the response was held.
+        Reply::Volume(view) if is_own(&view) => Reply::Volume(volume(view)),
+        Reply::Volumes(views) if views.iter().all(is_own) => {
+            Reply::Volumes(views.into_iter().map(volume).collect())
+        }
+        Reply::Nodes(views) => Reply::Nodes(views.into_iter().map(node).collect()),
+        // Each of these is only about what its request has named.
+        Reply::Done
+        | Reply::Number(_)
+        | Reply::Snapshots(_)
+        | Reply::Health(_)
+        | Reply::Tenants(_)
+        | Reply::ApiTokens(_) => reply,
+        _ => return Err(forbidden("this token may not see the reply")),
+    })
+}
+
+fn screen_volume(scope: &Scope, mut view: VolumeView) -> VolumeView {
+    if let Scope::Host { host } = scope {
+        view.attachments.retain(|it| it.node == *host);
+        view.parent = None;
+    }
+    // An admin can clone one tenant's volume for another.
+    if let Some(parent) = &mut view.parent {
+        for name in [&mut parent.volume, &mut parent.snapshot] {
+            name.take_if(|name| tenant_of(name) != tenant_of(&view.name));
+        }
+    }
+    view
+}
+
+/// Keeps the words of a refusal only if they are about the request itself. Hints are for an admin.
+fn screen_refusal(refusal: Refusal) -> Refusal {
+    use RefusalKind::*;
+    let message = match refusal.kind {
+        Invalid | NotFound | Exists => &refusal.message,
+        InUse => "attachments or snapshots are in the way, or there is no room for more of them",
+        NoPlacement => "the cluster has no room for this",
+        Overtaken => "another request has changed the same thing",
+        Unconfirmed => "too few servers have confirmed a change so far",
+        _ => "the cluster cannot do this at present",
+    };
+    Refusal {
+        message: message.into(),
+        hint: None,
+        ..refusal
+    }
+}
+
+fn forbidden(message: impl Into<String>) -> Refusal {
+    Refusal::new(RefusalKind::Forbidden, message)
+}
+
+fn unknown_token() -> Refusal {
+    let message = "the API token is unknown, expired or revoked, or is from before a restore";
+    Refusal::new(RefusalKind::Unauthorized, message)
+        .hint("an admin makes another with `stonework api-token create`")
+}

@@ -1,0 +1,62 @@
+//! The servers whose disks are too small to limit their groups.
+//!
+//! Quotas must fit every member, so one server that claimed a tiny disk could stop all new blocks in its
+//! groups. But a group that outgrows a correct member loses its margin, and must then have all the
+//! others to overwrite anything. So a cluster is full when its servers are, except for at most f servers
+//! that each have less than half the disk of every other. Their groups write past them, as they would past
+//! dead ones, and are degraded until the planner has moved the shards.
+//!
+//! A server that has always been somewhat smaller than the others cannot be told from a liar, and takes
+//! nothing that the cluster ever had. One that *shrinks* does. So the groups also write past at most f
+//! servers that have lost an eighth of their size, and are that much smaller than every other, until an
+//! admin accepts their size. If more than f have shrunk, one of them is correct, and all are believed.
+//!
+//! The f are counted in the whole cluster, and not in each group. Otherwise groups with one small member
+//! would fill two of them, and stop the group that has both.
+
+use stonework_map::ServerId;
+
+use crate::registry::{Registry, ServerEntry};
+
+/// Whether the server's groups may be promised more than it has.
+pub(crate) fn is_undersized(registry: &Registry, server: ServerId) -> bool {
+    is_tiny(registry, server, |entry| entry.capacity.slots) || has_shrunk_alone(registry, server)
+}
+
+/// Whether the smallest of logs may be promised more than the server has.
+pub(crate) fn is_undersized_for_logs(registry: &Registry, server: ServerId) -> bool {
+    is_tiny(registry, server, |entry| entry.capacity.row_bytes)
+}
+
+/// Whether the server is undersized only until an admin accepts its size.
+pub(crate) fn awaits_acceptance(registry: &Registry, server: ServerId) -> bool {
+    has_shrunk_alone(registry, server) && !is_tiny(registry, server, |entry| entry.capacity.slots)
+}
+
+fn has_shrunk_alone(registry: &Registry, server: ServerId) -> bool {
+    let is_well_below = |entry: &ServerEntry, slots: u64| entry.capacity.slots < slots - slots / 8;
+    let has_shrunk = |entry: &ServerEntry| is_well_below(entry, entry.peak_slots);
+    let own = &registry.servers[&server];
+    has_shrunk(own)
+        && are_few(registry, server, |entry| {
+            has_shrunk(entry) || !is_well_below(own, entry.capacity.slots)
+        })
+}
+
+fn is_tiny(registry: &Registry, server: ServerId, size: fn(&ServerEntry) -> u64) -> bool {
+    let own_size = size(&registry.servers[&server]);
+    are_few(registry, server, |entry| size(entry) / 2 <= own_size)
+}
+
+/// Whether each of the server's groups could spare all the servers that are like it.
+fn are_few(registry: &Registry, server: ServerId, is_alike: impl Fn(&ServerEntry) -> bool) -> bool {
+    let can_spare = |faults: usize| {
+        let reported = (registry.servers.values()).filter(|entry| entry.address.is_some());
+        reported
+            .filter(|entry| is_alike(entry))
+            .nth(faults)
+            .is_none()
+    };
+    let mut faults = registry.groups_of(server).map(|group| group.code.faults());
+    can_spare(faults.next().unwrap_or(0)) && faults.all(can_spare)
+}

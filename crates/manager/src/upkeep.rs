@@ -1,0 +1,509 @@
+//! What the manager wants of volumes that nobody has asked about: when a log is retired, and when the
+//! steward closes one.
+//!
+//! Nothing repairs a log, or a segment that no commit has. So after any trouble the holder is told to
+//! commit and leave its log. A server that keeps restarting must not keep a guest pausing, so these
+//! demands come at doubling intervals, unless an admin is waiting.
+//!
+//! The steward closes the logs that no holder will: a shared one, that of a detached volume,
+//! and that of a holder
+//! which is silent, or deaf to a demand. Time counts against a holder only while a close could succeed.
+//! A correct holder loses only time by it, since it opens the volume again.
+//!
+//! A review of a whole fleet at once would hold up every petition, and so would the commits that it can call
+//! for. So a tick reviews only some of the volumes, in turn, and as many of those that are *awaited*: somebody
+//! may be waiting for them. The time between two reviews never counts against a holder.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use stonework_map::{Epoch, Generation, Mode, PinId, Volume, VolumeId};
+use stonework_mutant::mutant;
+
+use crate::liveness::Liveness;
+use crate::logs::LogPlacer;
+use crate::quotas::{self, Quotas};
+use crate::registry::{Intent, Registry};
+use crate::rota::Rota;
+use crate::settings::Settings;
+use crate::steward::StewardCommand;
+use crate::watchers::Watchers;
+
+/// How long a log's member may be down before the log moves, if there is a holder and if there is none.
+const MEMBER_PATIENCE: Duration = Duration::from_secs(2);
+const IDLE_MEMBER_PATIENCE: Duration = Duration::from_secs(30);
+
+/// The pause between two retirements doubles each time that one server is the cause again.
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+const LONGEST_PAUSE: Duration = Duration::from_secs(16);
+
+/// How long a node that is out of touch gets to meet a demand, and any node to open a fenced volume.
+const SILENT_PATIENCE: Duration = Duration::from_secs(10);
+
+/// How long a holder that is in touch gets while others wait: for its volume to be shared, or for space.
+const URGENT_PATIENCE: Duration = Duration::from_secs(30);
+
+/// How long a snapshot waits for a holder's commit, if the holder is in touch and if it is not.
+const PIN_PATIENCE: Duration = Duration::from_secs(10);
+const ABSENT_PIN_PATIENCE: Duration = Duration::from_millis(250);
+
+/// How long a holder that the steward has deposed must leave the volume to it.
+const STEWARDS_TURN: Duration = Duration::from_secs(30);
+
+/// A close that takes longer begins again, with the newest records.
+const LONGEST_CLOSE: Duration = Duration::from_secs(120);
+
+/// A shared log is closed once it has had entries for this long, since no holder commits them.
+const MAX_SHARED_LOG_AGE: Duration = Duration::from_secs(30);
+
+/// The steward closes so many logs at once, which bounds its memory.
+const MAX_CLOSES: usize = 32;
+
+/// It flattens a volume only while it has less other work than this, so that closes never wait for that.
+const MAX_FLATTENINGS: usize = 4;
+
+/// A flattening that has come no further, for lack of room or of servers, is tried again after this long.
+const FLATTENING_PAUSE: Duration = Duration::from_secs(5);
+
+/// What is remembered of a volume that is not idle, or has lately had a log retired.
+#[derive(Default)]
+struct Watch {
+    /// Since when its holder has been found out of touch.
+    silent_since: Option<Instant>,
+    /// Since when a commit has been due, and could have been made.
+    owing_since: Option<Instant>,
+    /// The oldest pin that is due, and since when. A liar may commit in a loop, and never name it.
+    owed_pin: Option<(PinId, Instant)>,
+    /// Its closer needs more room than any but the steward gets.
+    needs_steward: bool,
+    /// Since when a member has said that the holder stores more than its quota.
+    littered_since: Option<Instant>,
+    retired_at: Option<Instant>,
+    /// How many of its logs in a row have soon had a mute member.
+    mute_logs: u32,
+    /// When its shared log was first seen to have entries.
+    written_at: Option<Instant>,
+    /// How far its flattening had come when the steward was last sent, and when that was.
+    flattened: Option<(Option<u64>, Instant)>,
+}
+
+struct Settling {
+    /// The generation that the steward's follows.
+    after: Generation,
+    since: Instant,
+    has_deposed_a_holder: bool,
+}
+
+pub(crate) struct Upkeep {
+    holder_grace: Duration,
+    watches: BTreeMap<VolumeId, Watch>,
+    settling: BTreeMap<VolumeId, Settling>,
+    /// The volumes that should not wait for the next review of all.
+    due: BTreeSet<VolumeId>,
+    is_review_due: bool,
+    reviews_per_tick: usize,
+    all_rota: Rota,
+    awaited: BTreeSet<VolumeId>,
+    awaited_rota: Rota,
+    /// The volume whose close began last.
+    last_settled: VolumeId,
+    /// The epochs that each volume named when it was last looked at, and the first revision seen with them.
+    answered_at: BTreeMap<VolumeId, (Vec<Epoch>, u64)>,
+}
+
+impl Upkeep {
+    pub(crate) fn new(settings: &Settings) -> Self {
+        Self {
+            holder_grace: settings.holder_grace,
+            watches: BTreeMap::new(),
+            settling: BTreeMap::new(),
+            due: BTreeSet::new(),
+            is_review_due: false,
+            reviews_per_tick: settings.reviews_per_tick,
+            all_rota: Rota::default(),
+            awaited_rota: Rota::default(),
+            awaited: BTreeSet::new(),
+            last_settled: VolumeId::default(),
+            answered_at: BTreeMap::new(),
+        }
+    }
+
+    /// Has the next few volumes reviewed in this turn, and those that are awaited.
+    pub(crate) fn review_more(&mut self, registry: &Registry, liveness: &Liveness) {
+        let next = (self.all_rota).next(registry.kept_volumes(), self.reviews_per_tick);
+        self.due.extend(next);
+        for (&server, entry) in registry.servers.iter() {
+            if !liveness.is_probably_up(server) || entry.intent != Intent::Keep {
+                self.attend_to(registry.logs_on(server).volumes.iter().copied());
+            }
+        }
+        let awaited = (self.awaited_rota).next(&self.awaited, self.reviews_per_tick);
+        self.due.extend(awaited);
+        self.review_soon();
+    }
+
+    /// Counts these volumes as awaited until their next review.
+    pub(crate) fn attend_to(&mut self, volumes: impl IntoIterator<Item = VolumeId>) {
+        mutant!(reviews_only_in_turn => return);
+        self.awaited.extend(volumes);
+    }
+
+    /// Has every volume reviewed in this turn, or if they are many, a few that are awaited.
+    pub(crate) fn review_soon(&mut self) {
+        self.is_review_due = true;
+    }
+
+    /// Has this volume reviewed in this turn.
+    pub(crate) fn review_now(&mut self, volume: VolumeId) {
+        self.due.insert(volume);
+    }
+
+    pub(crate) fn note_word_from_holder(&mut self, volume: VolumeId) {
+        self.watch(volume).silent_since = None;
+    }
+
+    /// The volume's closer cannot finish, so the steward is to take its place at once.
+    pub(crate) fn call_steward(&mut self, volume: VolumeId) {
+        self.watch(volume).needs_steward = true;
+        self.due.insert(volume);
+    }
+
+    pub(crate) fn handle_record(&mut self, old: &Volume, new: &Volume) {
+        if new.is_deleted {
+            self.answered_at.remove(&new.id);
+            self.watches.remove(&new.id);
+        }
+        if old.log.id != new.log.id
+            && let Some(watch) = self.watches.get_mut(&new.id)
+        {
+            watch.owing_since = None;
+            watch.written_at = None;
+            watch.needs_steward = false;
+        }
+        if new.user.is_none() {
+            self.due.insert(new.id);
+        } else if new.log.is_fenced || new.is_overcounted() {
+            self.attend_to([new.id]);
+        }
+    }
+
+    /// The revision of a record from which on the volume has named its groups' epochs as it does now.
+    pub(crate) fn answered_at(&mut self, volume: &Volume) -> u64 {
+        let epochs = Vec::from_iter(volume.shares.iter().map(|it| it.epoch));
+        let seen = self.answered_at.entry(volume.id).or_default();
+        if seen.0 != epochs {
+            *seen = (epochs, volume.revision);
+        }
+        seen.1
+    }
+
+    /// The steward has ended the work that began after this generation.
+    pub(crate) fn handle_settled(&mut self, volume: VolumeId, after: Generation) {
+        if self.is_settling(volume, after) {
+            self.settling.remove(&volume);
+            // Others may be waiting for its place.
+            self.is_review_due |= self.settling.len() + 1 == MAX_CLOSES;
+        }
+    }
+
+    /// Whether the steward has been told to open the volume after this generation.
+    pub(crate) fn is_settling(&self, volume: VolumeId, after: Generation) -> bool {
+        self.settling
+            .get(&volume)
+            .is_some_and(|it| it.after == after)
+    }
+
+    /// The volumes that the steward is working on.
+    pub(crate) fn settling(&self) -> impl Iterator<Item = VolumeId> {
+        self.settling.keys().copied()
+    }
+
+    /// A deaf holder that opened the volume again at once could put its commit off for ever.
+    pub(crate) fn is_reserved_for_steward(&self, volume: &Volume, now: Instant) -> bool {
+        let settling = self.settling.get(&volume.id).filter(|_| !volume.is_idle());
+        settling.is_some_and(|it| it.has_deposed_a_holder && now < it.since + STEWARDS_TURN)
+    }
+
+    pub(crate) fn review(
+        &mut self,
+        registry: &mut Registry,
+        liveness: &Liveness,
+        watchers: &Watchers,
+        quotas: &Quotas,
+        commands: &mut Vec<StewardCommand>,
+    ) {
+        let mut due = std::mem::take(&mut self.due);
+        if std::mem::take(&mut self.is_review_due) {
+            self.awaited.extend(quotas.pressed());
+            // This follows each close, so it looks at little more than the steward could take on.
+            let count = self.reviews_per_tick.min(2 * MAX_CLOSES);
+            due.extend(self.awaited_rota.next(&self.awaited, count));
+            due.extend(self.settling());
+            if registry.kept_volumes().len() <= self.reviews_per_tick {
+                due.extend(registry.kept_volumes());
+            }
+        }
+
+        // The volumes take turns at the steward, or a few that are closed in a loop would have it for ever.
+        let (earlier, later): (Vec<_>, Vec<_>) =
+            due.into_iter().partition(|&id| id <= self.last_settled);
+        for id in later.into_iter().chain(earlier) {
+            let entry = &registry.volumes[&id];
+            let is_gone = entry.record.is_deleted || entry.needs_deletion();
+            if is_gone && self.settling.remove(&id).is_some() {
+                commands.push(StewardCommand::StopSettling(id));
+            }
+            if !is_gone && is_awaited(registry, id) {
+                self.attend_to([id]);
+            } else {
+                self.awaited.remove(&id);
+            }
+            // A recovering manager may lack a volume's attachments, so it only gives sharers their next log.
+            let has_sharers =
+                entry.record.log.sharing.is_some() && registry.writers(id).next().is_some();
+            if !(registry.is_current() || has_sharers)
+                || is_gone
+                || entry.needs_relearning
+                || entry.needs_fence
+            {
+                continue;
+            }
+            if !entry.wanted_groups.is_empty() {
+                registry.want_record(id);
+            }
+            let placer = LogPlacer {
+                registry,
+                liveness,
+                quotas,
+            };
+            self.review_closer(placer, watchers, id, commands);
+            if placer.without_lost_members(registry.volume(id)).is_some() {
+                registry.want_record(id);
+            } else if self.should_retire(placer, id) {
+                registry.want_new_log(id);
+            }
+        }
+    }
+
+    fn watch(&mut self, volume: VolumeId) -> &mut Watch {
+        self.watches.entry(volume).or_default()
+    }
+
+    fn should_retire(&mut self, placer: LogPlacer, id: VolumeId) -> bool {
+        let (entry, now) = (&placer.registry.volumes[&id], placer.liveness.now());
+        let volume: &Volume = &entry.record;
+        if entry.is_retiring()
+            || volume.log.is_fenced
+            || placer.liveness.expects_servers(placer.registry)
+        {
+            return false;
+        }
+        if placer
+            .quotas
+            .is_shrinking(placer.registry, placer.liveness, volume)
+            || placer.is_too_large(volume)
+            || placer.quotas.is_owed_room(id, now)
+            || self.is_old_shared_log(placer, volume)
+        {
+            return placer.can_be_replaced(volume);
+        }
+
+        let patience = if volume.is_idle() {
+            IDLE_MEMBER_PATIENCE
+        } else {
+            MEMBER_PATIENCE
+        };
+        let is_troubled = entry.is_exposed()
+            || placer.has_stale_seat(volume)
+            || placer.has_replaceable_member(volume, patience)
+            || placer.can_be_spread(volume)
+            || placer.is_too_small(volume);
+        if !is_troubled && !placer.has_mute_member(volume) {
+            return false;
+        }
+
+        let watch = self.watch(id);
+        let age = watch.retired_at.map_or(Duration::MAX, |at| now - at);
+        if age > 2 * LONGEST_PAUSE {
+            watch.mute_logs = 0;
+        }
+        let doublings = if is_troubled {
+            placer.flaps(volume, watch.retired_at).saturating_sub(1)
+        } else {
+            watch.mute_logs
+        };
+        let pause = (FIRST_PAUSE * (1 << doublings.min(16))).min(LONGEST_PAUSE);
+        let is_due = age >= pause || placer.liveness.is_checked_since(watch.retired_at);
+        if !is_due || !placer.can_be_replaced(volume) {
+            return false;
+        }
+        watch.retired_at = Some(now);
+        watch.mute_logs = watch.mute_logs.saturating_add((!is_troubled).into());
+        true
+    }
+
+    /// One member's word will do, since a dead writer may have reached only one. So a liar can cause a close,
+    /// but no more often than a busy sharer does.
+    fn is_old_shared_log(&mut self, placer: LogPlacer, volume: &Volume) -> bool {
+        let has_entries = |seat: &stonework_map::LogSeat| {
+            let heard = placer.liveness.get(seat.server);
+            let status = heard.and_then(|it| it.volume(volume.id));
+            status.is_some_and(|it| it.log == Some(volume.log.id) && it.log_bytes > 0)
+        };
+        let (log, now) = (&volume.log, placer.liveness.now());
+        volume.is_shared()
+            && log.quota_bytes > 0
+            && log.members.iter().any(has_entries)
+            && now - *self.watch(volume.id).written_at.get_or_insert(now) >= MAX_SHARED_LOG_AGE
+    }
+
+    fn review_closer(
+        &mut self,
+        placer: LogPlacer,
+        watchers: &Watchers,
+        id: VolumeId,
+        commands: &mut Vec<StewardCommand>,
+    ) {
+        let (registry, now) = (placer.registry, placer.liveness.now());
+        let volume = registry.volume(id);
+        let steward = registry.meta.manager;
+        if let Some(settling) = self.settling.get(&id) {
+            let is_stewards = volume.generation == settling.after || volume.is_used_by(&steward);
+            if is_stewards && now < settling.since + LONGEST_CLOSE {
+                return;
+            }
+            self.settling.remove(&id);
+            commands.push(StewardCommand::StopSettling(id));
+        }
+        let should_flatten = self.should_flatten(volume, now);
+        if volume.is_idle()
+            && !should_flatten
+            && !registry.is_cleaning_wanted(id)
+            && !volume.is_overcounted()
+        {
+            return;
+        }
+
+        let is_sole = registry.stewards_mode(id) == Mode::Sole;
+        let entry = &registry.volumes[&id];
+        let is_outdated = entry.is_retiring()
+            || should_flatten
+            || registry.has_old_epoch(volume)
+            || volume.is_overcounted()
+            || entry.demanded_pins().next().is_some() && volume.log.quota_bytes > 0;
+        if volume.is_shared() && !is_sole && !is_outdated {
+            return;
+        }
+
+        // A sharer learns from the steward's close what has become of its writes.
+        let is_abandoned = volume.is_idle()
+            || volume.is_used_by(&steward)
+            || registry.holder(id).is_none()
+            || volume.user.is_none() && (volume.log.sharing.is_some() || !is_sole);
+        let is_due = is_abandoned || self.has_holder_failed(placer, watchers, id);
+        if !is_due || !placer.can_be_closed(volume) || self.settling.len() >= MAX_CLOSES {
+            return;
+        }
+        let has_deposed_a_holder = !is_abandoned && volume.user.is_some();
+        if has_deposed_a_holder {
+            tracing::warn!(
+                volume = registry.volumes[&id].name,
+                "the steward deposes a holder that is silent, or does not commit"
+            );
+        }
+        self.settling.insert(
+            id,
+            Settling {
+                after: volume.generation,
+                since: now,
+                has_deposed_a_holder,
+            },
+        );
+        self.last_settled = id;
+        if should_flatten {
+            self.watch(id).flattened = Some((volume.ancestry.flattened_blocks, now));
+        }
+        commands.push(StewardCommand::Settle(registry.credentials(id)));
+    }
+
+    fn should_flatten(&self, volume: &Volume, now: Instant) -> bool {
+        let is_stuck = || {
+            let last = self.watches.get(&volume.id).and_then(|it| it.flattened);
+            last.is_some_and(|(blocks, at)| {
+                blocks == volume.ancestry.flattened_blocks && now < at + FLATTENING_PAUSE
+            })
+        };
+        volume.is_flattening() && self.settling.len() < MAX_FLATTENINGS && !is_stuck()
+    }
+
+    fn has_holder_failed(&mut self, placer: LogPlacer, watchers: &Watchers, id: VolumeId) -> bool {
+        let (registry, now) = (placer.registry, placer.liveness.now());
+        let entry = &registry.volumes[&id];
+        let volume: &Volume = &entry.record;
+        let is_in_touch = registry
+            .holder(id)
+            .is_some_and(|node| watchers.is_up(node, now));
+        // A manager that has just started or woken has not given the holder its chance.
+        let is_excused = placer.liveness.is_in_grace_period() || !placer.can_be_closed(volume);
+        let is_owing = owes_commit(registry, id);
+        let is_littered = quotas::is_littered(registry, placer.liveness, volume);
+
+        let grace = self.holder_grace;
+        let watch = self.watch(id);
+        let is_silent = !is_in_touch && !is_excused;
+        watch.silent_since = is_silent.then(|| watch.silent_since.unwrap_or(now));
+        watch.owing_since = (is_owing && !is_excused).then(|| watch.owing_since.unwrap_or(now));
+
+        watch.littered_since = is_littered.then(|| watch.littered_since.unwrap_or(now));
+        // The member may be the liar, so a holder is deposed on its word only once in a long while.
+        watch.needs_steward |= (watch.littered_since)
+            .take_if(|since| now - *since > grace)
+            .is_some();
+
+        let pin = entry.demanded_pins().next().filter(|_| !is_excused);
+        watch.owed_pin = pin.map(|id| watch.owed_pin.filter(|it| it.0 == id).unwrap_or((id, now)));
+        let pin_patience = match is_in_touch && volume.user.is_some() {
+            true => PIN_PATIENCE,
+            false => ABSENT_PIN_PATIENCE,
+        };
+        let is_pin_overdue = (watch.owed_pin).is_some_and(|(_, since)| now - since > pin_patience);
+
+        let silence = now - watch.silent_since.unwrap_or(now);
+        let is_absent = silence >= SILENT_PATIENCE || volume.user.is_none();
+        let patience = if is_absent {
+            SILENT_PATIENCE.min(grace)
+        } else if registry.mode(id) != Mode::Sole || placer.quotas.is_pressed(id) {
+            URGENT_PATIENCE.min(grace)
+        } else {
+            grace
+        };
+        !is_excused
+            && (watch.needs_steward
+                || is_pin_overdue
+                || silence > grace
+                || watch
+                    .owing_since
+                    .is_some_and(|since| now - since > patience))
+    }
+}
+
+/// Whether the volume's holder, if it has one, must commit.
+fn owes_commit(registry: &Registry, id: VolumeId) -> bool {
+    let (entry, volume) = (&registry.volumes[&id], registry.volume(id));
+    entry.is_retiring()
+        || volume.log.is_fenced
+        || registry.has_old_epoch(volume)
+        || volume.is_overcounted()
+        || registry.mode(id) != Mode::Sole
+}
+
+/// Whether a guest or an admin may be waiting for the volume's next record, or soon will.
+fn is_awaited(registry: &Registry, id: VolumeId) -> bool {
+    let (entry, volume) = (&registry.volumes[&id], registry.volume(id));
+    let needs_commit = || volume.user.is_none() || entry.is_exposed() || owes_commit(registry, id);
+    !volume.is_idle() && needs_commit()
+        || volume.is_flattening()
+        || volume.is_overcounted()
+        || entry.demanded_pins().next().is_some()
+        || !entry.wanted_groups.is_empty()
+}

@@ -1,0 +1,32 @@
+//! The manager's decisions, beside the real members, holders and steward, with no sockets and no clock.
+
+mod abridged_reports;
+mod admins;
+mod attachments;
+mod claims;
+mod clones;
+mod doubts;
+mod extremes;
+mod faults;
+mod full_clusters;
+mod histories;
+mod log_placement;
+mod membership;
+mod neighbours;
+mod pins_after_restores;
+mod pins_on_full_disks;
+mod racks;
+mod renaming;
+mod reports;
+mod restores;
+mod retirement;
+mod reviews;
+mod rights;
+mod small_disks;
+mod snapshots;
+mod space;
+mod spreading;
+mod tenants;
+mod turns;
+mod votes;
+mod world;

@@ -1,0 +1,91 @@
+//! All that a client needs to use a volume without the manager.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    BadRecord, Claim, Endpoint, Grant, Group, GroupId, LogId, Mode, PinId, PublicKey, Signed,
+    Verified, Volume,
+};
+
+/// What the manager wants of a holder. It has the log closed if the holder does not comply. A group
+/// whose epoch is above its [`Share::epoch`](crate::Share::epoch) calls for a commit too.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Demands {
+    /// A commit that leaves this log.
+    pub retire: Option<LogId>,
+    /// Commits that clean, since others need the space that the garbage takes.
+    pub clean: bool,
+    /// A commit that names these pins.
+    pub pins: Vec<PinId>,
+    /// Any mode but the sole one calls for a commit that shares the volume.
+    pub mode: Mode,
+    /// Every process that has claimed the client's attachment before this must stop.
+    pub claim: Claim,
+}
+
+/// [`Credentials`] as they come from the manager.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "see `Credentials`")]
+pub struct SignedCredentials {
+    pub volume: Signed<Volume>,
+    pub groups: Vec<Signed<Group>>,
+    pub log_endpoints: Vec<Endpoint>,
+    pub demands: Demands,
+    pub grant: Option<Signed<Grant>>,
+}
+
+/// A volume's record, with those of its groups.
+#[derive(Clone, Debug)]
+pub struct Credentials {
+    /// The volume.
+    pub volume: Verified<Volume>,
+    /// Each of its [groups](Volume::groups).
+    pub groups: Vec<Verified<Group>>,
+    /// How to reach the members of its log.
+    pub log_endpoints: Vec<Endpoint>,
+    /// What the manager wants of its holder.
+    pub demands: Demands,
+    /// The client's grant, which it has whenever the log is shared.
+    pub grant: Option<Verified<Grant>>,
+}
+
+impl Credentials {
+    /// The record of one group.
+    pub fn group(&self, id: GroupId) -> Option<&Verified<Group>> {
+        self.groups.iter().find(|group| group.id == id)
+    }
+
+    /// Whether a pin is demanded that the record does not have.
+    pub fn lacks_pins(&self) -> bool {
+        (self.demands.pins.iter()).any(|&id| self.volume.pins.iter().all(|pin| pin.id != id))
+    }
+
+    /// The credentials with their signatures, to pass on.
+    pub fn signed(&self) -> SignedCredentials {
+        SignedCredentials {
+            volume: self.volume.signed().clone(),
+            groups: self
+                .groups
+                .iter()
+                .map(|group| group.signed().clone())
+                .collect(),
+            log_endpoints: self.log_endpoints.clone(),
+            demands: self.demands.clone(),
+            grant: self.grant.as_ref().map(|grant| grant.signed().clone()),
+        }
+    }
+}
+
+impl SignedCredentials {
+    /// Checks every signature.
+    pub fn verify(self, manager: &PublicKey) -> Result<Credentials, BadRecord> {
+        let groups = self.groups.into_iter().map(|group| group.verify(manager));
+        Ok(Credentials {
+            volume: self.volume.verify(manager)?,
+            groups: groups.collect::<Result<_, _>>()?,
+            log_endpoints: self.log_endpoints,
+            demands: self.demands,
+            grant: self.grant.map(|grant| grant.verify(manager)).transpose()?,
+        })
+    }
+}

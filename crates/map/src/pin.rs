@@ -1,0 +1,48 @@
+//! What a record says about the commits that are kept for snapshots and clones.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{PinId, View};
+
+/// A commit whose parts stay live.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pin {
+    /// The pin's id.
+    pub id: PinId,
+    /// The snapshot's name. It is empty if the snapshot is deleted, and something else needs the commit.
+    pub name: String,
+    /// When the snapshot was asked for, since 1970.
+    pub taken_at_seconds: u64,
+    /// The volume's size when the pin was made. It may have grown since the commit.
+    pub size_bytes: u64,
+    /// The commit.
+    pub view: View,
+    /// The last commit that rolled the volume back to this one, or 0.
+    pub restored_at: u64,
+}
+
+impl Pin {
+    /// The most pins of one volume. Its record then fits a server's row, whatever a holder's roots are.
+    pub const MAX: usize = 256;
+}
+
+/// What a volume's pins keep on one group.
+///
+/// Catalogs share most of their parts, and only those who have the catalogs know how many. So the members
+/// count them whenever they vote. A pin that goes leaves the count too high until the next vote.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pinned {
+    /// How many pins the count covers.
+    pub pins: u32,
+    /// The parts that are live in any of those.
+    pub parts: u64,
+    /// How many of these parts the last commit has live too.
+    pub live_parts: u64,
+}
+
+impl Pinned {
+    /// The parts that only pins keep.
+    pub fn retained_parts(self) -> u64 {
+        self.parts.saturating_sub(self.live_parts)
+    }
+}

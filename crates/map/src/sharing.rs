@@ -1,0 +1,114 @@
+//! What the records say about shared mode.
+//!
+//! In sole mode a volume's record names its one user. A shared volume may have thousands of clients,
+//! so the record names none, and each shows the servers a [`Grant`] instead.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{AttachmentId, Incarnation, PinId, PublicKey, Record, VolumeId};
+
+/// The least that a shared write changes, without touching its neighbours.
+pub const SECTOR_BYTES: usize = 512;
+
+/// The mode in which the manager wants a volume to be.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Mode {
+    /// At most one attachment is in use, and it writes. A standby is in use only while it is being read.
+    #[default]
+    Sole,
+    /// Shared, and no attachment may write, so the log needs no room.
+    SharedReads,
+    /// Shared, and any number of attachments may write.
+    Shared,
+    /// Shared between readers and one exclusive writer. No other writer can have had the volume, so that
+    /// one may open it again after it was deposed, as in sole mode.
+    Watched,
+}
+
+impl Mode {
+    /// Whether the log is shared, and needs room for entries.
+    pub fn has_shared_writes(self) -> bool {
+        matches!(self, Self::Shared | Self::Watched)
+    }
+}
+
+/// Which process uses a writer's or a standby's attachment.
+///
+/// Two processes with one key have one grant, so the servers cannot tell them apart. Instead each claims
+/// the attachment when it starts, and stops when its credentials show a later claim, or a record voids its
+/// [id](Self::id). The later process has the log closed, so the earlier one cannot go on without either.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Claim {
+    /// Rises with each claim. It is 0 if no process has ever used the attachment.
+    pub number: u64,
+    /// What the process drew when it started.
+    pub incarnation: Incarnation,
+}
+
+impl Claim {
+    /// Stands for the process in [`Grants::fenced`], once another has replaced it. A liar chooses its
+    /// incarnation, so the highest bit keeps this apart from the id of every attachment.
+    pub fn id(&self) -> AttachmentId {
+        AttachmentId(self.incarnation.0 as u64 | 1 << 63)
+    }
+}
+
+/// What a shared log has beside what every log has.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Sharing {
+    /// The key of each member, by which the members check each other's tags.
+    pub keys: Vec<PublicKey>,
+    /// Whether writes may fill holes. If not, the servers are full.
+    pub takes_new_blocks: bool,
+}
+
+/// What a shared log may hold, so that its close is sure to find room. The default is nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SharedRoom {
+    /// The log's quota is at most this.
+    pub log_bytes: u64,
+    /// See [`Sharing::takes_new_blocks`].
+    pub takes_new_blocks: bool,
+    /// The sum of the quotas on which the log and its close count.
+    pub quota_parts: u64,
+}
+
+/// One attachment's right to use a volume's shared logs, or one of its snapshots. It outlives closes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Grant {
+    /// The volume.
+    pub volume: VolumeId,
+    /// See [`Grants::epoch`].
+    pub epoch: u64,
+    /// The attachment.
+    pub attachment: AttachmentId,
+    /// The key of its node.
+    pub key: PublicKey,
+    /// Whether the node may make entries. A reader may only pass on those of others.
+    pub may_write: bool,
+    /// Set if the node may read only this snapshot, and nothing that was written later.
+    pub pin: Option<PinId>,
+}
+
+impl Record for Grant {
+    const DOMAIN: &'static str = "stonework 2 grant";
+
+    fn is_well_formed(&self) -> bool {
+        true
+    }
+}
+
+/// Which of a volume's grants are valid.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Grants {
+    /// Only grants of this epoch are. It rises when `fenced` is full, and the clients that are still
+    /// attached then get new grants with their next credentials.
+    pub epoch: u64,
+    /// The attachments that have ended in this epoch, and the [processes](Claim::id) that were replaced.
+    pub fenced: Vec<AttachmentId>,
+}
+
+impl Grants {
+    /// The most attachments that one epoch fences.
+    pub const MAX_FENCED: usize = 64;
+}

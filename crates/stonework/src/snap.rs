@@ -1,0 +1,111 @@
+//! `stonework snap`: takes, lists and deletes snapshots.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use serde_json::json;
+use stonework_control::units::parse_seconds;
+use stonework_control::{Size, SnapshotName, SnapshotState, SnapshotView};
+
+use crate::admin::Admin;
+use crate::clones;
+use crate::output::{say, table};
+use crate::prompt::Prompt;
+use crate::volume::await_confirmation;
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    admin: Admin,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Take a snapshot, which has every write that is acknowledged by now. The guest carries on
+    Create {
+        /// The volume, and the snapshot's name, made of letters, digits, '-', '_' and '.'
+        #[arg(value_name = "VOL@SNAP")]
+        name: SnapshotName,
+        /// How long to wait until it is taken; 0 does not wait
+        #[arg(long, default_value_t = 60, value_name = "TIME", value_parser = parse_seconds)]
+        wait: u64,
+    },
+    /// List a volume's snapshots, the oldest first
+    #[command(visible_alias = "list")]
+    Ls {
+        /// The volume
+        volume: String,
+    },
+    /// Give a detached volume the contents of one of its snapshots. All its snapshots stay, and
+    /// what it holds now is lost
+    Rollback(clones::RollbackArguments),
+    /// Delete a snapshot, and give back the space that only it takes
+    #[command(visible_alias = "delete")]
+    Rm {
+        /// The snapshot
+        #[arg(value_name = "VOL@SNAP")]
+        name: SnapshotName,
+        /// Delete it even if it is attached. Its readers then get errors
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        prompt: Prompt,
+        /// How long to wait for the servers to confirm that; 0 does not wait
+        #[arg(long, default_value_t = 60, value_name = "TIME", value_parser = parse_seconds)]
+        wait: u64,
+    },
+}
+
+pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
+    let mut manager = admin.connect()?;
+    match command {
+        Command::Create { name, wait } => {
+            let mut snapshot = manager.create_snapshot(&name)?;
+            await_confirmation(wait, || {
+                manager.check_snapshot(&snapshot).map(|it| snapshot = it)
+            })?;
+            admin.print(&snapshot, |snapshot| match snapshot.state {
+                SnapshotState::Ready => say!("took {name}"),
+                _ => say!("asked for {name}"),
+            })
+        }
+        Command::Ls { volume } => admin.print(&manager.list_snapshots(&volume)?, |snapshots| {
+            table(
+                ["NAME", "SIZE", "TAKEN", "STATE", "ATTACHED TO"],
+                snapshots.iter().map(row),
+            );
+        }),
+        Command::Rollback(arguments) => clones::roll_back(&admin, &mut manager, arguments),
+        Command::Rm {
+            name,
+            force,
+            prompt,
+            wait,
+        } => {
+            prompt.confirm(&admin, &format!("Destroy {name} for good?"))?;
+            manager.delete_snapshot(&name, force)?;
+            await_confirmation(wait, || manager.check_snapshot_deletion(&name))?;
+            let deleted = json!({ "volume": name.volume, "name": name.snapshot, "deleted": true });
+            admin.print(&deleted, |_| say!("deleted {name}"))
+        }
+    }
+}
+
+fn row(snapshot: &SnapshotView) -> [String; 5] {
+    let taken_at = UNIX_EPOCH + Duration::from_secs(snapshot.taken_at_seconds);
+    let nodes = Vec::from_iter(snapshot.attachments.iter().map(|it| it.node.as_str()));
+    [
+        snapshot.name.clone(),
+        Size(snapshot.size_bytes).to_string(),
+        humantime::format_rfc3339_seconds(taken_at).to_string(),
+        snapshot.state.to_string(),
+        if nodes.is_empty() {
+            "-".into()
+        } else {
+            nodes.join(", ")
+        },
+    ]
+}

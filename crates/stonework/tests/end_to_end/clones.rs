@@ -1,0 +1,148 @@
+//! `volume clone`, `volume flatten` and `snap rollback`.
+
+use crate::harness::{Load, MIB, Region, Run, TestCluster, eventually};
+
+const SIZE: u64 = 16 * MIB;
+
+/// A cluster with the attached volume `image`, and what its snapshot `image@1` has.
+fn with_image() -> (TestCluster, Region) {
+    let cluster = TestCluster::up("--servers 7");
+    run(
+        &cluster,
+        "volume create image --size 16M; volume attach image",
+    );
+    let region = Region::filled(&mut cluster.open_volume("image"), 0..SIZE / 2);
+    run(&cluster, "snap create image@1");
+    (cluster, region)
+}
+
+#[track_caller]
+fn run(cluster: &TestCluster, commands: &str) {
+    for words in commands.split("; ") {
+        cluster.command(words).succeeds();
+    }
+}
+
+fn used_bytes(cluster: &TestCluster) -> u64 {
+    let servers = cluster.admin().unwrap().list_servers().unwrap();
+    servers.iter().map(|it| it.used_bytes).sum()
+}
+
+#[test]
+fn clones_outlive_their_parent_and_are_flattened_under_load_while_processes_die() {
+    let (cluster, mut image) = with_image();
+    run(
+        &cluster,
+        "volume clone image@1 busy; volume clone image@1 idle; volume attach busy",
+    );
+    assert!(
+        cluster
+            .command("volume show idle")
+            .succeeds()
+            .contains("clone of image@1")
+    );
+    Region::filled(&mut cluster.open_volume("image"), 0..SIZE);
+    run(&cluster, "volume delete image --force");
+
+    let load = Load::at(cluster.nbd(), &cluster.export_name("busy"), SIZE / 2..SIZE);
+    load.await_progress();
+    cluster.kill("server-2").unwrap();
+    image.check(&mut cluster.open_volume("busy"));
+    run(&cluster, "volume flatten busy --no-wait");
+    cluster.kill("manager").unwrap();
+    cluster.start(&["manager", "server-2"]).unwrap();
+    run(&cluster, "volume flatten idle; volume attach idle");
+    eventually("the busy clone is flat", || {
+        cluster.command("volume show busy --json").json()["parent"].is_null()
+    });
+
+    load.finish();
+    for name in ["busy", "idle"] {
+        image.check(&mut cluster.open_volume(name));
+    }
+    let before = used_bytes(&cluster);
+    run(
+        &cluster,
+        "volume delete busy --force; volume delete idle --force",
+    );
+    eventually("the space is back", || used_bytes(&cluster) + SIZE < before);
+}
+
+#[test]
+fn a_rollback_keeps_the_volumes_size_limits_and_snapshots() {
+    let (cluster, mut first) = with_image();
+    let mut second = Region::filled(&mut cluster.open_volume("image"), 0..SIZE);
+    run(
+        &cluster,
+        "snap create image@2; volume resize image --size 32M; volume limit image --iops 90000",
+    );
+    cluster
+        .command("snap rollback image@1")
+        .fails_with("volume detach image");
+
+    for (name, region) in [("image@1", &mut first), ("image@2", &mut second)] {
+        run(
+            &cluster,
+            &format!(
+                "volume detach image; snap rollback {name}; snap rm {name}; volume attach image"
+            ),
+        );
+        region.check(&mut cluster.open_volume("image"));
+        Region::filled(&mut cluster.open_volume("image"), 0..MIB);
+    }
+    let shown = cluster.command("volume show image --json").json();
+    assert_eq!(shown["size_bytes"], 2 * SIZE);
+    assert_eq!(shown["limits"]["iops"], 90000);
+}
+
+#[test]
+fn mistakes_with_clones_are_explained() {
+    let (cluster, _) = with_image();
+    run(&cluster, "volume clone image@1 web");
+    for (words, explanation) in [
+        ("volume clone image web2", "VOL@SNAP"),
+        ("volume clone image@2 web2", "stonework snap ls image"),
+        ("volume clone image@1 image", "choose another name"),
+        ("volume clone image@1 a@b", "hint:"),
+        ("volume flatten nothing", "stonework volume list"),
+        ("snap rollback web@1", "stonework snap ls web"),
+    ] {
+        cluster.command(words).fails_with(explanation);
+    }
+    for done_already in ["volume clone image@1 web", "volume flatten image"] {
+        assert_eq!(
+            cluster
+                .command(done_already)
+                .output()
+                .unwrap()
+                .status
+                .code(),
+            Some(3)
+        );
+    }
+}
+
+#[test]
+fn clones_are_refused_before_a_server_has_more_than_it_can_report() {
+    let cluster = TestCluster::up("--servers 6");
+    run(
+        &cluster,
+        "volume create image --size 16T; snap create image@1",
+    );
+    std::thread::scope(|scope| {
+        for thread in 0..8 {
+            let mut admin = cluster.admin().unwrap();
+            scope.spawn(move || {
+                let mut names = (0..2000).map(|number| format!("c{thread}-{number}"));
+                let error = names.find_map(|it| {
+                    admin
+                        .clone_volume("image", "1", &it, Default::default())
+                        .err()
+                });
+                assert_eq!(error.unwrap().code(), "no_room");
+            });
+        }
+    });
+    cluster.wait_ok();
+    assert!(cluster.admin().unwrap().status().unwrap().volumes > 1000);
+}

@@ -1,0 +1,507 @@
+//! Writing, reading and freeing parts.
+//!
+//! A part is written to a free slot and synced. Only then does a record in the journal name the slot,
+//! and the part is held once that record is durable. So a crash never leaves a held part torn.
+
+use std::cell::{Cell, RefCell};
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Bound;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{OptionFuture, join_all, ready};
+use stonework_map::{
+    BLOCK_BYTES, Digest, GroupId, MAX_PART_ROWS, Parts, Rows, SLOT_BYTES, SegmentId, VolumeId,
+};
+use stonework_seal::PartImage;
+use stonework_storage::{Damage, Full, Pending, Piece, Unreadable};
+use stonework_task::Signal;
+
+use crate::contents::{Contents, StoredPiece};
+use crate::io::{Buffer, Disk, Lane, PAGE_BYTES, is_out_of_space, read_salvaging};
+use crate::journal::{Journal, PieceRecord, Record, SlotList};
+use crate::rows::PROBES;
+use crate::scrub::Findings;
+use crate::slots::{Allocator, PartName, ProofCache, ProofPage, Slot, SlotFiles};
+use crate::space::Space;
+
+/// A read that needs the proof page takes it in the same operation as its leaves, unless more than
+/// this many unwanted leaves lie between.
+const MAX_SKIPPED_ROWS: u8 = 4;
+
+/// Why the bytes of a slot are of no use.
+enum Failure {
+    NoSuchRow,
+    Checksum,
+    Device,
+}
+
+pub(crate) struct PartStore {
+    disk: Rc<Disk>,
+    files: SlotFiles,
+    journal: Rc<Journal>,
+    contents: Rc<RefCell<Contents>>,
+    space: Rc<Space>,
+    findings: Rc<Findings>,
+    cache: RefCell<ProofCache>,
+    /// The pieces of which parts are arriving. Their `held` is not kept up.
+    arriving: RefCell<BTreeMap<SegmentId, Piece>>,
+    /// The parts that are held or arriving, where there are any.
+    counts: RefCell<BTreeMap<(VolumeId, GroupId), u64>>,
+    /// Counts the syncs of the slots that have begun, and those that have ended.
+    syncs: Cell<(u64, u64)>,
+    synced: Signal,
+}
+
+/// Marks the slots of all pieces as used, and returns the parts that have no right to theirs.
+///
+/// If the record that freed a slot has rotted, two pieces may name it. Its footer says whose it is.
+/// A file that has been cut short has lost the slots beyond its end.
+pub(crate) fn claim_slots(
+    contents: &Contents,
+    files: &SlotFiles,
+    allocator: &mut Allocator,
+) -> io::Result<Vec<(SegmentId, u8)>> {
+    let extent = files.extent()?;
+    let is_on_disk = |slot| u64::from(slot) < extent;
+    let mut disputed = BTreeSet::new();
+    for (_, piece) in contents.pieces().iter() {
+        let slots = piece.placed().map(|(_, slot)| slot);
+        disputed.extend(slots.filter(|&slot| !is_on_disk(slot) || !allocator.claim(slot)));
+    }
+    if disputed.is_empty() {
+        return Ok(Vec::new());
+    }
+
+    let (mut losers, mut unowned) = (Vec::new(), disputed.clone());
+    for (segment, piece) in contents.pieces().iter() {
+        for (part, slot) in piece.placed().filter(|(_, slot)| disputed.contains(slot)) {
+            let mut page = Buffer::zeroed(PAGE_BYTES);
+            if is_on_disk(slot) {
+                let (file, offset) = files.place_of(slot);
+                _ = read_salvaging(&*file, &mut page, offset);
+            }
+            if ProofPage::parse(&page, name_of(segment, &piece, part)).is_some() {
+                unowned.remove(&slot);
+            } else {
+                losers.push((segment, part));
+            }
+        }
+    }
+    unowned
+        .into_iter()
+        .filter(|&slot| is_on_disk(slot))
+        .for_each(|slot| allocator.release(slot));
+    Ok(losers)
+}
+
+fn name_of(segment: SegmentId, piece: &StoredPiece, part: u8) -> PartName {
+    PartName {
+        segment,
+        descriptor: piece.descriptor,
+        column: piece.column,
+        part,
+    }
+}
+
+impl PartStore {
+    pub fn new(
+        (disk, files): (Rc<Disk>, SlotFiles),
+        (journal, contents): (Rc<Journal>, Rc<RefCell<Contents>>),
+        space: Rc<Space>,
+        findings: Rc<Findings>,
+        cache_bytes: u64,
+    ) -> Self {
+        let mut counts = BTreeMap::new();
+        for (id, piece) in contents.borrow().pieces().iter() {
+            *counts.entry((id.volume, id.group)).or_default() += piece.parts.len() as u64;
+        }
+        Self {
+            disk,
+            files,
+            journal,
+            contents,
+            space,
+            findings,
+            cache: ProofCache::new(cache_bytes).into(),
+            arriving: RefCell::default(),
+            counts: counts.into(),
+            syncs: Cell::default(),
+            synced: Signal::default(),
+        }
+    }
+
+    pub fn piece(&self, segment: SegmentId) -> Option<Piece> {
+        let contents = self.contents.borrow();
+        self.merge(segment, contents.pieces().get(segment))
+    }
+
+    pub fn pieces(&self, from: SegmentId, limit: usize) -> Vec<(SegmentId, Piece)> {
+        let contents = self.contents.borrow();
+        let recorded = contents.pieces().from(Bound::Included(from)).take(limit);
+        let mut pieces: Vec<_> = recorded
+            .filter_map(|(id, piece)| Some((id, self.merge(id, Some(piece))?)))
+            .collect();
+
+        let arriving = self.arriving.borrow();
+        let unrecorded = arriving
+            .range(from..)
+            .filter(|(id, _)| contents.pieces().get(**id).is_none());
+        pieces.extend(unrecorded.take(limit).map(|(&id, &piece)| (id, piece)));
+        pieces.sort_by_key(|&(id, _)| id);
+        pieces.truncate(limit);
+        pieces
+    }
+
+    /// What the journal says of a piece, together with what is arriving.
+    fn merge(&self, segment: SegmentId, recorded: Option<StoredPiece>) -> Option<Piece> {
+        let arriving = self.arriving.borrow().get(&segment).copied();
+        let Some(recorded) = recorded else {
+            return arriving;
+        };
+        let arriving = arriving.map(|piece| piece.arriving).unwrap_or_default();
+        Some(Piece {
+            descriptor: recorded.descriptor,
+            column: recorded.column,
+            held: recorded.parts.without(arriving),
+            arriving,
+        })
+    }
+
+    pub fn count(&self, volume: VolumeId, group: GroupId) -> u64 {
+        self.counts
+            .borrow()
+            .get(&(volume, group))
+            .copied()
+            .unwrap_or(0)
+    }
+
+    fn uncount(&self, segment: SegmentId, parts: usize) {
+        if let Entry::Occupied(mut count) = self
+            .counts
+            .borrow_mut()
+            .entry((segment.volume, segment.group))
+        {
+            *count.get_mut() -= parts as u64;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+    }
+
+    /// Marks the parts as arriving. The caller runs the future to its end.
+    pub fn write(
+        self: &Rc<Self>,
+        segment: SegmentId,
+        descriptor: Digest,
+        column: u8,
+        mut images: Vec<(u8, PartImage)>,
+    ) -> impl Future<Output = Result<(), Full>> + use<> {
+        images.sort_by_key(|&(part, _)| part);
+        let parts: Parts = images.iter().map(|&(part, _)| part).collect();
+        let (held, arriving) = Default::default();
+        let fresh = Piece {
+            descriptor,
+            column,
+            held,
+            arriving,
+        };
+        let old = self.piece(segment).unwrap_or(fresh);
+        assert_eq!((old.descriptor, old.column), (descriptor, column));
+        assert!(
+            !parts.is_empty() && parts.without(old.held.union(old.arriving)).len() == images.len()
+        );
+
+        let arriving = old.arriving.union(parts);
+        self.arriving
+            .borrow_mut()
+            .insert(segment, Piece { arriving, ..fresh });
+        *self
+            .counts
+            .borrow_mut()
+            .entry((segment.volume, segment.group))
+            .or_default() += images.len() as u64;
+
+        let store = self.clone();
+        async move {
+            let name = PartName {
+                segment,
+                descriptor,
+                column,
+                part: 0,
+            };
+            let result = store.store(name, images).await;
+            if result.is_err() {
+                store.uncount(segment, parts.len());
+            }
+
+            let mut arriving = store.arriving.borrow_mut();
+            let piece = arriving.get_mut(&segment).expect("the parts are arriving");
+            piece.arriving = piece.arriving.without(parts);
+            if piece.arriving.is_empty() {
+                arriving.remove(&segment);
+            }
+            result
+        }
+    }
+
+    /// `name` is that of any of the parts.
+    async fn store(&self, name: PartName, images: Vec<(u8, PartImage)>) -> Result<(), Full> {
+        let slots = self.space.take(images.len()).await.ok_or(Full)?;
+        let mut placed: Vec<_> = images
+            .iter()
+            .map(|&(part, _)| part)
+            .zip(slots.iter().copied())
+            .collect();
+        match self.write_slots(name, images, &slots).await {
+            Ok(()) => self.sync_slots().await,
+            Err(error) if is_out_of_space(&error) => {
+                self.space.release(slots.into_iter());
+                return Err(Full);
+            }
+            Err(error) => self.disk.fail(format!("a write: {error}")).await,
+        }
+
+        let earlier = self.contents.borrow().pieces().get(name.segment);
+        placed.extend(earlier.iter().flat_map(StoredPiece::placed));
+        placed.sort_unstable();
+        self.record(name, &placed);
+        self.journal.until_durable(self.journal.end()).await;
+        Ok(())
+    }
+
+    /// Takes one operation for each run of slots that the parts fill without a gap.
+    async fn write_slots(
+        &self,
+        name: PartName,
+        images: Vec<(u8, PartImage)>,
+        slots: &[Slot],
+    ) -> io::Result<()> {
+        let placed: Vec<_> = images.into_iter().zip(slots.iter().copied()).collect();
+        let runs = placed.chunk_by(|((_, image), slot), (_, next)| {
+            image.leaves.len() == MAX_PART_ROWS * BLOCK_BYTES && self.files.adjoin(*slot, *next)
+        });
+        let writes = join_all(runs.map(|run| {
+            let mut buffer = Buffer::with_capacity(run.len() * SLOT_BYTES as usize);
+            for &((part, ref image), slot) in run {
+                let page = ProofPage::of(image);
+                buffer.extend(&page.encode(PartName { part, ..name }));
+                buffer.extend(&image.leaves);
+                self.cache.borrow_mut().insert(slot, page);
+            }
+            self.disk
+                .write(Lane::Bulk, self.files.place_of(run[0].1), buffer)
+        }));
+        drop(placed);
+        writes.await.into_iter().collect()
+    }
+
+    /// Ends after a sync that began after this call. Writes that end together share one.
+    async fn sync_slots(&self) {
+        let (begun, _) = self.syncs.get();
+        self.synced.until(|| self.syncs.get().1 >= begun).await;
+        if self.syncs.get().0 > begun {
+            return self.synced.until(|| self.syncs.get().1 > begun).await;
+        }
+
+        self.syncs.set((begun + 1, begun));
+        let files = self.files.clone();
+        if let Err(error) = self.disk.run(move || files.sync()).await {
+            self.disk.fail(format!("a sync: {error}")).await
+        }
+        self.syncs.set((begun + 1, begun + 1));
+        self.synced.notify();
+    }
+
+    /// Notes that these, in order, are all the parts of the piece to which `name` belongs.
+    pub fn record(&self, name: PartName, placed: &[(u8, Slot)]) {
+        let record = Record::Piece(PieceRecord {
+            segment: name.segment,
+            descriptor: name.descriptor,
+            column: name.column,
+            parts: placed.iter().map(|&(part, _)| part).collect(),
+            slots: SlotList::new(placed),
+        });
+        let at = self.journal.append(&record, &[]);
+        self.contents.borrow_mut().apply(at, record);
+    }
+
+    pub fn free(&self, segment: SegmentId, parts: Parts) {
+        let slots = self.forget(segment, parts);
+        slots
+            .iter()
+            .for_each(|&slot| self.cache.borrow_mut().remove(slot));
+        self.space.release(slots.into_iter());
+    }
+
+    /// Takes those of the parts that are held out of the table, and returns their slots.
+    pub fn forget(&self, segment: SegmentId, parts: Parts) -> Vec<Slot> {
+        let contents = self.contents.borrow();
+        let Some(piece) = contents.pieces().get(segment) else {
+            return Vec::new();
+        };
+        let parts = parts.without(self.arriving_of(segment));
+        let (gone, kept): (Vec<_>, Vec<_>) =
+            piece.placed().partition(|&(part, _)| parts.contains(part));
+        let name = name_of(segment, &piece, 0);
+        drop(contents);
+
+        if !gone.is_empty() {
+            self.record(name, &kept);
+            self.uncount(segment, gone.len());
+        }
+        gone.into_iter().map(|(_, slot)| slot).collect()
+    }
+
+    fn arriving_of(&self, segment: SegmentId) -> Parts {
+        self.arriving
+            .borrow()
+            .get(&segment)
+            .map(|piece| piece.arriving)
+            .unwrap_or_default()
+    }
+
+    fn locate(&self, segment: SegmentId, part: u8) -> Option<(PartName, Slot)> {
+        let contents = self.contents.borrow();
+        let piece = contents.pieces().get(segment)?;
+        let slot = piece
+            .slot_of(part)
+            .filter(|_| !self.arriving_of(segment).contains(part))?;
+        Some((name_of(segment, &piece, part), slot))
+    }
+
+    /// Reads some rows for a guest, or the whole slot from the disk for a rebuild or a scrub. A part
+    /// that is found damaged is freed.
+    pub fn read(
+        self: &Rc<Self>,
+        segment: SegmentId,
+        part: u8,
+        rows: Option<Rows>,
+    ) -> Pending<Result<PartImage, Unreadable>> {
+        let lane = rows.map_or(Lane::Bulk, |_| Lane::Prompt);
+        self.read_in(lane, segment, part, rows)
+    }
+
+    /// Like [`Self::read`]. Only a prompt read leaves its proof page in the cache.
+    pub fn read_in(
+        self: &Rc<Self>,
+        lane: Lane,
+        segment: SegmentId,
+        part: u8,
+        rows: Option<Rows>,
+    ) -> Pending<Result<PartImage, Unreadable>> {
+        let Some((name, slot)) = self.locate(segment, part) else {
+            return ready(Err(Unreadable::Absent)).boxed_local();
+        };
+        let cached = rows.and_then(|_| self.cache.borrow_mut().get(slot));
+        let keeps_page = lane == Lane::Prompt && cached.is_none();
+        let (store, read) = (self.clone(), self.read_slot(lane, name, slot, rows, cached));
+        async move {
+            let is_held = || store.locate(segment, part) == Some((name, slot));
+            let mut result = read.await;
+            if matches!(result, Err(Failure::Device)) {
+                let others = store
+                    .space
+                    .sample(PROBES)
+                    .into_iter()
+                    .map(|slot| store.files.place_of(slot));
+                if !store.disk.reads_any(others.collect()).await || !is_held() {
+                    return Err(Unreadable::Damaged);
+                }
+                result = store.read_slot(lane, name, slot, rows, None).await;
+            }
+
+            match result {
+                Ok((page, leaves)) => {
+                    let proof = page.proof.clone();
+                    if keeps_page && is_held() {
+                        store.cache.borrow_mut().insert(slot, page);
+                    }
+                    Ok(PartImage { proof, leaves })
+                }
+                Err(Failure::NoSuchRow) => Err(Unreadable::Absent),
+                Err(Failure::Checksum | Failure::Device) => {
+                    if is_held() {
+                        store.free(segment, Parts::from_iter([part]));
+                        store.findings.report(Damage::Part(segment, part));
+                    }
+                    Err(Unreadable::Damaged)
+                }
+            }
+        }
+        .boxed_local()
+    }
+
+    fn read_slot(
+        &self,
+        lane: Lane,
+        name: PartName,
+        slot: Slot,
+        rows: Option<Rows>,
+        cached: Option<ProofPage>,
+    ) -> impl Future<Output = Result<(ProofPage, Bytes), Failure>> + use<> {
+        // Pages are counted from the proof page, so the leaf of a row is page `row + 1`.
+        let wanted = rows.unwrap_or(Rows::first(MAX_PART_ROWS));
+        let first_row = wanted.iter().next().unwrap_or(0);
+        let end = wanted.iter().last().map_or(1, |row| usize::from(row) + 2);
+        let is_joined = cached.is_none() && first_row <= MAX_SKIPPED_ROWS;
+        let start = if is_joined || wanted.is_empty() {
+            0
+        } else {
+            usize::from(first_row) + 1
+        };
+
+        let (file, offset) = self.files.place_of(slot);
+        let read = |pages: std::ops::Range<usize>| {
+            let place = (file.clone(), offset + (pages.start * PAGE_BYTES) as u64);
+            self.disk.read(lane, place, pages.len() * PAGE_BYTES)
+        };
+        let apart = OptionFuture::from((cached.is_none() && !is_joined).then(|| read(0..1)));
+        let main = read(start..end);
+
+        async move {
+            let (apart, (bytes, has_failed)) = (apart.await, main.await);
+            let has_failed =
+                has_failed || apart.as_ref().is_some_and(|&(_, has_failed)| has_failed);
+            let failure = || {
+                if has_failed {
+                    Failure::Device
+                } else {
+                    Failure::Checksum
+                }
+            };
+            let first_page = &apart.as_ref().map_or(&bytes, |(page, _)| page)[..PAGE_BYTES];
+            let page = cached
+                .or_else(|| ProofPage::parse(first_page, name))
+                .ok_or_else(failure)?;
+
+            let present = Rows::first(page.rows.into());
+            let wanted = rows.unwrap_or(present);
+            if !wanted.without(present).is_empty() {
+                return Err(Failure::NoSuchRow);
+            }
+            let offset_of = |row: u8| (usize::from(row) + 1 - start) * PAGE_BYTES;
+            let leaf = |row| &bytes[offset_of(row)..][..BLOCK_BYTES];
+            if !wanted.iter().all(|row| page.vouches_for(row, leaf(row))) {
+                return Err(failure());
+            }
+
+            let is_one_run = wanted
+                .iter()
+                .last()
+                .is_some_and(|last| usize::from(last - first_row) + 1 == wanted.len());
+            let leaves = if is_one_run {
+                let from = offset_of(first_row);
+                bytes
+                    .into_bytes()
+                    .slice(from..from + wanted.len() * BLOCK_BYTES)
+            } else {
+                wanted.iter().map(leaf).collect::<Vec<_>>().concat().into()
+            };
+            Ok((page, leaves))
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! A user's way to the manager.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::join_all;
+use stonework_log::SharedLog;
+use stonework_map::{
+    Claim, Declined, Generation, Group, Incarnation, Mode, Petition, PinId, PublicKey, User,
+};
+use stonework_mutant::mutant;
+use stonework_task::{Context, Session, Sleep, first};
+use stonework_wire::{Body, Priority};
+
+use crate::{Error, Tuning};
+
+/// The pauses between the attempts at one thing, which double.
+pub struct Backoff {
+    context: Context,
+    next: Duration,
+    longest: Duration,
+}
+
+impl Backoff {
+    pub fn pause(&mut self) -> Sleep {
+        let pause = self.next;
+        self.next = (pause * 2).min(self.longest);
+        self.context.sleep(pause)
+    }
+}
+
+/// Sends a volume's petitions, and tells when its user has lost it. Cheap to clone.
+#[derive(Clone)]
+pub struct Petitioner {
+    session: Session,
+    tuning: Tuning,
+    is_detached: Rc<Cell<bool>>,
+    /// This process's claim, if it has made one.
+    claim: Rc<Cell<Option<Claim>>>,
+    /// Set if the process only reads this snapshot.
+    pub snapshot: Option<PinId>,
+}
+
+impl Petitioner {
+    pub fn new(session: Session, tuning: Tuning) -> Self {
+        Self {
+            session,
+            tuning,
+            is_detached: Rc::default(),
+            claim: Rc::default(),
+            snapshot: None,
+        }
+    }
+
+    pub fn session(&self) -> &Session {
+        &self.session
+    }
+
+    pub fn tuning(&self) -> &Tuning {
+        &self.tuning
+    }
+
+    pub fn backoff(&self) -> Backoff {
+        Backoff {
+            context: self.session.context().clone(),
+            next: self.tuning.retry,
+            longest: self.tuning.patience,
+        }
+    }
+
+    /// Sends a petition once, and says whether a manager has answered.
+    pub async fn ask(&self, petition: Petition) -> bool {
+        let petition = match self.snapshot {
+            Some(id) if petition == Petition::Refresh => Petition::RefreshSnapshot(id),
+            _ => petition,
+        };
+        let verdict = self.session.petition(petition).await;
+        if verdict == Err(Declined::Detached) {
+            self.is_detached.set(true);
+            self.session.changed().notify();
+        }
+        verdict.is_ok()
+    }
+
+    /// Repeats a petition until a manager has answered.
+    pub async fn insist(&self, petition: Petition) {
+        let mut backoff = self.backoff();
+        while !self.ask(petition.clone()).await {
+            backoff.pause().await;
+        }
+    }
+
+    /// Whether the attachment has ended, or a later process has claimed it.
+    pub fn is_detached(&self) -> bool {
+        let newest = self.session.credentials().demands.claim.number;
+        let is_replaced = self.claim.get().is_some_and(|own| {
+            own.number < newest
+                || self.session.newest().grants.fenced.contains(&own.id())
+                    && !mutant!(keeps_voided_claims)
+        });
+        (self.is_detached).update(|known| known || is_replaced && !mutant!(ignores_claims));
+        self.is_detached.get() || self.session.is_revoked()
+    }
+
+    /// Ends when the process [is detached](Self::is_detached).
+    pub async fn detached(&self) {
+        self.session.changed().until(|| self.is_detached()).await;
+    }
+
+    /// Makes this the one process of its attachment, and says whether the attachment has had another.
+    pub async fn claim(&self) -> bool {
+        let newest = || self.session.credentials().demands.claim;
+        loop {
+            // The last attempt may have taken effect, and another process's claim has then voided it for good.
+            let incarnation = Incarnation(self.session.context().random());
+            let after = newest().number;
+            self.insist(Petition::Claim { incarnation, after }).await;
+            if newest().incarnation == incarnation {
+                self.claim.set(Some(newest()));
+                return after > 0;
+            }
+        }
+    }
+
+    /// Whether the generation is the newest that is known.
+    pub fn is_current(&self, generation: Generation) -> bool {
+        self.session.newest().generation == generation
+    }
+
+    /// Ends when a later generation is known.
+    pub async fn deposed(&self, generation: Generation) {
+        let changed = self.session.changed();
+        changed.until(|| !self.is_current(generation)).await;
+    }
+
+    /// Becomes the volume's user, and gives the incarnation. The session's record is then the user's.
+    ///
+    /// `previous` is the incarnation in which this process was deposed. Its caller goes on as if it
+    /// had held the volume throughout, so there must have been no other writer.
+    pub async fn open(
+        &self,
+        key: PublicKey,
+        mut previous: Option<Incarnation>,
+    ) -> Result<Incarnation, Error> {
+        loop {
+            if previous.is_some() && !mutant!(reopens_when_cut_off) {
+                self.reach_readers_log().await;
+            }
+            let seen = self.session.newest();
+            let has_another_written = previous.is_some_and(|own| own != seen.last_writer);
+            if seen.is_deleted || has_another_written && !mutant!(holder_retries) {
+                return Err(Error::Fenced);
+            }
+
+            let user = self.new_user(key);
+            if self.try_open(user, seen.generation).await {
+                return Ok(user.incarnation);
+            }
+            // The petition may have taken effect, and the steward may have deposed it since.
+            if self.session.newest().last_writer == user.incarnation {
+                previous = Some(user.incarnation);
+            }
+        }
+    }
+
+    /// Waits until a quorum of the log that readers use has answered, if there is such a log, and one of
+    /// each group. An opening fences that log, so a holder that cannot close it would keep the readers
+    /// waiting.
+    async fn reach_readers_log(&self) {
+        let session = &self.session;
+        let is_watched = || {
+            session.credentials().demands.mode == Mode::Watched
+                && session.newest().log.sharing.is_some()
+        };
+        while is_watched() {
+            let (volume, known) = (session.volume(), session.credentials());
+            let answered = async {
+                if !volume.is_shared() {
+                    return std::future::pending().await;
+                }
+                SharedLog::new(session).next_time().await;
+                if !mutant!(reopens_without_groups) {
+                    join_all(known.groups.iter().map(|it| self.reach_group(it))).await;
+                }
+                true
+            };
+            let is_outdated = || {
+                !is_watched()
+                    || session.volume().log.id != volume.log.id
+                    || session.credentials().groups != known.groups
+            };
+            if first(
+                answered,
+                session.changed().until(is_outdated).map(|()| false),
+            )
+            .await
+            {
+                return;
+            }
+        }
+    }
+
+    async fn reach_group(&self, group: &Group) {
+        let mut round = self.session.round(Priority::Guest);
+        for seat in &group.members {
+            round.send(seat.endpoint.server, Body::Show, Bytes::new());
+        }
+        round.count_done(group.code.quorum()).await;
+    }
+
+    /// A user that has never had a generation.
+    pub fn new_user(&self, key: PublicKey) -> User {
+        let incarnation = Incarnation(self.session.context().random());
+        User { key, incarnation }
+    }
+
+    /// Asks for the generation after this one until somebody has it, and says whether `user` has it now.
+    pub async fn try_open(&self, user: User, after: Generation) -> bool {
+        let petition = Petition::Open {
+            incarnation: user.incarnation,
+            after,
+        };
+        let is_decided = || {
+            let volume = self.session.volume();
+            volume.generation > after || volume.is_deleted
+        };
+
+        let mut backoff = self.backoff();
+        while !is_decided() {
+            self.ask(petition.clone()).await;
+            if !is_decided() {
+                backoff.pause().await;
+            }
+        }
+        self.session.volume().user == Some(user)
+    }
+}

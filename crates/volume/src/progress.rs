@@ -1,0 +1,59 @@
+//! How far a write or a trim has come that was refused as full.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use stonework_log::Tops;
+
+use crate::Request;
+
+/// The bytes of one request that have taken effect. Clones share them.
+///
+/// Whoever tries a refused request again must leave these out, since others may have read and replaced them.
+#[derive(Clone, Default)]
+pub struct Progress(Rc<RefCell<State>>);
+
+#[derive(Default)]
+struct State {
+    done: Tops<()>,
+    is_in_doubt: bool,
+}
+
+impl Progress {
+    /// Whether further bytes may have taken effect, so that the request must not be tried again.
+    pub fn is_in_doubt(&self) -> bool {
+        self.0.borrow().is_in_doubt && !stonework_mutant::mutant!(retries_in_doubt)
+    }
+
+    /// The requests that would finish this one, if a part of it has taken effect.
+    pub fn rest_of(&self, request: &Request) -> Option<Vec<Request>> {
+        let done = &self.0.borrow().done;
+        done.runs(request.is_change().then(|| request.bytes())?)
+            .next()?;
+        let clip = |gap: Range<u64>| match request {
+            Request::Write { offset, data } => Request::Write {
+                offset: gap.start,
+                data: data.slice((gap.start - offset) as usize..(gap.end - offset) as usize),
+            },
+            _ => Request::Trim {
+                offset: gap.start,
+                length: gap.end - gap.start,
+            },
+        };
+        Some(done.gaps(request.bytes()).map(clip).collect())
+    }
+
+    /// These bytes have taken effect, but for those that are `left`.
+    pub(crate) fn note(&self, bytes: Range<u64>, left: impl IntoIterator<Item = Range<u64>>) {
+        let mut undone = Tops::default();
+        left.into_iter().for_each(|run| undone.raise(run, ()));
+        for run in undone.gaps(bytes) {
+            self.0.borrow_mut().done.raise(run, ());
+        }
+    }
+
+    pub(crate) fn doubt(&self) {
+        self.0.borrow_mut().is_in_doubt = true;
+    }
+}

@@ -1,0 +1,326 @@
+//! Reads: from the buffer, or else through the index.
+//!
+//! A commit may land at any point of a read. The buffer is looked at first and in one step, and lets
+//! go of a change only once the index has it, so the two together miss nothing. A part may be freed
+//! before its blocks have been fetched, and the read then starts again.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use smallvec::SmallVec;
+use stonework_index::Found;
+use stonework_map::{BLOCK_BYTES, Line, PinId};
+use stonework_task::{Signal, Unavailable};
+use stonework_wire::Priority;
+
+use crate::commit::Committer;
+use crate::extents::{Extent, Extents, Place};
+use crate::request::{MAX_ZEROS_BYTES, blocks_of, zeros};
+use crate::shared::Shared;
+use crate::writer::Writer;
+use crate::{Data, Error, Reply, Span};
+
+const BLOCK: u64 = BLOCK_BYTES as u64;
+
+/// The most extents that one look at the buffer takes, which bounds the work of a block status.
+const MAX_EXTENTS: usize = 8192;
+
+/// A block of a segment, and its place among the items of a read.
+struct Wanted {
+    line: Rc<Line>,
+    block: u16,
+    item: usize,
+}
+
+/// Reads what a tenure has acknowledged. The caller runs the fence check.
+pub struct Reader<'a> {
+    pub shared: &'a Shared,
+    pub committer: &'a Committer,
+    pub writer: &'a RefCell<Writer>,
+    /// Is notified when the writer's changes have come further.
+    pub progress: &'a Signal,
+}
+
+impl Reader<'_> {
+    /// Reads a range that is not empty.
+    pub async fn read(&self, bytes: Range<u64>) -> Result<Reply, Error> {
+        let (items, rounds) = self.load(blocks_of(&bytes)).await?;
+        Ok(reply_of(bytes, items, rounds))
+    }
+
+    /// Tells holes from data, from the start of a range that is not empty.
+    pub async fn status(&self, bytes: Range<u64>) -> Reply {
+        spans_of(self.locate_settled(blocks_of(&bytes)).await, bytes)
+    }
+
+    /// See [`difference`], which knows only what is committed.
+    pub async fn difference(
+        &self,
+        bytes: Range<u64>,
+        since: PinId,
+        with_status: bool,
+    ) -> Result<Reply, Error> {
+        difference(self.committer, bytes, since, with_status).await
+    }
+
+    /// A unit after every change that has begun, in memory or as zeros.
+    pub async fn newest(&self, blocks: Range<u64>) -> Result<Place, Error> {
+        let begun = {
+            let writer = self.writer.borrow();
+            let found = writer.buffer().unacknowledged().overlapping(&blocks).next();
+            found.map(|extent| extent.clip(&blocks).place)
+        };
+        if let Some(place) = begun.filter(|_| !stonework_mutant::mutant!(merges_acknowledged)) {
+            return Ok(place);
+        }
+        let zeros = self
+            .runs(blocks.clone(), |place| *place == Place::Zeros)
+            .await;
+        if zeros.into_iter().flatten().eq(blocks.clone()) {
+            return Ok(Place::Zeros);
+        }
+        let found = self.locate(blocks.clone()).await;
+        let is_stored = |extent: &Extent| matches!(extent.place, Place::Stored { .. });
+        self.shared
+            .count(|counters| match found.iter().any(is_stored) {
+                true => counters.merge_reads += 1,
+                false => counters.cached_partial_writes += 1,
+            });
+        let (items, _) = self.load(blocks).await?;
+        Ok(Place::Memory(Data(items.into()).into_bytes()))
+    }
+
+    /// How many of the blocks count as [holes](Self::holes), as far as is acknowledged.
+    pub async fn count_holes(&self, blocks: Range<u64>) -> u64 {
+        let holes = self.holes(blocks).await;
+        holes.iter().map(|run| run.end - run.start).sum()
+    }
+
+    /// The ascending runs of these blocks whose overwrites free no space, and would use up the reserves. A
+    /// liar can leave any number of invalid ones.
+    pub async fn holes(&self, blocks: Range<u64>) -> Vec<Range<u64>> {
+        self.runs(blocks, |place| {
+            matches!(place, Place::Zeros | Place::Invalid)
+                || place.is_kept(&self.shared.session().volume())
+        })
+        .await
+    }
+
+    async fn runs(
+        &self,
+        mut blocks: Range<u64>,
+        is_wanted: impl Fn(&Place) -> bool,
+    ) -> Vec<Range<u64>> {
+        let mut runs = Vec::new();
+        while !blocks.is_empty() {
+            for extent in self.locate(blocks.clone()).await {
+                blocks.start = extent.blocks.end;
+                runs.extend(is_wanted(&extent.place).then_some(extent.blocks));
+            }
+        }
+        runs
+    }
+
+    async fn load(&self, blocks: Range<u64>) -> Result<(Vec<Bytes>, u32), Error> {
+        let locate = async |blocks| self.locate_settled(blocks).await;
+        let on_retry = || self.shared.count(|counters| counters.read_retries += 1);
+        load(self.committer, blocks, locate, on_retry).await
+    }
+
+    /// Like [`Self::locate`], but never older than what a commit may have shown.
+    async fn locate_settled(&self, blocks: Range<u64>) -> Extents {
+        let is_settled = || !self.writer.borrow().is_in_doubt(&blocks);
+        self.progress.until(is_settled).await;
+        self.locate(blocks).await
+    }
+
+    /// Where the blocks are, without a gap from the first one on, and for at least that one.
+    async fn locate(&self, blocks: Range<u64>) -> Extents {
+        let (mut found, blocks) = (self.writer.borrow().buffer()).acknowledged(blocks, MAX_EXTENTS);
+        if found.blocks() == blocks.end - blocks.start {
+            return found;
+        }
+
+        fill_in(self.committer, &mut found, blocks).await;
+        found
+    }
+}
+
+/// Reads blocks as of the session's commit. See [`load`].
+pub async fn load_committed(
+    committer: &Committer,
+    blocks: Range<u64>,
+) -> Result<(Vec<Bytes>, u32), Error> {
+    let locate = async |blocks| locate_committed(committer, blocks).await;
+    load(committer, blocks, locate, || ()).await
+}
+
+/// Where the session's commit has the blocks, without a gap from the first one on, and for at least that one.
+pub async fn locate_committed(committer: &Committer, blocks: Range<u64>) -> Extents {
+    let mut found = Extents::default();
+    fill_in(committer, &mut found, blocks).await;
+    found
+}
+
+/// The reply to a read of these bytes, given all the blocks that they touch.
+pub fn reply_of(bytes: Range<u64>, mut items: Vec<Bytes>, rounds: u32) -> Reply {
+    let last = items.last_mut().expect("the range is not empty");
+    last.truncate(last.len() - (bytes.end.next_multiple_of(BLOCK) - bytes.end) as usize);
+    drop(items[0].split_to((bytes.start % BLOCK) as usize));
+    let data = Data(items.into());
+    Reply::Read { data, rounds }
+}
+
+/// The reply to a status of these bytes, given where their first blocks are.
+pub fn spans_of(extents: Extents, bytes: Range<u64>) -> Reply {
+    Reply::Status(spans(extents, bytes))
+}
+
+/// What has become of a range that is not empty, between a snapshot and the committer's index.
+pub async fn difference(
+    committer: &Committer,
+    bytes: Range<u64>,
+    since: PinId,
+    with_status: bool,
+) -> Result<Reply, Error> {
+    let blocks = blocks_of(&bytes);
+    let runs = Box::pin(committer.index.difference(since, blocks.clone())).await;
+    let (mut runs, mut next) = (runs.ok_or(Error::Refused)?, blocks.start);
+    for (length, _) in &mut runs {
+        let start = (next * BLOCK).max(bytes.start);
+        next += *length;
+        *length = (next * BLOCK).min(bytes.end) - start;
+    }
+    let status = match with_status {
+        true => spans(locate_committed(committer, blocks).await, bytes),
+        false => Vec::new(),
+    };
+    Ok(Reply::Difference { runs, status })
+}
+
+fn spans(extents: Extents, bytes: Range<u64>) -> Vec<Span> {
+    let mut spans: Vec<Span> = Vec::new();
+    for extent in extents {
+        let start = (extent.blocks.start * BLOCK).max(bytes.start);
+        let length = (extent.blocks.end * BLOCK).min(bytes.end) - start;
+        let hole = extent.place == Place::Zeros;
+        match spans.last_mut() {
+            Some(last) if last.hole == hole => last.length += length,
+            _ => spans.push(Span { length, hole }),
+        }
+    }
+    spans
+}
+
+/// The blocks laid end to end, and the round trips that the slowest took.
+async fn load(
+    committer: &Committer,
+    blocks: Range<u64>,
+    locate: impl AsyncFn(Range<u64>) -> Extents,
+    on_retry: impl Fn(),
+) -> Result<(Vec<Bytes>, u32), Error> {
+    let mut backoff = None;
+    loop {
+        let (mut items, mut wanted) = (Vec::with_capacity(1), SmallVec::new());
+        let mut next = blocks.start;
+        while next < blocks.end {
+            // A longer look may stop anywhere, and a unit must not be read in two.
+            let end = (next + 1).next_multiple_of(MAX_EXTENTS as u64);
+            for extent in locate(next..end.min(blocks.end)).await {
+                next = extent.blocks.end;
+                lay_out(extent, &mut items, &mut wanted)?;
+            }
+        }
+
+        if let Ok(rounds) = fetch(committer, &mut wanted, &mut items).await {
+            return Ok((items, rounds));
+        }
+        on_retry();
+        match &mut backoff {
+            None => backoff = Some(committer.manager.backoff()),
+            Some(backoff) => backoff.pause().await,
+        }
+    }
+}
+
+/// Asks each segment once for all its blocks.
+async fn fetch(
+    committer: &Committer,
+    wanted: &mut [Wanted],
+    items: &mut [Bytes],
+) -> Result<u32, Unavailable> {
+    wanted.sort_unstable_by_key(|one| (one.line.segment, one.line.live.0, one.block));
+    let by_segment = wanted.chunk_by(|a, b| a.line == b.line);
+
+    // A lying holder's index may give one block of a segment to several of the volume's.
+    let reads = by_segment.clone().map(|same| async {
+        let mut blocks: SmallVec<[u16; 8]> = same.iter().map(|one| one.block).collect();
+        blocks.dedup();
+        let segments = &committer.segments;
+        segments.read(&same[0].line, &blocks, Priority::Guest).await
+    });
+
+    let mut rounds = 1;
+    for (same, read) in by_segment.zip(try_join_all(reads).await?) {
+        rounds = rounds.max(read.rounds);
+        for (aliases, data) in same.chunk_by(|a, b| a.block == b.block).zip(read.data) {
+            aliases
+                .iter()
+                .for_each(|one| items[one.item] = data.clone());
+        }
+    }
+    Ok(rounds)
+}
+
+/// Adds what the index says below the changes that were found, and forgets those beyond its answer.
+async fn fill_in(committer: &Committer, found: &mut Extents, blocks: Range<u64>) {
+    let mut next = blocks.start;
+    for (length, committed) in committer.index.lookup(blocks.clone()).await {
+        let place = match committed {
+            Found::Hole => Place::Zeros,
+            Found::Invalid => Place::Invalid,
+            Found::Data { line, first } => Place::Stored {
+                line: Rc::new(line),
+                first,
+            },
+        };
+        found.insert(Extent {
+            blocks: next..next + length,
+            number: 0,
+            place,
+        });
+        next += length;
+    }
+    if next < blocks.end {
+        found.remove_through(&(next..blocks.end), u64::MAX);
+    }
+}
+
+/// Appends the extent's bytes to `items`, with an empty item for each block that must be fetched.
+fn lay_out(
+    extent: Extent,
+    items: &mut Vec<Bytes>,
+    wanted: &mut SmallVec<[Wanted; 1]>,
+) -> Result<(), Error> {
+    let blocks = extent.len() as usize;
+    match extent.place {
+        Place::Invalid => return Err(Error::Invalid),
+        Place::Memory(data) => items.push(data),
+        Place::Zeros => {
+            let bytes = blocks * BLOCK_BYTES;
+            let starts = (0..bytes).step_by(MAX_ZEROS_BYTES);
+            items.extend(starts.map(|start| zeros((bytes - start).min(MAX_ZEROS_BYTES))));
+        }
+        Place::Stored { line, first } => {
+            for block in first..first + blocks as u16 {
+                let (line, item) = (line.clone(), items.len());
+                wanted.push(Wanted { line, block, item });
+                items.push(Bytes::new());
+            }
+        }
+    }
+    Ok(())
+}

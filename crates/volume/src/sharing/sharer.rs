@@ -1,0 +1,505 @@
+//! One client of a shared volume: its reads and writes on one log, and its way to the next log.
+
+use std::cell::{Cell, RefCell};
+use std::future::pending;
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{join, join_all, maybe_done, try_join_all};
+use stonework_index::Stamp;
+use stonework_log::SharedLog;
+use stonework_log::replica::BLOCK_SECTORS;
+use stonework_map::{BLOCK_BYTES, Mode, NodeKey, Petition, SECTOR_BYTES};
+use stonework_mutant::mutant;
+use stonework_task::{Session, Signal, first};
+use stonework_wire::{Ask, Sectors};
+
+use super::overlay::{Overlay, edges, filled, sectors_of, touched};
+use crate::commit::Committer;
+use crate::extents::{Extent, Extents, Place};
+use crate::garbage::live_blocks;
+use crate::petitioner::Petitioner;
+use crate::reader::{load_committed, locate_committed, reply_of, spans_of};
+use crate::request::blocks_of;
+use crate::watchdog::Watchdog;
+use crate::{Counters, Error, Reply, Resources};
+
+/// The most blocks of which one question to the log is sure to tell.
+const READ_BLOCKS: u64 = Ask::MAX_RUNS as u64 / BLOCK_SECTORS;
+
+/// The most blocks that one block status covers.
+const STATUS_BLOCKS: u64 = 1 << 20;
+
+/// The most entries that one write has in flight.
+const MAX_ENTRIES: u64 = 64;
+
+/// A write or a trim, or what is left of one.
+#[derive(Clone)]
+pub struct Change {
+    pub sectors: Range<u64>,
+    /// `None` for a trim.
+    pub data: Option<Bytes>,
+}
+
+impl Change {
+    fn clip(&self, sectors: Range<u64>) -> Self {
+        let offset = |sector: u64| (sector - self.sectors.start) as usize * SECTOR_BYTES;
+        let bytes = offset(sectors.start)..offset(sectors.end);
+        let data = self.data.as_ref().map(|data| data.slice(bytes));
+        Self { sectors, data }
+    }
+}
+
+pub struct Sharer {
+    /// Only reads segments and the index.
+    committer: Committer,
+    key: Arc<NodeKey>,
+    log: RefCell<Option<SharedLog>>,
+    /// The changes that have begun in a log, and of which it is not yet known whether they count.
+    unsettled: Cell<usize>,
+    /// The blocks that this client has trimmed in the log, and what is notified of more.
+    trimmed_blocks: Cell<u64>,
+    trimmed: Signal,
+    counters: RefCell<Counters>,
+}
+
+/// Counts one change as unsettled until it is dropped.
+struct Unsettled<'a>(&'a Sharer);
+
+impl<'a> Unsettled<'a> {
+    fn new(sharer: &'a Sharer) -> Self {
+        sharer.unsettled.update(|count| count + 1);
+        Self(sharer)
+    }
+}
+
+impl Drop for Unsettled<'_> {
+    fn drop(&mut self) {
+        self.0.unsettled.update(|count| count - 1);
+        if self.0.is_settled() && self.0.session().credentials().demands.mode == Mode::Sole {
+            self.0.changed().notify();
+        }
+    }
+}
+
+/// What a log has for a change.
+enum Room {
+    Enough,
+    Lacking,
+    /// The change is a trim of holes, and took effect when they were read.
+    Needless,
+}
+
+impl Sharer {
+    pub fn new(manager: &Petitioner, resources: &Resources, key: Arc<NodeKey>) -> Self {
+        Self {
+            committer: Committer::new(manager, resources),
+            key,
+            log: RefCell::new(None),
+            unsettled: Cell::new(0),
+            trimmed_blocks: Cell::new(0),
+            trimmed: Signal::default(),
+            counters: RefCell::default(),
+        }
+    }
+
+    /// The log on which requests may begin. The session's signal is notified when there is a new one.
+    pub fn log(&self) -> Option<SharedLog> {
+        self.log.borrow().clone().filter(|log| self.is_open(log))
+    }
+
+    /// A holder's counters, with those of shared mode.
+    pub fn add_counters(&self, held: Counters) -> Counters {
+        let own = self.counters.borrow();
+        Counters {
+            shared_logs: own.shared_logs,
+            shared_entries: own.shared_entries,
+            repeated_entries: own.repeated_entries,
+            full_writes: held.full_writes + own.full_writes,
+            ..held
+        }
+    }
+
+    /// Whether no change needs a stamp any more, so that a holder's commit may discard those.
+    pub fn is_settled(&self) -> bool {
+        self.unsettled.get() == 0
+    }
+
+    /// Finds one open log after the other, until it is dropped. It asks the manager only while the
+    /// watchdog knows of requests that wait, or the manager waits for this node.
+    pub async fn run<Never>(&self, watchdog: &Watchdog) -> Never {
+        let manager = &self.committer.manager;
+        let mut futile_closes = manager.backoff();
+        loop {
+            let is_usable = || {
+                let (volume, newest) = (self.session().volume(), self.session().newest());
+                let credentials = self.session().credentials();
+                newest.is_shared()
+                    && volume.log.id == newest.log.id
+                    && (credentials.grant.as_ref()).is_some_and(|grant| newest.honours(grant))
+            };
+            let ask = async {
+                let mut backoff = manager.backoff();
+                loop {
+                    first(watchdog.busy(), self.changed().until(|| self.is_awaited())).await;
+                    manager.ask(Petition::Share).await;
+                    backoff.pause().await;
+                }
+            };
+            first(self.changed().until(is_usable), ask).await;
+
+            let log = SharedLog::new(self.session());
+            self.log.replace(Some(log.clone()));
+            self.trimmed_blocks.set(0);
+            self.counters.borrow_mut().shared_logs += 1;
+            self.changed().notify();
+
+            // Closes that bring no room follow each other ever more slowly.
+            if log.entry_sectors() > 0 {
+                futile_closes = manager.backoff();
+            }
+            let retire = async {
+                first(log.until_full(), self.has_trimmed_much(&log)).await;
+                if log.entry_sectors() == 0 {
+                    futile_closes.pause().await;
+                }
+                let mut backoff = manager.backoff();
+                loop {
+                    manager.ask(Petition::Retire(log.volume().log.id)).await;
+                    backoff.pause().await;
+                }
+            };
+            first(self.closed(&log), retire).await;
+        }
+    }
+
+    /// Ends when a holder would commit for its trims. Only a close gives their space back, and other
+    /// volumes' writes do not wait until the log is old.
+    async fn has_trimmed_much(&self, log: &SharedLog) {
+        let tuning = self.committer.manager.tuning();
+        let live_blocks = live_blocks(log.volume());
+        let is_much = || {
+            tuning.is_much(self.trimmed_blocks.get().min(live_blocks), live_blocks)
+                && !mutant!(sharers_keep_trimmed_space)
+        };
+        self.trimmed.until(is_much).await;
+        self.session()
+            .context()
+            .sleep(tuning.commit_when_idle)
+            .await;
+    }
+
+    /// Has the log closed, and ends when that has begun.
+    pub async fn retire(&self, log: &SharedLog) {
+        log.note_lack_of_room();
+        self.closed(log).await;
+    }
+
+    /// The outcome of a read or a status, unless the log is found closed first. The index shows the
+    /// session's newest commit, which is the log's initial value only until then.
+    pub async fn while_open<T>(&self, log: &SharedLog, look: impl Future<Output = T>) -> Option<T> {
+        let outcome = first(look.map(Some), self.closed(log).map(|()| None)).await;
+        outcome.filter(|_| self.is_open(log))
+    }
+
+    /// Reads a range that is not empty.
+    pub async fn read(&self, log: &SharedLog, bytes: Range<u64>) -> Result<Reply, Error> {
+        let blocks = blocks_of(&bytes);
+        // No cut falls within a block of the size that the volume reads atomically.
+        let lots = blocks.start / READ_BLOCKS..blocks.end.div_ceil(READ_BLOCKS);
+        let within =
+            |lot: u64| blocks.start.max(lot * READ_BLOCKS)..blocks.end.min((lot + 1) * READ_BLOCKS);
+        let loads = lots.map(|lot| self.load(log, within(lot)));
+        let (items, rounds): (Vec<_>, Vec<_>) = try_join_all(loads).await?.into_iter().unzip();
+        Ok(reply_of(
+            bytes,
+            items.concat(),
+            rounds.into_iter().max().unwrap_or(0),
+        ))
+    }
+
+    /// Tells holes from data, from the start of a range that is not empty.
+    pub async fn status(&self, log: &SharedLog, bytes: Range<u64>) -> Reply {
+        let blocks = blocks_of(&bytes);
+        let blocks = blocks.start..blocks.end.min(blocks.start + STATUS_BLOCKS);
+        spans_of(self.locate(log, blocks).await, bytes)
+    }
+
+    /// Does what it can of a change in this log, and returns what is left to do. `has_retired` says
+    /// whether the request has had a log closed for lack of room.
+    pub async fn change(
+        &self,
+        log: &SharedLog,
+        change: Change,
+        has_retired: &mut bool,
+    ) -> Result<Vec<Change>, Error> {
+        // A holder that began during the first round would discard the stamps that the second needs.
+        let _unsettled = (!mutant!(settles_from_second_round)).then(|| Unsettled::new(self));
+
+        if let units @ [_, _, ..] = &*cut_costly_trim(log, &change) {
+            return Ok(units.to_vec());
+        }
+
+        let first_round = join(log.next_time(), self.finds_room(log, &change, *has_retired));
+        let Some((time, finds_room)) = self.while_open(log, first_round).await else {
+            return Ok(vec![change]);
+        };
+        match finds_room? {
+            Room::Enough => {}
+            Room::Needless => return Ok(Vec::new()),
+            Room::Lacking => {
+                *has_retired = true;
+                self.retire(log).await;
+                return Ok(vec![change]);
+            }
+        }
+        let Some(grant) = self.session().credentials().grant.clone() else {
+            return Err(Error::Fenced);
+        };
+
+        mutant!(settles_from_second_round => let _unsettled = Some(Unsettled::new(self)));
+        let (pieces, rest) = cut(log, &change);
+        self.counters.borrow_mut().shared_entries += pieces.len() as u64;
+        let stamp = Stamp {
+            log: log.volume().log.id,
+            time,
+        };
+        let append = async |piece: Change| {
+            let sectors = Sectors {
+                start: piece.sectors.start,
+                end: piece.sectors.end,
+                is_trim: piece.data.is_none(),
+            };
+            let data = piece.data.clone().unwrap_or_default();
+            let append = log.append((&self.key, grant.signed()), time, sectors, &data);
+            match first(append.map(|()| true), self.closed(log).map(|()| false)).await {
+                true => Ok(None),
+                false => self.left_by_close(piece, stamp).await,
+            }
+        };
+
+        let outcomes = join_all(pieces.into_iter().map(append)).await;
+        if change.data.is_none() {
+            let blocks = filled(&change.sectors).count() as u64;
+            self.trimmed_blocks.update(|sum| sum.saturating_add(blocks));
+            self.trimmed.notify();
+        }
+        let left: Vec<_> = outcomes.into_iter().collect::<Result<_, _>>()?;
+        Ok(left.into_iter().flatten().chain(rest).collect())
+    }
+
+    /// The change of an entry whose log has been closed, if it must be written again.
+    ///
+    /// An entry that anybody has read leaves no lower stamp on any of its sectors. So one lower stamp shows
+    /// that the entry has had no effect at all, and it is repeated whole, which keeps its blocks atomic.
+    /// Without one, the entry was kept, or counts as overwritten.
+    async fn left_by_close(&self, piece: Change, stamp: Stamp) -> Result<Option<Change>, Error> {
+        let has_ended = || self.session().volume().log.id > stamp.log;
+        self.changed().until(has_ended).await;
+
+        // Only another process can have discarded the stamps, by taking the volume from this one.
+        let is_done = self
+            .committer
+            .index
+            .is_stamped(piece.sectors.clone(), stamp)
+            .await;
+        let is_done = is_done.ok_or(Error::Fenced)? && !mutant!(always_retries);
+        self.counters.borrow_mut().repeated_entries += u64::from(!is_done);
+        Ok((!is_done && !mutant!(never_retries)).then_some(piece))
+    }
+
+    /// Whether the change may go into this log. It fails as full only after a close that began
+    /// later than the request, since an earlier one may have missed a trim or new servers.
+    async fn finds_room(
+        &self,
+        log: &SharedLog,
+        change: &Change,
+        has_retired: bool,
+    ) -> Result<Room, Error> {
+        for block in edges(&change.sectors) {
+            let found = locate_committed(&self.committer, block..block + 1).await;
+            if found.iter().any(|extent| extent.place == Place::Invalid) {
+                self.load(log, block..block + 1).await?;
+            }
+        }
+
+        let mut blocks = touched(&change.sectors);
+        let is_kept = |extent: &Extent| extent.place.is_kept(log.volume());
+        let copies_kept_unit = !cut_costly_trim(log, change).is_empty()
+            && self.locate(log, blocks.clone()).await.iter().any(is_kept);
+        let (has_room, is_trim) = (log.entry_sectors() > 0, change.data.is_none());
+        if has_room && (takes_new_blocks(log) || is_trim && !copies_kept_unit) {
+            return Ok(Room::Enough);
+        }
+
+        // No close can win back the room that pins have taken.
+        let has_pins = log.volume().kept_through().is_some() && !mutant!(sharer_waits_behind_pins);
+        let lacking = |may_fail: bool| {
+            if may_fail && has_retired {
+                self.counters.borrow_mut().full_writes += 1;
+                return Err(Error::Full);
+            }
+            Ok(Room::Lacking)
+        };
+
+        // In a full cluster, an empty volume's log has no room at all.
+        while !blocks.is_empty() {
+            for extent in self.locate(log, blocks.clone()).await {
+                // An invalid or a kept block of the last commit frees no space, but a trim still changes it.
+                let is_new = extent.place == Place::Invalid && extent.number == 0
+                    || extent.place.is_kept(log.volume());
+                match (extent.place == Place::Zeros || is_new && !is_trim, is_trim) {
+                    (true, false) => return lacking(true),
+                    (false, true) => return lacking(has_pins),
+                    _ => blocks.start = extent.blocks.end,
+                }
+            }
+        }
+        Ok(match (has_room, is_trim) {
+            (true, _) => Room::Enough,
+            (false, true) => Room::Needless,
+            (false, false) => lacking(has_pins)?,
+        })
+    }
+
+    /// At most [`READ_BLOCKS`] blocks laid end to end, and the round trips. The last commit is read beside
+    /// the log, since most blocks have no entry.
+    async fn load(&self, log: &SharedLog, blocks: Range<u64>) -> Result<(Vec<Bytes>, u32), Error> {
+        let mut committed = pin!(maybe_done(load_committed(&self.committer, blocks.clone())));
+        let meanwhile = committed.as_mut().then(|()| pending());
+        let reading = first(log.read(sectors_of(&blocks), true), meanwhile).await;
+        assert_eq!(reading.end, sectors_of(&blocks).end);
+
+        let is_unchanged = reading.entries.is_empty();
+        let overlay =
+            Overlay::new((reading.entries.into_iter()).map(|(named, data)| (named.sectors, data)));
+        let offset = |block: u64| (block - blocks.start) as usize * BLOCK_BYTES;
+        let (mut contents, mut rounds) = (Vec::new(), reading.rounds);
+
+        if overlay.uncovered(&blocks).next().is_some() {
+            committed.as_mut().await;
+            match committed.take_output().expect("it has ended") {
+                Ok((items, own)) if is_unchanged => return Ok((items, own.max(rounds))),
+                Ok((items, own)) => (contents, rounds) = (items.concat(), own.max(rounds)),
+                // The invalid blocks may be among those that have been overwritten.
+                Err(_) => {
+                    contents.resize(offset(blocks.end), 0);
+                    for run in overlay.uncovered(&blocks) {
+                        let (items, _) = load_committed(&self.committer, run.clone()).await?;
+                        contents[offset(run.start)..offset(run.end)]
+                            .copy_from_slice(&items.concat());
+                    }
+                }
+            }
+        }
+        contents.resize(offset(blocks.end), 0);
+        overlay.paint(&blocks, &mut contents);
+        Ok((vec![contents.into()], rounds))
+    }
+
+    /// Which blocks are holes, without a gap from the first one on, and for at least that one. Any other
+    /// place only says that a block may hold data.
+    async fn locate(&self, log: &SharedLog, blocks: Range<u64>) -> Extents {
+        let committed = locate_committed(&self.committer, blocks.clone());
+        let (reading, mut found) = join(log.read(sectors_of(&blocks), false), committed).await;
+
+        let end = (blocks.start + found.blocks()).min(reading.end / BLOCK_SECTORS);
+        for (number, named) in (1..).zip(reading.entries.keys()) {
+            let (changed, place) = match named.sectors.is_trim {
+                true => (filled(&named.sectors.range()), Place::Zeros),
+                false => (touched(&named.sectors.range()), Place::Invalid),
+            };
+            let blocks = changed.start.max(blocks.start)..changed.end.min(end);
+            if !blocks.is_empty() {
+                found.insert(Extent {
+                    blocks,
+                    number,
+                    place,
+                });
+            }
+        }
+        found.remove_through(&(end..u64::MAX), u64::MAX);
+        found
+    }
+
+    /// Whether an opening has taken effect that this node has given up, so that nobody will share the volume.
+    fn is_awaited(&self) -> bool {
+        let credentials = self.session().credentials();
+        credentials.demands.mode != Mode::Sole && credentials.volume.is_used_by(&self.key.public())
+    }
+
+    fn is_open(&self, log: &SharedLog) -> bool {
+        let newest = self.session().newest();
+        newest.log.id == log.volume().log.id && !newest.log.is_fenced
+    }
+
+    async fn closed(&self, log: &SharedLog) {
+        self.changed().until(|| !self.is_open(log)).await;
+    }
+
+    fn session(&self) -> &Session {
+        self.committer.session()
+    }
+
+    fn changed(&self) -> &Signal {
+        self.session().changed()
+    }
+}
+
+fn takes_new_blocks(log: &SharedLog) -> bool {
+    (log.volume().log.sharing.as_ref()).is_some_and(|it| it.takes_new_blocks)
+}
+
+/// The close stores zeros where a trim covers a unit only in part, which takes new space if the unit is pinned
+/// or inherited. If this log may have to refuse that, these are the trim's whole units and then its edges.
+fn cut_costly_trim(log: &SharedLog, change: &Change) -> Vec<Change> {
+    let Range { start, end } = change.sectors;
+    let unit = log.volume().unit_blocks() * BLOCK_SECTORS;
+    if change.data.is_some()
+        || (start | end).is_multiple_of(unit)
+        || log.volume().kept_through().is_none()
+        || takes_new_blocks(log)
+        || mutant!(sharers_free_partial_trims)
+    {
+        return Vec::new();
+    }
+    let head_end = start.next_multiple_of(unit).min(end);
+    let tail_start = (end - end % unit).max(head_end);
+    let runs = [head_end..tail_start, start..head_end, tail_start..end];
+    let runs = runs.into_iter().filter(|run| !run.is_empty());
+    runs.map(|run| change.clip(run)).collect()
+}
+
+/// The entries that go into the log side by side, and the rest of the change. They end at multiples of
+/// their size, so that each block is written by one, and a later write of that size replaces one whole.
+fn cut(log: &SharedLog, change: &Change) -> (Vec<Change>, Option<Change>) {
+    let (step, Range { mut start, end }) = (log.entry_sectors(), change.sectors.clone());
+    if change.data.is_none() {
+        // A trim is charged for each unit that it covers in part, and a small log may have room for only one.
+        let (unit, middle) = (
+            log.volume().unit_blocks() * BLOCK_SECTORS,
+            start.next_multiple_of(step),
+        );
+        let has_two_edges = start < middle && middle < end && !end.is_multiple_of(unit);
+        return match step == unit && has_two_edges && !mutant!(uncut_trims) {
+            true => (
+                vec![change.clip(start..middle)],
+                Some(change.clip(middle..end)),
+            ),
+            false => (vec![change.clone()], None),
+        };
+    }
+    let count =
+        (log.volume().log.quota_bytes / 2 / (step * SECTOR_BYTES as u64)).clamp(1, MAX_ENTRIES);
+
+    let mut pieces = Vec::new();
+    while start < end && (pieces.len() as u64) < count {
+        let next = (start + 1).next_multiple_of(step).min(end);
+        pieces.push(change.clip(start..next));
+        start = next;
+    }
+    (pieces, (start < end).then(|| change.clip(start..end)))
+}

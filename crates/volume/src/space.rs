@@ -1,0 +1,834 @@
+//! The policy of space: what a holder may store, when it cleans, and how much room it asks for.
+//!
+//! Nothing is overwritten in place, so even an overwrite, a trim or a close needs free parts, and only
+//! a commit makes any. Two rules keep a volume from being stuck with a full quota.
+//!
+//! - **Reserves.** A change begins only if the quota then still has room for the holder to pack and
+//!   commit, for a closer to do the same again should the holder die at any point, and for the cleaner.
+//! - **Room for garbage.** A block that was a hole is taken only while the data leave a thirteenth of
+//!   the rest. With the index and the reserves, that is about a tenth of the quota. The cleaner then
+//!   always finds parts that are worth copying.
+//!
+//! Pins keep their parts whatever the guest does, so the same rules apply to the rest of the quota, and a
+//! pinned block counts as a hole. A snapshot needs no room, and may therefore freeze what these rules
+//! have counted on. A change that then finds none is refused, even an overwrite or a trim. The same holds for
+//! a clone, which begins with an index and no quota.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use stonework_index::{Cleaning, Hints, Index, Usage};
+use stonework_map::{BLOCK_BYTES, Code, Petition, Volume};
+use stonework_mutant::mutant;
+use stonework_segment::{Segments, part_blocks};
+use stonework_task::Time;
+
+use crate::Tuning;
+use crate::commit::Committer;
+use crate::garbage::{self, cleanable_parts, live_parts};
+use crate::pace::Pace;
+use crate::writer::Load;
+
+/// With a thirteenth of garbage, copying this many parts gains at least one.
+const MIN_CLEANING_PARTS: u64 = 16;
+
+/// With less than this share of the room that it should have, a cleaning makes haste.
+const MIN_GENTLE_LEVEL: f64 = 0.75;
+
+/// A gentle cleaning takes about twice as long as a hasty one. So it makes haste once its guest has used this
+/// much of its share, which leaves time to finish before the guest is paced.
+const MAX_GENTLE_USE: f64 = 0.25;
+
+/// About what the index takes for each block, once random overwrites have left no runs.
+const INDEX_BYTES_PER_BLOCK: u64 = 24;
+
+/// The least quota with which a holder takes so many blocks of data. The index of
+/// scattered blocks in a large volume may need a little more.
+pub fn least_quota_parts(code: Code, live_blocks: u64) -> u64 {
+    quota_with_index(part_blocks(code) as u64, live_blocks, 0)
+}
+
+/// The same for one volume, whose index may be larger than that, and which may have pins.
+pub fn working_quota_parts(volume: &Volume, live_blocks: u64) -> u64 {
+    let pinned_blocks = garbage::live_blocks(volume) - garbage::unpinned_blocks(volume);
+    quota_beside_pins(
+        volume,
+        live_blocks,
+        live_blocks.saturating_sub(pinned_blocks),
+    )
+}
+
+/// The same, given how many of those blocks no pin has.
+pub fn quota_beside_pins(volume: &Volume, live_blocks: u64, unpinned_blocks: u64) -> u64 {
+    let index_parts = stonework_index::rewrite_parts(volume);
+    // A shared volume's stamps have their garbage too, and each close writes them anew.
+    let stamp_parts = 3 * stonework_index::rewrite_stamp_parts(volume);
+    quota_with_index(part_blocks(volume.code) as u64, live_blocks, index_parts)
+        + stamp_parts
+        + parts_for_pins(volume, live_blocks, unpinned_blocks)
+}
+
+/// The quota that the volume needs after a rollback to its largest snapshot. By then the disks may have no
+/// room to give.
+pub fn rollback_quota_parts(volume: &Volume) -> u64 {
+    mutant!(no_room_for_rollbacks => return 0);
+    let largest = Hints::snapshot_blocks(volume).max();
+    largest.map_or(0, |live_blocks| quota_beside_pins(volume, live_blocks, 0))
+}
+
+/// What the pins add to the room that so many blocks need, of which so many are not pinned.
+pub fn parts_for_pins(volume: &Volume, live_blocks: u64, unpinned_blocks: u64) -> u64 {
+    if volume.pins.is_empty() || mutant!(pins_need_no_room) {
+        return 0;
+    }
+    let settled = |blocks: u64| with_garbage(blocks.div_ceil(part_blocks(volume.code) as u64));
+    (volume.pinned_parts() + settled(unpinned_blocks.min(live_blocks)))
+        .saturating_sub(settled(live_blocks))
+}
+
+fn with_garbage(data_parts: u64) -> u64 {
+    data_parts + data_parts.div_ceil(12)
+}
+
+fn quota_with_index(part_blocks: u64, live_blocks: u64, index_parts: u64) -> u64 {
+    let data = live_blocks.div_ceil(part_blocks);
+
+    // The holder and a closer may each write the index anew. Each of the two also packs a part, and one
+    // more is being written.
+    let reserves = 2 * aged_index_parts(data, index_parts) + 3;
+    settled_parts(data, index_parts) + reserves + min_cleaning_parts(data)
+}
+
+/// What so much data takes once it has been cleaned. The index has as much garbage as pages.
+pub fn settled_parts(data_parts: u64, index_parts: u64) -> u64 {
+    with_garbage(data_parts) + 2 * aged_index_parts(data_parts, index_parts)
+}
+
+fn aged_index_parts(data_parts: u64, index_parts: u64) -> u64 {
+    let aged = (data_parts * INDEX_BYTES_PER_BLOCK).div_ceil(BLOCK_BYTES as u64);
+    index_parts.max(aged).max(1)
+}
+
+/// The least room in which the cleaner can gain a part, which for little data is room for all of it.
+pub fn min_cleaning_parts(data_parts: u64) -> u64 {
+    MIN_CLEANING_PARTS.min(data_parts + 1)
+}
+
+/// The sum of the volume's quotas.
+pub fn quota_parts(volume: &Volume) -> u64 {
+    volume.shares.iter().map(|share| share.quota_parts).sum()
+}
+
+/// What a commit is to do about space.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Effort {
+    /// Nothing, since the guest or a snapshot waits.
+    #[default]
+    None,
+    /// It drops the parts that are found dead.
+    Drop,
+    /// It also counts the live blocks.
+    Count,
+    /// It also copies the live blocks out of the emptiest parts.
+    Clean,
+    /// It copies until little garbage is left, because the manager wants the space back.
+    Shrink,
+    /// It drops dead parts, and copies up to so many blocks, for a flattening or a renewal.
+    Copy(u64),
+}
+
+impl Effort {
+    /// The inherited or pinned blocks that the commit may copy.
+    pub fn copied_blocks(self) -> u64 {
+        match self {
+            Self::Copy(blocks) => blocks,
+            _ => 0,
+        }
+    }
+}
+
+/// Whether a write may fill its holes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Yes,
+    /// The manager's answer or a count of the live blocks will tell.
+    Wait,
+    Full,
+}
+
+/// Orders the events that decide whether a volume is full.
+pub type Moment = u64;
+
+/// A petition for room that has been sent.
+#[derive(Clone, Copy)]
+pub struct Asking {
+    needed: u64,
+    wished: u64,
+    /// The quota when it was sent.
+    quota: u64,
+    sent_at: Moment,
+}
+
+impl Asking {
+    pub fn petition(&self) -> Petition {
+        Petition::Room {
+            quota_parts: self.needed,
+            wished_parts: self.wished,
+        }
+    }
+}
+
+/// What the last commit has done about space.
+#[derive(Default)]
+struct LastCommit {
+    effort: Effort,
+    /// Whether another commit would get further.
+    has_more: bool,
+    /// Whether it has cleaned, and gained nothing.
+    was_futile: bool,
+    /// Whether the last cleaning has gained anything.
+    has_cleaned: bool,
+    /// When another may follow, although nothing has changed.
+    next_due: Time,
+}
+
+/// The commit in flight.
+struct Committing {
+    effort: Effort,
+    began: (Moment, Time),
+    new_blocks: u64,
+    /// The parts that were free when it began.
+    free_parts: u64,
+    /// While the index is being stored: the most parts that the volume may then take, apart from what
+    /// is begun above the commit.
+    ceiling_parts: Option<u64>,
+    copied_parts: u64,
+    pace: Option<Pace>,
+    has_more: bool,
+}
+
+/// One generation's account of its space.
+pub struct Space {
+    segments: Segments,
+    index: Index,
+    tuning: Tuning,
+    part_blocks: u64,
+    usage: Usage,
+    /// At least the holes that have been filled above the commit in flight.
+    new_blocks: u64,
+    /// Of the blocks that writes have lately looked up, the holes less the others.
+    filling: i64,
+    committing: Option<Committing>,
+
+    now: Moment,
+    /// When the number of live blocks last became uncertain, and when they were last counted.
+    uncertain_at: Moment,
+    counted: Range<Moment>,
+    wants_count: bool,
+
+    /// What is to be asked of the manager: the parts that are needed, and those that are wished for.
+    wanted_room: Option<(u64, u64)>,
+    /// When the last petition was sent to which the manager has answered that it has no more.
+    refused_at: Moment,
+    /// No room is asked for before this, unless a write waits for the answer.
+    ask_after: Time,
+    /// A renewal that has copied nothing does not go on before this.
+    renew_after: Time,
+
+    /// How often the reserve for the index has been halved. See [`Self::note_starvation`].
+    index_halvings: u32,
+    /// Whether a change has waited after a futile cleaning, since the manager last answered.
+    is_starving: bool,
+    /// Whether the manager has just refused such a change its room, in a volume with pins.
+    is_exhausted: bool,
+
+    last: LastCommit,
+    /// How long the last cleaning took for each part that it was allowed.
+    time_per_part: Duration,
+    /// Whether the guest took more than half of its share during the last cleaning.
+    is_guest_fast: bool,
+}
+
+impl Space {
+    pub fn new(committer: &Committer, usage: Usage) -> Self {
+        Self {
+            segments: committer.segments.clone(),
+            index: committer.index.clone(),
+            tuning: *committer.manager.tuning(),
+            part_blocks: part_blocks(committer.session().volume().code) as u64,
+            usage,
+            new_blocks: 0,
+            filling: 0,
+            committing: None,
+            now: 1,
+            uncertain_at: 1,
+            counted: 0..0,
+            wants_count: false,
+            wanted_room: None,
+            refused_at: 0,
+            ask_after: Time::ZERO,
+            renew_after: Time::ZERO,
+            index_halvings: 0,
+            is_starving: false,
+            is_exhausted: false,
+            last: LastCommit::default(),
+            time_per_part: Duration::from_micros(500),
+            is_guest_fast: false,
+        }
+    }
+
+    pub fn part_blocks(&self) -> u64 {
+        self.part_blocks
+    }
+
+    /// A moment after all earlier ones.
+    pub fn moment(&mut self) -> Moment {
+        self.now += 1;
+        self.now
+    }
+
+    fn time(&self) -> Time {
+        self.segments.session().context().now()
+    }
+
+    fn quota(&self) -> u64 {
+        quota_parts(&self.segments.session().volume())
+    }
+
+    fn parts(&self, blocks: u64) -> u64 {
+        blocks.div_ceil(self.part_blocks)
+    }
+
+    /// At least the blocks that hold data, given so many new ones that have not begun.
+    fn live_blocks(&self, more: u64) -> u64 {
+        self.with_new_blocks(self.usage.live_blocks, more)
+    }
+
+    fn with_new_blocks(&self, committed: u64, more: u64) -> u64 {
+        let frozen = (self.committing.as_ref()).map_or(0, |commit| commit.new_blocks);
+        let live = committed.saturating_add(frozen + self.new_blocks + more);
+        live.min(self.segments.session().volume().blocks())
+    }
+
+    fn cleaners_parts(&self) -> u64 {
+        min_cleaning_parts(self.parts(self.live_blocks(0)))
+    }
+
+    /// The quota in which so many blocks can be overwritten for ever.
+    fn quota_for(&self, live_blocks: u64) -> u64 {
+        let index_parts = self.index.commit_parts(0);
+        quota_with_index(self.part_blocks, live_blocks, index_parts)
+    }
+
+    /// The quota that the volume needs with so many new blocks that have not begun.
+    fn quota_with(&self, more: u64) -> u64 {
+        self.quota_for(self.live_blocks(more)) + self.parts_for_pins(more)
+    }
+
+    fn parts_for_pins(&self, more: u64) -> u64 {
+        let unpinned = self.with_new_blocks(self.usage.unpinned_blocks, more);
+        parts_for_pins(
+            &self.segments.session().credentials().volume,
+            self.live_blocks(more),
+            unpinned,
+        )
+    }
+
+    /// How far ahead of its data the volume's quota should be.
+    fn growth_blocks(&self) -> u64 {
+        let growth = (self.live_blocks(0) / 8).min(self.tuning.commit_blocks);
+        growth.max(self.tuning.growth_blocks)
+    }
+
+    /// Whether the quota allows so many new blocks.
+    pub fn has_room_for(&self, new_blocks: u64) -> bool {
+        self.quota_with(new_blocks) <= self.quota()
+    }
+
+    /// Whether there is plenty of room for so many new blocks, so that a write need not find out how
+    /// many of its blocks are holes.
+    pub fn has_plenty_for(&self, new_blocks: u64) -> bool {
+        self.quota_with(new_blocks + self.growth_blocks() / 2) <= self.quota()
+    }
+
+    /// A write of so many blocks has found so many holes. Until then every write has counted as new, so
+    /// room is asked for in advance only if most really are.
+    pub fn note_lookup(&mut self, blocks: u64, holes: u64) {
+        self.filling += holes as i64 - (blocks - holes) as i64;
+    }
+
+    /// Whether a write that has waited since `arrival` may fill holes. `new_blocks` counts them and
+    /// those of the backlog. A write fails only on a refusal and a count that are newer than it is.
+    pub fn judge(&mut self, new_blocks: u64, arrival: Moment) -> Verdict {
+        if self.has_room_for(new_blocks) {
+            let is_near = !self.has_plenty_for(new_blocks);
+            if is_near && self.filling > 0 && self.time() >= self.ask_after {
+                self.want_growth(new_blocks);
+            }
+            Verdict::Yes
+        } else if self.segments.session().volume().is_overcounted() {
+            Verdict::Wait
+        } else if self.refused_at < arrival.max(self.counted.end) {
+            self.want_growth(new_blocks);
+            Verdict::Wait
+        } else if self.counted.start < self.uncertain_at.min(arrival) {
+            self.wants_count = true;
+            Verdict::Wait
+        } else {
+            Verdict::Full
+        }
+    }
+
+    /// A change has begun that fills at most so many holes, or that makes some.
+    pub fn note_change(&mut self, new_blocks: u64, is_trim: bool) {
+        self.new_blocks += new_blocks;
+        if new_blocks > 0 || is_trim {
+            self.uncertain_at = self.moment();
+        }
+    }
+
+    fn want_growth(&mut self, new_blocks: u64) {
+        // A volume that is being filled doubles its room, so that it outlasts a manager's restart.
+        // That is only a wish, or a few hundred empty volumes would take a small cluster's space.
+        let doubled =
+            u64::from(self.filling > 0) * self.live_blocks(0).min(self.tuning.commit_blocks);
+        let [needed, wished] = [self.part_blocks, doubled.max(self.growth_blocks())]
+            .map(|ahead| self.quota_with(new_blocks + ahead));
+        self.want(needed, wished);
+    }
+
+    fn want(&mut self, needed: u64, wished: u64) {
+        let (old_needed, old_wished) = self.wanted_room.unwrap_or_default();
+        self.wanted_room = Some((needed.max(old_needed), wished.max(old_wished).max(needed)));
+    }
+
+    /// Whether there is a petition for room to send.
+    pub fn wants_room(&self) -> bool {
+        (self.wanted_room).is_some_and(|(_, wished)| wished > self.quota())
+    }
+
+    /// The petition for room, which is sent now.
+    pub fn take_petition(&mut self) -> Asking {
+        let (needed, wished) = self.wanted_room.take().expect("room is wanted");
+        self.ask_after = self.time() + self.tuning.patience;
+        Asking {
+            needed,
+            wished,
+            quota: self.quota(),
+            sent_at: self.moment(),
+        }
+    }
+
+    /// A manager has answered this petition. Says whether it has given anything.
+    pub fn note_answer(&mut self, asking: Asking) -> bool {
+        let has_risen = self.quota() > asking.quota;
+        if has_risen {
+            self.index_halvings = 0;
+            self.ask_after = self.time();
+            self.filling = 0;
+        } else if self.quota() < asking.needed {
+            self.refused_at = asking.sent_at;
+            let has_pins = self.segments.session().volume().kept_through().is_some();
+            self.is_exhausted = self.is_starving && has_pins;
+            if self.is_starving && !has_pins && !mutant!(believes_index_size) {
+                self.index_halvings = (self.index_halvings + 1).min(u64::BITS - 1);
+            }
+        }
+        self.is_starving = false;
+        has_risen
+    }
+
+    /// The free parts, less those that the commit in flight may still take.
+    fn free_parts(&self, load: &Load, begun_parts: u64) -> u64 {
+        let free = (self.segments.free_parts()).saturating_sub(load.active.parts - begun_parts);
+        let ceiling = (self.committing.as_ref()).and_then(|commit| commit.ceiling_parts);
+        let promised = ceiling.map_or(0, |ceiling| ceiling + load.active.parts);
+        free.min(self.quota().saturating_sub(promised))
+    }
+
+    /// What the holder's next pack and commit take, and then a closer's.
+    ///
+    /// A closer cannot use a pack whose notice is missing, so it needs room for those blocks again. It
+    /// needs none if the log is empty, so a volume that a close has left short can still be cleaned.
+    fn reserved_parts(&self, load: &Load) -> u64 {
+        // In a full cluster a new volume has no quota at all, and must still take trims.
+        if self.index.is_empty() && load.frozen.written_blocks + load.active.written_blocks == 0 {
+            return 0;
+        }
+        let unpacked = self.parts(load.unpacked_blocks);
+        let runs = load.frozen.runs + load.active_runs(self.part_blocks);
+        let holders = unpacked + self.index_parts(runs);
+        let closers = match runs {
+            0 => 0,
+            _ => holders + load.packing_parts,
+        };
+        holders + closers
+    }
+
+    /// What is set aside for the pages of a commit of so many runs.
+    fn index_parts(&self, runs: u64) -> u64 {
+        let parts = self.index.commit_parts(runs as usize);
+        if self.index_halvings == 0 {
+            return parts;
+        }
+        let old_pages = self.index.commit_parts(0);
+        parts - old_pages + (old_pages >> self.index_halvings).max(1)
+    }
+
+    /// What the guest and the cleaner can share.
+    fn room(&self, load: &Load) -> u64 {
+        let free = self.free_parts(load, load.active.parts);
+        free.saturating_sub(self.reserved_parts(load))
+    }
+
+    /// Whether the load may go from `present` to `next`.
+    pub fn allows(&self, present: &Load, next: &Load) -> bool {
+        // A cleaning in flight has its room already, and gives at least as much back. Beside pins it may
+        // find nothing to copy, and the reserve is needed once they go.
+        let is_cleaning = (self.committing.as_ref()).is_some_and(|commit| commit.copied_parts > 0)
+            && self.segments.session().credentials().volume.pins.is_empty();
+        let is_trim = next.active.written_blocks == present.active.written_blocks;
+        let cleaners = match is_cleaning || is_trim {
+            true => 0,
+            false => self.cleaners_parts(),
+        };
+        self.free_parts(next, present.active.parts) >= self.reserved_parts(next) + cleaners
+    }
+
+    /// The blocks at which the buffer is packed: whole parts, and so few that their reserve is small.
+    /// They fill less than half of the log, which would have them packed with a part's padding.
+    pub fn pack_blocks(&self) -> u64 {
+        let volume = self.segments.session().volume();
+        let log_blocks = volume.log.quota_bytes / BLOCK_BYTES as u64;
+        let log_parts = log_blocks * volume.code.log().data() as u64 / self.part_blocks;
+        let parts = (self.quota() / 256).min(log_parts * 2 / 5).max(1);
+        self.tuning.pack_blocks.min(parts * self.part_blocks)
+    }
+
+    /// The most that one cleaning copies. Room that is kept free cannot hold garbage, which makes each
+    /// copy gain less, but a commit of few copies is mostly overhead.
+    fn copy_parts(&self) -> u64 {
+        let taken = self.parts(self.live_blocks(0)) + self.parts_for_pins(0);
+        let spare = (self.quota()).saturating_sub(taken.saturating_add(self.usage.index_parts));
+        (spare / 8)
+            .min(self.parts(self.tuning.cleaning_blocks))
+            .max(self.cleaners_parts() + 2)
+    }
+
+    /// The most that the guest writes during one cleaning.
+    fn guests_parts(&self) -> u64 {
+        self.copy_parts() * 2 / if self.is_guest_fast { 3 } else { 4 }
+    }
+
+    /// Cleaning begins when there is less room than this: its copies, its index, and the guest's writes.
+    fn target_room(&self) -> u64 {
+        self.copy_parts() + self.index.commit_parts(0) + self.guests_parts()
+    }
+
+    /// Whether a commit could much change the volume's size on disk. Only a commit gives trimmed space
+    /// back, and tells the manager how full the servers are.
+    pub fn is_much_changed(&self, load: &Load) -> bool {
+        let trimmed = load.active.trimmed_blocks.min(self.usage.live_blocks);
+        let changed = (load.active.written_blocks + trimmed).max(load.active.runs / 2);
+        self.tuning.is_much(changed, self.usage.live_blocks)
+    }
+
+    /// When a commit should begin for the sake of space, and what it should do. `is_starved` says that
+    /// a change waits for space.
+    pub fn commit_due(&self, load: &Load, is_starved: bool) -> Option<(Time, Effort)> {
+        let (room, last) = (self.room(load), &self.last);
+        // A cleaning gains only a fraction of the room that it has, so one that has gained is followed by
+        // the next. A cleaner that waited for the guest would never get out of a cramped state.
+        let may_gain = last.has_cleaned || load.active.parts > room / 8;
+        let is_short = room < self.target_room() && may_gain;
+        let cleaning = match is_starved {
+            true if last.was_futile && load.active.since.is_none() => Some(last.next_due),
+            _ => (is_starved || is_short).then_some(Time::ZERO),
+        };
+
+        // Counts and cleanings take turns, so that neither keeps the other waiting.
+        let has_counted = last.effort == Effort::Count && !last.has_more;
+        if self.wants_count && !(has_counted && cleaning == Some(Time::ZERO)) {
+            return Some((Time::ZERO, Effort::Count));
+        }
+        if self.owes_space() && !(last.was_futile && cleaning.is_some()) {
+            let due = if last.was_futile {
+                last.next_due
+            } else {
+                Time::ZERO
+            };
+            return Some((due, Effort::Shrink));
+        }
+        // Room that is free outlasts a manager's absence, so dead parts go well before it is used up.
+        let rest = match load.active.parts > room {
+            true => Some((Time::ZERO, Effort::Drop)),
+            // What a cleaning has left can wait for the commit that these changes will bring.
+            false if last.effort == Effort::Clean && load.active.since.is_some() => None,
+            false => last.has_more.then_some((last.next_due, Effort::Drop)),
+        };
+        cleaning.map(|due| (due, Effort::Clean)).or(rest)
+    }
+
+    /// A change waits for space. If cleaning has not helped, pins or padding hold the quota.
+    ///
+    /// Or else the reserves do. They allow for rewriting the whole index, whose size a lying holder can
+    /// overstate. With no more quota to be had, the holder would wait for ever, so it reserves less. If
+    /// a commit then needs more, it waits for room, which that liar could have brought about anyway.
+    pub fn note_starvation(&mut self) {
+        if self.last.was_futile && self.time() >= self.ask_after {
+            self.is_starving = true;
+            let needed = self.quota() + self.target_room();
+            self.want(needed, needed);
+        }
+    }
+
+    /// Whether the changes that wait for space would do so until a snapshot is deleted. One answer of the
+    /// manager says so once.
+    pub fn take_exhaustion(&mut self, load: &Load) -> bool {
+        std::mem::take(&mut self.is_exhausted)
+            && self.last.was_futile
+            && load.active.since.or(load.frozen.since).is_none()
+            && !self.segments.session().volume().is_overcounted()
+            && !mutant!(waits_behind_pins)
+    }
+
+    /// A commit is about to take its number, with this load, all of which is in packs.
+    pub fn begin_commit(&mut self, load: &Load, effort: Effort) -> Cleaning {
+        assert!(self.committing.is_none() && load.unpacked_blocks == 0);
+        let changed = (load.active.written_blocks).saturating_add(load.active.trimmed_blocks);
+        let (cleaning, pace) = match effort {
+            Effort::None => Default::default(),
+            Effort::Drop | Effort::Count | Effort::Copy(_) => {
+                let cleaning = Cleaning {
+                    wanted_parts: self.parts(changed).max(1),
+                    allowed_parts: 0,
+                    recount: effort == Effort::Count,
+                    is_gentle: false,
+                };
+                (cleaning, None)
+            }
+            Effort::Clean => self.plan_cleaning(load),
+            Effort::Shrink => self.plan_shrinking(load),
+        };
+
+        let free_parts = self.segments.free_parts();
+        let index_parts = self.index_parts(load.active.runs);
+        let taken = self.quota().saturating_sub(free_parts)
+            + self.parts_of_copies(load, effort.copied_blocks());
+        self.committing = Some(Committing {
+            effort,
+            began: (self.moment(), self.time()),
+            new_blocks: std::mem::take(&mut self.new_blocks) + effort.copied_blocks(),
+            free_parts,
+            ceiling_parts: Some(taken + index_parts + cleaning.allowed_parts),
+            copied_parts: cleaning.allowed_parts,
+            pace,
+            has_more: false,
+        });
+        cleaning
+    }
+
+    /// Divides the room between the cleaner and the guest, who goes on meanwhile. The guest's share
+    /// falls with the room, until the guest takes just what the cleaner gains.
+    fn plan_cleaning(&mut self, load: &Load) -> (Cleaning, Option<Pace>) {
+        let (room, target) = (self.room(load), self.target_room());
+        // The room that a closer would need for the packs comes back with their notices.
+        let shared = (room + load.packing_parts).saturating_sub(self.index.commit_parts(0));
+
+        let level = (shared as f64 / (self.copy_parts() + self.guests_parts()) as f64).min(1.0);
+        let guests = (self.guests_parts() as f64 * level * level) as u64;
+        let least = self.cleaners_parts();
+        let allowed_parts = (shared - guests).clamp(least, self.copy_parts()).min(room);
+
+        let cleaning = Cleaning {
+            wanted_parts: (target + target / 2).saturating_sub(room).max(1),
+            allowed_parts,
+            // With no room to copy, only a census can find parts to drop.
+            recount: allowed_parts == 0,
+            is_gentle: level >= MIN_GENTLE_LEVEL && !self.is_guest_fast,
+        };
+        let expected = self.time_per_part.mul_f64(allowed_parts as f64);
+
+        // The blocks that are not yet packed take their room twice.
+        let share = shared.saturating_sub(allowed_parts) * self.part_blocks;
+        let blocks = share - self.pack_blocks().min(share / 2);
+        let pace = Pace::new(self.time(), expected, blocks, level);
+        (cleaning, Some(pace))
+    }
+
+    /// The blocks that a flattening may copy now. They count as new blocks, and must leave room for so
+    /// many others and so many parts. If that is less than a whole batch, more room is wanted.
+    pub fn plan_copies(&mut self, load: &Load, other_blocks: u64, other_parts: u64) -> u64 {
+        let volume = self.segments.session().volume();
+        if !volume.is_flattening() {
+            return self.plan_renewal(load, other_blocks, other_parts);
+        }
+        // Sharers and snapshots wait for a batch, so it is much smaller than a cleaning.
+        let batch = self
+            .parts(self.tuning.cleaning_blocks / 16)
+            .min(volume.inherited_parts());
+        let (blocks, quota) = self.fit_copies(batch, load, other_blocks, other_parts);
+        if quota > self.quota() && self.time() >= self.ask_after {
+            self.want(quota, quota);
+        }
+        blocks
+    }
+
+    /// The same for a renewal, for which room is only wished.
+    fn plan_renewal(&mut self, load: &Load, other_blocks: u64, other_parts: u64) -> u64 {
+        if !self.usage.is_renewal_due
+            || self.segments.session().credentials().demands.clean
+            || self.time() < self.renew_after
+        {
+            return 0;
+        }
+        let batch = self.parts((self.tuning.cleaning_blocks / 16).min(self.usage.live_blocks / 8));
+        let (blocks, quota) = self.fit_copies(
+            batch,
+            load,
+            other_blocks + self.growth_blocks(),
+            other_parts,
+        );
+        if self.time() >= self.ask_after {
+            self.want(0, quota);
+        }
+        blocks
+    }
+
+    /// The blocks of a batch of so many parts that fit the quota, and the quota that all of them need.
+    fn fit_copies(
+        &self,
+        parts: u64,
+        load: &Load,
+        other_blocks: u64,
+        other_parts: u64,
+    ) -> (u64, u64) {
+        let batch = parts.max(1) * self.part_blocks;
+        let lacking_parts = |blocks| {
+            let for_ever = self.quota_with(other_blocks + blocks);
+            let for_now = self.parts_of_copies(load, blocks) + other_parts + self.cleaners_parts();
+            (for_ever.saturating_sub(self.quota())).max(for_now.saturating_sub(self.room(load)))
+        };
+
+        let halves = std::iter::successors(Some(batch), |blocks| Some(blocks / 2));
+        let mut sizes = halves.take_while(|&blocks| blocks >= self.part_blocks);
+        let blocks = sizes.find(|&blocks| lacking_parts(blocks) == 0);
+        (blocks.unwrap_or(0), self.quota() + lacking_parts(batch))
+    }
+
+    /// What copying so many blocks adds to a commit.
+    pub fn parts_of_copies(&self, load: &Load, blocks: u64) -> u64 {
+        let runs = load.active.runs;
+        self.parts(blocks) + self.index_parts(runs + blocks) - self.index_parts(runs)
+    }
+
+    /// Whether the manager wants garbage cleaned away.
+    fn owes_space(&self) -> bool {
+        let credentials = self.segments.session().credentials();
+        credentials.demands.clean && cleanable_parts(&credentials.volume) > 0
+    }
+
+    /// The guest goes on meanwhile, and is given half of what the copies should gain.
+    fn plan_shrinking(&self, load: &Load) -> (Cleaning, Option<Pace>) {
+        let (volume, room) = (self.segments.session().volume(), self.room(load));
+        let most = self.parts(self.tuning.cleaning_blocks);
+        let cleaning = Cleaning {
+            wanted_parts: cleanable_parts(&volume) + load.active.parts,
+            allowed_parts: (room / 2).min(most).max(self.cleaners_parts().min(room)),
+            recount: self.last.effort != Effort::Shrink || room == 0,
+            is_gentle: false,
+        };
+        let copied_parts = cleaning.allowed_parts.min(live_parts(&volume));
+        let gain = cleaning.wanted_parts.saturating_mul(copied_parts) / live_parts(&volume).max(1);
+        let expected = self.time_per_part.mul_f64(copied_parts as f64);
+        let blocks = gain.max(1) * self.part_blocks / 2;
+        (
+            cleaning,
+            Some(Pace::new(self.time(), expected, blocks, 0.0)),
+        )
+    }
+
+    /// Hurries the cleaning in flight, if its guest writes too fast for a gentle one.
+    pub fn keep_up_with(&self, load: &Load) {
+        let is_fast = |pace: &Pace| pace.used(load.active.written_blocks) > MAX_GENTLE_USE;
+        if self.pace().is_some_and(is_fast) {
+            self.index.hurry();
+        }
+    }
+
+    fn pace(&self) -> Option<&Pace> {
+        self.committing.as_ref()?.pace.as_ref()
+    }
+
+    /// When the guest may write more, given what it has written during the commit in flight.
+    pub fn next_write_due(&self, load: &Load) -> Time {
+        (self.pace()).map_or(Time::ZERO, |pace| pace.due(load.active.written_blocks))
+    }
+
+    /// The commit in flight has stored all that it will.
+    pub fn note_prepared(&mut self, has_more: bool) {
+        let now = self.time();
+        let commit = self.committing.as_mut().expect("a commit is in flight");
+        commit.ceiling_parts = None;
+        commit.has_more = has_more;
+
+        // The time that the manager then takes is left out, since it may be away.
+        if commit.copied_parts > 0 {
+            let took = (now - commit.began.1).min(10 * self.tuning.patience);
+            self.time_per_part = took.div_f64(commit.copied_parts as f64);
+        }
+    }
+
+    /// The commit in flight has landed, and this is its usage.
+    pub fn end_commit(&mut self, load: &Load, usage: Usage) {
+        let commit = self.committing.take().expect("a commit is in flight");
+        if matches!(commit.effort, Effort::Copy(_))
+            && usage.is_renewal_due
+            && usage.unpinned_blocks <= self.usage.unpinned_blocks
+        {
+            self.renew_after = self.time() + self.tuning.patience;
+        }
+        self.usage = usage;
+        if let Some(pace) = &commit.pace {
+            self.is_guest_fast = pace.used(load.active.written_blocks) > 0.5;
+        }
+        self.filling = 0;
+        let volume = self.segments.session().volume();
+        if volume.kept_through() == Some(volume.view.mark) {
+            // What has begun as an overwrite has become a new block.
+            self.note_change(
+                load.active.written_blocks.saturating_sub(self.new_blocks),
+                false,
+            );
+        }
+        if commit.effort == Effort::Count && !commit.has_more {
+            self.counted = commit.began.0..self.moment();
+            self.wants_count = false;
+        }
+
+        // Only now is the number of live blocks not swollen by overwrites.
+        let (plenty, pinned) = (
+            2 * self.quota_for(usage.unpinned_blocks),
+            volume.pinned_parts(),
+        );
+        let is_cramped =
+            commit.effort == Effort::Clean && plenty > self.quota().saturating_sub(pinned) / 8 * 9;
+        if is_cramped && self.time() >= self.ask_after {
+            self.want(0, pinned + plenty);
+        }
+
+        let has_gained = self.segments.free_parts() + load.active.parts > commit.free_parts;
+        self.last = LastCommit {
+            effort: commit.effort,
+            has_more: commit.has_more,
+            was_futile: matches!(commit.effort, Effort::Clean | Effort::Shrink)
+                && !has_gained
+                && !commit.has_more,
+            has_cleaned: match commit.effort {
+                Effort::Clean => has_gained,
+                _ => self.last.has_cleaned,
+            },
+            next_due: self.time() + self.tuning.patience,
+        };
+    }
+}

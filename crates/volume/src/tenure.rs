@@ -1,0 +1,472 @@
+//! One generation of a holder, from the end of its close until it is deposed.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::future::{pending, poll_fn};
+use std::ops::Range;
+use std::rc::Rc;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use stonework_log::FenceCheck;
+use stonework_map::{Afterwards, Mark, Petition};
+use stonework_mutant::mutant;
+use stonework_task::{Signal, Time, first};
+
+use crate::Error;
+use crate::backlog::Piece;
+use crate::commit::Committer;
+use crate::reader::Reader;
+use crate::shared::Shared;
+use crate::sharing::room;
+use crate::space::{Effort, Moment, Space, Verdict};
+use crate::throttle::Throttle;
+use crate::writer::Writer;
+
+/// Runs one generation's writes, commits and petitions for room, side by side.
+pub struct Tenure {
+    shared: Rc<Shared>,
+    committer: Committer,
+    writer: RefCell<Writer>,
+    space: RefCell<Space>,
+    throttle: RefCell<Throttle>,
+    fence: RefCell<FenceCheck>,
+    /// Is notified when changes have begun, or have come further.
+    progress: Signal,
+    /// Is notified when the manager has answered about room, or a commit has landed.
+    decided: Signal,
+    /// What withdraws the writes that wait for such news, by their blocks.
+    undecided: RefCell<BTreeMap<(u64, u64), Rc<Signal>>>,
+    /// The mark of the commit in flight, if that leaves the log, and what follows it.
+    leaving: Cell<Option<(Mark, Afterwards)>>,
+    /// Whether that commit has been sent to the manager, and so may have landed.
+    may_have_left: Cell<bool>,
+    /// Whether the last attempt to leave the log found no manager.
+    has_stayed: Cell<bool>,
+    /// The number of the last commit, and the highest number that a caller wants committed.
+    committed: Cell<u64>,
+    wanted: Cell<u64>,
+}
+
+impl Tenure {
+    /// For the holder of the committer's generation, whose log is open. It never ends if that holder
+    /// has been deposed.
+    pub async fn new(shared: &Rc<Shared>, committer: Committer) -> Self {
+        let usage = committer.index.usage().await;
+        if !shared.manager.is_current(committer.generation) {
+            return pending().await;
+        }
+
+        let writer = Writer::new(&committer.segments);
+        Self {
+            shared: shared.clone(),
+            space: Space::new(&committer, usage).into(),
+            throttle: Throttle::new(shared).into(),
+            fence: FenceCheck::new(shared.session(), writer.log()).into(),
+            progress: Signal::default(),
+            decided: Signal::default(),
+            undecided: RefCell::default(),
+            leaving: Cell::new(None),
+            may_have_left: Cell::new(false),
+            has_stayed: Cell::new(false),
+            committed: Cell::new(writer.book().last_number()),
+            wanted: Cell::new(0),
+            writer: writer.into(),
+            committer,
+        }
+    }
+
+    /// Whether no later generation is known.
+    pub fn is_current(&self) -> bool {
+        self.shared.manager.is_current(self.committer.generation)
+    }
+
+    /// Whether a request may begin. Nobody fences a log that its holder leaves, so a fence check would
+    /// not notice a takeover of the next one. Reads do go on while such a commit is being stored, which
+    /// takes for ever if more than f servers are down.
+    pub fn may_serve(&self) -> bool {
+        self.is_current() && (!self.may_have_left.get() || mutant!(reads_during_move))
+    }
+
+    /// Whether the generation has ended with the holder's own release.
+    pub fn is_released(&self) -> bool {
+        let mark = self.shared.session().newest().view.mark;
+        matches!(self.leaving.get(), Some((own, Afterwards::Release | Afterwards::Share(_))) if own == mark)
+    }
+
+    /// Gives the changes that are not acknowledged back to the backlog. The tenure must not run again.
+    pub fn abandon(&self) {
+        let (newest, tickets) = self.writer.borrow_mut().abandon();
+        self.shared.backlog.borrow_mut().repeat(newest, tickets);
+    }
+
+    /// The blocks whose newest change is not acknowledged, trimmed ones included.
+    pub fn unacknowledged_blocks(&self) -> u64 {
+        self.writer.borrow().buffer().unacknowledged().blocks()
+    }
+
+    pub fn reader(&self) -> Reader<'_> {
+        Reader {
+            shared: &self.shared,
+            committer: &self.committer,
+            writer: &self.writer,
+            progress: &self.progress,
+        }
+    }
+
+    /// The result of a read, once it is known that nobody had taken the volume when the read arrived.
+    pub async fn checked<T>(&self, read: impl Future<Output = T>) -> T {
+        if mutant!(no_fence_check) {
+            return read.await;
+        }
+        let check = self.fence.borrow().check();
+        futures::future::join(check, read).await.1
+    }
+
+    /// Whether a write of so many blocks may be queued as if all of them were holes.
+    pub fn has_plenty_for(&self, blocks: u64) -> bool {
+        let queued = self.shared.backlog.borrow().new_blocks();
+        self.space.borrow().has_plenty_for(queued + blocks)
+    }
+
+    /// Waits until a write may be queued, which must then happen at once. Gives at least the number
+    /// of its blocks that are holes.
+    pub async fn make_room(&self, blocks: Range<u64>) -> Result<u64, Error> {
+        if self.has_plenty_for(blocks.end - blocks.start) {
+            return Ok(blocks.end - blocks.start);
+        }
+
+        let arrival = self.space.borrow_mut().moment();
+        loop {
+            let holes = self.reader().count_holes(blocks.clone()).await;
+            self.space
+                .borrow_mut()
+                .note_lookup(blocks.end - blocks.start, holes);
+            let new_blocks = (holes + self.trimmed_blocks(&blocks)).min(blocks.end - blocks.start);
+            if holes == 0 {
+                return Ok(new_blocks);
+            }
+            let queued = self.shared.backlog.borrow().new_blocks();
+            let verdict = self.space.borrow_mut().judge(queued + holes, arrival);
+            self.progress.notify();
+            match verdict {
+                Verdict::Yes => return Ok(new_blocks),
+                Verdict::Wait => self.await_decision(&blocks).await?,
+                Verdict::Full => return Err(Error::Full),
+            }
+        }
+    }
+
+    /// The same for a trim, which writes anew each unit that it covers in part. That takes new space if the
+    /// unit is pinned or inherited. It also gives the units that find none.
+    pub async fn make_room_for_trim(&self, pieces: &[Piece]) -> (u64, Vec<Range<u64>>) {
+        let has_pins = self.shared.session().volume().kept_through().is_some();
+        let edges = pieces.iter().filter_map(Piece::edge);
+        let (mut new_blocks, mut refused) = (0, Vec::new());
+        for edge in edges.filter(|it| has_pins && !it.is_hole() && !mutant!(free_partial_trims)) {
+            match self.make_room(edge.blocks()).await {
+                Ok(blocks) => new_blocks += blocks,
+                Err(_) => refused.push(edge.blocks()),
+            }
+        }
+        (new_blocks, refused)
+    }
+
+    /// Waits for news about room, unless the write to these blocks is withdrawn.
+    async fn await_decision(&self, blocks: &Range<u64>) -> Result<(), Error> {
+        let key = (blocks.start, blocks.end);
+        let withdrawn = self.undecided.borrow_mut().entry(key).or_default().clone();
+        let news = first(self.decided.next(), self.shared.session().changed().next());
+        let outcome = first(news.map(Ok), withdrawn.next().map(|()| Err(Error::Full))).await;
+        if Rc::strong_count(&withdrawn) == 2 {
+            self.undecided.borrow_mut().remove(&key);
+        }
+        outcome
+    }
+
+    /// See [`Holder::withdraw`](crate::Holder::withdraw).
+    pub fn withdraw(&self, blocks: Range<u64>, is_unwanted: impl FnOnce() -> bool) {
+        if let Some(withdrawn) = self.undecided.borrow().get(&(blocks.start, blocks.end))
+            && is_unwanted()
+        {
+            withdrawn.notify();
+        }
+    }
+
+    /// At least the number of these blocks that trims are about to make holes. A write behind those keeps
+    /// their room, which must then not be given to other new blocks as well.
+    fn trimmed_blocks(&self, blocks: &Range<u64>) -> u64 {
+        let writer = self.writer.borrow();
+        let begun = writer.buffer().unacknowledged().overlapping(blocks);
+        let begun: u64 = begun.map(|extent| extent.zeros_in(blocks)).sum();
+        begun + self.shared.backlog.borrow().trimmed_blocks(blocks)
+    }
+
+    /// Begins a pack, unless nothing may begin.
+    pub fn pack(&self) {
+        if self.leaving.get().is_none() {
+            self.throttle.borrow().pack(&mut self.writer.borrow_mut());
+            self.shared.work.notify();
+        }
+    }
+
+    /// Ends once all that has begun so far is committed.
+    pub async fn commit_all(&self) {
+        let number = self.writer.borrow().book().last_number();
+        self.wanted.update(|wanted| wanted.max(number));
+        self.progress.notify();
+        self.decided.until(|| self.committed.get() >= number).await;
+    }
+
+    /// Does the generation's work, until it is dropped.
+    pub async fn run<Never>(&self) -> Never {
+        first(self.write(), first(self.commit(), self.ask_for_room())).await
+    }
+
+    async fn write<Never>(&self) -> Never {
+        let (shared, context) = (&self.shared, self.shared.context());
+        let (mut reviewed, mut reviewed_at) = (None, 0);
+        loop {
+            context.quiet().await;
+            let log = self.writer.borrow().log().id;
+            let terms = (log, shared.session().credentials().volume.kept_through());
+            if reviewed.replace(terms) != Some(terms) {
+                self.review_backlog().await;
+                reviewed_at = self.space.borrow_mut().moment();
+                continue;
+            }
+            self.judge_held_writes(reviewed_at);
+            let woken = first(shared.work.next(), shared.session().changed().next());
+
+            // A write above a commit that leaves the log would be left behind in it.
+            let may_begin = self.leaving.get().is_none() || mutant!(writes_during_move);
+            let due = may_begin.then(|| {
+                let (writer, space) = (&mut self.writer.borrow_mut(), &mut self.space.borrow_mut());
+                self.throttle.borrow_mut().advance(writer, space)
+            });
+            self.progress.notify();
+
+            let answered = poll_fn(|task| self.writer.borrow_mut().poll(task));
+            first(answered, first(woken, self.sleep_until(due.flatten()))).await;
+        }
+    }
+
+    /// Since the queued writes were judged, the quota may have fallen with a new log, or a pin may have taken
+    /// their blocks. Nothing begins until those that fill holes are known, since a repeated write must not
+    /// be overtaken.
+    async fn review_backlog(&self) {
+        let backlog = &self.shared.backlog;
+        backlog.borrow_mut().release();
+        let (reader, written) = (self.reader(), backlog.borrow().written_blocks());
+        let new_blocks = match self.shared.session().volume().pins.is_empty() {
+            true => backlog.borrow().new_blocks(),
+            false => written.iter().map(|run| run.end - run.start).sum(),
+        };
+        if self.space.borrow().has_room_for(new_blocks) {
+            return;
+        }
+        let holes = join_all(written.into_iter().map(|blocks| reader.holes(blocks))).await;
+        backlog.borrow_mut().hold(holes);
+    }
+
+    /// The verdict may have to wait for a manager, or for other volumes, so overwrites go on meanwhile.
+    fn judge_held_writes(&self, arrival: Moment) {
+        let mut backlog = self.shared.backlog.borrow_mut();
+        if backlog.is_holding() {
+            match self.space.borrow_mut().judge(backlog.new_blocks(), arrival) {
+                Verdict::Yes => backlog.release(),
+                Verdict::Wait => {}
+                Verdict::Full => {
+                    backlog.refuse(self.shared.session().volume().kept_through().is_some())
+                }
+            }
+        }
+    }
+
+    async fn sleep_until(&self, due: Option<Time>) {
+        match due {
+            Some(due) => self.shared.context().sleep_until(due).await,
+            None => pending().await,
+        }
+    }
+
+    async fn commit<Never>(&self) -> Never {
+        loop {
+            match self.next_commit() {
+                Ok((afterwards, effort)) => self.commit_once(afterwards, effort).await,
+                Err(due) => first(self.progress.next(), self.sleep_until(due)).await,
+            }
+        }
+    }
+
+    /// The commit that is due, or else when one will be.
+    fn next_commit(&self) -> Result<(Afterwards, Effort), Option<Time>> {
+        let (credentials, writer) = (self.shared.session().credentials(), self.writer.borrow());
+        let (volume, demands) = (&credentials.volume, &credentials.demands);
+        if self.shared.may_release.get() {
+            return Ok((self.committer.parting(), Effort::Drop));
+        }
+        if demands.retire == Some(writer.log().id) {
+            return Ok((Afterwards::NewLog, Effort::None));
+        }
+
+        if credentials.lacks_pins() {
+            return Ok((Afterwards::Continue, Effort::None));
+        }
+
+        let is_demanded = volume.is_overcounted()
+            || (volume.shares.iter()).any(|share| {
+                (credentials.group(share.group)).is_some_and(|group| group.epoch > share.epoch)
+            });
+        let due = (self.throttle.borrow()).commit_due(&writer, &self.space.borrow());
+        match due {
+            Some((due, effort)) if due <= self.shared.now() => Ok((Afterwards::Continue, effort)),
+            _ if is_demanded || self.wanted.get() > self.committed.get() => {
+                Ok((Afterwards::Continue, Effort::Drop))
+            }
+            later if volume.is_flattening() => {
+                let again = self.shared.now() + self.shared.tuning().patience;
+                let due = later.map_or(again, |(due, _)| due.min(again));
+                self.next_copying(&writer).ok_or(Some(due))
+            }
+            later => (self.next_copying(&writer)).ok_or(later.map(|(due, _)| due)),
+        }
+    }
+
+    fn next_copying(&self, writer: &Writer) -> Option<(Afterwards, Effort)> {
+        let (queued, mut space) = (
+            self.shared.backlog.borrow().new_blocks(),
+            self.space.borrow_mut(),
+        );
+        let had_wanted_room = space.wants_room();
+        let blocks = space.plan_copies(&writer.load(), queued, 0);
+        if space.wants_room() && !had_wanted_room {
+            self.progress.notify();
+        }
+        (blocks > 0).then_some((Afterwards::Continue, Effort::Copy(blocks)))
+    }
+
+    async fn commit_once(&self, afterwards: Afterwards, effort: Effort) {
+        let (shared, committer) = (&self.shared, &self.committer);
+        let _busy = shared.watchdog.begin();
+
+        let (number, cleaning) = {
+            let (writer, throttle) = (
+                &mut self.writer.borrow_mut(),
+                &mut self.throttle.borrow_mut(),
+            );
+            throttle.pack(writer);
+            throttle.note_commit();
+            let cleaning = self.space.borrow_mut().begin_commit(&writer.load(), effort);
+            (writer.freeze(), cleaning)
+        };
+        let mut draft = committer.draft(number, afterwards);
+        if afterwards != Afterwards::Continue {
+            self.leaving.set(Some((draft.mark, afterwards)));
+            mutant!(stops_reading_early => self.may_have_left.set(true));
+        }
+        shared.work.notify();
+
+        let prepare = async {
+            let is_stored = || self.writer.borrow().is_stored_below(number);
+            self.progress.until(is_stored).await;
+            let mut changes = self.writer.borrow().changes_below(number);
+            changes.copied_blocks = effort.copied_blocks();
+            committer.index.prepare(draft.mark, changes, cleaning).await
+        };
+        let prepared = first(prepare, committer.ask_for_lacking_room()).await;
+        self.space.borrow_mut().note_prepared(prepared.has_more);
+        shared.work.notify();
+
+        let adds = prepared
+            .catalogs
+            .iter()
+            .flat_map(|(change, _)| &change.adds);
+        let own = adds.filter(|line| line.segment.mark == draft.mark);
+        let parts: usize = own.map(|line| line.shape.parts()).sum();
+
+        if let Afterwards::Share(_) = afterwards {
+            room::ask(committer, &prepared).await;
+            room::allot(committer, &mut draft, &prepared);
+        }
+        let before_petition = async |afterwards: &mut Afterwards| {
+            if *afterwards == Afterwards::NewLog && self.should_stay().await {
+                *afterwards = Afterwards::Continue;
+                self.leaving.set(None);
+                shared.work.notify();
+            }
+            self.writer.borrow_mut().note_petition(number);
+            self.may_have_left.set(self.leaving.get().is_some());
+        };
+        committer.land(draft, prepared, before_petition).await;
+        let has_new_log = matches!(self.leaving.get(), Some((_, Afterwards::NewLog)));
+        shared.count(|counters| {
+            counters.commits += 1;
+            counters.commit_parts += parts as u64;
+            counters.cleanings += u64::from(effort == Effort::Clean);
+            counters.new_logs += u64::from(has_new_log);
+        });
+        if !self.is_current() {
+            return pending().await;
+        }
+        self.retire(number);
+
+        let usage = committer.index.usage().await;
+        (self.space.borrow_mut()).end_commit(&self.writer.borrow().load(), usage);
+        self.throttle.borrow_mut().forget_shortage();
+        self.committed.set(number);
+        self.decided.notify();
+        shared.work.notify();
+    }
+
+    /// Whether a commit that was to leave the log should keep it, since the guest would wait until a
+    /// manager is back. The next attempt follows that manager's answer, and does not ask, so a manager
+    /// that is merely slow gets its way.
+    async fn should_stay(&self) -> bool {
+        if self.may_have_left.get() || self.has_stayed.take() || mutant!(leaves_without_manager) {
+            return false;
+        }
+        let manager = &self.shared.manager;
+        let answer = manager.ask(Petition::Refresh);
+        let answer = self
+            .shared
+            .context()
+            .timeout(manager.tuning().patience, answer);
+        self.has_stayed.set(answer.await != Some(true));
+        self.has_stayed.get()
+    }
+
+    /// The session has the record of the commit with this number.
+    fn retire(&self, number: u64) {
+        let session = self.shared.session();
+        let log = &session.volume().log;
+        self.writer.borrow_mut().retire(number, log);
+        if self.leaving.take().is_some() {
+            self.may_have_left.set(false);
+            self.fence.replace(FenceCheck::new(session, log));
+            self.shared.interrupt.notify();
+        }
+        self.shared.work.notify();
+    }
+
+    async fn ask_for_room<Never>(&self) -> Never {
+        let mut backoff = self.shared.manager.backoff();
+        loop {
+            self.progress
+                .until(|| self.space.borrow().wants_room())
+                .await;
+            let asking = self.space.borrow_mut().take_petition();
+            let is_answered = self.shared.manager.ask(asking.petition()).await;
+            let is_granted = is_answered && self.space.borrow_mut().note_answer(asking);
+            self.decided.notify();
+            self.shared.work.notify();
+
+            if is_answered {
+                backoff = self.shared.manager.backoff();
+            }
+            if !is_granted {
+                backoff.pause().await;
+            }
+        }
+    }
+}

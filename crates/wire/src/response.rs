@@ -1,0 +1,119 @@
+//! What a server answers.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use stonework_map::{CatalogRoot, Digest, Pinned, Proposal, SeatSignature, Signed, Volume};
+use stonework_seal::EntrySeal;
+
+use crate::{BadMessage, EntryHeader, EntryName, Named, Replica, Tag, frame};
+
+/// The answer to one request.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Response {
+    /// The request's id.
+    pub id: u64,
+    /// The answer.
+    pub result: Result<Reply, Refusal>,
+    /// The fragment, the leaves or the node.
+    #[borsh(skip)]
+    pub payload: Bytes,
+}
+
+/// What a server answers, if it does not refuse.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "the variants' comments name the fields")]
+pub enum Reply {
+    /// Yes.
+    Done,
+    /// All the entries that the member holds, in ascending order.
+    Entries(Vec<EntryName>),
+    /// The entry, with the member's fragment as the payload.
+    Fragment {
+        header: EntryHeader,
+        seal: EntrySeal,
+    },
+    /// The member does not hold the entry.
+    Denied,
+    /// The member has the column, under the descriptor with this digest.
+    Receipt {
+        descriptor: Digest,
+        signature: SeatSignature,
+    },
+    /// The payload has the leaves, from the lowest row on.
+    Leaves { proof: Bytes },
+    /// The payload is the node.
+    Node,
+    /// The member has stored the changed catalog.
+    Vote {
+        catalog: CatalogRoot,
+        pinned: Pinned,
+        signature: SeatSignature,
+    },
+    /// The member needs the certificates of the additions at these indexes.
+    Lacks(Vec<u32>),
+    /// The member's newest record and proposal.
+    Newest {
+        volume: Box<Signed<Volume>>,
+        proposal: Option<Box<Signed<Proposal>>>,
+    },
+    /// The highest timestamp in a shared log, or 0.
+    Time(u64),
+    /// The member has the shared entry, or higher ones in its place. There is a tag for each member.
+    Tags(Vec<Tag>),
+    /// The entries that are the highest of some sector below `end`, in ascending order. The payload has
+    /// the fragments of the enclosed replicas, laid end to end.
+    Highest {
+        named: Vec<Named>,
+        end: u64,
+        enclosed: Vec<Replica>,
+    },
+    /// A shared entry, with its fragments as the payload.
+    Replica(Box<Replica>),
+    /// The server's newest records of the volume and of its groups.
+    Records(Box<crate::Shown>),
+}
+
+/// Why a server does not do as it is asked. A liar may say any of these, so to every quorum a
+/// refusal is silence.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Refusal {
+    /// The server must be shown the sender's records.
+    Behind,
+    /// This record, which is newer than the sender's, does not allow the request.
+    Superseded(Box<Signed<Volume>>),
+    /// The server does not speak for this log, since it has restarted.
+    NotAdmitted,
+    /// The server does not have what is asked for, or cannot read it.
+    Missing,
+    /// The request would pass the volume's quota.
+    OverQuota,
+    /// The server has too much to do.
+    Busy,
+    /// The server has something else under that name, or has promised a higher term.
+    Conflict,
+    /// The sender has no right to this.
+    Unauthorized,
+    /// No correct sender would ask this.
+    Invalid,
+    /// The server may have dropped what is asked for, since it has higher entries.
+    Collected,
+    /// The sender's key has been revoked.
+    Revoked,
+}
+
+impl Response {
+    /// Appends the start of the frame to `head`, and returns the rest.
+    pub fn encode(&self, head: &mut Vec<u8>) -> Bytes {
+        frame::encode(self, head);
+        self.payload.clone()
+    }
+
+    /// Parses a frame, which may be any bytes at all.
+    pub fn decode(frame: Bytes) -> Result<Self, BadMessage> {
+        let (response, payload) = frame::decode(frame)?;
+        Ok(Self {
+            payload,
+            ..response
+        })
+    }
+}

@@ -1,0 +1,192 @@
+//! Sharers whose rounds have few members in common, while entries are collected and logs are closed.
+
+use rand::Rng;
+use stonework_map::ServerId;
+use stonework_volume::Role;
+
+use super::Run;
+use crate::{Action, FalseWrite, Lie, NodeId, Site};
+
+/// Like [`crate::Story::writers`], with liars among the log's members.
+fn writers<const N: usize>(run: &mut Run) -> [NodeId; N] {
+    let writers = run.story.writers();
+    run.corrupt();
+    writers
+}
+
+fn close(run: &mut Run) {
+    run.story.step(Action::Reclose);
+    run.story.step(Action::Notify);
+}
+
+fn collect(run: &mut Run) {
+    run.outwait();
+    run.story.step(Action::Tidy);
+}
+
+pub fn read_after_writes(run: &mut Run) {
+    let [writer, others @ ..] = writers::<4>(run);
+    if run.one_in(2) {
+        run.change(writer);
+    }
+    let held = run.pick([Some(writer), None]);
+    run.miss(held, Site::Append, Run::back);
+    for _ in 0..run.pick([1, 3]) {
+        run.story.write(writer, 0);
+    }
+
+    for host in others {
+        let unheard = run.pick([Run::back, Run::front, Run::front, Run::some]);
+        run.miss(host, Site::Name, unheard);
+        match run.one_in(3) {
+            true => run.change(host),
+            false => _ = run.story.read(host, 0),
+        }
+        run.corrupt();
+    }
+}
+
+/// The liars help one reader to find a write that has not ended, and hide it from the next.
+pub fn read_during_a_write(run: &mut Run) {
+    let [writer, first, second] = run.story.writers();
+    let lie = run.pick([Lie::Corrupt, Lie::Corrupt, Lie::Boast]);
+    run.corrupt_with(lie);
+    run.change(writer);
+    run.miss(None, Site::Append, Run::back);
+    run.change(writer);
+    run.miss(first, Site::Name, Run::back);
+    run.story.read(first, 0);
+
+    run.corrupt_with(Lie::Deny);
+    run.miss(second, Site::Name, Run::front);
+    run.story.read(second, 0);
+}
+
+/// A reader or a closer is held up between its rounds, while what it has heard of is overwritten, and
+/// some of the members drop it.
+pub fn collect_under_a_round(run: &mut Run) {
+    let [first, second, third, reader] = run.story.writers();
+    let lie = run.pick([Lie::Deny, Lie::Deny, Lie::Corrupt, Lie::Corrupt, Lie::Boast]);
+    run.corrupt_with(lie);
+    run.story.hold_for(first, Site::Collect, run.all());
+    let unreached = run.pick([5, 5, 6]);
+    (run.story).hold_for(first, Site::Append, run.line[unreached..].concat());
+    run.story.write(first, 0);
+    let reached = run.line[..run.rng.random_range(1..5)].concat();
+    (run.story).hold_for(second, Site::Append, run.all_but(&reached));
+    run.story.write(second, 0);
+
+    let mut pause = run.story.hold_for(reader, Site::Fetch, run.all());
+    run.story.read(reader, 0);
+    if run.one_in(2) {
+        let fetches = pause;
+        pause = run.story.hold_for(reader, Site::Name, run.all());
+        run.story.go(fetches);
+    }
+
+    let count = run.pick([0, 0, 1, 2, 3, 4, 5, 5]);
+    let keepers = run.sixths(count);
+    run.story.hold_for(third, Site::Collect, keepers);
+    run.change(third);
+    run.story.write(third, 0);
+    collect(run);
+    run.story.go(pause);
+    if run.one_in(3) {
+        run.miss(None, Site::List, Run::some);
+        close(run);
+    }
+    run.outwait();
+}
+
+/// A write is interrupted by a close, and its writer hears of that only after the volume has gone on,
+/// perhaps through a time with a holder.
+pub fn close_under_a_write(run: &mut Run) {
+    let [writer, mut other] = writers(run);
+    let unreached = run.line[run.rng.random_range(0..6)..].concat();
+    run.delay(Site::Append, unreached, |run| run.change(writer));
+    let news = run.story.hold_for(writer, Site::Learn, run.all());
+    run.story.read(other, 0);
+    if !run.one_in(3) {
+        run.change(other);
+    }
+
+    if run.one_in(2) {
+        close(run);
+    } else {
+        run.story.world.hide_claims();
+        let twin = run.story.world.start_twin(writer);
+        run.story.detach(other);
+        run.story.read(twin.expect("a manager is up"), 0);
+        [other] = run.story.writers();
+    }
+    run.outwait();
+    run.story.go(news);
+    run.story.step(Action::Notify);
+    run.outwait();
+    run.story.read(other, 0);
+}
+
+/// A sharer is told nothing of the next log, and then reaches only some of its old one.
+pub fn go_on_in_a_closed_log(run: &mut Run) {
+    run.keep_logs_from_the_group();
+    let role = run.pick([Role::Reader, Role::Writer]);
+    let [old, _] = [(); 2].map(|()| run.story.join(role));
+    run.story.ready(old);
+    run.story.read(old, 0);
+    run.corrupt();
+    run.story.hold_for(old, Site::Learn, run.all());
+
+    let stragglers = run.back();
+    run.story.cut_off(stragglers.clone());
+    run.story.place_logs_on(run.other_half());
+    let new = run.story.world.join(Role::Writer).expect("a manager is up");
+    for _ in 0..run.rng.random_range(1..4) {
+        run.story.step(Action::Reclose);
+        run.story.write(new, 0);
+        run.outwait();
+    }
+
+    run.maybe_isolate(stragglers);
+    match role == Role::Writer && run.one_in(2) {
+        true => run.change(old),
+        false => _ = run.story.read(old, 0),
+    }
+    run.outwait();
+}
+
+pub fn share_with_a_liar(run: &mut Run) {
+    let [writer, reader] = writers(run);
+    run.story.write(writer, 0);
+    if run.one_in(3) {
+        for server in run.sixths(1) {
+            run.story.world.advance_clock(ServerId(server));
+        }
+    }
+
+    let liar = run.story.join_lying(Role::Writer);
+    let count = run.pick([3, 4, 4, 5, 6, 6]);
+    let reached = run.line[..count].concat();
+    let junk = run.pick([0, 0, 1]);
+    let junk = run.sixths(junk);
+    let write = FalseWrite {
+        junk: run.story.positions(junk),
+        reaches: run.story.positions(reached.clone()),
+        tags_reach: run.story.positions(reached),
+        forges_tags: run.one_in(2),
+        ..FalseWrite::new(0..8, run.pick([1, 5, 5, 5, 1 << 49, 1 << 49, u64::MAX]))
+    };
+    run.story.write_falsely(liar, write);
+    collect(run);
+
+    if run.one_in(2) {
+        run.miss(None, Site::List, Run::front);
+        close(run);
+        run.outwait();
+    }
+    run.miss(reader, Site::Name, Run::front);
+    run.story.read(reader, 0);
+    for _ in 0..run.pick([0, 2]) {
+        run.change(writer);
+        run.story.read(reader, 0);
+    }
+}
