@@ -58,7 +58,10 @@ def main():
     finally:
         cluster.close()
 
-    if not check.passes(cluster.history) or cluster.failures:
+    is_clean = check.passes(cluster.history)
+    for claim in cluster.failures:
+        print("does not hold:", claim)
+    if cluster.failures or not is_clean:
         sys.exit(1)
     shutil.rmtree(scratch)
 

@@ -251,6 +251,12 @@ def main():
             print(f"{'':16}{name}: {claim[:300]}")
         is_broken |= bool(broken)
 
+    for name, verdicts, problems in results:
+        reasons = [f"{promise}: {claim}" for promise, holds, claim in verdicts if not holds][:4]
+        reasons += [line for problem in problems[:4] for line in problem.strip().splitlines()[-6:]]
+        if reasons:
+            print(f"FAILED: {name}, seed {arguments.seed}", *(reason[:600] for reason in reasons), sep="\n    ")
+
     status = 2 if any(problems for *_, problems in results) else int(is_broken)
     if arguments.short and not status:
         shutil.rmtree(arguments.directory)

@@ -5,15 +5,17 @@ Each line of the files `cases/*.txt` is the command of one schedule, which exits
 if it is broken. A line of the form `COMMAND => TEXT` belongs to an open bug of docs/BUGS.md. It is expected to fail, and
 passes only if the command exits with 1 and has printed TEXT. So it fails both on another failure and once the bug is fixed.
 A schedule that needs what the machine does not allow, such as FUSE, prints why and exits with 77. It is shown as NOT RUN.
+A line may begin with its usual duration, as in `[120 s] COMMAND`. The longest start first, so that none ends long after the rest.
 
 stonework and stonework-lab must be on the PATH. Each schedule gets a temporary directory, and 200 ports from $PORT up.
-Where the kernel allows it, each also gets a loopback device of its own, so that it can run beside other tests.
+Where the kernel allows it, each also gets a loopback device and mounts of its own, so that it can run beside other tests.
 """
 
 import argparse
 import fcntl
 import os
 import queue
+import re
 import shlex
 import shutil
 import signal
@@ -24,6 +26,8 @@ import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
@@ -34,76 +38,131 @@ PATIENCE_SECONDS = 900
 
 CANNOT_RUN = 77
 
+# Only Debian's own interpreter finds the modules of Debian's packages, such as python3-libnbd.
+PYTHON = "/usr/bin/python3"
+
+# How many lines of each failure's output are repeated at the end.
+LAST_LINES = 8
+
 SIOCSIFFLAGS, IFF_UP = 0x8914, 1
 
 
-def isolation():
-    """The words before a command that give it a network of its own, or none if that is not allowed here."""
-    words = ["unshare", "--net", *["--map-root-user"] * bool(os.geteuid()), sys.executable, __file__, "--inside"]
-    is_allowed = shutil.which("unshare") and not subprocess.run([*words, "true"], capture_output=True).returncode
+@dataclass
+class Case:
+    command: str
+    expected_text: str
+    usual_seconds: int
+
+    @staticmethod
+    def parse(line: str) -> "Case":
+        duration = re.match(r"\[(\d+) s\]", line)
+        command, _, expected_text = line[duration.end() if duration else 0 :].partition("=>")
+        return Case(command.strip(), expected_text.strip(), int(duration[1]) if duration else 0)
+
+
+@dataclass
+class Outcome:
+    case: Case
+    status: int | None
+    output: str
+
+    def failure(self) -> str | None:
+        """Why the case has failed, if it has."""
+        expected_text = self.case.expected_text
+        if self.status is None:
+            return f"no end within {PATIENCE_SECONDS} s"
+        if self.status == CANNOT_RUN:
+            return None
+        if not expected_text:
+            return f"exit status {self.status}" if self.status else None
+        if self.status == 1 and expected_text in self.output:
+            return None
+        return f"exit status {self.status}, but it is expected to exit with 1 and print `{expected_text}`"
+
+
+def isolation() -> list[str]:
+    """The words before a command that give it a network and mounts of its own, or none if that is not allowed here."""
+    words = ["unshare", "--net", "--mount", *["--map-root-user"] * bool(os.geteuid()), sys.executable, __file__, "--inside"]
+    is_allowed = shutil.which("unshare") and not subprocess.run([*words, "true"], capture_output=True, check=False).returncode
     return words if is_allowed else []
 
 
-def run_inside(command):
+def run_inside(command: list[str]) -> None:
     with socket.socket() as any_socket:
         fcntl.ioctl(any_socket, SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", IFF_UP))
     os.execvp(command[0], command)
 
 
-def play(line, prefix, ports):
-    """Returns whether the case has passed, or None if this machine cannot play it."""
-    command, _, expected = (part.strip() for part in line.partition("=>"))
-    words = shlex.split(command)
-    interpreter = [sys.executable, "-B"] if words[0].endswith(".py") else ["bash"]
-    port, began = ports.get(), time.monotonic()
+def play(case: Case, prefix: list[str], ports: queue.Queue[int], kept: Path | None) -> Outcome:
+    words = shlex.split(case.command)
+    command = [*prefix, *([PYTHON, "-B"] if words[0].endswith(".py") else ["bash"]), *words]
+    port, began, status = ports.get(), time.monotonic(), None
 
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch, tempfile.TemporaryFile() as log:
-        environment = {**os.environ, "PORT": str(port), "TMPDIR": scratch}
+        environment = {**os.environ, "PORT": str(port), "TMPDIR": scratch, "PYTHONPATH": str(HERE)}
+        if kept:
+            environment["KEEP"] = "1"
         process = subprocess.Popen(
-            [*prefix, *interpreter, *words], cwd=HERE, env=environment, stdout=log, stderr=log, start_new_session=True
+            command, cwd=HERE, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
         )
-        try:
-            code = process.wait(PATIENCE_SECONDS)
-        except subprocess.TimeoutExpired:
-            code = None
-        try:
+        with suppress(subprocess.TimeoutExpired):
+            status = process.wait(PATIENCE_SECONDS)
+        with suppress(ProcessLookupError):
             os.killpg(process.pid, signal.SIGKILL)
-        except ProcessLookupError:
-            pass
         log.seek(0)
-        output = log.read().decode(errors="replace")
+        outcome = Outcome(case, status, log.read().decode(errors="replace"))
+        if kept and outcome.failure():
+            keep_logs(outcome, Path(scratch), kept)
     ports.put(port)
 
-    if code == CANNOT_RUN:
-        print(f"{command} ... NOT RUN: {output.strip()}", flush=True)
-        return None
+    duration = f"({time.monotonic() - began:.0f} s)"
+    if failure := outcome.failure():
+        result = f"FAILED {duration}, {failure}\n{outcome.output[-6000:]}"
+    elif status == CANNOT_RUN:
+        result = f"NOT RUN: {outcome.output.strip()}"
+    else:
+        result = f"{'fails as expected' if case.expected_text else 'ok'} {duration}"
+    print(f"{case.command} ... {result}\n", end="", flush=True)
+    return outcome
 
-    has_passed = (code == 1 and expected in output) if expected else code == 0
-    word = "FAILED" if not has_passed else "fails as expected" if expected else "ok"
-    details = "" if has_passed else f", exit status {code}\n{output[-6000:]}"
-    print(f"{command} ... {word} ({time.monotonic() - began:.0f} s){details}", flush=True)
-    return has_passed
+
+def keep_logs(outcome: Outcome, scratch: Path, kept: Path) -> None:
+    kept.mkdir(parents=True, exist_ok=True)
+    directory = Path(tempfile.mkdtemp(prefix=re.sub(r"\W+", "_", outcome.case.command) + "-", dir=kept))
+    (directory / "output.txt").write_text(outcome.output)
+    for log in scratch.rglob("*.log"):
+        shutil.copy(log, directory / "-".join(log.relative_to(scratch).parts))
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("filters", nargs="*", default=[""], help="play only the cases whose lines have one of these")
     parser.add_argument("--jobs", type=int, default=max(2, len(os.sched_getaffinity(0)) // 2))
+    parser.add_argument("--repeat", type=int, default=1, help="play each case so many times, and fail if any play fails")
+    parser.add_argument("--logs", type=Path, help="a directory in which to keep the nodes' logs of each failure")
     arguments = parser.parse_args()
     os.environ["PATH"] = os.pathsep.join(map(os.path.abspath, os.get_exec_path()))
 
     lines = [line for file in sorted(HERE.glob("cases/*.txt")) for line in file.read_text().splitlines()]
-    cases = [line for line in lines if line.strip() and not line.startswith("#")]
-    cases = [line for line in cases if any(text in line for text in arguments.filters)]
+    lines = [line for line in lines if line.strip() and not line.startswith("#")]
+    cases = [Case.parse(line) for line in lines if any(text in line for text in arguments.filters)]
+    if not cases:
+        sys.exit(f"error: no case has {' or '.join(arguments.filters)} in its line\nhint: see {HERE / 'cases'}")
+    cases.sort(key=lambda case: -case.usual_seconds)
 
-    prefix, ports = isolation(), queue.Queue()
+    prefix, ports = isolation(), queue.Queue[int]()
     for job in range(arguments.jobs):
         ports.put(FIRST_PORT + job * PORTS_PER_JOB)
     with ThreadPoolExecutor(arguments.jobs) as pool:
-        results = list(pool.map(lambda line: play(line, prefix, ports), cases))
+        outcomes = list(pool.map(lambda case: play(case, prefix, ports, arguments.logs), cases * arguments.repeat))
 
-    print(f"reproducers: {results.count(True)} passed, {results.count(False)} failed, {results.count(None)} not run")
-    sys.exit(int(False in results))
+    failed = [outcome for outcome in outcomes if outcome.failure()]
+    not_run = sum(outcome.status == CANNOT_RUN for outcome in outcomes)
+    print(f"reproducers: {len(outcomes) - len(failed) - not_run} passed, {len(failed)} failed, {not_run} not run")
+    for outcome in failed:
+        last = [line[:600] for line in outcome.output.splitlines() if line.strip(" ^~")][-LAST_LINES:]
+        print(f"FAILED: {outcome.case.command}: {outcome.failure()}", *last, sep="\n    ")
+    sys.exit(int(bool(failed)))
 
 
 if __name__ == "__main__":

@@ -8,12 +8,15 @@ mod mutants;
 mod packages;
 mod python;
 mod release_0_1;
+mod stages;
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+
+use crate::stages::Stages;
 
 /// Each test on real processes has a cluster that allocates about a gigabyte, and all share one disk.
 const MAX_CLUSTERS: usize = 12;
@@ -84,8 +87,9 @@ fn succeeds(command: &mut Command) -> bool {
     command.output().is_ok_and(|output| output.status.success())
 }
 
-/// Shows a command, and runs it: at the root of the repository, unless it has a directory.
-fn run(command: &mut Command) -> Result<()> {
+/// Shows a command that is about to run: at the root of the repository, unless it has a directory.
+/// Returns its words.
+fn announce(command: &mut Command) -> String {
     let words: Vec<_> = [command.get_program()]
         .into_iter()
         .chain(command.get_args())
@@ -96,6 +100,11 @@ fn run(command: &mut Command) -> Result<()> {
     if command.get_current_dir().is_none() {
         command.current_dir(root());
     }
+    line
+}
+
+fn run(command: &mut Command) -> Result<()> {
+    let line = announce(command);
     let status = command
         .status()
         .with_context(|| format!("cannot run `{line}`"))?;
@@ -152,8 +161,20 @@ fn deny(checks: &[String]) -> Result<()> {
 }
 
 fn test(filter: Option<String>) -> Result<()> {
-    packages::install_for_tests()?;
-    lint()?;
+    let mut stages = Stages::default();
+    stages.time("packages", packages::install_for_tests)?;
+    stages.time("lint", lint)?;
+    let mut tests = stages.time("build", build_tests)?;
+    stages.test("tests", tests.args(&filter).args(csi::test_arguments()));
+    if filter.is_none() {
+        test_python(&mut stages);
+        stages.test("mutants", &mut cargo("xtask mutants"));
+    }
+    stages.finish()
+}
+
+/// Builds the Rust tests and the programs that they start. Returns the command that runs them.
+fn build_tests() -> Result<Command> {
     // The lab's tests start the product's binary. Building the tests with it lets both share one
     // set of features. Cargo skips a test whose features are off unless the test is named, so
     // naming these proves that they are on.
@@ -161,39 +182,36 @@ fn test(filter: Option<String>) -> Result<()> {
         "build --workspace --bins --tests --test end_to_end --test cross_check",
     ))?;
     let cores = std::thread::available_parallelism()?.get();
-    run(cargo("test --workspace --no-fail-fast")
-        .args(&filter)
-        .args(csi::test_arguments())
+    let mut tests = cargo("test --workspace --no-fail-fast");
+    tests
         .env("RUST_TEST_THREADS", cores.min(MAX_CLUSTERS).to_string())
         .env("STONEWORK_OLD_BINARY", release_0_1::build()?)
         .env("STONEWORK_POSTGRESQL", packages::postgresql()?)
         .env("STONEWORK_CSI_SANITY", csi::sanity()?)
         .env("STONEWORK_SCHEMATHESIS", python::schemathesis()?)
-        .env("PATH", packages::path()))?;
-    if filter.is_some() {
-        return Ok(());
-    }
-    test_python()?;
-    mutants::run(&[], None)
+        .env("PATH", packages::path());
+    Ok(tests)
 }
 
 /// Short runs of the audit and of the check of the promises, which no compiler keeps from decaying.
-fn test_python() -> Result<()> {
+fn test_python(stages: &mut Stages) {
     let mut path = target().join("debug").into_os_string();
     path.push(":");
     path.push(packages::path());
 
-    for arguments in [
-        "lab/audit/smoke.py",
-        "lab/promises/strict.py --short",
-        "lab/reproducers/run.py",
+    for (name, arguments) in [
+        ("audit", "lab/audit/smoke.py"),
+        ("promises", "lab/promises/strict.py --short"),
+        ("reproducers", "lab/reproducers/run.py"),
     ] {
-        run(Command::new("python3")
+        let mut python = Command::new("python3");
+        python
             .arg("-B")
             .args(arguments.split(' '))
-            .env("PATH", &path))?;
+            .env("STONEWORK_OLD_BINARY", release_0_1::program())
+            .env("PATH", &path);
+        stages.test(name, &mut python);
     }
-    Ok(())
 }
 
 fn main() -> ExitCode {

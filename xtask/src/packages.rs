@@ -13,6 +13,11 @@ type Program = (&'static str, &'static str);
 /// None of these packages starts a service. The tests' guest fetches its own kernel and BusyBox.
 const FOR_TESTS: &[Program] = &[
     ("/usr/include/fuse3/fuse_lowlevel.h", "libfuse3-dev"),
+    (
+        "/usr/lib/python3/dist-packages/cryptography/__init__.py",
+        "python3-cryptography",
+    ),
+    ("/usr/lib/python3/dist-packages/nbd.py", "python3-libnbd"),
     ("/usr/lib/x86_64-linux-gnu/libpq.so.5", "libpq5"),
     ("bzip2", "bzip2"),
     ("c++", "g++"),
@@ -21,8 +26,11 @@ const FOR_TESTS: &[Program] = &[
     ("curl", "curl"),
     ("debugfs", "e2fsprogs"),
     ("etcdctl", "etcd-client"),
+    ("faketime", "faketime"),
     ("fio", "fio"),
+    ("fusermount3", "fuse3"),
     ("go", "golang-go"),
+    ("ip", "iproute2"),
     // Its services are in libvirt-daemon-system.
     ("libvirtd", "libvirt-daemon"),
     ("libvirtd", "libvirt-daemon-driver-qemu"),
@@ -31,6 +39,8 @@ const FOR_TESTS: &[Program] = &[
     ("mkfs.xfs", "xfsprogs"),
     ("nbdcopy", "libnbd-bin"),
     ("nbdkit", "nbdkit"),
+    // Its service is installed, but neither enabled nor started.
+    ("nft", "nftables"),
     ("openssl", "openssl"),
     ("pkg-config", "pkg-config"),
     ("python3", "python3"),

@@ -12,9 +12,18 @@ use crate::{cargo, output, run, target};
 
 const COMMIT: &str = "1c2f3c5b7d1fee0f89f290b12f9a801f2ee5e56c";
 
+fn directory() -> PathBuf {
+    target().join("release-0.1")
+}
+
+/// Where [`build`] leaves the command.
+pub fn program() -> PathBuf {
+    directory().join("target/debug/stonework")
+}
+
 /// Returns the path of the command.
 pub fn build() -> Result<PathBuf> {
-    let directory = target().join("release-0.1");
+    let directory = directory();
     let archive = directory.join("source.tar");
     fs::create_dir_all(&directory)?;
 
@@ -34,5 +43,5 @@ pub fn build() -> Result<PathBuf> {
             .env("CARGO_PROFILE_DEV_DEBUG", "false")
             .current_dir(&directory),
     )?;
-    Ok(directory.join("target/debug/stonework"))
+    Ok(program())
 }
