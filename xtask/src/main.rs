@@ -179,7 +179,7 @@ fn build_tests() -> Result<Command> {
     // set of features. Cargo skips a test whose features are off unless the test is named, so
     // naming these proves that they are on.
     run(&mut cargo(
-        "build --workspace --bins --tests --test end_to_end --test cross_check",
+        "build --workspace --bins --examples --tests --test end_to_end --test cross_check",
     ))?;
     let cores = std::thread::available_parallelism()?.get();
     let mut tests = cargo("test --workspace --no-fail-fast");

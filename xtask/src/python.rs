@@ -10,6 +10,9 @@ use crate::{output, packages, run, target};
 
 const UNLINTED: &str = include_str!("../unlinted-python.txt");
 
+/// These tests have no type annotations, so only ruff checks them.
+const UNTYPED: &str = "lab/reproducers/finds/";
+
 /// The versions are exact, because a newer linter could fail a commit that has not changed.
 const LINTERS: [&str; 2] = ["ruff==0.17.9", "mypy==2.5.0"];
 
@@ -37,14 +40,19 @@ pub fn lint() -> Result<()> {
     let linters = install(&LINTERS)?;
     let files = output(Command::new("git").args(["ls-files", "*.py"]))?;
     let is_linted = |file: &&str| !UNLINTED.lines().any(|unlinted| unlinted == *file);
-    for linter in [
-        "ruff check --no-cache",
-        "mypy --cache-dir=/dev/null --follow-imports=silent --disallow-untyped-defs",
+    let linted = files.lines().filter(is_linted);
+    let typed = linted.clone().filter(|file| !file.starts_with(UNTYPED));
+    for (linter, files) in [
+        ("ruff check --no-cache", Vec::from_iter(linted)),
+        (
+            "mypy --cache-dir=/dev/null --follow-imports=silent --disallow-untyped-defs",
+            Vec::from_iter(typed),
+        ),
     ] {
         run(Command::new("python3")
             .arg("-m")
             .args(linter.split(' '))
-            .args(files.lines().filter(is_linted))
+            .args(files)
             .env("PYTHONPATH", &linters))?;
     }
     Ok(())
