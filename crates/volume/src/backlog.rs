@@ -10,6 +10,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
+use stonework_log::Tops;
 use stonework_map::{BLOCK_BYTES, MAX_SEGMENT_BLOCKS, Volume};
 use stonework_segment::part_blocks;
 
@@ -111,7 +112,7 @@ pub struct Batch {
 pub struct Backlog {
     queue: VecDeque<Waiting>,
     /// The pieces that wait to hear whether they may fill these holes, and later ones that overlap them.
-    held: Vec<(Waiting, Vec<Range<u64>>)>,
+    held: Vec<(Waiting, Vec<Extent>)>,
     edges: Edges,
     new_blocks: u64,
     unit_blocks: u64,
@@ -191,7 +192,7 @@ impl Backlog {
     }
 
     /// A held piece may have been merged already, so it would undo a change that overtook it in a unit.
-    fn queue_or_hold(&mut self, waiting: Waiting, holes: Vec<Range<u64>>) {
+    fn queue_or_hold(&mut self, waiting: Waiting, holes: Vec<Extent>) {
         let overlaps = |(held, _): &(Waiting, _)| {
             let (own, other) = (waiting.piece.blocks(), held.piece.blocks());
             own.start < other.end && other.start < own.end
@@ -215,6 +216,7 @@ impl Backlog {
             }
         });
         let pieces = newest.into_iter().map(|extent| {
+            self.edges.take_back(&extent);
             Piece::Whole(Extent {
                 number: 0,
                 ..extent
@@ -222,6 +224,11 @@ impl Backlog {
         });
         self.push(pieces.collect(), u64::MAX, all);
         self.queue.extend(later);
+    }
+
+    /// The units that waiting changes cover in part. After a deposition they must be filled again.
+    pub fn edges(&self) -> Vec<Rc<Edge>> {
+        self.edges.within(&(0..u64::MAX))
     }
 
     /// For each queued piece, the blocks that it gives data.
@@ -233,13 +240,13 @@ impl Backlog {
 
     /// The first pieces are known to fill just these ascending holes. Those that fill any stand aside,
     /// until they are released or refused.
-    pub fn hold(&mut self, holes: Vec<Vec<Range<u64>>>) {
+    pub fn hold(&mut self, holes: Vec<Vec<Extent>>) {
         let mut holes = holes.into_iter();
         for mut waiting in std::mem::take(&mut self.queue) {
             let own = holes.next();
             if let Some(own) = &own {
                 self.new_blocks -= waiting.new_blocks;
-                let holes: u64 = own.iter().map(|run| run.end - run.start).sum();
+                let holes: u64 = own.iter().map(Extent::len).sum();
                 waiting.new_blocks = (waiting.piece.data_blocks()).map_or(0, |all| {
                     all.min(holes + self.trimmed_blocks(&waiting.piece.blocks()))
                 });
@@ -273,30 +280,28 @@ impl Backlog {
 
     /// Cuts the units with holes out of the held pieces. The rest of each is still written, since a
     /// repeated piece may stand for overwrites that it has replaced.
-    pub fn refuse(&mut self, may_hold_data: bool) {
+    pub fn refuse(&mut self) {
         for (waiting, holes) in std::mem::take(&mut self.held) {
             if holes.is_empty() {
                 self.queue.push_back(waiting);
                 continue;
             }
 
+            let (mut dropped, blocks) = (Tops::default(), waiting.piece.blocks());
+            for Range { start, end } in holes.iter().map(|hole| &hole.blocks) {
+                dropped.raise(self.blocks_of(&(start * BLOCK..end * BLOCK)), ());
+            }
             let mut rest = Pieces::new();
             if let Piece::Whole(extent) = &waiting.piece {
-                let ends = holes
-                    .iter()
-                    .map(|run| run.start - run.start % self.unit_blocks);
-                let starts = holes
-                    .iter()
-                    .map(|run| run.end.next_multiple_of(self.unit_blocks));
-                let runs = [extent.blocks.start]
-                    .into_iter()
-                    .chain(starts)
-                    .zip(ends.chain([extent.blocks.end]));
-                let runs = runs.filter(|(start, end)| start < end);
-                rest.extend(runs.map(|(start, end)| Piece::Whole(extent.clip(&(start..end)))));
+                let runs = dropped.gaps(blocks.clone());
+                rest.extend(runs.map(|run| Piece::Whole(extent.clip(&run))));
             }
+
+            let empty_blocks: u64 = holes.iter().map(|hole| hole.zeros_in(&blocks)).sum();
+            let dropped = Vec::from_iter(dropped.runs(blocks).map(|(run, ())| run));
+            let may_hold_data = empty_blocks < dropped.iter().map(|run| run.end - run.start).sum();
             self.new_blocks -= waiting.new_blocks;
-            waiting.ticket.refuse(&holes, may_hold_data);
+            waiting.ticket.refuse(&dropped, may_hold_data);
             self.push(rest, 0, waiting.ticket);
         }
     }
@@ -486,6 +491,13 @@ mod tests {
         }
     }
 
+    fn hole(blocks: Range<u64>) -> Extent {
+        Extent {
+            place: Place::Zeros,
+            ..extent(blocks, 0)
+        }
+    }
+
     fn write(backlog: &mut Backlog, extent: Extent) {
         let pieces = Pieces::from_iter([Piece::Whole(extent)]);
         backlog.push(pieces, 0, Ticket::new(|_| ()));
@@ -517,22 +529,37 @@ mod tests {
         first.tickets.into_iter().for_each(Ticket::finish);
 
         write(&mut backlog, extent(0..1, 2));
-        let (begun, hole) = (backlog.take(Next::Data { blocks: 2, runs: 2 }), 0..1);
+        let begun = backlog.take(Next::Data { blocks: 2, runs: 2 });
         backlog.repeat(begun.extents, begun.tickets);
-        backlog.hold(vec![vec![hole], Vec::new()]);
-        backlog.refuse(false);
+        backlog.hold(vec![vec![hole(0..1)], Vec::new()]);
+        backlog.refuse();
         let last = backlog.take(Next::Data { blocks: 1, runs: 1 });
         last.tickets.into_iter().for_each(Ticket::finish);
         assert_eq!(refusals.try_recv(), Ok(Vec::new()));
+    }
+
+    /// A lying holder can leave a unit of which only some blocks hold data.
+    #[test]
+    fn a_dropped_trim_has_had_its_effect_only_if_its_whole_unit_is_a_hole() {
+        for (holes, may_hold_data) in [(2..16, true), (0..16, false)] {
+            let (mut backlog, (sender, refusals)) = (backlog(), std::sync::mpsc::channel());
+            backlog.unit_blocks = 16;
+            let pieces = backlog.cut(0..BLOCK, None);
+            backlog.edges.overwrite(&extent(0..16, 1));
+            let ticket = Ticket::new(move |refused| sender.send(refused.may_hold_data).unwrap());
+            backlog.push(pieces, 0, ticket);
+            backlog.hold(vec![vec![hole(holes)]]);
+            backlog.refuse();
+            assert_eq!(refusals.try_recv(), Ok(may_hold_data));
+        }
     }
 
     /// The repeated block may be one sector, merged with contents that the later write replaces.
     #[test]
     fn a_repeated_write_stays_ahead_of_a_later_one_that_is_held() {
         let mut backlog = backlog();
-        let hole = 2..3;
         write(&mut backlog, extent(1..3, 1));
-        backlog.hold(vec![vec![hole]]);
+        backlog.hold(vec![vec![hole(2..3)]]);
 
         write(&mut backlog, extent(0..1, 2));
         let begun = backlog.take(Next::Data { blocks: 1, runs: 1 });

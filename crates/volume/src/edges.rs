@@ -5,9 +5,10 @@
 //! acknowledged or not, or the merged unit would undo a concurrent write to its other bytes.
 //!
 //! The contents are read once, while the write waits. Every change that begins from then on replaces
-//! them, so they are never out of date, and no write waits for another's acknowledgement.
+//! them, so they are never out of date, and no write waits for another's acknowledgement. Only a
+//! deposition takes changes back, and their units are then read again.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::{Rc, Weak};
@@ -15,6 +16,7 @@ use std::rc::{Rc, Weak};
 use bytes::Bytes;
 use futures::lock::Mutex;
 use stonework_map::BLOCK_BYTES;
+use stonework_mutant::mutant;
 
 use crate::Error;
 use crate::extents::{Extent, Place};
@@ -34,6 +36,7 @@ impl Edges {
             let edge = Rc::new(Edge {
                 blocks,
                 contents: RefCell::new(None),
+                is_current: Cell::new(false),
                 reading: Mutex::new(()),
                 watched: self.0.clone(),
             });
@@ -44,10 +47,21 @@ impl Edges {
 
     /// A change begins.
     pub fn overwrite(&self, extent: &Extent) {
-        for (_, edge) in self.0.borrow().range(extent.blocks.clone()) {
-            let edge = edge.upgrade().expect("an edge removes itself");
-            (edge.contents).replace(Some(extent.clip(&edge.blocks).place));
+        for edge in self.within(&extent.blocks) {
+            edge.set(extent.clip(&edge.blocks).place);
         }
+    }
+
+    /// A change that has begun may yet be refused, and must then not take effect through a merge.
+    pub fn take_back(&self, extent: &Extent) {
+        for edge in self.within(&extent.blocks) {
+            edge.is_current.set(mutant!(merges_refused_writes));
+        }
+    }
+
+    pub fn within(&self, blocks: &Range<u64>) -> Vec<Rc<Edge>> {
+        let upgrade = |(_, edge): (_, &Weak<Edge>)| edge.upgrade().expect("an edge removes itself");
+        self.0.borrow().range(blocks.clone()).map(upgrade).collect()
     }
 }
 
@@ -56,6 +70,7 @@ pub struct Edge {
     blocks: Range<u64>,
     /// In memory, or zeros.
     contents: RefCell<Option<Place>>,
+    is_current: Cell<bool>,
     /// Lets one read serve all the writes.
     reading: Mutex<()>,
     watched: Rc<Watched>,
@@ -72,16 +87,18 @@ impl Edge {
         read: impl Future<Output = Result<Place, Error>>,
     ) -> Result<(), Error> {
         let _turn = self.reading.lock().await;
-        if self.contents.borrow().is_some() {
-            return Ok(());
-        }
-
-        let found = read.await;
-        let mut contents = self.contents.borrow_mut();
-        if contents.is_none() {
-            *contents = Some(found?);
+        if !self.is_current.get() {
+            let found = read.await;
+            if !self.is_current.get() {
+                self.set(found?);
+            }
         }
         Ok(())
+    }
+
+    fn set(&self, contents: Place) {
+        self.contents.replace(Some(contents));
+        self.is_current.set(true);
     }
 
     /// Whether the unit, which has been filled, is a hole.

@@ -79,7 +79,11 @@ impl Reader<'_> {
         let zeros = self
             .runs(blocks.clone(), |place| *place == Place::Zeros)
             .await;
-        if zeros.into_iter().flatten().eq(blocks.clone()) {
+        if zeros
+            .into_iter()
+            .flat_map(|it| it.blocks)
+            .eq(blocks.clone())
+        {
             return Ok(Place::Zeros);
         }
         let found = self.locate(blocks.clone()).await;
@@ -96,12 +100,12 @@ impl Reader<'_> {
     /// How many of the blocks count as [holes](Self::holes), as far as is acknowledged.
     pub async fn count_holes(&self, blocks: Range<u64>) -> u64 {
         let holes = self.holes(blocks).await;
-        holes.iter().map(|run| run.end - run.start).sum()
+        holes.iter().map(Extent::len).sum()
     }
 
     /// The ascending runs of these blocks whose overwrites free no space, and would use up the reserves. A
     /// liar can leave any number of invalid ones.
-    pub async fn holes(&self, blocks: Range<u64>) -> Vec<Range<u64>> {
+    pub async fn holes(&self, blocks: Range<u64>) -> Vec<Extent> {
         self.runs(blocks, |place| {
             matches!(place, Place::Zeros | Place::Invalid)
                 || place.is_kept(&self.shared.session().volume())
@@ -113,12 +117,12 @@ impl Reader<'_> {
         &self,
         mut blocks: Range<u64>,
         is_wanted: impl Fn(&Place) -> bool,
-    ) -> Vec<Range<u64>> {
+    ) -> Vec<Extent> {
         let mut runs = Vec::new();
         while !blocks.is_empty() {
             for extent in self.locate(blocks.clone()).await {
                 blocks.start = extent.blocks.end;
-                runs.extend(is_wanted(&extent.place).then_some(extent.blocks));
+                runs.extend(is_wanted(&extent.place).then_some(extent));
             }
         }
         runs

@@ -255,9 +255,13 @@ impl Tenure {
     /// their blocks. Nothing begins until those that fill holes are known, since a repeated write must not
     /// be overtaken.
     async fn review_backlog(&self) {
-        let backlog = &self.shared.backlog;
+        let (backlog, reader) = (&self.shared.backlog, self.reader());
+        let edges = backlog.borrow().edges();
+        // A unit that a liar has left invalid has no other contents than those of the repeated write.
+        join_all(edges.iter().map(|it| it.fill(reader.newest(it.blocks())))).await;
+
         backlog.borrow_mut().release();
-        let (reader, written) = (self.reader(), backlog.borrow().written_blocks());
+        let written = backlog.borrow().written_blocks();
         let new_blocks = match self.shared.session().volume().pins.is_empty() {
             true => backlog.borrow().new_blocks(),
             false => written.iter().map(|run| run.end - run.start).sum(),
@@ -276,9 +280,7 @@ impl Tenure {
             match self.space.borrow_mut().judge(backlog.new_blocks(), arrival) {
                 Verdict::Yes => backlog.release(),
                 Verdict::Wait => {}
-                Verdict::Full => {
-                    backlog.refuse(self.shared.session().volume().kept_through().is_some())
-                }
+                Verdict::Full => backlog.refuse(),
             }
         }
     }

@@ -45,6 +45,10 @@ impl Ticket {
         Self { shares, blocks }
     }
 
+    pub fn blocks(&self) -> Range<u64> {
+        self.blocks.clone()
+    }
+
     /// Gives the blocks below `end` a share of their own.
     pub fn split_to(&mut self, end: u64) -> Self {
         let start = std::mem::replace(&mut self.blocks.start, end);

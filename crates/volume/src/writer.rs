@@ -462,10 +462,24 @@ impl Writer {
     }
 
     /// Gives up, and returns each block's newest change that is not acknowledged, with all the tickets.
+    ///
+    /// A change may have been read through a later one's merge. So its ticket no longer covers the blocks
+    /// that have a later acknowledged change, where a refusal would have it made again.
     pub fn abandon(&mut self) -> (Extents, Vec<Ticket>) {
         self.steps.clear();
-        let changes = mem::take(&mut self.changes).into_values();
-        let tickets = changes.flat_map(|change| change.tickets).collect();
+        let mut tickets = Vec::new();
+        for (number, change) in mem::take(&mut self.changes) {
+            for mut ticket in change.tickets {
+                let (found, _) = self.buffer.acknowledged(ticket.blocks(), usize::MAX);
+                let is_later =
+                    |it: &Extent| it.number > number && !mutant!(refuses_replaced_blocks);
+                for later in found.into_iter().filter(is_later) {
+                    tickets.push(ticket.split_to(later.blocks.start));
+                    ticket.split_to(later.blocks.end).finish();
+                }
+                tickets.push(ticket);
+            }
+        }
         (self.buffer.unacknowledged().clone(), tickets)
     }
 }
