@@ -122,15 +122,17 @@ impl Opening {
 
         let offset = start.next_multiple_of(SECTOR).min(end);
         let length = (end - offset) / SECTOR * SECTOR;
+        let whole = Request::Trim { offset, length };
+        self.handle.attempt(whole, progress.clone()).await?;
         for edge in [start..offset, offset + length..end] {
-            if !edge.is_empty() {
-                let zeros = &[0; SECTOR_BYTES][..(edge.end - edge.start) as usize];
+            // A write would fill a hole, which no trim does.
+            let found = self.read(edge.clone()).await?;
+            if found.iter().any(|&byte| byte != 0) {
+                let zeros = &[0; SECTOR_BYTES][..found.len()];
                 self.rewrite(edge.start, zeros, progress.clone()).await?;
             }
         }
-        self.handle
-            .attempt(Request::Trim { offset, length }, progress)
-            .await
+        Ok(Reply::Done)
     }
 
     async fn rewrite(&self, start: u64, data: &[u8], progress: Progress) -> Result<Reply, Error> {

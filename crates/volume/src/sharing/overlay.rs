@@ -176,23 +176,25 @@ async fn complete_units(committer: &Committer, unit_blocks: u64, changes: &mut E
 }
 
 /// The new contents of a block that no one entry fills, unless it stays invalid.
+///
+/// As with a holder, a write makes no hole, whatever its bytes are, and a trim fills none.
 async fn merge(
     committer: &Committer,
     overlay: &Overlay,
     block: Range<u64>,
 ) -> Option<(Range<u64>, Place)> {
-    let mut contents = match overlay.uncovered(&block).next() {
-        Some(_) => load_committed(committer, block.clone())
-            .await
-            .ok()?
-            .0
-            .concat(),
-        None => vec![0; BLOCK_BYTES],
-    };
+    let keeps_data = overlay.uncovered(&block).next().is_some()
+        && (locate_committed(committer, block.clone()).await.iter())
+            .any(|it| it.place != Place::Zeros);
+    if !keeps_data && overlay.runs(&block).all(|(_, data)| data.is_none()) {
+        return Some((block, Place::Zeros));
+    }
+
+    let mut contents = vec![0; BLOCK_BYTES];
+    if keeps_data {
+        let (items, _) = load_committed(committer, block.clone()).await.ok()?;
+        contents = items.concat();
+    }
     overlay.paint(&block, &mut contents);
-    let place = match contents.iter().all(|&byte| byte == 0) {
-        true => Place::Zeros,
-        false => Place::Memory(contents.into()),
-    };
-    Some((block, place))
+    Some((block, Place::Memory(contents.into())))
 }
