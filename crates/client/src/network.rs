@@ -208,21 +208,6 @@ impl Network {
             .flat_map(|it| it.limiter.waiting().map(|&(id, _)| id))
     }
 
-    /// Ends a write as full if it waits for the manager to find room, and `is_unwanted` agrees.
-    pub fn withdraw(
-        &mut self,
-        attachment: &Attachment,
-        write: &Request,
-        is_unwanted: impl FnOnce() -> bool,
-    ) {
-        if let Some(holder) = self
-            .held(attachment)
-            .and_then(|it| it.opening.handle.holder())
-        {
-            holder.withdraw(write, is_unwanted);
-        }
-    }
-
     /// Treats exactly these servers as unreachable from now on.
     pub fn avoid(&mut self, servers: BTreeSet<ServerId>) {
         self.links.avoid(&self.driver, servers.clone());

@@ -203,17 +203,9 @@ impl Worker {
     /// connection must not wait that long for a client that has gone.
     fn withdraw_unwanted_writes(&mut self, now: Instant) {
         let patience = (self.context.wait_for_room).clamp(MIN_ROOM_PATIENCE, MAX_ROOM_PATIENCE);
-        for InFlightRequest {
-            session,
-            ticket,
-            start,
-            ..
-        } in self.in_flight_requests.values()
-        {
-            if start.started_at + patience <= now
-                && let Some(attachment) = self.sessions[session].session.attachment()
-            {
-                (self.network).withdraw(attachment, &ticket.request, || ticket.is_unwanted());
+        for write in self.in_flight_requests.values() {
+            if write.start.started_at + patience <= now {
+                write.progress.withdraw(|| write.ticket.is_unwanted());
             }
         }
     }

@@ -679,6 +679,9 @@ impl Parts<'_> {
         let may_open = ticket.attachment.is_none_or(|it| {
             self.registry.attachments[&it].access.may_write() && next::may_open(&volume, mode)
         });
+        let is_sharer = volume.is_shared()
+            && (ticket.attachment)
+                .is_some_and(|it| self.registry.attachments[&it].access.may_write());
         match ticket.petition {
             Petition::Share if mode != Mode::Sole => {
                 next::share(&volume, mode, || self.placer().idle_plan(&volume)).into()
@@ -703,7 +706,9 @@ impl Parts<'_> {
                 after,
             ),
             Petition::Commit(ref commit) => self.commit(&volume, ticket, commit).into(),
-            Petition::Room { .. } if !volume.is_used_by(&ticket.key) => Outcome::Nothing,
+            Petition::Room { .. } if !volume.is_used_by(&ticket.key) && !is_sharer => {
+                Outcome::Nothing
+            }
             Petition::Room {
                 quota_parts,
                 wished_parts,

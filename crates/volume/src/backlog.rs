@@ -226,9 +226,9 @@ impl Backlog {
         self.queue.extend(later);
     }
 
-    /// The units that waiting changes cover in part. After a deposition they must be filled again.
-    pub fn edges(&self) -> Vec<Rc<Edge>> {
-        self.edges.within(&(0..u64::MAX))
+    /// The edges that have seen a repeated change begin. They must be filled again before any piece is taken.
+    pub fn outdated_edges(&self) -> Vec<Rc<Edge>> {
+        self.edges.outdated()
     }
 
     /// For each queued piece, the blocks that it gives data.

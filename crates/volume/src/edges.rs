@@ -59,7 +59,14 @@ impl Edges {
         }
     }
 
-    pub fn within(&self, blocks: &Range<u64>) -> Vec<Rc<Edge>> {
+    /// The units whose changes have been taken back.
+    pub fn outdated(&self) -> Vec<Rc<Edge>> {
+        let mut edges = self.within(&(0..u64::MAX));
+        edges.retain(|edge| !edge.is_current.get() && edge.contents.borrow().is_some());
+        edges
+    }
+
+    fn within(&self, blocks: &Range<u64>) -> Vec<Rc<Edge>> {
         let upgrade = |(_, edge): (_, &Weak<Edge>)| edge.upgrade().expect("an edge removes itself");
         self.0.borrow().range(blocks.clone()).map(upgrade).collect()
     }

@@ -554,7 +554,7 @@ impl State {
                     let sectors = start / SECTOR..end / SECTOR;
                     let rest = self
                         .sharer
-                        .change(&log, Change { sectors, data }, &mut has_retired)
+                        .change(&log, Change { sectors, data }, &mut has_retired, &progress)
                         .await?;
                     let in_bytes =
                         |it: Change| (it.sectors.start * SECTOR..it.sectors.end * SECTOR, it.data);

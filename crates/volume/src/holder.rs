@@ -116,15 +116,6 @@ impl Holder {
         })
     }
 
-    /// Refuses as full the writes to exactly this one's blocks, if they wait for the manager to find room.
-    /// Only then is `is_unwanted` asked, which must agree.
-    pub fn withdraw(&self, write: &Request, is_unwanted: impl FnOnce() -> bool) {
-        if let (Some(tenure), Request::Write { .. }) = (self.state.tenure(), write) {
-            let blocks = self.state.shared.backlog.borrow().blocks_of(&write.bytes());
-            tenure.withdraw(blocks, is_unwanted);
-        }
-    }
-
     /// Takes credentials that have come without a petition.
     pub fn update(&self, credentials: Credentials) {
         self.state.shared.session().update(credentials);
@@ -400,12 +391,12 @@ impl State {
         let state = self.clone();
         let task = async move {
             let prepare = async |tenure: &Tenure| {
-                let reader = tenure.reader();
+                let (reader, progress) = (tenure.reader(), &responder.progress);
                 let edges = pieces.iter().filter_map(Piece::edge);
                 try_join_all(edges.map(|edge| edge.fill(reader.newest(edge.blocks())))).await?;
                 match is_trim {
-                    true => Ok(tenure.make_room_for_trim(&pieces).await),
-                    false => Ok((tenure.make_room(own.clone()).await?, Vec::new())),
+                    true => Ok(tenure.make_room_for_trim(&pieces, progress).await),
+                    false => Ok((tenure.make_room(own.clone(), progress).await?, Vec::new())),
                 }
             };
             match state.serve(prepare).await {

@@ -1,12 +1,15 @@
-//! How far a write or a trim has come that was refused as full.
+//! How far a write or a trim has come that finds the disks full.
 
 use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
 
+use futures::FutureExt;
+use futures::channel::oneshot;
 use stonework_log::Tops;
+use stonework_task::first;
 
-use crate::Request;
+use crate::{Error, Request};
 
 /// The bytes of one request that have taken effect. Clones share them.
 ///
@@ -18,6 +21,8 @@ pub struct Progress(Rc<RefCell<State>>);
 struct State {
     done: Tops<()>,
     is_in_doubt: bool,
+    /// Is dropped to end the request's wait for room.
+    waiting: Option<oneshot::Sender<()>>,
 }
 
 impl Progress {
@@ -42,6 +47,23 @@ impl Progress {
             },
         };
         Some(done.gaps(request.bytes()).map(clip).collect())
+    }
+
+    /// Refuses the request as full, if it waits for the manager to find room. Only then is `is_unwanted`
+    /// asked, which must agree.
+    pub fn withdraw(&self, is_unwanted: impl FnOnce() -> bool) {
+        let waiting = &mut self.0.borrow_mut().waiting;
+        waiting.take_if(|it| !it.is_canceled() && is_unwanted());
+    }
+
+    /// Waits for news about room.
+    pub(crate) async fn unless_withdrawn<T>(
+        &self,
+        news: impl Future<Output = T>,
+    ) -> Result<T, Error> {
+        let (waiting, withdrawn) = oneshot::channel();
+        self.0.borrow_mut().waiting = Some(waiting);
+        first(news.map(Ok), withdrawn.map(|_| Err(Error::Full))).await
     }
 
     /// These bytes have taken effect, but for those that are `left`.

@@ -1,19 +1,16 @@
 //! One generation of a holder, from the end of its close until it is deposed.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::future::{pending, poll_fn};
 use std::ops::Range;
 use std::rc::Rc;
 
-use futures::FutureExt;
 use futures::future::join_all;
 use stonework_log::FenceCheck;
 use stonework_map::{Afterwards, Mark, Petition};
 use stonework_mutant::mutant;
 use stonework_task::{Signal, Time, first};
 
-use crate::Error;
 use crate::backlog::Piece;
 use crate::commit::Committer;
 use crate::reader::Reader;
@@ -22,6 +19,7 @@ use crate::sharing::room;
 use crate::space::{Effort, Moment, Space, Verdict};
 use crate::throttle::Throttle;
 use crate::writer::Writer;
+use crate::{Error, Progress};
 
 /// Runs one generation's writes, commits and petitions for room, side by side.
 pub struct Tenure {
@@ -35,8 +33,6 @@ pub struct Tenure {
     progress: Signal,
     /// Is notified when the manager has answered about room, or a commit has landed.
     decided: Signal,
-    /// What withdraws the writes that wait for such news, by their blocks.
-    undecided: RefCell<BTreeMap<(u64, u64), Rc<Signal>>>,
     /// The mark of the commit in flight, if that leaves the log, and what follows it.
     leaving: Cell<Option<(Mark, Afterwards)>>,
     /// Whether that commit has been sent to the manager, and so may have landed.
@@ -65,7 +61,6 @@ impl Tenure {
             fence: FenceCheck::new(shared.session(), writer.log()).into(),
             progress: Signal::default(),
             decided: Signal::default(),
-            undecided: RefCell::default(),
             leaving: Cell::new(None),
             may_have_left: Cell::new(false),
             has_stayed: Cell::new(false),
@@ -131,7 +126,7 @@ impl Tenure {
 
     /// Waits until a write may be queued, which must then happen at once. Gives at least the number
     /// of its blocks that are holes.
-    pub async fn make_room(&self, blocks: Range<u64>) -> Result<u64, Error> {
+    pub async fn make_room(&self, blocks: Range<u64>, request: &Progress) -> Result<u64, Error> {
         if self.has_plenty_for(blocks.end - blocks.start) {
             return Ok(blocks.end - blocks.start);
         }
@@ -151,7 +146,10 @@ impl Tenure {
             self.progress.notify();
             match verdict {
                 Verdict::Yes => return Ok(new_blocks),
-                Verdict::Wait => self.await_decision(&blocks).await?,
+                Verdict::Wait => {
+                    let news = first(self.decided.next(), self.shared.session().changed().next());
+                    request.unless_withdrawn(news).await?;
+                }
                 Verdict::Full => return Err(Error::Full),
             }
         }
@@ -159,38 +157,21 @@ impl Tenure {
 
     /// The same for a trim, which writes anew each unit that it covers in part. That takes new space if the
     /// unit is pinned or inherited. It also gives the units that find none.
-    pub async fn make_room_for_trim(&self, pieces: &[Piece]) -> (u64, Vec<Range<u64>>) {
+    pub async fn make_room_for_trim(
+        &self,
+        pieces: &[Piece],
+        request: &Progress,
+    ) -> (u64, Vec<Range<u64>>) {
         let has_pins = self.shared.session().volume().kept_through().is_some();
         let edges = pieces.iter().filter_map(Piece::edge);
         let (mut new_blocks, mut refused) = (0, Vec::new());
         for edge in edges.filter(|it| has_pins && !it.is_hole() && !mutant!(free_partial_trims)) {
-            match self.make_room(edge.blocks()).await {
+            match self.make_room(edge.blocks(), request).await {
                 Ok(blocks) => new_blocks += blocks,
                 Err(_) => refused.push(edge.blocks()),
             }
         }
         (new_blocks, refused)
-    }
-
-    /// Waits for news about room, unless the write to these blocks is withdrawn.
-    async fn await_decision(&self, blocks: &Range<u64>) -> Result<(), Error> {
-        let key = (blocks.start, blocks.end);
-        let withdrawn = self.undecided.borrow_mut().entry(key).or_default().clone();
-        let news = first(self.decided.next(), self.shared.session().changed().next());
-        let outcome = first(news.map(Ok), withdrawn.next().map(|()| Err(Error::Full))).await;
-        if Rc::strong_count(&withdrawn) == 2 {
-            self.undecided.borrow_mut().remove(&key);
-        }
-        outcome
-    }
-
-    /// See [`Holder::withdraw`](crate::Holder::withdraw).
-    pub fn withdraw(&self, blocks: Range<u64>, is_unwanted: impl FnOnce() -> bool) {
-        if let Some(withdrawn) = self.undecided.borrow().get(&(blocks.start, blocks.end))
-            && is_unwanted()
-        {
-            withdrawn.notify();
-        }
     }
 
     /// At least the number of these blocks that trims are about to make holes. A write behind those keeps
@@ -226,6 +207,7 @@ impl Tenure {
     async fn write<Never>(&self) -> Never {
         let (shared, context) = (&self.shared, self.shared.context());
         let (mut reviewed, mut reviewed_at) = (None, 0);
+        self.refill_edges().await;
         loop {
             context.quiet().await;
             let log = self.writer.borrow().log().id;
@@ -251,17 +233,19 @@ impl Tenure {
         }
     }
 
+    /// A unit that a liar has left invalid cannot be read, and keeps the contents of the repeated write.
+    async fn refill_edges(&self) {
+        let (edges, reader) = (self.shared.backlog.borrow().outdated_edges(), self.reader());
+        join_all(edges.iter().map(|it| it.fill(reader.newest(it.blocks())))).await;
+    }
+
     /// Since the queued writes were judged, the quota may have fallen with a new log, or a pin may have taken
     /// their blocks. Nothing begins until those that fill holes are known, since a repeated write must not
     /// be overtaken.
     async fn review_backlog(&self) {
-        let (backlog, reader) = (&self.shared.backlog, self.reader());
-        let edges = backlog.borrow().edges();
-        // A unit that a liar has left invalid has no other contents than those of the repeated write.
-        join_all(edges.iter().map(|it| it.fill(reader.newest(it.blocks())))).await;
-
+        let backlog = &self.shared.backlog;
         backlog.borrow_mut().release();
-        let written = backlog.borrow().written_blocks();
+        let (reader, written) = (self.reader(), backlog.borrow().written_blocks());
         let new_blocks = match self.shared.session().volume().pins.is_empty() {
             true => backlog.borrow().new_blocks(),
             false => written.iter().map(|run| run.end - run.start).sum(),

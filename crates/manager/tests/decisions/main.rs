@@ -16,6 +16,7 @@ mod neighbours;
 mod pins_after_restores;
 mod pins_on_full_disks;
 mod racks;
+mod refusals;
 mod renaming;
 mod reports;
 mod restores;

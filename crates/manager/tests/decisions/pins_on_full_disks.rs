@@ -12,7 +12,7 @@ use crate::world::*;
 const BLOCK: u64 = 4096;
 
 /// A write of this byte to the blocks, or a trim if it is 0.
-fn request(blocks: Range<u64>, byte: u8) -> Request {
+pub fn request(blocks: Range<u64>, byte: u8) -> Request {
     let (offset, length) = (blocks.start * BLOCK, (blocks.end - blocks.start) * BLOCK);
     let data = || vec![byte; length as usize].into();
     match byte {
@@ -25,7 +25,7 @@ fn request(blocks: Range<u64>, byte: u8) -> Request {
 }
 
 /// Does what is left of a request to `v`, as a gateway does.
-fn attempt(world: &mut World, request: &Request, progress: &Progress) -> Result<(), Error> {
+pub fn attempt(world: &mut World, request: &Request, progress: &Progress) -> Result<(), Error> {
     let rest = progress.rest_of(request).unwrap_or(vec![request.clone()]);
     rest.into_iter().try_for_each(|part| {
         let task = world.attempt(A, "v", part, progress.clone());
@@ -33,12 +33,12 @@ fn attempt(world: &mut World, request: &Request, progress: &Progress) -> Result<
     })
 }
 
-fn change(world: &mut World, blocks: Range<u64>, byte: u8) -> Result<(), Error> {
+pub fn change(world: &mut World, blocks: Range<u64>, byte: u8) -> Result<(), Error> {
     attempt(world, &request(blocks, byte), &Progress::default())
 }
 
 /// Writes ones to `v` from this block on until that is refused, and returns the end.
-fn fill_from(world: &mut World, mut block: u64) -> u64 {
+pub fn fill_from(world: &mut World, mut block: u64) -> u64 {
     while change(world, block..block + 16, 1).is_ok() {
         block += 16;
     }
@@ -121,7 +121,7 @@ fn a_sharers_trim_that_is_tried_again_takes_effect_once() {
 }
 
 /// Begins a write that reaches so many servers, and pauses its host until the steward has closed the log.
-fn interrupt(
+pub fn interrupt(
     world: &mut World,
     (write, progress): (&Request, &Progress),
     reached: usize,
@@ -130,11 +130,16 @@ fn interrupt(
     (world.servers[reached..].iter_mut()).for_each(|it| it.is_deaf = true);
     let task = world.attempt(A, "v", write.clone(), progress.clone());
     world.run(SECOND / 100);
+    pause(world, meanwhile);
+    world.wait_for(task).map(drop)
+}
+
+/// Pauses host A for a while, in which all servers hear again.
+pub fn pause(world: &mut World, meanwhile: impl FnOnce(&mut World)) {
     (world.hosts[A].is_paused, world.hosts[A].is_cut_off) = (true, true);
     world.servers.iter_mut().for_each(|it| it.is_deaf = false);
     meanwhile(world);
     (world.hosts[A].is_paused, world.hosts[A].is_cut_off) = (false, false);
-    world.wait_for(task).map(drop)
 }
 
 #[test]
@@ -231,9 +236,7 @@ fn another_volume_gets_what_a_sharer_has_trimmed_before_a_gateway_gives_up() {
     );
 }
 
-/// An open bug: no shared close waits for other volumes, and nothing tells the sharer that room is coming.
 #[test]
-#[should_panic(expected = "refused although another volume could spare the room")]
 fn a_sharer_is_not_refused_the_room_that_another_volume_can_spare() {
     let mut world = World::with_disks(6, 200, 8 * MIB);
     world.create_on(B, "w", 64 * MIB);

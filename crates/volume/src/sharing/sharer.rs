@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{join, join_all, maybe_done, try_join_all};
+use futures::lock::Mutex;
 use stonework_index::Stamp;
 use stonework_log::SharedLog;
 use stonework_log::replica::BLOCK_SECTORS;
@@ -24,8 +25,9 @@ use crate::garbage::live_blocks;
 use crate::petitioner::Petitioner;
 use crate::reader::{load_committed, locate_committed, reply_of, spans_of};
 use crate::request::blocks_of;
+use crate::space::quota_parts;
 use crate::watchdog::Watchdog;
-use crate::{Counters, Error, Reply, Resources};
+use crate::{Counters, Error, Progress, Reply, Resources};
 
 /// The most blocks of which one question to the log is sure to tell.
 const READ_BLOCKS: u64 = Ask::MAX_RUNS as u64 / BLOCK_SECTORS;
@@ -63,6 +65,10 @@ pub struct Sharer {
     /// The blocks that this client has trimmed in the log, and what is notified of more.
     trimmed_blocks: Cell<u64>,
     trimmed: Signal,
+    /// The petitions for room that have been sent, and the number of the last that was answered. One at a time
+    /// serves all the changes that wait.
+    petitions: Cell<u64>,
+    answered_petition: Mutex<u64>,
     counters: RefCell<Counters>,
 }
 
@@ -88,7 +94,11 @@ impl Drop for Unsettled<'_> {
 /// What a log has for a change.
 enum Room {
     Enough,
-    Lacking,
+    /// A change that may fail does so only after a close that began later than its request, since an earlier
+    /// one may have missed a trim or new servers.
+    Lacking {
+        may_fail: bool,
+    },
     /// The change is a trim of holes, and took effect when they were read.
     Needless,
 }
@@ -102,6 +112,8 @@ impl Sharer {
             unsettled: Cell::new(0),
             trimmed_blocks: Cell::new(0),
             trimmed: Signal::default(),
+            petitions: Cell::new(0),
+            answered_petition: Mutex::new(0),
             counters: RefCell::default(),
         }
     }
@@ -235,6 +247,7 @@ impl Sharer {
         log: &SharedLog,
         change: Change,
         has_retired: &mut bool,
+        progress: &Progress,
     ) -> Result<Vec<Change>, Error> {
         // A holder that began during the first round would discard the stamps that the second needs.
         let _unsettled = (!mutant!(settles_from_second_round)).then(|| Unsettled::new(self));
@@ -243,15 +256,17 @@ impl Sharer {
             return Ok(units.to_vec());
         }
 
-        let first_round = join(log.next_time(), self.finds_room(log, &change, *has_retired));
+        let first_round = join(log.next_time(), self.finds_room(log, &change));
         let Some((time, finds_room)) = self.while_open(log, first_round).await else {
             return Ok(vec![change]);
         };
         match finds_room? {
             Room::Enough => {}
             Room::Needless => return Ok(Vec::new()),
-            Room::Lacking => {
-                *has_retired = true;
+            Room::Lacking { may_fail } => {
+                if std::mem::replace(has_retired, true) && may_fail {
+                    self.await_spare_space(log, progress).await?;
+                }
                 self.retire(log).await;
                 return Ok(vec![change]);
             }
@@ -311,14 +326,38 @@ impl Sharer {
         Ok((!is_done && !mutant!(never_retries)).then_some(piece))
     }
 
-    /// Whether the change may go into this log. It fails as full only after a close that began
-    /// later than the request, since an earlier one may have missed a trim or new servers.
-    async fn finds_room(
-        &self,
-        log: &SharedLog,
-        change: &Change,
-        has_retired: bool,
-    ) -> Result<Room, Error> {
+    /// Fails as full unless another close is worth its while. Nobody can read during a close, so none waits
+    /// for the space that other volumes can spare. A change waits for that here, while the log is open.
+    async fn await_spare_space(&self, log: &SharedLog, progress: &Progress) -> Result<(), Error> {
+        let answer = self.while_open(log, self.gets_more_quota(log));
+        if let Ok(None | Some(true)) = progress.unless_withdrawn(answer).await {
+            return Ok(());
+        }
+        self.counters.borrow_mut().full_writes += 1;
+        Err(Error::Full)
+    }
+
+    /// Whether the quota has risen in this log, at the latest by a petition that is sent from now on.
+    async fn gets_more_quota(&self, log: &SharedLog) -> bool {
+        let needed = quota_parts(log.volume()) + 1;
+        let has_risen = || quota_parts(&self.session().volume()) >= needed;
+        let arrival = self.petitions.get();
+        let mut answered = self.answered_petition.lock().await;
+        if *answered <= arrival && !has_risen() {
+            self.petitions.update(|count| count + 1);
+            // The next close asks for as much as the volume needs.
+            let petition = Petition::Room {
+                quota_parts: needed,
+                wished_parts: needed,
+            };
+            self.committer.manager.insist(petition).await;
+            *answered = self.petitions.get();
+        }
+        has_risen()
+    }
+
+    /// Whether the change may go into this log.
+    async fn finds_room(&self, log: &SharedLog, change: &Change) -> Result<Room, Error> {
         for block in edges(&change.sectors) {
             let found = locate_committed(&self.committer, block..block + 1).await;
             if found.iter().any(|extent| extent.place == Place::Invalid) {
@@ -331,21 +370,16 @@ impl Sharer {
         let copies_kept_unit = !cut_costly_trim(log, change).is_empty()
             && self.locate(log, blocks.clone()).await.iter().any(is_kept);
         let (has_room, is_trim) = (log.entry_sectors() > 0, change.data.is_none());
-        if has_room && (takes_new_blocks(log) || is_trim && !copies_kept_unit) {
+        if has_room && takes_new_blocks(log) {
             return Ok(Room::Enough);
         }
 
         // No close can win back the room that pins have taken.
         let has_pins = log.volume().kept_through().is_some() && !mutant!(sharer_waits_behind_pins);
-        let lacking = |may_fail: bool| {
-            if may_fail && has_retired {
-                self.counters.borrow_mut().full_writes += 1;
-                return Err(Error::Full);
-            }
-            Ok(Room::Lacking)
-        };
+        let lacking = |may_fail| Ok(Room::Lacking { may_fail });
 
-        // In a full cluster, an empty volume's log has no room at all.
+        // A trim of holes gets no entry here. In a full cluster an empty volume's log has no room at all, and
+        // any other has no room for more stamps than its data can bring.
         while !blocks.is_empty() {
             for extent in self.locate(log, blocks.clone()).await {
                 // An invalid or a kept block of the last commit frees no space, but a trim still changes it.
@@ -353,14 +387,15 @@ impl Sharer {
                     || extent.place.is_kept(log.volume());
                 match (extent.place == Place::Zeros || is_new && !is_trim, is_trim) {
                     (true, false) => return lacking(true),
+                    (false, true) if has_room && !copies_kept_unit => return Ok(Room::Enough),
                     (false, true) => return lacking(has_pins),
                     _ => blocks.start = extent.blocks.end,
                 }
             }
         }
         Ok(match (has_room, is_trim) {
-            (true, _) => Room::Enough,
-            (false, true) => Room::Needless,
+            (_, true) => Room::Needless,
+            (true, false) => Room::Enough,
             (false, false) => lacking(has_pins)?,
         })
     }
