@@ -18,8 +18,7 @@ Marks say what was done, and so what must hold:
     no-answers  nor does a read return any data
     any         only the promises that always hold
 
-One error is allowed in every phase: a sharer's write of zeros may get EIO if it repeats an earlier one at that gateway, since
-the gateway may take it for a second copy. No two writes of data are alike here.
+One error is allowed in every phase: a sharer's EIO for a write that may be a second copy, as second_copies.py decides.
 """
 
 import json
@@ -29,6 +28,7 @@ from collections import defaultdict
 from pathlib import Path
 from typing import NamedTuple
 
+import second_copies
 from record import JUNK, ZEROS, marks
 from register import Access, first_unexplained
 
@@ -46,6 +46,7 @@ class Call(NamedTuple):
     end: float
     outcome: str
     value: object  # a write's id, or a read's list of them
+    connection: float = 0  # when it was opened
 
 
 def latest(turns, moment):
@@ -162,14 +163,10 @@ def check_blocks(calls, units_per_block):
 
 
 def refused_repeats(calls, shared_volumes):
-    """The sharers' writes of zeros that got EIO, and that a gateway could not tell from a second copy."""
-    first_starts, refused = {}, []
-    for call in sorted(calls, key=lambda call: call.start):
-        if call.volume in shared_volumes and call.kind == "write" and call.value == ZEROS:
-            first_start = first_starts.setdefault((call.volume, call.gateway, call.first, call.count), call.start)
-            if call.outcome == "error 5" and first_start < call.start:
-                refused.append(call)
-    return refused
+    """The sharers' writes that got EIO, and that a gateway could not tell from a second copy."""
+    shared = [call for call in calls if call.volume in shared_volumes and call.kind == "write"]
+    writes = {second_copies.Write(call[:2], call.connection, *call[3:9]): call for call in shared}
+    return [writes[write] for write in second_copies.excused(list(writes))]
 
 
 def check_phase(name, expectation, begin, end, calls, turns, onlookers, excused):

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import socket
 import struct
+import time
 from urllib.parse import urlparse
 
 READ, WRITE, FLUSH, TRIM, WRITE_ZEROES = 0, 1, 3, 4, 6
@@ -27,7 +28,7 @@ class Connection:
 
     def __init__(self, reader, writer, size):
         self.reader, self.writer, self.size = reader, writer, size
-        self.cookies = itertools.count()
+        self.opened, self.cookies = time.monotonic(), itertools.count()
         self.waiting = {}
         self.receiver = asyncio.create_task(self.receive())
 

@@ -174,11 +174,17 @@ def judge_written_histories():
     assert found("any", *rivals, ("heir", "read", 2, 2, 13, 14, "ok", [7, 8])) == {"torn"}
     assert found("handover", ("reader", "read", 2, 1, 11, 12, "error 5", [])) == {"error"}
 
-    # Only a sharer's repeated zeros may be refused.
-    zeros, refused = ("heir", "write", 2, 1, 11, 12, "ok", 0), ("heir", "write", 2, 1, 13, 14, "error 5", 0)
-    assert not found("patient", zeros, refused, access="shared")
-    assert found("patient", zeros, refused) == found("patient", refused, access="shared") == {"error"}
-    assert found("patient", zeros, (*refused[:-1], 7), access="shared") == {"error"}
+    # A sharer's zeros may be refused if they repeat another connection's, and its data once where a lost one has written.
+    write = lambda connection, at, outcome, value, first=2: ("heir", "write", first, 1, at, at + 0.001, outcome, value, connection)
+    shared = lambda *calls: found("patient", *calls, access="shared")
+    zeros, refused = write(1, 11, "ok", 0), write(2, 13, "error 5", 0)
+    assert not shared(zeros, refused)
+    assert found("patient", zeros, refused) == shared(refused) == shared(zeros, write(1, 13, "error 5", 0)) == {"error"}
+    data, refused = write(1, 11, "ok", 6), write(2, 13, "error 5", 7)
+    assert not shared(data, refused)
+    assert shared(zeros, refused) == shared(data, refused, write(2, 14, "error 5", 8)) == {"error"}
+    assert shared(data, refused, write(1, 14, "ok", 8, 3)) == {"error"}
+    assert shared(data, refused, *(write(1, 12 + i / 500, "ok", 8 + i, 3) for i in range(256))) == {"error"}
     print("each rule for phases can fail")
 
 

@@ -18,6 +18,7 @@ import time
 from pathlib import Path
 
 import nbd
+from second_copies import EIO
 
 ZEROS, JUNK = 0, -1
 HOT_SPOTS = 8
@@ -63,7 +64,8 @@ class Guest:
     def __init__(self, history, log, uri, mix="all"):
         self.log, self.uri, self.mix = log, uri, MIXES[mix]
         self.gateway, self.volume = uri.split("/")[2:]
-        self.unit = next(int(m[3]) for m in marks(history) if m[1:3] == ["volume", self.volume])
+        unit, _, access = next(m[3:] for m in marks(history) if m[1:3] == ["volume", self.volume])
+        self.unit, self.is_sharer = int(unit), access == "shared"
 
     async def connect(self, stop=None):
         # Before Python 3.12, a dial that is refused just as its task is cancelled swallows the cancellation.
@@ -89,10 +91,14 @@ class Guest:
             if command == nbd.READ:
                 value = identify(self.volume, self.unit, first, data)
             kind = "read" if command == nbd.READ else "write"
-            print(
-                json.dumps([self.volume, self.gateway, kind, first, count, start, end, outcome, value]), file=self.log
-            )
+            line = [self.volume, self.gateway, kind, first, count, start, end, outcome, value, connection.opened]
+            print(json.dumps(line), file=self.log)
         return outcome
+
+    async def call_or_retry(self, *call):
+        """A sharer's write may be taken for a second copy, once. The error is in the record, and is judged there."""
+        outcome = await self.call(*call)
+        return await self.call(*call) if self.is_sharer and outcome == EIO else outcome
 
     async def keep_calling(self, connection, pause, stop):
         units = connection.size // self.unit
@@ -102,7 +108,7 @@ class Guest:
             hot = units // HOT_SPOTS * random.randrange(HOT_SPOTS) + random.randint(-3, 3)
             first = min(max(random.choice([hot, random.randrange(units)]), 0), units - count)
             command = random.choices([nbd.READ, nbd.WRITE, nbd.WRITE_ZEROES], self.mix)[0]
-            if await self.call(connection, command, first, count) != "ok":
+            if await self.call_or_retry(connection, command, first, count) != "ok":
                 return
             await asyncio.sleep(random.expovariate(1 / pause))
 
@@ -121,7 +127,7 @@ class Guest:
         connection = await self.connect()
         count = (1 << 20) // self.unit
         for first in range(0, int(connection.size // self.unit * share), count):
-            if (outcome := await self.call(connection, command, first, count)) != "ok":
+            if (outcome := await self.call_or_retry(connection, command, first, count)) != "ok":
                 raise SystemExit(f"{self.uri}: {outcome}")
 
 

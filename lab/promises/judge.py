@@ -8,7 +8,7 @@ It uses the search of lab/audit/register.py, and the check of blocks of lab/audi
   - it does not land on top of a write that its client began, on any connection, after giving the first one up;
   - it does not appear after the next holder has taken over and read the block;
   - a fenced attachment answers no read;
-  - no call gets an error, but for a sharer's zeros that repeat an earlier call of its attachment on another connection.
+  - no call gets an error, but for a sharer's write that may be a second copy, as lab/audit/second_copies.py decides.
 
 Marks:  volume NAME UNIT BLOCK ACCESS    before its first call
         ending WHO                       the attachment is about to end, so its calls may fail
@@ -26,10 +26,11 @@ from typing import NamedTuple
 
 sys.path.append(str(Path(__file__).resolve().parent.parent / "audit"))
 import check
+import second_copies
 from record import JUNK, marks
 from register import Access, first_unexplained
 
-EIO, ENOSPC = "error 5", "error 28"
+EIO, ENOSPC = second_copies.EIO, "error 28"
 
 
 class Call(NamedTuple):
@@ -153,10 +154,9 @@ def check_blocks(calls, units_per_block):
     yield from (("P3", text[:600]) for _, text in check.check_blocks(plain, units_per_block))
 
 
-def may_be_second_copy(call, calls):
-    """No two writes of data are alike here, but two trims or writes of zeros may be."""
-    alike = lambda each: (each.who, each.kind, each.first, each.count, each.value) == (call.who, "write", call.first, call.count, 0)
-    return alike(call) and any(alike(each) and each.opened != call.opened and each.start < call.end for each in calls)
+def refused_repeats(calls):
+    writes = {second_copies.Write(call.who, call.opened, *call[4:]): call for call in calls if call.kind == "write"}
+    return [writes[write] for write in second_copies.excused(list(writes))]
 
 
 def violations(calls, all_marks):
@@ -167,14 +167,14 @@ def violations(calls, all_marks):
         own = [call for call in calls if call.volume == volume]
         heirs = [(at, who) for at, _, name, who in of_kind("heir") if name == volume]
         times = [at for at, _ in heirs] + [math.inf]
-        found = []
+        found, excused = [], refused_repeats(own) if access == "shared" else []
         for call in own:
             ends = ending.get(call.who, math.inf)
             is_new = call.kind == "write" and call.first + call.count > new_from.get(volume, math.inf)
             if call.outcome == "ok" and call.start > times[bisect.bisect_left(times, ends)]:
                 found.append(("P39" if call.kind == "write" else "P44", f"answered after its fence: {call}"))
             elif call.outcome.startswith("error") and call.end < ends and not (is_new and call.outcome == ENOSPC):
-                if access == "shared" and call.outcome == EIO and may_be_second_copy(call, own):
+                if call in excused:
                     continue
                 found.append(("P35" if call.outcome == ENOSPC else "P22", f"a guest got an error: {call}"))
         found += check_units(own, access == "exclusive", heirs)

@@ -223,7 +223,11 @@ class Rig(storms.RelayedCluster):
             async def until_answered(each, *call):
                 while True:
                     link = links[each] = links.get(each) or asyncio.create_task(guests[each].connect())
-                    if (outcome := await guests[each].call(await asyncio.shield(link), *call)) != "lost":
+                    outcome = await guests[each].call(await asyncio.shield(link), *call)
+                    if each.role == "shared" and outcome == judge.EIO:
+                        # It may have been taken for a second copy, once. The judge sees the error.
+                        outcome = await guests[each].call(link.result(), *call)
+                    if outcome != "lost":
                         return outcome
                     if links.get(each) is link:
                         del links[each]

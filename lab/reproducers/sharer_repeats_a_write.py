@@ -7,12 +7,15 @@
   werror  It is a QEMU with `werror=stop`, whose connection is cut before the reply. It must stop at the error, with Y
           in place, and is then told three times to continue. Its successor must be able to write. With `progress`, the guest
           itself must go on. With `unsafe`, the QEMU has `cache=unsafe`. With `migrated`, it continues at the other gateway.
+
+With `changed`, each copy of the first three has another first byte, as if a guest had touched the page meanwhile.
 """
 
 from muting_proxy import Proxy
 from rig import *
 
 X, Y = b"X" * 4096, b"Y" * 4096
+SECOND_X, THIRD_X = (b"2" + X[1:], b"3" + X[1:]) if "changed" in sys.argv else (X, X)
 
 
 def repeat_on_another_connection(c: Cluster, uri: str, other: Nbd) -> None:
@@ -26,7 +29,7 @@ def repeat_on_another_connection(c: Cluster, uri: str, other: Nbd) -> None:
         first.s.shutdown(socket.SHUT_WR)
         while first.s.recv(4096):
             pass
-    second.write(0, X)
+    second.write(0, SECOND_X)
     assert second.write(4096, b"B" * 4096) == 0
 
 
@@ -38,10 +41,10 @@ def repeat_amid_neighbours(c: Cluster, uri: str, other: Nbd) -> None:
     first.s.close()
 
     second = Nbd(uri)
-    second.write(0, X)
+    second.write(0, SECOND_X)
     second.s.sendall(Nbd.head(FLUSH, 0, 0))
     assert second.reply()[0] == 0
-    second.write(0, X + b"B" * 4096)
+    second.write(0, THIRD_X + b"B" * 4096)
 
 
 class Qemu:

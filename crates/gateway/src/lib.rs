@@ -29,6 +29,7 @@ mod metrics;
 mod metrics_report;
 mod parts;
 mod readiness;
+mod resends;
 mod session;
 #[cfg(test)]
 mod session_tests;

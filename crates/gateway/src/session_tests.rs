@@ -1,5 +1,7 @@
 //! What sessions do when their attachment ends, when they move, and on full disks. The test plays the watcher and the disk.
 
+mod sharers;
+
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::net::UnixStream;
@@ -17,6 +19,7 @@ use crate::budget::{Account, Budget, MAX_WRITES};
 use crate::connections::{Connections, Source};
 use crate::disconnects::Path;
 use crate::exports::{Export, Exports, Lookup};
+use crate::ledger::Ledger;
 use crate::session::{RequestTicket, Session, SessionContext};
 use crate::socket::{Socket, Stream};
 use crate::worker_handle::WorkerHandle;
@@ -122,8 +125,12 @@ impl Gateway {
     }
 
     fn with_budget(path: Path, budget: Arc<Budget>) -> Self {
+        Self::with_ledger(path, budget, None)
+    }
+
+    fn with_ledger(path: Path, budget: Arc<Budget>, ledger: Option<Ledger>) -> Self {
         let exports = Arc::new(Exports::new(budget.clone(), vec!["v".into()]));
-        let export = exports.insert(&listed(1), attachment(), 0, None);
+        let export = exports.insert(&listed(1), attachment(), 0, ledger);
         let context = Arc::new(SessionContext {
             exports,
             tls: None,

@@ -7,4 +7,5 @@ pub mod measure;
 pub mod nbd_fuzz;
 pub mod nbd_load;
 pub mod performance;
+mod second_copies;
 pub mod torture;

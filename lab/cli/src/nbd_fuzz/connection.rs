@@ -11,10 +11,12 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use stonework_lab_harness::nbd::{Command, Request};
 use stonework_nbd::wire::*;
 
 use super::Fuzz;
 use super::model::{ChangeId, Reading, ZEROS};
+use crate::second_copies::Witness;
 
 const HANG: Duration = Duration::from_secs(90);
 const SEGMENT_LEN: usize = stonework_map::MAX_SEGMENT_BLOCKS * stonework_map::BLOCK_BYTES;
@@ -43,6 +45,8 @@ struct Sent {
     command: u16,
     cells: Range<usize>,
     effect: Effect,
+    /// What the connection's witness was told, and when.
+    witnessed: Option<(Request, u64)>,
 }
 
 #[derive(Default)]
@@ -54,9 +58,8 @@ struct InFlight {
 struct Connection<'a> {
     fuzz: &'a Fuzz,
     number: usize,
-    /// Differs for each time that any connection is opened.
-    opening: u64,
-    address: String,
+    /// Only a sharer has one.
+    witness: Option<Witness>,
     stream: TcpStream,
     in_flight: Mutex<InFlight>,
     changed: Condvar,
@@ -74,8 +77,10 @@ pub(super) fn run(fuzz: &Fuzz, number: usize, mut rng: impl Rng) {
         let connection = Connection {
             fuzz,
             number,
-            opening: fuzz.openings.fetch_add(1, SeqCst),
-            address: target.address.clone(),
+            witness: fuzz.arguments.shared.then(|| {
+                let mut all = fuzz.second_copies.lock().unwrap();
+                all.entry(target.address.clone()).or_default().connect()
+            }),
             stream,
             in_flight: Mutex::default(),
             changed: Condvar::new(),
@@ -175,12 +180,8 @@ impl Connection<'_> {
                 command,
                 cells: cells.clone(),
                 effect,
+                witnessed: self.tell_witness(command, &cells),
             };
-            if self.fuzz.arguments.shared && matches!(command, CMD_TRIM | CMD_WRITE_ZEROES) {
-                let mut zeroers = self.fuzz.zeroers.lock().unwrap();
-                let place = (self.address.clone(), cells.clone());
-                zeroers.entry(place).or_default().insert(self.opening);
-            }
             let request = self.encode(cookie, &sent);
             in_flight.requests.insert(cookie, sent);
             drop(in_flight);
@@ -195,6 +196,21 @@ impl Connection<'_> {
                 .wait_while(self.in_flight.lock().unwrap(), is_busy),
         );
         let _ = self.stream.shutdown(Shutdown::Both);
+    }
+
+    fn tell_witness(&self, command: u16, cells: &Range<usize>) -> Option<(Request, u64)> {
+        let cell_len = self.fuzz.arguments.cell_bytes;
+        let request = Request {
+            command: match command {
+                CMD_READ => Command::Read,
+                CMD_WRITE => Command::Write,
+                CMD_TRIM | CMD_WRITE_ZEROES => Command::Trim,
+                _ => return None,
+            },
+            offset: (cells.start * cell_len) as u64,
+            length: (cells.len() * cell_len) as u32,
+        };
+        Some((request, self.witness.as_ref()?.note_request(request)))
     }
 
     /// Favours short requests, hot spots around multiples of a segment's size, and what continues at `next`.
@@ -289,11 +305,16 @@ impl Connection<'_> {
         unanswered: &mut Vec<ChangeId>,
     ) -> Result<(), String> {
         let model = || self.fuzz.model.lock().unwrap();
+        let may_be_second_copy = match (self.witness.as_ref().zip(sent.witnessed), error) {
+            (Some((witness, (request, at))), EIO) => witness.allows_refusal(request, at),
+            (Some((witness, (request, at))), 0) => {
+                witness.note_success(request, at).map(|()| false)?
+            }
+            _ => false,
+        };
         match (&sent.effect, error) {
             (&Effect::Change(id), ENOSPC) => model().end_change(id, false),
-            (&Effect::Change(id), EIO) if self.may_be_second_copy(sent) => {
-                model().end_change(id, false)
-            }
+            (&Effect::Change(id), EIO) if may_be_second_copy => model().end_change(id, false),
             (&Effect::Change(id), 0) => {
                 let mut model = model();
                 model.end_change(id, true);
@@ -320,13 +341,6 @@ impl Connection<'_> {
         }
         self.fuzz.replies.fetch_add(1, SeqCst);
         Ok(())
-    }
-
-    /// Whether another connection has sent this gateway the same zeros. No two writes of data are alike.
-    fn may_be_second_copy(&self, sent: &Sent) -> bool {
-        let zeroers = self.fuzz.zeroers.lock().unwrap();
-        let zeroers = zeroers.get(&(self.address.clone(), sent.cells.clone()));
-        sent.command != CMD_WRITE && zeroers.is_some_and(|it| it.len() > 1)
     }
 
     /// What a reply says of each cell. A hole in a status says that its cells are zeros.

@@ -5,8 +5,7 @@
 mod connection;
 mod model;
 
-use std::collections::{HashMap, HashSet};
-use std::ops::Range;
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
@@ -17,6 +16,7 @@ use clap::Args;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use crate::second_copies::SecondCopies;
 use model::Model;
 
 /// Check deep, overlapping NBD queues against a model. It overwrites a part of the volume, which
@@ -35,7 +35,7 @@ pub struct Arguments {
     /// The unit of all requests, a multiple of 8
     #[arg(long, default_value_t = 512)]
     cell_bytes: usize,
-    /// The volume is shared, so a trim or a write of zeros that repeats one of another connection may be refused
+    /// The volume is shared, so a write that may be a second copy may be refused
     #[arg(long)]
     shared: bool,
     /// How many connections to keep open
@@ -52,16 +52,12 @@ pub struct Arguments {
     seed: u64,
 }
 
-/// A gateway's address, and a range of cells.
-type Place = (String, Range<usize>);
-
 /// What the connections share.
 struct Fuzz {
     arguments: Arguments,
     model: Mutex<Model>,
-    /// The connections that have trimmed or zeroed each place of a shared volume.
-    zeroers: Mutex<HashMap<Place, HashSet<u64>>>,
-    openings: AtomicU64,
+    /// Those of a shared volume, by the gateway's address.
+    second_copies: Mutex<HashMap<String, SecondCopies>>,
     is_over: AtomicBool,
     replies: AtomicU64,
     failures: AtomicU64,
@@ -87,8 +83,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let fuzz = &Fuzz {
         arguments: arguments.clone(),
         model: Mutex::new(Model::new(bytes / cell_bytes)),
-        zeroers: Mutex::default(),
-        openings: 0.into(),
+        second_copies: Mutex::default(),
         is_over: false.into(),
         replies: 0.into(),
         failures: 0.into(),

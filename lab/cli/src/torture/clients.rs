@@ -20,7 +20,8 @@ use stonework_lab_history::clock::{Clock, monotonic_ns};
 use stonework_map::Access;
 
 use crate::performance::machine::metrics;
-use crate::torture::load::{Plan, Recorder, Session, Zeroings};
+use crate::second_copies::SecondCopies;
+use crate::torture::load::{Plan, Recorder, Session};
 use crate::torture::nodes::{LAB, Nodes, TIMEOUT};
 
 pub(crate) const GATEWAYS: [&str; 2] = ["gateway-0", "gateway-1"];
@@ -60,8 +61,8 @@ pub(crate) struct Clients {
     /// The host and the volume of every client that has existed, by the client's number.
     pub locations: HashMap<u32, (String, String)>,
     sessions: Vec<Session>,
-    /// Those of [`SHARED`], by gateway.
-    zeroings: HashMap<String, Arc<Zeroings>>,
+    /// Those of each shared attachment, by its gateway and its volume.
+    second_copies: HashMap<[String; 2], SecondCopies>,
     private: Volume,
     owner: Node,
     sharers: [Node; 2],
@@ -118,7 +119,7 @@ impl Clients {
             holder: GATEWAYS[0],
             locations: HashMap::new(),
             sessions: Vec::new(),
-            zeroings: HashMap::new(),
+            second_copies: HashMap::new(),
             private: owner.open(PRIVATE)?,
             owner,
             sharers: [join(SHARERS[0])?, join(SHARERS[1])?],
@@ -151,15 +152,16 @@ impl Clients {
             .context("not a gateway")?
             .parse()
             .map_err(|error| anyhow!("{error}"))?;
-        let zeroings =
-            (volume == SHARED).then(|| self.zeroings.entry(gateway.into()).or_default().clone());
+        let attachment = [gateway, volume].map(String::from);
+        let second_copies = matches!(volume, SHARED | CALM)
+            .then(|| self.second_copies.entry(attachment).or_default().clone());
         Ok(self.located(Session::over_nbd(
             &self.recorder,
             gateway,
             volume,
             &uri,
             plan,
-            zeroings,
+            second_copies,
         )))
     }
 

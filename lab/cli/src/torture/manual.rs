@@ -40,8 +40,8 @@ pub struct LoadArguments {
     /// of its own
     #[arg(long, value_name = "NAME")]
     volume: Option<String>,
-    /// The volumes are attached as shared, so write whole blocks, and let a trim that repeats an
-    /// earlier one be refused
+    /// The volumes are attached as shared, so write whole blocks, and let a write that may be a
+    /// second copy be refused
     #[arg(long)]
     shared: bool,
     /// The history to create
@@ -99,7 +99,9 @@ pub fn load(arguments: &LoadArguments) -> Result<()> {
         .as_deref()
         .map_or_else(|| Ok(Clock::local()), Clock::follow)?;
     let recorder = Recorder::create(&arguments.out, clock)?;
-    let zeroings = arguments.shared.then(std::sync::Arc::default);
+    let second_copies = arguments
+        .shared
+        .then(crate::second_copies::SecondCopies::default);
     let start = |uri: &Uri, plan| {
         let volume = arguments.volume.as_deref().unwrap_or(uri.export());
         Session::over_nbd(
@@ -108,7 +110,7 @@ pub fn load(arguments: &LoadArguments) -> Result<()> {
             volume,
             uri,
             plan,
-            zeroings.clone(),
+            second_copies.clone(),
         )
     };
     let sweep = |wanted: bool, command| {

@@ -18,6 +18,7 @@ pub use uri::Uri;
 
 const REQUEST_MAGIC: u32 = 0x2560_9513;
 const REPLY_MAGIC: u32 = 0x6744_6698;
+const DISCONNECT: u32 = 2;
 const REQUEST_BYTES: usize = 28;
 const REPLY_BYTES: usize = 16;
 const READ_AHEAD_BYTES: usize = 256 << 10;
@@ -53,6 +54,7 @@ pub struct Client<T> {
     linked_at: std::time::Instant,
     export: Export,
     in_flight: Slab<(Request, T)>,
+    has_abandoned_requests: bool,
     output: Buffer,
     input: Buffer,
 }
@@ -100,6 +102,7 @@ impl<T> Client<T> {
             linked_at,
             export,
             in_flight: Slab::new(),
+            has_abandoned_requests: false,
             output: Buffer::default(),
             input: Buffer::default(),
         })
@@ -208,8 +211,23 @@ impl<T> Client<T> {
     }
 
     /// Hangs up, and returns the requests whose outcome is unknown.
-    pub fn abandon(self) -> impl Iterator<Item = (Request, T)> {
-        self.in_flight.into_iter().map(|(_, call)| call)
+    pub fn abandon(mut self) -> impl Iterator<Item = (Request, T)> {
+        let in_flight = std::mem::take(&mut self.in_flight);
+        self.has_abandoned_requests = !in_flight.is_empty();
+        in_flight.into_iter().map(|(_, call)| call)
+    }
+}
+
+/// A client that has all its replies says that it is leaving, as NBD asks. A sharer's gateway must
+/// otherwise expect second copies of its last writes.
+impl<T> Drop for Client<T> {
+    fn drop(&mut self) {
+        if self.in_flight.is_empty() && !self.has_abandoned_requests {
+            let mut header = [0; REQUEST_BYTES];
+            header[..4].copy_from_slice(&REQUEST_MAGIC.to_be_bytes());
+            header[4..8].copy_from_slice(&DISCONNECT.to_be_bytes());
+            let _ = self.socket.write(&header);
+        }
     }
 }
 

@@ -21,7 +21,7 @@ use stonework_client::Volume;
 use stonework_dev::wait_until;
 use stonework_lab_harness::nbd::Uri;
 
-pub(crate) use nbd::Zeroings;
+use crate::second_copies::SecondCopies;
 pub(crate) use recorder::{Call, Caller, Incident, IncidentKind, Recorder};
 pub(crate) use schedule::Plan;
 
@@ -48,18 +48,18 @@ pub(crate) struct Session {
 
 impl Session {
     /// Starts a client that keeps several NBD requests in flight, and reconnects whenever its
-    /// connection breaks. All the clients of one shared attachment have the same `zeroings`.
+    /// connection breaks. All the clients of one shared attachment have the same `second_copies`.
     pub(crate) fn over_nbd(
         recorder: &Arc<Recorder>,
         host: &str,
         volume: &str,
         uri: &Uri,
         plan: Plan,
-        zeroings: Option<Arc<Zeroings>>,
+        second_copies: Option<SecondCopies>,
     ) -> Self {
         let target = uri.clone();
         Self::spawn(recorder, host, volume, move |caller, state| {
-            nbd::run(caller, state, &target, plan, zeroings.as_deref())
+            nbd::run(caller, state, &target, plan, second_copies.as_ref())
         })
     }
 

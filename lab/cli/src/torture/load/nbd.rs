@@ -3,20 +3,19 @@
 //! When a connection breaks, the writes in flight on it may or may not have taken effect. They are
 //! recorded as attempts, and the client connects again.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
-use std::sync::Mutex;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use stonework_lab_harness::nbd::{Client, Command, Request, Uri};
+use stonework_lab_harness::nbd::{Client, Command, Uri};
 
 use super::recorder::Call;
 use super::schedule::Schedule;
 use super::{Caller, IncidentKind, Plan, SessionState};
+use crate::second_copies::SecondCopies;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
@@ -24,36 +23,12 @@ const MAX_WAIT: Duration = Duration::from_millis(50);
 const EIO: u32 = 5;
 const ESHUTDOWN: u32 = 108;
 
-/// Which connections to one gateway have trimmed or zeroed each range of a shared volume. The gateway
-/// may take a repeat on another connection for a second copy, and refuse it. No two writes of data
-/// are alike.
-#[derive(Default)]
-pub(crate) struct Zeroings(Mutex<HashMap<(u64, u32), BTreeSet<u64>>>);
-
-impl Zeroings {
-    fn range_of(request: Request) -> Option<(u64, u32)> {
-        matches!(request.command, Command::Trim | Command::WriteZeroes)
-            .then_some((request.offset, request.length))
-    }
-
-    fn note(&self, request: Request, connection: u64) {
-        if let Some(range) = Self::range_of(request) {
-            let mut ranges = self.0.lock().unwrap();
-            ranges.entry(range).or_default().insert(connection);
-        }
-    }
-
-    fn is_repeat(&self, request: Request) -> bool {
-        Self::range_of(request).is_some_and(|range| self.0.lock().unwrap()[&range].len() > 1)
-    }
-}
-
 pub(super) fn run(
     mut caller: Caller,
     state: &SessionState,
     uri: &Uri,
     plan: Plan,
-    zeroings: Option<&Zeroings>,
+    second_copies: Option<&SecondCopies>,
 ) -> Result<()> {
     let mut schedule = Schedule::new(plan);
     while !state.stop.load(Relaxed) && !state.abandon.load(Relaxed) {
@@ -61,7 +36,13 @@ pub(super) fn run(
             std::thread::sleep(RECONNECT_PAUSE);
             continue;
         };
-        let ending = run_connection(&mut client, &mut caller, &mut schedule, state, zeroings);
+        let ending = run_connection(
+            &mut client,
+            &mut caller,
+            &mut schedule,
+            state,
+            second_copies,
+        );
         for (request, call) in client.abandon() {
             caller.gave_up(call);
             schedule.lost(request);
@@ -81,10 +62,10 @@ fn run_connection(
     caller: &mut Caller,
     schedule: &mut Schedule,
     state: &SessionState,
-    zeroings: Option<&Zeroings>,
+    second_copies: Option<&SecondCopies>,
 ) -> Result<Option<IncidentKind>> {
-    static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
-    let connection = CONNECTIONS.fetch_add(1, Relaxed);
+    let witness = second_copies.map(SecondCopies::connect);
+    let witness = witness.as_ref();
     let export = client.export();
     let (size_bytes, block_bytes) = (export.size_bytes, export.preferred_bytes);
     ensure!(
@@ -95,7 +76,7 @@ fn run_connection(
     caller.connected(block_bytes);
     caller.backdate_link(age);
     schedule.begin_with(caller.reads_of_recent_writes());
-    let mut open = BTreeSet::new();
+    let mut open = BTreeMap::new();
     let mut latest_success_ns = 0;
     while !state.abandon.load(Relaxed) {
         let mut exhausted = state.stop.load(Relaxed);
@@ -104,9 +85,9 @@ fn run_connection(
                 exhausted = true;
                 break;
             };
-            zeroings.inspect(|it| it.note(request, connection));
+            let sent_at = witness.map_or(0, |it| it.note_request(request));
             let call = caller.begin(request);
-            open.insert(call.order());
+            open.insert(call.order(), sent_at);
             caller.fill(call, client.queue(request, call));
         }
         if exhausted && client.in_flight() == 0 {
@@ -120,7 +101,12 @@ fn run_connection(
         let mut recorded = Ok(());
         let mut incident_kind = None;
         let exchanged = exchange(client, pause.min(MAX_WAIT), |call, reply| {
-            open.remove(&call.order());
+            let sent_at = open.remove(&call.order()).unwrap_or_default();
+            if let Some(witness) = witness.filter(|_| reply.is_ok())
+                && let Err(why) = witness.note_success(call.request, sent_at)
+            {
+                incident_kind.get_or_insert(IncidentKind::Failed(why));
+            }
             match reply {
                 // A flush needs no server, so it shows no progress.
                 Ok(_) if call.request.command == Command::Flush => {}
@@ -129,7 +115,7 @@ fn run_connection(
                     recorded = caller.succeeded(call, data);
                 }
                 Ok(_) => {}
-                Err(EIO) if zeroings.is_some_and(|it| it.is_repeat(call.request)) => {
+                Err(EIO) if witness.is_some_and(|it| it.allows_refusal(call.request, sent_at)) => {
                     caller.gave_up(call);
                     schedule.lost(call.request);
                 }
@@ -149,7 +135,10 @@ fn run_connection(
             }
         });
         recorded?;
-        let oldest_ns = open.first().map_or(u64::MAX, |&(invoked_ns, _)| invoked_ns);
+        let oldest_ns = open
+            .keys()
+            .next()
+            .map_or(u64::MAX, |&(invoked_ns, _)| invoked_ns);
         state
             .served_through_ns
             .store(latest_success_ns.min(oldest_ns), Relaxed);

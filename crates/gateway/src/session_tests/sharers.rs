@@ -1,0 +1,99 @@
+//! What real sockets tell of a sharer's replies, and which of its writes are refused for that.
+
+use super::*;
+use crate::resends::MAX_RECEIPT_DELAY;
+
+const TWICE: &str = "a promise is broken: a write took effect twice";
+
+fn gateway(path: Path) -> Gateway {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let ledger = Ledger::open(file.path(), 1).unwrap();
+    Gateway::with_ledger(path, Budget::new(16 << 20, 32 << 20), Some(ledger))
+}
+
+/// The guest has yet to read the reply.
+fn with_answered_write(mut guest: Guest) -> Guest {
+    let write = guest.write(0);
+    guest.finish(write, Ok(Reply::Done));
+    guest
+}
+
+fn write_other_data(guest: &mut Guest) -> Vec<Started> {
+    guest.request(CMD_WRITE, 0, 512, &[8; 512])
+}
+
+/// Gives both sessions turns until the new one has started or refused its write, and says which.
+fn other_data_is_written(old: &mut Guest, new: &mut Guest) -> bool {
+    let mut started = write_other_data(new);
+    repeat_until("the write is decided", || {
+        old.turn();
+        started.extend(new.turn());
+        !started.is_empty() || new.has_output()
+    });
+    !started.is_empty()
+}
+
+fn close(guest: &mut Guest) {
+    guest.client = socket2::Socket::new(Domain::UNIX, Type::STREAM, None).unwrap();
+}
+
+#[test]
+fn a_changed_copy_is_refused_if_the_client_has_closed_its_socket_with_the_reply_unread() {
+    for has_read in [false, true] {
+        let gateway = gateway(Path::Direct);
+        let mut old = with_answered_write(gateway.connect());
+        assert!(!has_read || old.has_output());
+        close(&mut old);
+        let is_written = other_data_is_written(&mut old, &mut gateway.connect());
+        assert_eq!(is_written, has_read);
+    }
+}
+
+#[test]
+fn a_clean_stop_costs_no_error_if_the_client_itself_has_read_its_replies() {
+    for (path, has_read) in [
+        (Path::Direct, true),
+        (Path::Direct, false),
+        (Path::Proxied, true),
+    ] {
+        let gateway = gateway(path);
+        let mut old = with_answered_write(gateway.connect());
+        assert!(!has_read || old.has_output());
+        old.session.wind_down();
+        old.turn();
+        close(&mut old);
+        old.turn();
+        let is_written = !gateway.connect().write(0).is_empty();
+        assert_eq!(is_written, path == Path::Direct && has_read);
+    }
+}
+
+#[test]
+fn an_open_connections_write_may_be_overwritten_once_its_reply_has_arrived() {
+    let ways: [fn(&Gateway) -> Guest; 2] = [Gateway::connect, |it| it.connect_by_tcp(1 << 16)];
+    for connect in ways {
+        let gateway = gateway(Path::Direct);
+        let mut old = with_answered_write(connect(&gateway));
+        repeat_until("the reply has come", || old.has_output());
+        assert!(other_data_is_written(&mut old, &mut connect(&gateway)));
+    }
+}
+
+#[test]
+fn a_changed_copy_is_refused_though_its_first_connection_has_only_been_cut_off() {
+    let gateway = gateway(Path::Direct);
+    let mut old = gateway.connect_by_tcp(1 << 16);
+    let write = old.write(0);
+    let drop_all = SockFilter::new(libc::BPF_RET as u16, 0, 0, 0);
+    old.client.attach_filter(&[drop_all]).unwrap();
+    old.finish(write, Ok(Reply::Done));
+
+    let mut new = gateway.connect();
+    assert!(write_other_data(&mut new).is_empty(), "{TWICE}");
+    while old.skipped <= MAX_RECEIPT_DELAY {
+        old.skipped += Duration::from_millis(50);
+        old.turn();
+        assert!(new.turn().is_empty(), "{TWICE}");
+    }
+    assert!(new.has_output(), "the write is still waiting");
+}

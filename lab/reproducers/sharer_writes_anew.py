@@ -1,0 +1,46 @@
+#!/usr/bin/env python3
+"""A sharer's QEMU has the replies to all its writes, when its gateway is stopped and started. It then writes those places anew.
+
+None of the new writes may fail. The gateway gets SIGTERM for `restart`, and is killed for `crash`.
+With `equal`, the new writes have the old ones' data. With `tcp`, the QEMU has no Unix socket.
+"""
+
+from rig import *
+
+PLACES = 16
+
+
+def failed_writes(qemu: subprocess.Popen, pattern: int) -> int:
+    """Has all the writes in flight at once, so that each has a cookie of its own."""
+    assert qemu.stdin and qemu.stdout
+    output = ""
+    for command in [*(f"aio_write -P {pattern} {place}M 4k" for place in range(PLACES)), "aio_flush"]:
+        print(command, file=qemu.stdin, flush=True)
+        output += until_prompt(qemu)
+    assert output.count("wrote") + output.count("failed") == PLACES, output
+    return output.count("failed")
+
+
+def until_prompt(qemu: subprocess.Popen) -> str:
+    output = ""
+    while not output.endswith("qemu-io> "):
+        assert qemu.stdout and (character := qemu.stdout.read(1)), f"qemu-io has ended: {output}"
+        output += character
+    return output
+
+
+with Cluster(tcp="tcp" in sys.argv) as c:
+    c.sh("volume", "create", "v", "--size", f"{PLACES}M")
+    options = f"driver=raw,file.filename={c.attach('v', 0, '--mode', 'shared')},file.reconnect-delay=86400"
+    qemu = c.p["qemu"] = subprocess.Popen(["qemu-io", "--image-opts", options], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    until_prompt(qemu)
+    assert failed_writes(qemu, 1) == 0
+
+    if sys.argv[1] == "restart":
+        c.p["g0"].terminate()
+        c.p["g0"].wait()
+    c.kill("g0")
+    c.start("g0")
+    errors = failed_writes(qemu, 1 if "equal" in sys.argv else 2)
+    say(f"{errors} of {PLACES} new writes have failed")
+    verdict(errors > 0, "a write that was never sent before got EIO")
