@@ -138,3 +138,29 @@ fn a_sharers_trims_of_holes_store_nothing_on_full_disks() {
     }
     assert_eq!(world.record("v").log.id, log.id);
 }
+
+#[test]
+fn sharers_writes_wait_for_a_paused_holders_spare_space_unless_they_are_withdrawn() {
+    let mut world = with_shared_volume(64 * MIB);
+    change(&mut world, 0..16, 1).unwrap();
+    fill_the_disks(&mut world);
+    let trim = world.request(B, "hog", request(0..16 * 256, 0));
+    world.wait_for(trim).unwrap();
+    world.commit(B, "hog");
+    (world.hosts[B].is_paused, world.hosts[B].is_cut_off) = (true, true);
+
+    let progress = Progress::default();
+    let unwanted = world.attempt(A, "v", request(1024..2048, 2), progress.clone());
+    let wanted = world.request(A, "v", request(2048..3072, 2));
+    world.run(5 * SECOND);
+    change(&mut world, 0..16, 3).unwrap();
+    check(&mut world, A, "v", &[3; 16]);
+    progress.withdraw(|| false);
+    world.run(SECOND);
+    assert!(!unwanted.is_finished());
+
+    progress.withdraw(|| true);
+    assert_eq!(world.wait_for(unwanted), Err(Error::Full));
+    assert!(!wanted.is_finished());
+    assert_eq!(world.wait_for(wanted), Ok(Reply::Done));
+}
