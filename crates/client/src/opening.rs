@@ -18,6 +18,9 @@ use crate::attachment::Attachment;
 
 const SECTOR: u64 = SECTOR_BYTES as u64;
 
+/// What a comparison holds in memory at a time.
+const MAX_COMPARED_BYTES: u64 = 1 << 20;
+
 /// One attachment, on the thread of its network.
 pub(crate) struct Opening {
     pub handle: Handle,
@@ -65,6 +68,9 @@ impl Opening {
 
     /// Does what earlier attempts have left of a request.
     pub async fn attempt(&self, request: Request, progress: Progress) -> Result<Reply, Error> {
+        for part in progress.take_repeated(&request) {
+            Box::pin(self.confirm(&part)).await?;
+        }
         let Some(rest) = progress.rest_of(&request) else {
             return self.call(request, progress).await;
         };
@@ -72,6 +78,32 @@ impl Opening {
             Box::pin(self.call(write, progress.clone())).await?;
         }
         Ok(Reply::Done)
+    }
+
+    /// Stands in for a change that may be new, or may have been made before. Success is right for both if its
+    /// bytes are there already. Otherwise another writer may have replaced them, and only an error is.
+    async fn confirm(&self, change: &Request) -> Result<(), Error> {
+        let Range { mut start, end } = change.bytes();
+        while start < end {
+            let next = (start + 1).next_multiple_of(MAX_COMPARED_BYTES).min(end);
+            let found = self.read(start..next).await?;
+            let is_there = match change {
+                Request::Write { offset, data } => {
+                    data[(start - offset) as usize..].starts_with(&found)
+                }
+                _ => found.iter().all(|&byte| byte == 0),
+            };
+            if !is_there {
+                tracing::warn!(
+                    volume = self.handle.credentials().volume.name,
+                    "refused a write: it may repeat one that ran out of space halfway, and another \
+                     sharer may have replaced that since"
+                );
+                return Err(Error::Refused);
+            }
+            start = next;
+        }
+        Ok(())
     }
 
     async fn call(&self, request: Request, progress: Progress) -> Result<Reply, Error> {

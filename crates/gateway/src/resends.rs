@@ -24,6 +24,10 @@
 //! if it has been merged with its neighbours. That ends when the client reads those bytes or writes a
 //! part of them, which no guest does while it awaits the write.
 //!
+//! By default, QEMU does the same at ENOSPC, and a write may run out of space halfway. Such a failure
+//! stands in the same way, but only for the bytes that have taken effect. The next copy is made without
+//! them if they are still there, and is refused otherwise.
+//!
 //! **Invariant.** No write starts unless the ledger's file has its entry.
 
 use std::collections::VecDeque;
@@ -75,6 +79,9 @@ struct UnconfirmedWrite {
     cookie: u64,
     /// The number of its entry.
     number: u64,
+    bytes: Range<u64>,
+    /// Those of its bytes in which an earlier copy has taken effect.
+    earlier_effects: Vec<Range<u64>>,
     /// How many writes the connection had answered with this one, or 0.
     answers: u64,
     /// How much had been written to the socket when all of the reply was in it.
@@ -86,12 +93,14 @@ struct Refusal {
     /// The number of its entry.
     number: u64,
     bytes: Range<u64>,
+    /// Those of its bytes that have taken effect, if that is known.
+    effects: Option<Vec<Range<u64>>>,
     stands: bool,
 }
 
 impl Refusal {
     /// Whether this stands, and may be all or a part of the write of these bytes.
-    fn forbids(&self, bytes: &Range<u64>) -> bool {
+    fn concerns(&self, bytes: &Range<u64>) -> bool {
         self.stands && bytes.start <= self.bytes.start && self.bytes.end <= bytes.end
     }
 }
@@ -170,14 +179,18 @@ impl ResendGuard {
             ledger.note_receipt(earlier, Receipt::Settled);
         }
         drop(ledger);
+        let mut refusals = self.refusals.iter().filter(|it| it.concerns(bytes));
+        let effects = refusals.clone().filter_map(|it| it.effects.clone());
         self.unanswered.push_back(UnconfirmedWrite {
             cookie,
             number,
+            bytes: bytes.clone(),
+            earlier_effects: effects.flatten().collect(),
             answers: 0,
             sent_bytes: None,
         });
 
-        let is_forbidden = self.refusals.iter().any(|it| it.forbids(bytes));
+        let is_forbidden = refusals.any(|it| it.effects.is_none());
         let is_new = missing.is_empty() && equal.is_none() && !is_forbidden;
         self.end_refusals(|it| {
             it.number + MAX_WRITES_AFTER_REFUSAL < number
@@ -190,9 +203,36 @@ impl ResendGuard {
         self.refusals.push(Refusal {
             number,
             bytes: bytes.clone(),
+            effects: None,
             stands: false,
         });
         Poll::Ready(Err(Doubt::MayBeResent))
+    }
+
+    /// The bytes that the admitted write with this cookie must not change.
+    pub fn earlier_effects(&self, cookie: u64) -> &[Range<u64>] {
+        let write = self.unanswered.iter().rfind(|it| it.cookie == cookie);
+        write.map_or(&[], |it| &it.earlier_effects)
+    }
+
+    /// The write with this cookie has failed in the part that begins at `offset`, after these bytes of that
+    /// part had taken effect.
+    pub fn handle_failure(&mut self, cookie: u64, offset: u64, mut effects: Vec<Range<u64>>) {
+        let Some(write) = self.unanswered.iter().find(|it| it.cookie == cookie) else {
+            return;
+        };
+        effects.extend(Some(write.bytes.start..offset).filter(|it| !it.is_empty()));
+        effects.extend_from_slice(&write.earlier_effects);
+        effects.sort_unstable_by_key(|it| it.start);
+        effects.dedup_by(|next, last| next.end <= last.end);
+        if !effects.is_empty() && self.refusals.iter().all(|it| it.number != write.number) {
+            self.refusals.push(Refusal {
+                number: write.number,
+                bytes: write.bytes.clone(),
+                effects: Some(effects),
+                stands: false,
+            });
+        }
     }
 
     pub fn handle_flush(&mut self) {
@@ -467,6 +507,32 @@ mod tests {
         }
         drop(qemu);
         assert!(!write(&mut connect(&host.start_gateway(BOOT)), 1, 7));
+    }
+
+    #[test]
+    fn only_a_flush_makes_a_write_the_copy_of_one_that_failed_halfway() {
+        let mut qemu = connect(&Host::new().start_gateway(BOOT));
+        // Returns what the earlier copies have done.
+        let fail = |qemu: &mut ResendGuard, offset, effects| {
+            let request = Request::Trim {
+                offset: 2,
+                length: 18,
+            };
+            qemu.handle_request(1);
+            let verdict = qemu.admit(1, &request.bytes(), &request, &mut None);
+            assert!(matches!(verdict, Poll::Ready(Ok(()))));
+            let earlier = qemu.earlier_effects(1).to_vec();
+            qemu.handle_failure(1, offset, effects);
+            qemu.handle_reply(1);
+            earlier
+        };
+
+        assert_eq!(fail(&mut qemu, 4, vec![6..8, 10..12]), []);
+        for _ in 0..2 {
+            qemu.handle_flush();
+            assert_eq!(fail(&mut qemu, 4, Vec::new()), [2..4, 6..8, 10..12]);
+        }
+        assert_eq!(fail(&mut qemu, 2, Vec::new()), []);
     }
 
     #[test]

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use mio::Token;
 use rustc_hash::FxHashMap;
 use stonework_client::network::{Network, RequestId};
-use stonework_client::{Error, Progress, Reply, Request};
+use stonework_client::{Error, Reply, Request};
 
 use crate::busy_poll::BusyPoll;
 use crate::connections::{ConnectionPermit, WAKER};
@@ -46,7 +46,6 @@ struct InFlightRequest {
     start: RequestStart,
     /// When it first found the disks full.
     refused_at: Option<Instant>,
-    progress: Progress,
 }
 
 struct SessionEntry {
@@ -205,7 +204,10 @@ impl Worker {
         let patience = (self.context.wait_for_room).clamp(MIN_ROOM_PATIENCE, MAX_ROOM_PATIENCE);
         for write in self.in_flight_requests.values() {
             if write.start.started_at + patience <= now {
-                write.progress.withdraw(|| write.ticket.is_unwanted());
+                write
+                    .ticket
+                    .progress
+                    .withdraw(|| write.ticket.is_unwanted());
             }
         }
     }
@@ -295,7 +297,6 @@ impl Worker {
                     start: RequestStart::new(&ticket.request, now),
                     ticket,
                     refused_at: None,
-                    progress: Progress::default(),
                 };
                 match in_flight.ticket.request {
                     Request::Read { .. } => reads.push(in_flight),
@@ -324,7 +325,7 @@ impl Worker {
             let attachment = session.attachment();
             let attachment = attachment.expect("a session with requests has a volume");
             let request = in_flight.ticket.request.clone();
-            let id = (self.network).attempt(attachment, request, in_flight.progress.clone());
+            let id = (self.network).attempt(attachment, request, in_flight.ticket.progress.clone());
             self.in_flight_requests.insert(id, in_flight);
         }
     }
@@ -346,7 +347,7 @@ impl Worker {
         if matches!(result, Err(Error::Full))
             && now - *in_flight.refused_at.get_or_insert(now) < self.context.wait_for_room
             && !in_flight.ticket.is_unwanted()
-            && !in_flight.progress.is_in_doubt()
+            && !in_flight.ticket.progress.is_in_doubt()
         {
             return (self.waiting_for_room).push_back((now + ROOM_RETRY_INTERVAL, in_flight));
         }

@@ -20,15 +20,43 @@ pub struct Progress(Rc<RefCell<State>>);
 #[derive(Default)]
 struct State {
     done: Tops<()>,
+    repeated: Tops<()>,
     is_in_doubt: bool,
     /// Is dropped to end the request's wait for room.
     waiting: Option<oneshot::Sender<()>>,
 }
 
 impl Progress {
+    /// For a request that may repeat an earlier one, which failed after these bytes had taken effect.
+    pub fn repeating(effects: &[Range<u64>]) -> Self {
+        let mut state = State::default();
+        (effects.iter()).for_each(|run| state.repeated.raise(run.clone(), ()));
+        Self(Rc::new(state.into()))
+    }
+
     /// Whether further bytes may have taken effect, so that the request must not be tried again.
     pub fn is_in_doubt(&self) -> bool {
         self.0.borrow().is_in_doubt && !stonework_mutant::mutant!(retries_in_doubt)
+    }
+
+    /// The bytes of the request that have taken effect, or may have.
+    pub fn effects_of(&self, request: &Request) -> Vec<Range<u64>> {
+        if self.is_in_doubt() {
+            return vec![request.bytes()];
+        }
+        let done = &self.0.borrow().done;
+        done.runs(request.bytes()).map(|(run, ())| run).collect()
+    }
+
+    /// The parts of the request that an earlier copy has made. From now on they count as done, so the caller
+    /// must refuse the request unless they still read as it would leave them.
+    pub fn take_repeated(&self, request: &Request) -> Vec<Request> {
+        let repeated = std::mem::take(&mut self.0.borrow_mut().repeated);
+        let own = repeated.runs(request.bytes()).map(|(run, ())| {
+            self.note(run.clone(), []);
+            request.clip(run)
+        });
+        own.collect()
     }
 
     /// The requests that would finish this one, if a part of it has taken effect.
@@ -36,17 +64,11 @@ impl Progress {
         let done = &self.0.borrow().done;
         done.runs(request.is_change().then(|| request.bytes())?)
             .next()?;
-        let clip = |gap: Range<u64>| match request {
-            Request::Write { offset, data } => Request::Write {
-                offset: gap.start,
-                data: data.slice((gap.start - offset) as usize..(gap.end - offset) as usize),
-            },
-            _ => Request::Trim {
-                offset: gap.start,
-                length: gap.end - gap.start,
-            },
-        };
-        Some(done.gaps(request.bytes()).map(clip).collect())
+        Some(
+            done.gaps(request.bytes())
+                .map(|gap| request.clip(gap))
+                .collect(),
+        )
     }
 
     /// Refuses the request as full, if it waits for the manager to find room. Only then is `is_unwanted`

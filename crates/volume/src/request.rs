@@ -63,6 +63,20 @@ impl Request {
         matches!(self, Self::Write { .. } | Self::Trim { .. })
     }
 
+    /// What a write or a trim does to these of its bytes.
+    pub(crate) fn clip(&self, bytes: Range<u64>) -> Self {
+        match self {
+            Self::Write { offset, data } => Self::Write {
+                offset: bytes.start,
+                data: data.slice((bytes.start - offset) as usize..(bytes.end - offset) as usize),
+            },
+            _ => Self::Trim {
+                offset: bytes.start,
+                length: bytes.end - bytes.start,
+            },
+        }
+    }
+
     /// The outcome of a request that is empty, or does not fit a volume of this size.
     pub(crate) fn at_once(&self, size_bytes: u64) -> Option<Result<Reply, Error>> {
         if self.bytes().end > size_bytes {
