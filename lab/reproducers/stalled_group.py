@@ -34,7 +34,7 @@ def stall_the_log(c):
     c.pause(*members()[:2])
 
 
-with Cluster(servers=12, gateway_toml="workers = 1") as c:
+with Cluster(servers=12, capacity=[2048 * M] * 12, gateway_toml="workers = 1") as c:
     stalled, healthy = c.volume("guest", "256M", "--code", "4+2"), c.volume("other", "256M", "--code", "8+4")
     for uri in stalled, healthy:
         assert not Nbd(uri).write(0, b"A" * M)
