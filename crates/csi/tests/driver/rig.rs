@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use rustix::mount::{UnmountFlags, unmount};
+use rustix::mount::{MountPropagationFlags, UnmountFlags, mount_change, unmount};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
 use stonework_csi::spec::controller_client::ControllerClient;
 use stonework_csi::spec::node_client::NodeClient;
 use stonework_csi::spec::volume_capability::{
@@ -75,6 +76,18 @@ fn capability(kind: &str, mode: Mode) -> Option<VolumeCapability> {
     })
 }
 
+/// Gives this thread, and all that it starts, mounts of their own. Any process on the machine that
+/// made a mount namespace would otherwise get a copy of a pod's mount, and keep its device busy.
+fn enter_own_mount_namespace() {
+    // SAFETY: only unsharing the table of descriptors is unsafe, and that stays shared.
+    unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.unwrap();
+    mount_change(
+        "/",
+        MountPropagationFlags::PRIVATE | MountPropagationFlags::REC,
+    )
+    .unwrap();
+}
+
 pub struct Rig {
     pub cluster: Fixture,
 }
@@ -82,6 +95,7 @@ pub struct Rig {
 impl Rig {
     pub fn up() -> Self {
         assert!(rustix::process::geteuid().is_root(), "only root can mount");
+        enter_own_mount_namespace();
         let mut cluster = Fixture::for_test(stonework_dev::binary_or(
             Path::new(DRIVER).with_file_name("stonework"),
         ));
@@ -237,7 +251,7 @@ impl Rig {
     }
 
     fn mounts(&self) -> Vec<String> {
-        let all = fs::read_to_string("/proc/self/mounts").unwrap();
+        let all = fs::read_to_string("/proc/thread-self/mounts").unwrap();
         let places = all.lines().filter_map(|it| it.split(' ').nth(1));
         places
             .filter(|it| self.is_ours(it))
