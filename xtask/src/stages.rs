@@ -105,15 +105,21 @@ fn cargo_failures(lines: &[&str]) -> Vec<String> {
     failures
 }
 
-/// What a test has printed from its first panic on, without the logs of its cluster's nodes.
+/// What a test has printed from its first panic on, without backtraces and its nodes' logs.
 fn message_of_test<'a>(rest: &[&'a str]) -> Vec<&'a str> {
     let is_own = |line: &&str| *line != "failures:" && !line.ends_with(" stdout ----");
     let own = Vec::from_iter(rest.iter().copied().take_while(is_own));
     let panic = own.iter().position(|line| line.contains("panicked at"));
+    let mut is_in_backtrace = false;
     own.into_iter()
         .skip(panic.unwrap_or(0))
         .take_while(|line| !line.starts_with("---- "))
-        .filter(|line| !line.contains("RUST_BACKTRACE"))
+        .filter(|line| {
+            let is_left_out = is_in_backtrace || *line == "stack backtrace:";
+            let is_last_note = line.contains("RUST_BACKTRACE");
+            is_in_backtrace = is_left_out && !is_last_note;
+            !is_left_out && !is_last_note
+        })
         .take(MAX_LINES)
         .collect()
 }
@@ -131,7 +137,9 @@ failures:
 chatter
 thread 'rot::heals' panicked at rot.rs:1:1:
 error: no such volume
-note: run with `RUST_BACKTRACE=1`
+stack backtrace:
+   0: rot::heals
+note: run with `RUST_BACKTRACE=full`
 ---- server-0 (pid None) ----
 INFO listening
 
