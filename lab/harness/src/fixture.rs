@@ -17,13 +17,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use stonework_control::Health;
-use stonework_dev::{Cluster, Ports, Shape, wait_until};
+use stonework_dev::{Cluster, Ports, Shape, Signal, wait_until};
 use tempfile::TempDir;
 use toml::{Table, Value};
 
 /// Each cluster is a dozen processes that sync to one disk, so further tests wait for their turn.
 const MAX_TEST_CLUSTERS: usize = 6;
 static TEST_CLUSTERS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
+
+const STOP_TIMEOUT: Duration = Duration::from_secs(180);
 
 const CLEANER_SCRIPT: &str = r#"read -r _; "$0" dev down --dir "$1/cluster"; rm -rf "$1""#;
 
@@ -146,6 +148,21 @@ impl Fixture {
             status.health == Health::Ok,
             "the cluster is not healthy: {status:#?}"
         );
+        Ok(())
+    }
+
+    /// Sends a signal to a process. After SIGSTOP its threads go on answering requests until one of
+    /// them has been scheduled and has taken the signal, so this waits for that.
+    pub fn signal(&self, name: &str, signal: Signal) -> Result<()> {
+        Cluster::signal(self, name, signal)?;
+        if let Some(process) = self.process(name).filter(|_| signal == Signal::STOP) {
+            let status = format!("/proc/{}/status", process.pid());
+            let has_stopped = || Ok(fs::read_to_string(&status)?.contains("T (stopped)"));
+            ensure!(
+                wait_until(STOP_TIMEOUT, Duration::from_millis(1), has_stopped)?,
+                "{name} does not stop"
+            );
+        }
         Ok(())
     }
 
