@@ -508,6 +508,11 @@ impl Cluster {
 
     /// Adds a server in a new failure domain, starts it, and waits until it reports.
     pub fn add_server(&mut self) -> Result<Node> {
+        self.add_configured_server(|_| {})
+    }
+
+    /// The same, with a change to the server's configuration before its first start.
+    pub fn add_configured_server(&mut self, change: impl FnOnce(&mut Table)) -> Result<Node> {
         let _lock = self.lock()?;
         let mut admin = self.admin()?;
         // Nothing is changed if the manager is down.
@@ -516,11 +521,11 @@ impl Cluster {
         self.settings.check()?;
         self.write_missing_files()?;
         self.register(&mut admin)?;
-        let mut added = self.launch(
-            &self
-                .servers()
-                .split_off(usize::from(self.settings.servers) - 1),
-        )?;
+        let new = self
+            .servers()
+            .split_off(usize::from(self.settings.servers) - 1);
+        new[0].configure(change)?;
+        let mut added = self.launch(&new)?;
         self.await_reports(&mut admin, &added)?;
         added.pop().context("the new server was already running")
     }

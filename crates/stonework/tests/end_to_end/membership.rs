@@ -11,13 +11,21 @@ use stonework_client::{Access, Node, Reply, Request, Runtime, Volume};
 use stonework_control::{
     Health, HeartbeatReport, ManagerClient, ServerState, ServerView, Status, Usage, load_key,
 };
-use stonework_dev::{Signal, VOLUME};
+use stonework_dev::{Shape, Signal, VOLUME};
 use stonework_map::ServerId;
 
 use crate::harness::{Load, MIB, Region, Run, TIMEOUT, TestCluster, eventually};
 use crate::seeing::{gateway_metric, metric};
 
 const DATA_BYTES: u64 = 32 * MIB;
+
+pub fn shape(servers: u16) -> Shape {
+    Shape {
+        servers: Some(servers),
+        size: "64M".parse().ok(),
+        ..Shape::default()
+    }
+}
 
 /// A cluster with data at rest, and a guest at work beside it.
 struct Busy {
@@ -28,8 +36,8 @@ struct Busy {
 }
 
 impl Busy {
-    fn new(flags: &str) -> Self {
-        let cluster = TestCluster::up(&format!("{flags} --size 64M"));
+    fn new(shape: Shape) -> Self {
+        let cluster = TestCluster::with_equal_disks(shape);
         let resting = Region::filled(&mut cluster.disk(), 0..DATA_BYTES);
         Self {
             load: Load::start(&cluster, DATA_BYTES..2 * DATA_BYTES),
@@ -239,13 +247,13 @@ impl Sleeper {
 
 #[test]
 fn every_original_server_is_drained_and_removed_and_a_client_with_the_old_map_finds_its_way() {
-    let mut busy = Busy::new("--servers 6");
+    let mut busy = Busy::new(shape(6));
     let sleeper = Sleeper::new(&busy.cluster);
     busy.cluster
         .command("server drain server-0")
         .fails_with("no server can take the place of server-0");
     for name in (0..6).map(|index| format!("server-{index}")) {
-        busy.cluster.dev("add-server").succeeds();
+        busy.cluster.add_equal_server();
         busy.cluster
             .command(&format!("server remove {name}"))
             .fails_with("still holds data");
@@ -255,7 +263,6 @@ fn every_original_server_is_drained_and_removed_and_a_client_with_the_old_map_fi
         busy.cluster
             .command(&format!("server remove {name} --force"))
             .succeeds();
-        busy.cluster.find();
         busy.cluster.kill(&name).unwrap();
         std::fs::remove_dir_all(busy.cluster.data_dir(&name)).unwrap();
         busy.load.await_progress();
@@ -333,7 +340,7 @@ fn drained_servers_show_the_way_while_the_manager_is_down() {
 
 #[test]
 fn a_dead_server_is_replaced_and_takes_its_share_again_when_it_returns() {
-    let busy = Busy::new("--servers 8");
+    let busy = Busy::new(shape(8));
     let cluster = &busy.cluster;
     restart_manager_with(cluster, "grace_seconds = 2");
     cluster.kill("server-3").unwrap();
@@ -355,7 +362,7 @@ fn a_dead_server_is_replaced_and_takes_its_share_again_when_it_returns() {
 
 #[test]
 fn none_is_replaced_while_too_many_are_down() {
-    let busy = Busy::new("--servers 9");
+    let busy = Busy::new(shape(9));
     let cluster = &busy.cluster;
     restart_manager_with(cluster, "grace_seconds = 8");
     let before = shards(cluster);
@@ -397,9 +404,9 @@ fn none_is_replaced_while_too_many_are_down() {
 
 #[test]
 fn a_drain_outlives_the_death_of_the_manager_the_newcomer_and_the_leaver() {
-    let mut busy = Busy::new("--servers 6");
+    let mut busy = Busy::new(shape(6));
     busy.cluster.command("throttle 64K").succeeds();
-    busy.cluster.add_server().unwrap();
+    busy.cluster.add_equal_server();
     let cluster = &busy.cluster;
     cluster
         .command("server drain server-0 --no-wait")
@@ -472,10 +479,10 @@ fn a_server_that_restarts_keeps_to_the_throttle_while_the_manager_is_slow() {
 
 #[test]
 fn a_newcomer_that_dies_in_mid_move_is_itself_replaced() {
-    let mut busy = Busy::new("--servers 6");
+    let mut busy = Busy::new(shape(6));
     restart_manager_with(&busy.cluster, "grace_seconds = 2");
     busy.cluster.command("throttle 64K").succeeds();
-    busy.cluster.add_server().unwrap();
+    busy.cluster.add_equal_server();
     let cluster = &busy.cluster;
     eventually("the joining member is rebuilding", || {
         server(cluster, "server-6").rebuilt_bytes > 0
@@ -491,18 +498,13 @@ fn a_newcomer_that_dies_in_mid_move_is_itself_replaced() {
 
 #[test]
 fn a_new_server_takes_its_share() {
-    for (flags, shards_after) in [
-        ("--servers 7", 10..=11),
-        ("--servers 6 --block-size 64K", 6..=7),
-    ] {
-        let mut busy = Busy::new(flags);
-        let added = busy.cluster.add_server().unwrap().name;
-        // Shares follow capacity, and the servers divide one file system between them.
-        eventually("the others have made room for it", || {
-            let free = Vec::from_iter(servers(&busy.cluster).iter().map(|it| it.free_bytes));
-            free.iter()
-                .all(|bytes| bytes.abs_diff(free[0]) < free[0] / 50)
-        });
+    let large_blocks = Shape {
+        block_size: Some("64K".parse().unwrap()),
+        ..shape(6)
+    };
+    for (shape, shards_after) in [(shape(7), 10..=11), (large_blocks, 6..=7)] {
+        let mut busy = Busy::new(shape);
+        let added = busy.cluster.add_equal_server().name;
         // The health is `ok` between two moves too, so it does not say that the last has been made.
         let are_even = |shards: &[u32]| shards.iter().all(|it| shards_after.contains(it));
         eventually("every server has its share", || {
@@ -518,7 +520,10 @@ fn a_new_server_takes_its_share() {
 
 #[test]
 fn at_8_plus_4_two_servers_that_are_gone_for_good_are_replaced_one_shard_at_a_time() {
-    let busy = Busy::new("--servers 14 --code 8+4");
+    let busy = Busy::new(Shape {
+        code: Some("8+4".parse().unwrap()),
+        ..shape(14)
+    });
     for name in ["server-0", "server-1"] {
         busy.cluster.kill(name).unwrap();
     }
@@ -578,7 +583,7 @@ fn a_drained_server_frees_its_space() {
 
 #[test]
 fn a_drain_ends_without_force_beside_a_member_that_reports_but_serves_nobody_and_is_never_whole() {
-    let busy = Busy::new("--servers 8");
+    let busy = Busy::new(shape(8));
     let cluster = &busy.cluster;
     restart_manager_with(cluster, "grace_seconds = 3\nstall_seconds = 1");
     cluster.kill("server-1").unwrap();

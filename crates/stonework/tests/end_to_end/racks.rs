@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use stonework_control::{Health, ServerView};
 
 use crate::harness::{Load, MIB, Run, TestCluster, eventually};
+use crate::membership::shape;
 
 fn members(cluster: &TestCluster) -> Vec<ServerView> {
     let mut servers = cluster.admin().unwrap().list_servers().unwrap();
@@ -48,7 +49,7 @@ fn a_corrected_rack_is_degraded_until_its_groups_are_spread_again() {
 
 #[test]
 fn a_server_in_maintenance_is_shown_as_down_and_replaced_only_once_another_fails() {
-    let cluster = TestCluster::up("--servers 8 --size 64M");
+    let cluster = TestCluster::with_equal_disks(shape(8));
     cluster.stop("manager").unwrap();
     cluster
         .manager()

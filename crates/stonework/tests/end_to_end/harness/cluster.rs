@@ -6,11 +6,15 @@ use std::ops::{Deref, DerefMut};
 use std::path::PathBuf;
 use std::process::Command;
 
-use stonework_dev::{Shape, VOLUME};
-use stonework_lab_harness::Fixture;
+use stonework_dev::{Node, Shape, VOLUME};
+use stonework_lab_harness::{Fixture, merge_settings};
 
 use super::command::binary;
 use super::{Disk, Run, TIMEOUT, connect, export_name, stonework};
+
+/// Shares follow capacity, and a server without one claims a part of the machine's free space,
+/// which other tests change all the time.
+const EQUAL_DISK: &str = "store.capacity_bytes = 2147483648";
 
 /// Dereferences to the [`Fixture`], and through that to the cluster, which starts, kills and pauses
 /// nodes.
@@ -24,6 +28,17 @@ impl TestCluster {
             .succeeds();
         this.find();
         this
+    }
+
+    /// A running cluster in which no shard moves unless the test gives it a reason.
+    pub fn with_equal_disks(shape: Shape) -> Self {
+        Self::with_servers_configured(shape, EQUAL_DISK)
+    }
+
+    /// Adds a server to a cluster that was made by [`Self::with_equal_disks`].
+    pub fn add_equal_server(&mut self) -> Node {
+        self.add_configured_server(|table| merge_settings(table, &EQUAL_DISK.parse().unwrap()))
+            .unwrap()
     }
 
     /// A running cluster whose servers have these lines of TOML in their configuration.
