@@ -5,6 +5,8 @@ None of the new writes may fail. The gateway gets SIGTERM for `restart`, and is 
 With `equal`, the new writes have the old ones' data. With `tcp`, the QEMU has no Unix socket.
 """
 
+from urllib.parse import urlparse
+
 from rig import *
 
 PLACES = 16
@@ -31,8 +33,10 @@ def until_prompt(qemu: subprocess.Popen) -> str:
 
 with Cluster(tcp="tcp" in sys.argv) as c:
     c.sh("volume", "create", "v", "--size", f"{PLACES}M")
-    options = f"driver=raw,file.filename={c.attach('v', 0, '--mode', 'shared')},file.reconnect-delay=86400"
-    qemu = c.p["qemu"] = subprocess.Popen(["qemu-io", "--image-opts", options], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    uri = urlparse(c.attach("v", 0, "--mode", "shared"))
+    server = f"inet,server.host={uri.hostname},server.port={uri.port}" if uri.port else f"unix,server.path={uri.query.removeprefix('socket=')}"
+    command = ["qemu-io", "--image-opts", f"driver=nbd,server.type={server},export={uri.path[1:]},reconnect-delay=86400"]
+    qemu = c.p["qemu"] = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     until_prompt(qemu)
     assert failed_writes(qemu, 1) == 0
 
