@@ -108,7 +108,7 @@ fn a_database_in_another_format_is_refused_and_left_as_it_is() {
         drop(rows);
         transaction.commit().unwrap();
     };
-    rename_row(b"meta 8", b"meta 7");
+    rename_row(b"meta 9", b"meta 8");
     let refusal = Service::start(config(directory.path(), "manager.key"))
         .err()
         .unwrap()
@@ -117,10 +117,36 @@ fn a_database_in_another_format_is_refused_and_left_as_it_is() {
         refusal.contains("not in a format that this release knows\nhint: "),
         "{refusal}"
     );
-    rename_row(b"meta 7", b"meta 8");
+    rename_row(b"meta 8", b"meta 9");
     let manager = Running::start(directory.path());
     assert_eq!(manager.client(ADMIN).list_nodes().unwrap().len(), 1);
     manager.stop();
+}
+
+/// Release 0.1 wrote format 7, and the previews of this one format 8.
+#[test]
+fn an_earlier_database_is_refused_untouched() {
+    for meta_key in [b"meta 7", b"meta 8"] {
+        let directory = tempfile::tempdir().unwrap();
+        Running::start(directory.path()).stop();
+        let data = directory.path().join("data");
+        std::fs::remove_dir_all(&data).unwrap();
+        std::fs::create_dir(&data).unwrap();
+
+        let file = data.join("manager.redb");
+        let database = redb::Database::create(&file).unwrap();
+        let transaction = database.begin_write().unwrap();
+        let rows = transaction.open_table(redb::TableDefinition::<&[u8], &[u8]>::new("rows"));
+        rows.unwrap().insert(&meta_key[..], &[0; 99][..]).unwrap();
+        transaction.commit().unwrap();
+        drop(database);
+
+        let before = std::fs::read(&file).unwrap();
+        let refusal = Service::start(config(directory.path(), "manager.key")).err();
+        assert!(refusal.unwrap().to_string().contains("not in a format"));
+        assert!(std::fs::read(&file).unwrap() == before);
+        assert_eq!(std::fs::read_dir(&data).unwrap().count(), 1);
+    }
 }
 
 /// The row is changed through redb, so that only the manager's own checksum can tell, as in etcd.

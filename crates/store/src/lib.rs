@@ -2,7 +2,7 @@
 //!
 //! | file | what it holds |
 //! |---|---|
-//! | `format-parts-1` | nothing: its name is the format |
+//! | `format-parts-2` | nothing: its name is the format |
 //! | `journal` | the rows, and the table that says which slots hold which parts |
 //! | `slots-0`, … | the parts, one in each slot |
 //!

@@ -130,6 +130,7 @@ fn a_format_from_another_release_is_refused_by_name_and_left_as_it_is() {
 
 /// A disk of the format `slots-4` may hold writes that were acknowledged after one round and never
 /// committed. This release would take those for a dead host's leftovers, and destroy them.
+/// One of `parts-1` has records that this release cannot read, and would be taken for rotten.
 #[test]
 fn a_disk_that_may_hold_quick_writes_is_refused_untouched() {
     let mut site = Site::with_volume(6);
@@ -144,15 +145,18 @@ fn a_disk_that_may_hold_quick_writes_is_refused_untouched() {
             .map(|path| (path.clone(), state(path.metadata().unwrap())))
             .collect()
     };
-    let marker = files()
-        .into_keys()
-        .find(|path| path.to_string_lossy().contains("/format-"))
-        .unwrap();
-    fs::rename(marker, disk.join("format-slots-4")).unwrap();
+    for format in ["slots-4", "parts-1"] {
+        let marker = files()
+            .into_keys()
+            .find(|path| path.to_string_lossy().contains("/format-"))
+            .unwrap();
+        fs::rename(marker, disk.join(format!("format-{format}"))).unwrap();
 
-    let before = files();
-    site.node("s0").fails_with("has the format \"slots-4\"");
-    site.node("s0")
-        .fails_with("export its volumes with that release");
-    assert_eq!(files(), before);
+        let before = files();
+        site.node("s0")
+            .fails_with(&format!("has the format {format:?}"));
+        site.node("s0")
+            .fails_with("export its volumes with that release");
+        assert_eq!(files(), before);
+    }
 }

@@ -33,7 +33,7 @@ fn the_format_is_pinned() {
     assert_eq!(
         (FORMAT, usual, sum_of(JOURNAL), sum_of(SLOTS)),
         (
-            "parts-1",
+            "parts-2",
             (256, 1 << 27),
             8561056742944294211,
             13369876346190324843
