@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use stonework_control::{self as control, KeyFileError, ManagerAddress, ManagerClient};
-use stonework_control::{load_key, rename_file, replace_file, replace_key};
+use stonework_control::{create_file, load_key, rename_file, replace_file, replace_key};
 use stonework_map::NodeKey;
 
 use crate::config::Config;
@@ -114,7 +114,7 @@ pub fn back_up(config: &Config, file: &Path) -> Result<Contents, BackupError> {
     let mut bytes = HEADING.to_vec();
     borsh::to_writer(&mut bytes, &(key.seed(), rows)).expect("writing to memory cannot fail");
     bytes.extend(*blake3::hash(&bytes).as_bytes());
-    write_backup(file, &bytes).map_err(|error| BackupError::File(file.into(), error))?;
+    write_backup(file, &key, &bytes).map_err(|error| BackupError::File(file.into(), error))?;
     Ok(contents)
 }
 
@@ -209,13 +209,26 @@ fn read(file: &Path) -> Result<(NodeKey, Vec<Row>), BackupError> {
     Ok((NodeKey::from_seed(seed), rows))
 }
 
-/// A back-up may replace an older back-up, but no other file.
-fn write_backup(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let is_backup = |old: Vec<u8>| old.is_empty() || old.starts_with(&HEADING[..HEADING.len() - 2]);
-    if path.exists() && !(path.is_file() && is_backup(fs::read(path)?)) {
-        return Err(io::Error::other(
-            "it exists, and is not a back-up\nhint: choose another path",
-        ));
+/// A back-up may replace an older one with the same key, but no other file. Another cluster's may
+/// hold the only copy of its key.
+fn write_backup(path: &Path, key: &NodeKey, bytes: &[u8]) -> io::Result<()> {
+    // Another cluster's daily back-up may be making the file at this moment.
+    match create_file(path, bytes, 0o600) {
+        Err(_) if path.symlink_metadata().is_ok() => {}
+        result => return result,
     }
-    replace_file(path, bytes, 0o600)
+
+    let own_start = [HEADING, &key.seed()].concat();
+    let what = match path.is_file().then(|| fs::read(path)).transpose()? {
+        Some(old) if old.is_empty() || old.starts_with(&own_start) => {
+            return replace_file(path, bytes, 0o600);
+        }
+        Some(old) if old.starts_with(&HEADING[..HEADING.len() - 2]) => {
+            "a back-up of another cluster, or in another format"
+        }
+        _ => "not a back-up",
+    };
+    Err(io::Error::other(format!(
+        "it exists, and is {what}\nhint: choose another path"
+    )))
 }

@@ -149,6 +149,24 @@ fn an_earlier_database_is_refused_untouched() {
     }
 }
 
+#[test]
+fn a_back_up_replaces_only_its_own_clusters() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [own, other] = directories.each_ref().map(|directory| {
+        Running::start(directory.path()).stop();
+        config(directory.path(), "manager.key")
+    });
+    let file = directories[0].path().join("backup");
+    for _ in 0..2 {
+        stonework_manager::back_up(&own, &file).unwrap();
+    }
+
+    let before = std::fs::read(&file).unwrap();
+    let refusal = stonework_manager::back_up(&other, &file).unwrap_err();
+    assert!(refusal.to_string().contains("another cluster"), "{refusal}");
+    assert!(std::fs::read(&file).unwrap() == before);
+}
+
 /// The row is changed through redb, so that only the manager's own checksum can tell, as in etcd.
 #[test]
 fn a_back_up_does_not_copy_damage() {
