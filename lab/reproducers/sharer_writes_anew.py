@@ -24,9 +24,11 @@ def failed_writes(qemu: subprocess.Popen, pattern: int) -> int:
 
 
 def until_prompt(qemu: subprocess.Popen) -> str:
+    assert qemu.stdout
     output = ""
     while not output.endswith("qemu-io> "):
-        assert qemu.stdout and (character := qemu.stdout.read(1)), f"qemu-io has ended: {output}"
+        character = qemu.stdout.read(1)
+        assert character, f"qemu-io has ended: {output}"
         output += character
     return output
 
