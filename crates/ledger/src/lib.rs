@@ -15,4 +15,6 @@ mod sharing;
 
 pub use admission::Standing;
 pub use proposals::{Relearned, propose, relearn};
-pub use replacement::{abandon_member, may_dismiss_former, replace_member};
+pub use replacement::{
+    abandon_member, is_reinstating, may_dismiss_former, reinstate_former, replace_member,
+};

@@ -25,6 +25,34 @@ pub fn abandon_member(group: &Group, position: Position, joiner: Endpoint) -> Op
     })
 }
 
+/// Turns a replacement round: the former member takes its position back as `returner`, and the joiner
+/// becomes the former one.
+///
+/// The joiner may only be slow, and have signed for segments that the other lacks. So both stay as places to
+/// fetch from, and the receipts of both count.
+pub fn reinstate_former(group: &Group, returner: Endpoint) -> Option<Group> {
+    let former = group.former.clone()?;
+    assert_eq!(returner.server, former.seat.endpoint.server);
+    (group.abandoned.len() < Group::MAX_ABANDONED).then(|| {
+        let (mut next, joiner) = reseat(group, former.position, returner);
+        next.former = Some(joiner);
+        mutant!(reinstated_receipts_void => return next);
+        next.abandoned.push(former);
+        next
+    })
+}
+
+/// Whether the replacement under way has been [turned round](reinstate_former).
+pub fn is_reinstating(group: &Group) -> bool {
+    group.former.as_ref().is_some_and(|former| {
+        let joiner = group.members[usize::from(former.position)].endpoint.server;
+        group.abandoned.iter().any(|it| {
+            (it.position, it.seat.endpoint.server) == (former.position, joiner)
+                && it.seat.since < former.seat.since
+        })
+    })
+}
+
 fn reseat(group: &Group, position: Position, joiner: Endpoint) -> (Group, Former) {
     let mut next = group.clone();
     next.revision += 1;
