@@ -44,12 +44,15 @@ impl Registry {
         id
     }
 
-    /// Gives a position to `joiner`, under its present key. The group must have no former member.
+    /// Gives a position to `joiner`, under its present key.
     pub(crate) fn replace_member(&mut self, id: GroupId, position: Position, joiner: ServerId) {
         let joiner = self.endpoint(joiner).expect("a joiner has reported");
         let group = self.state.group(id);
-        let next = match group.former {
+        let next = match &group.former {
             None => stonework_ledger::replace_member(group, position, joiner),
+            Some(it) if (it.position, it.seat.endpoint.server) == (position, joiner.server) => {
+                stonework_ledger::reinstate_former(group, joiner)
+            }
             Some(_) => stonework_ledger::abandon_member(group, position, joiner),
         };
         self.sign_group(next.expect("the record has room for the leaver"));
