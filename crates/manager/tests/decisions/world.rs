@@ -65,6 +65,8 @@ pub struct Server {
     pub is_deaf: bool,
     /// It never says that it has all the parts of a later revision than this.
     pub whole_at_most: u64,
+    /// What it changes in each report, given the age of the world.
+    pub lie: fn(&mut MemberReport, Duration),
     /// It may lie about its size, so it may be promised more than it says it has.
     pub is_faulty: bool,
     /// How long its disk takes to make anything durable.
@@ -252,6 +254,7 @@ impl World {
             address: format!("{name}:1"),
             is_deaf: false,
             whole_at_most: u64::MAX,
+            lie: |_, _| {},
             is_faulty: false,
             disk_delay: Duration::ZERO,
             revocations: Revocations::default(),
@@ -1096,6 +1099,7 @@ impl World {
         };
         let shares = own.volumes.iter_mut().flat_map(|it| &mut it.shares);
         shares.for_each(|it| it.whole_at = it.whole_at.min(server.whole_at_most));
+        (server.lie)(&mut own, self.now - self.origin);
         let mut report = HeartbeatReport {
             address: server.address.clone(),
             enrolment: server.enrolment.clone(),
