@@ -29,8 +29,7 @@ pub struct Config {
     #[serde(default = "default_grace_seconds")]
     #[serde(deserialize_with = "units::seconds")]
     pub grace_seconds: u64,
-    /// How much longer than that a joining member may make no progress, before the former one is no
-    /// longer kept for it.
+    /// How much longer than that a joining member may make no progress, before it loses its seat.
     #[serde(default = "default_stall_seconds")]
     #[serde(deserialize_with = "units::seconds")]
     pub stall_seconds: u64,

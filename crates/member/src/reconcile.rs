@@ -221,7 +221,10 @@ impl Reconciler {
         progress: &'a mut Option<Progress>,
     ) -> Result<&'a mut Progress, Unavailable> {
         let (record, position) = (&seated.volume, seated.present_position());
-        progress.take_if(|progress| progress.position != position);
+        // A former member that takes its seat back has missed the segments in between.
+        if progress.take_if(|it| it.position != position).is_some() {
+            self.whole_at.take();
+        }
         let is_current = |progress: &Progress| progress.record.revision == record.revision;
 
         if !progress.as_ref().is_some_and(is_current) {

@@ -10,6 +10,7 @@ mod extremes;
 mod faults;
 mod full_clusters;
 mod histories;
+mod joiners;
 mod log_placement;
 mod membership;
 mod neighbours;

@@ -6,7 +6,7 @@ use stonework_control::{RefusalKind, ServerState};
 use crate::world::*;
 
 /// With data in the held volume `v` and the idle one `idle`, some of it uncommitted.
-fn with_data(servers: usize) -> World {
+pub fn with_data(servers: usize) -> World {
     let mut world = World::with_volume(servers);
     world.create_on(B, "idle", MIB);
     world.fill(B, "idle", 1, 5).unwrap();
@@ -17,7 +17,7 @@ fn with_data(servers: usize) -> World {
     world
 }
 
-fn check_data(world: &mut World) {
+pub fn check_data(world: &mut World) {
     for name in ["v", "idle"] {
         world.attach(B, name, true).unwrap();
         world.open(B, name);
@@ -29,14 +29,14 @@ fn check_data(world: &mut World) {
     );
 }
 
-fn drain(index: usize) -> AdminRequest {
+pub fn drain(index: usize) -> AdminRequest {
     AdminRequest::DrainServer {
         name: format!("s{index}"),
         drain: true,
     }
 }
 
-fn remove(index: usize, force: bool) -> AdminRequest {
+pub fn remove(index: usize, force: bool) -> AdminRequest {
     AdminRequest::RemoveServer {
         name: format!("s{index}"),
         force,
@@ -202,7 +202,13 @@ fn a_drain_ends_beside_a_member_or_a_joiner_that_is_never_whole() {
         world.add_server("rack-0");
         world.servers[liar].whole_at_most = 0;
         world.admin(drain(0)).unwrap();
+        if liar == 6 {
+            world.run_until(|world| world.group_of("v").contains(&liar));
+            world.add_server("rack-0");
+        }
         world.run_until(|world| world.server_views()[0].state == ServerState::Drained);
+        let successor = world.servers.len() - 1;
+        assert!(world.group_of("v").contains(&successor) && world.is_whole(successor));
         check_data(&mut world);
     }
 }
