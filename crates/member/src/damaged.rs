@@ -5,6 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use stonework_map::{Parts, SegmentId};
 
@@ -21,6 +22,21 @@ impl DamagedParts {
 
     pub fn of(&self, segment: SegmentId) -> Parts {
         (self.by_segment.borrow().get(&segment).copied()).unwrap_or_default()
+    }
+
+    /// The first `limit` wanted segments from this bound on that have damaged parts.
+    pub fn segments(
+        &self,
+        from: Bound<SegmentId>,
+        is_wanted: impl Fn(&SegmentId) -> bool,
+        limit: usize,
+    ) -> Vec<SegmentId> {
+        let by_segment = self.by_segment.borrow();
+        let later = by_segment.range((from, Bound::Unbounded));
+        (later.map(|(&segment, _)| segment))
+            .filter(is_wanted)
+            .take(limit)
+            .collect()
     }
 
     pub fn insert(&self, segment: SegmentId, part: u8) {

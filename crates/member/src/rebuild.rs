@@ -5,7 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Bound::{self, Excluded, Unbounded};
 use std::rc::Rc;
 
 use futures::future::join_all;
@@ -52,9 +52,6 @@ impl Rebuilder {
     /// Says what is lacking of a segment, in place of what was said before.
     pub fn set(&self, segment: SegmentId, lack: Option<Lack>) {
         let parts = |lack: Option<Lack>| lack.map_or(0, |lack| lack.line.live.len() as u64);
-        let lacking = lack.map(|lack| lack.line.live).unwrap_or_default();
-        self.place.host.damaged.retain(segment, lacking);
-
         let mut lacks = self.lacks.borrow_mut();
         let before = match lack.filter(|lack| !lack.line.live.is_empty()) {
             Some(lack) => {
@@ -67,9 +64,7 @@ impl Rebuilder {
     }
 
     pub fn clear(&self) {
-        for segment in self.lacks.take().into_keys() {
-            self.place.host.damaged.retain(segment, Parts::default());
-        }
+        self.lacks.take();
         self.lacking_parts.set(0);
     }
 
@@ -82,11 +77,7 @@ impl Rebuilder {
         let (mut after, mut backoff) = (Unbounded, Backoff::default());
         loop {
             self.added.until(|| self.lacking_parts() > 0).await;
-            let window: Vec<SegmentId> = {
-                let lacks = self.lacks.borrow();
-                let next = lacks.range((after, Unbounded)).take(WINDOW);
-                next.map(|(&segment, _)| segment).collect()
-            };
+            let window = self.window(after);
             after = window.last().map_or(Unbounded, |&last| Excluded(last));
 
             let outcomes = join_all(window.iter().map(|&segment| self.rebuild(segment))).await;
@@ -96,6 +87,25 @@ impl Rebuilder {
                 self.place.host.context.sleep(backoff.next_wait()).await;
             }
         }
+    }
+
+    /// The next few lacking segments. A full disk has room only for damaged parts, which must not wait for
+    /// an attempt at each of the others.
+    fn window(&self, after: Bound<SegmentId>) -> Vec<SegmentId> {
+        let (host, lacks) = (&self.place.host, self.lacks.borrow());
+        let damaged = |after| {
+            let is_lacking = |segment: &SegmentId| lacks.contains_key(segment);
+            host.damaged.segments(after, is_lacking, WINDOW)
+        };
+        if host
+            .storage
+            .is_overflowing(Parts::MAX as u64 + host.damaged.count())
+            && !damaged(Unbounded).is_empty()
+        {
+            return damaged(after);
+        }
+        let next = lacks.range((after, Unbounded)).take(WINDOW);
+        next.map(|(&segment, _)| segment).collect()
     }
 
     /// `None` means that the segment lacks as much as before.
@@ -148,6 +158,7 @@ impl Rebuilder {
         let written = (host.storage).write_parts(segment, descriptor, column, images);
         written.await.ok()?;
 
+        (host.damaged).retain(segment, host.damaged.of(segment).without(parts));
         let whole_lack = self.lacks.borrow().get(&segment).copied();
         if let Some(mut lack) = whole_lack {
             lack.line.live = lack.line.live.without(parts);

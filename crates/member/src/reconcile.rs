@@ -11,6 +11,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::ops::Bound::Unbounded;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -379,6 +380,8 @@ impl Reconciler {
         }
 
         let line = line.filter(|_| seated.present_position().is_some());
+        let wanted = line.map_or_else(Parts::default, |_| lacking);
+        self.place.host.damaged.retain(segment, wanted);
         let lack = line.map(|line| Lack {
             line: Line {
                 live: lacking,
@@ -431,6 +434,10 @@ impl Reconciler {
         while matches!(self.place.duty(), Duty::Discard) && self.pieces.lowest_claimed().is_none() {
             let page = (self.place).pieces_above(self.place.end_of(Mark::default()), PAGE);
             if page.is_empty() {
+                let is_own = |&segment: &SegmentId| self.place.owns(segment);
+                for segment in host.damaged.segments(Unbounded, is_own, usize::MAX) {
+                    host.damaged.retain(segment, Parts::default());
+                }
                 let batch = vec![self.catalogs.discard(&turn), self.voter.discard(&turn)];
                 host.storage.apply(batch);
                 return true;

@@ -144,6 +144,40 @@ fn rebuilding_keeps_to_the_throttle_and_freeing_does_not_wait_for_it() {
 }
 
 #[test]
+fn a_full_member_gets_back_a_part_that_rots_while_another_is_being_rebuilt() {
+    let mut rig = Rig::new();
+    let segment = rig.store(1, 3, &ALL);
+    rig.commit(2, &[&segment], &[]);
+    rig.servers[0].disk.set_overflowing(true);
+
+    rig.servers[0].is_stalled = true;
+    for part in [0, 1] {
+        rig.servers[0].disk.rot(segment.id(), part);
+        rig.settle();
+    }
+    rig.servers[0].is_stalled = false;
+    rig.run_for(A_WHILE);
+    assert_eq!(rig.held(0, &segment), [0, 1, 2]);
+}
+
+#[test]
+fn a_full_members_repair_does_not_wait_for_the_segments_that_it_has_no_room_for() {
+    let mut rig = Rig::new();
+    rig.publish(|volume| volume.shares[0].quota_parts = 1000);
+    let missed: Vec<_> = (1..=200)
+        .map(|number| rig.store(number, 1, &ALL[1..]))
+        .collect();
+    let held = rig.store(201, 1, &ALL);
+    rig.servers[0].disk.set_overflowing(true);
+    rig.commit(202, &Vec::from_iter(missed.iter().chain([&held])), &[]);
+
+    rig.servers[0].disk.rot(held.id(), 0);
+    rig.run_for(Duration::from_secs(7));
+    assert_eq!(rig.held(0, &held), [0]);
+    assert_eq!(rig.status(0).shares[0].lacking_parts, 200);
+}
+
+#[test]
 fn a_segment_that_is_lost_does_not_stop_the_rest() {
     let mut rig = Rig::new();
     let segments: Vec<_> = (1..=12).map(|number| rig.store(number, 1, &ALL)).collect();
