@@ -54,6 +54,7 @@ pub(crate) struct PartStore {
     /// Counts the syncs of the slots that have begun, and those that have ended.
     syncs: Cell<(u64, u64)>,
     synced: Signal,
+    is_unreadable: Cell<bool>,
 }
 
 /// Marks the slots of all pieces as used, and returns the parts that have no right to theirs.
@@ -131,6 +132,7 @@ impl PartStore {
             counts: counts.into(),
             syncs: Cell::default(),
             synced: Signal::default(),
+            is_unreadable: Cell::default(),
         }
     }
 
@@ -403,12 +405,7 @@ impl PartStore {
             let is_held = || store.locate(segment, part) == Some((name, slot));
             let mut result = read.await;
             if matches!(result, Err(Failure::Device)) {
-                let others = store
-                    .space
-                    .sample(PROBES)
-                    .into_iter()
-                    .map(|slot| store.files.place_of(slot));
-                if !store.disk.reads_any(others.collect()).await || !is_held() {
+                if !store.probe().await || !is_held() {
                     return Err(Unreadable::Damaged);
                 }
                 result = store.read_slot(lane, name, slot, rows, None).await;
@@ -433,6 +430,20 @@ impl PartStore {
             }
         }
         .boxed_local()
+    }
+
+    /// Whether any of a few used slots can be read.
+    pub async fn probe(&self) -> bool {
+        let slots = self.space.sample(PROBES);
+        let places = slots.iter().map(|&slot| self.files.place_of(slot));
+        let reads_any = self.disk.reads_any(places.collect()).await;
+        self.is_unreadable.set(!reads_any && !slots.is_empty());
+        reads_any
+    }
+
+    /// Whether the last [probe](Self::probe) has failed. The parts are kept, but none can be served.
+    pub fn is_unreadable(&self) -> bool {
+        self.is_unreadable.get()
     }
 
     fn read_slot(

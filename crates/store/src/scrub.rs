@@ -171,8 +171,7 @@ impl Scrub {
     pub async fn run(self: Rc<Self>) {
         let samples = self.choose_samples();
         if self.is_in_doubt() {
-            let read = |&(segment, part)| self.parts.read(segment, part, None);
-            join_all(samples.iter().map(read)).await;
+            self.read(&samples).await;
             match self.findings.count.get() {
                 0 => self.is_in_doubt.set(false),
                 _ => self.ask(),
@@ -258,12 +257,29 @@ impl Scrub {
             }
 
             self.pace(batch.len() as u64 * SLOT_BYTES).await?;
-            join_all(
-                batch
-                    .into_iter()
-                    .map(|(segment, part)| self.parts.read(segment, part, None)),
-            )
-            .await;
+            self.read(&batch).await;
+        }
+    }
+
+    /// A read says nothing of its part while no slot can be read, so it is repeated once one can.
+    async fn read(&self, parts: &[(SegmentId, u8)]) {
+        loop {
+            let read = |&(segment, part)| self.parts.read(segment, part, None);
+            join_all(parts.iter().map(read)).await;
+            if !self.parts.is_unreadable() {
+                return;
+            }
+            self.changed.until(|| !self.parts.is_unreadable()).await;
+        }
+    }
+
+    /// Looks at each tick whether unreadable slots have come back.
+    pub async fn watch_slots(self: Rc<Self>) {
+        loop {
+            self.changed.next().await;
+            if self.parts.is_unreadable() {
+                self.parts.probe().await;
+            }
         }
     }
 }

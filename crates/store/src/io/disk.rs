@@ -11,6 +11,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::os::fd::RawFd;
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
@@ -34,6 +35,12 @@ const BACKLOG_FRACTION: usize = 16;
 /// Guests count as reading for so many tasks after a prompt read.
 const READING_TASKS: TaskId = 256;
 
+/// A device that has had one task for this long is *hung*.
+const MAX_TASK_TIME: Duration = Duration::from_secs(20);
+
+/// The rest of a longer tick was a pause of the process, and does not count against the device.
+const MAX_TICK: Duration = Duration::from_secs(1);
+
 /// How soon a transfer reaches the device.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Lane {
@@ -55,6 +62,8 @@ pub(crate) struct ReadMark(TaskId);
 struct Waiter {
     done: oneshot::Sender<Done>,
     bulk_bytes: usize,
+    /// How long the device has had the task.
+    waited: Duration,
 }
 
 struct State {
@@ -67,6 +76,7 @@ struct State {
     reading_until: TaskId,
     bulk_bytes: usize,
     traffic: Traffic,
+    is_hung: bool,
     fault: Option<Fault>,
 }
 
@@ -84,6 +94,7 @@ impl Disk {
             reading_until: 0,
             bulk_bytes: 0,
             traffic: Traffic::default(),
+            is_hung: false,
             fault: None,
         }))
     }
@@ -232,6 +243,24 @@ impl Disk {
         }
     }
 
+    /// Lets time pass for the tasks that the device has. Those that are held back only wait their turn.
+    pub fn tick(&self, elapsed: Duration) {
+        let state = &mut *self.0.borrow_mut();
+        let first_held_back = state.held_back.front().map_or(TaskId::MAX, |it| it.id);
+        state.is_hung = false;
+        for (&id, waiter) in &mut state.waiters {
+            if waiter.bulk_bytes == 0 || id < first_held_back {
+                waiter.waited += elapsed.min(MAX_TICK);
+                state.is_hung |= waiter.waited > MAX_TASK_TIME;
+            }
+        }
+    }
+
+    /// As of the last tick.
+    pub fn is_hung(&self) -> bool {
+        self.0.borrow().is_hung
+    }
+
     /// Sleeps until some work ends, or for a moment.
     pub fn wait(&self) {
         self.0.borrow_mut().queue.wait();
@@ -268,7 +297,14 @@ impl State {
         let id = self.next_id;
         self.next_id += 1;
         let (done, receiver) = oneshot::channel();
-        self.waiters.insert(id, Waiter { done, bulk_bytes });
+        self.waiters.insert(
+            id,
+            Waiter {
+                done,
+                bulk_bytes,
+                waited: Duration::ZERO,
+            },
+        );
         (id, crate::unless_failed(receiver))
     }
 

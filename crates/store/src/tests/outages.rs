@@ -1,0 +1,62 @@
+//! Disks that hang, or cannot read their slots, and then recover.
+
+use futures::FutureExt;
+use stonework_map::SLOT_BYTES;
+
+use super::*;
+use crate::io::PAGE_BYTES;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn a_disk_that_ends_no_write_has_an_outage_until_it_does() {
+    let rig = Rig::new();
+    rig.pass(100);
+    rig.apply(vec![put(1, noise(1, 100))]);
+    rig.turn();
+    rig.tick(3600 * SECOND);
+    assert_eq!(rig.outage(), None, "the process was only paused");
+
+    (0..20).for_each(|_| rig.tick(SECOND));
+    assert!(rig.outage().is_some());
+    rig.pass(2);
+    assert_eq!((rig.outage(), rig.row(1)), (None, Ok(noise(1, 100))));
+}
+
+#[test]
+fn a_long_backlog_on_a_slow_disk_is_no_outage() {
+    let rig = Rig::new();
+    (0..100).for_each(|number| rig.write(number, 1).unwrap());
+    rig.settle();
+    let reads = (0..1000).map(|number| rig.read_part(segment(number % 100), 0, None));
+    let mut last = Vec::from_iter(reads).pop().unwrap();
+
+    // The disk ends what it has been given once a second.
+    let mut seconds = 0;
+    while (&mut last).now_or_never().is_none() {
+        rig.turn();
+        rig.tick(SECOND);
+        assert_eq!(rig.outage(), None);
+        while rig.disk.step() {}
+        seconds += 1;
+    }
+    assert!(seconds > 40, "the backlog lasted only {seconds} s");
+}
+
+#[test]
+fn unreadable_slots_are_an_outage_that_loses_nothing_and_that_no_scrub_passes_over() {
+    let rig = Rig::new();
+    (0..4).for_each(|number| rig.write(number, 4).unwrap());
+    let slot_pages = SLOT_BYTES / PAGE_BYTES as u64;
+    rig.disk.state().file(SLOTS).unreadable =
+        (0..u64::from(TINY.file_slots) * slot_pages).collect();
+    rig.start_scrub();
+    rig.pass(3);
+    assert!(rig.outage().is_some() && rig.scrub_progress().running);
+    assert_eq!(rig.damage(), []);
+
+    rig.disk.state().file(SLOTS).unreadable = [1].into();
+    rig.pass(3);
+    assert!(rig.outage().is_none() && !rig.scrub_progress().running);
+    assert_eq!((rig.damage().len(), rig.check_parts()), (1, 15));
+}
