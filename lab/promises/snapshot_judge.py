@@ -41,12 +41,12 @@ SAMPLE_SECONDS = 1
 def learn_contents(snapshot: Snapshot, calls: list[Call], ending: dict[str, float]) -> Violations:
     for call in sorted(calls, key=lambda call: call.end):
         if call.outcome.startswith("error") and call.end < ending.get(call.who, math.inf):
-            yield "P66", f"{snapshot.name}: a reader got an error: {call}"
+            yield "P117", f"{snapshot.name}: a reader got an error: {call}"
         if call.outcome != "ok":
             continue
         for index, value in enumerate(values_of(call), call.first):
             if value is not None and snapshot.contents.setdefault(index, value) != value:
-                yield "P66", f"{snapshot.name}: unit {index} was {snapshot.contents[index]}, and is {value} in the {call}"
+                yield "P117", f"{snapshot.name}: unit {index} was {snapshot.contents[index]}, and is {value} in the {call}"
 
 
 def values_of(read: Call) -> list[Any]:
@@ -84,21 +84,21 @@ def check_volume(volume: str, origin: dict[int, int], calls: list[Call], marks: 
     if without_snapshots := found([]):
         yield from without_snapshots
     elif as_reads := found([as_read(each, each.asked) for each in snapshots]):
-        yield from (("P64", text) for _, text in as_reads)
+        yield from (("P115", text) for _, text in as_reads)
     else:
-        yield from (("P65", text) for _, text in as_crashes)
+        yield from (("P116", text) for _, text in as_crashes)
 
 
 def check_changes(older: Snapshot, newer: Snapshot, runs: list[list[int]], calls: list[Call], since: float, units_per_block: int) -> Violations:
     listed = {index for first, count in runs for index in range(first, first + count)}
     if missed := [index for index, value in newer.contents.items() if value != older.contents.get(index, 0) and index not in listed]:
-        yield "P73", f"from {older.name} to {newer.name}, {len(missed)} changed units are not listed: {missed[:8]}"
+        yield "P124", f"from {older.name} to {newer.name}, {len(missed)} changed units are not listed: {missed[:8]}"
 
     may_lie_between = lambda call: call.start < newer.ready and (call.end > since or call.outcome != "ok")
     writes = [call for call in calls if call.kind == "write" and may_lie_between(call)]
     blocks = {index // units_per_block for write in writes for index in range(write.first, write.first + write.count)}
     if extra := sorted(index for index in listed if index // units_per_block not in blocks):
-        yield "P74", f"from {older.name} to {newer.name}, {len(extra)} units are listed that nobody wrote: {extra[:8]}"
+        yield "P125", f"from {older.name} to {newer.name}, {len(extra)} units are listed that nobody wrote: {extra[:8]}"
 
 
 def is_kept(index: int, snapshot: Snapshot, earlier: list[Call]) -> bool:

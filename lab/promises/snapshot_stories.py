@@ -63,7 +63,7 @@ def insist(c: Rig, promises: str, *words: object) -> None:
 
 def take(c: Rig, volume: str) -> str:
     name, asked = f"{volume}@s{next(c.numbers)}", time.monotonic()
-    insist(c, "P67", "snap", "create", name, "--wait", PATIENCE_SECONDS)
+    insist(c, "P118", "snap", "create", name, "--wait", PATIENCE_SECONDS)
     note_snapshot(c, name, asked)
     return name
 
@@ -82,15 +82,15 @@ def volume_of(snapshot: str) -> str:
     return snapshot.split("@")[0]
 
 
-def clone(c: Rig, snapshot: str, promises: str = "P69") -> str:
+def clone(c: Rig, snapshot: str, promises: str = "P120") -> str:
     name = f"{volume_of(snapshot).split('.')[0]}.c{next(c.numbers)}"
-    insist(c, "P69", "volume", "clone", snapshot, name)
+    insist(c, "P120", "volume", "clone", snapshot, name)
     note_origin(c, name, snapshot, promises)
     return name
 
 
-def roll_back(c: Rig, snapshot: str, promises: str = "P71") -> None:
-    insist(c, "P71", "snap", "rollback", snapshot, "--wait", PATIENCE_SECONDS)
+def roll_back(c: Rig, snapshot: str, promises: str = "P122") -> None:
+    insist(c, "P122", "snap", "rollback", snapshot, "--wait", PATIENCE_SECONDS)
     note_origin(c, volume_of(snapshot), snapshot, promises)
 
 
@@ -151,7 +151,7 @@ def snapshots(c: Rig) -> str:
     volumes, liars = list(c.volumes), may_lie(c, c.servers[: c.f])
     first = take(c, "plain")
     reader = c.give(first, "g1", "read-only")
-    c.verdict("P66", not attempt(reader, WRITE, 0, 4096), "a snapshot takes no write")
+    c.verdict("P117", not attempt(reader, WRITE, 0, 4096), "a snapshot takes no write")
 
     kept = list[str]()
     for _, lie in zip(c.rounds(), lies()):
@@ -160,25 +160,25 @@ def snapshots(c: Rig) -> str:
             time.sleep(0.5)
             random.shuffle(kept)
             doomed, kept = kept[6:], kept[:6] + [take(c, volume) for volume in volumes]
-            deletions = [partial(insist, c, "P72", "snap", "rm", name) for name in doomed]
+            deletions = [partial(insist, c, "P123", "snap", "rm", name) for name in doomed]
             kept += filter(None, amid_blows(c, *(partial(take, c, volume) for volume in volumes * 2), *deletions))
             c.verdict("P22", c.unload(load), "the load's calls end")
-            must_read(c, "P66 P9", f"{len(kept)} snapshots are read beside `{lie}`", kept)
+            must_read(c, "P117 P9", f"{len(kept)} snapshots are read beside `{lie}`", kept)
         c.heal()
 
     lose_every_disk(c)
-    must_read(c, "P66 P11", "every disk has been lost in turn", kept)
+    must_read(c, "P117 P11", "every disk has been lost in turn", kept)
 
     readers = [c.give(name, random.choice(c.gateways), "read-only") for name in kept]
     with c.dead("manager", *random.sample(c.servers, 2 * c.f)):
-        c.must_end("P79", "snapshots are read without the manager and 2f servers", c.pieces(readers))
+        c.must_end("P130", "snapshots are read without the manager and 2f servers", c.pieces(readers))
     c.heal()
     load = c.load(**CHAINED)
     for each in readers:
         c.retire(each)
-        insist(c, "P79", "snap", "rm", each.volume, "--force")
-    c.verdict("P79", c.unload(load), "the calls of their readers end when they are deleted")
-    return "P64 P65 P66"
+        insist(c, "P130", "snap", "rm", each.volume, "--force")
+    c.verdict("P130", c.unload(load), "the calls of their readers end when they are deleted")
+    return "P115 P116 P117"
 
 
 def snapshots_of_the_dead(c: Rig) -> str:
@@ -198,13 +198,13 @@ def snapshots_of_the_dead(c: Rig) -> str:
                 if random.random() < 0.5:
                     c.hand_over("plain")
             c.unload(load)
-            must_read(c, "P66 P9", f"the holder was {fault.__name__}, beside `{lie}`", kept[-5:])
+            must_read(c, "P117 P9", f"the holder was {fault.__name__}, beside `{lie}`", kept[-5:])
             detach(c, "plain")
             kept.append(take(c, "plain"))
             attach(c, "plain")
         c.heal()
-    must_read(c, "P66", "all are read again", kept)
-    return "P64 P65 P66"
+    must_read(c, "P117", "all are read again", kept)
+    return "P115 P116 P117"
 
 
 def raw_contents(c: Rig, name: str, gateway: str) -> list[int | None]:
@@ -245,17 +245,17 @@ def lying_holders(c: Rig, is_control: bool = False) -> str:
             while not names or not attack.done():
                 time.sleep(1)
                 names.append(f"{victim}@lie{len(names)}")
-                insist(c, "P67", "snap", "create", names[-1], "--wait", PATIENCE_SECONDS)
+                insist(c, "P118", "snap", "create", names[-1], "--wait", PATIENCE_SECONDS)
         c.verdict("P5", not attack.result().returncode, f"no server agrees to what it must refuse of `{mode}` {attack.result().stderr[-300:]}")
         c.verdict("P10", c.unload(load), "the calls of the clones beside it end")
         spoiled |= {name: raw_contents(c, name, "g0") for name in names}
-        must_read(c, "P66 P10", f"the holder of {victim} was `{mode}`", kept[-1:])
+        must_read(c, "P117 P10", f"the holder of {victim} was `{mode}`", kept[-1:])
 
         c.do("volume", "detach", victim)
         if victim == mode:
             roll_back(c, kept[-1])
         else:
-            insist(c, "P70", "volume", "flatten", victim)
+            insist(c, "P121", "volume", "flatten", victim)
         attach(c, mode)
 
     lose_every_disk(c)
@@ -263,9 +263,9 @@ def lying_holders(c: Rig, is_control: bool = False) -> str:
         source = take(c, c.attached[0].volume) if is_control else name
         c.do("volume", "clone", source, f"copy{number}")
         is_same = before == raw_contents(c, name, "g1") == raw_contents(c, f"copy{number}", "g1")
-        c.verdict("P5 P66", is_same, f"{name}, with {before.count(None)} invalid blocks, reads the same after rebuilds, and so does its clone")
-    must_read(c, "P66 P71", "every disk has been lost in turn", kept)
-    return "P64 P66 P69 P71"
+        c.verdict("P5 P117", is_same, f"{name}, with {before.count(None)} invalid blocks, reads the same after rebuilds, and so does its clone")
+    must_read(c, "P117 P122", "every disk has been lost in turn", kept)
+    return "P115 P117 P120 P122"
 
 
 # Clones
@@ -282,19 +282,19 @@ def clones(c: Rig) -> str:
     depths = Counter[str]()
 
     def flatten(volume: str) -> None:
-        insist(c, "P70", "volume", "flatten", volume, "--no-wait")
+        insist(c, "P121", "volume", "flatten", volume, "--no-wait")
         is_flat = lambda: json.loads(c.attempt("volume", "show", volume, "--json").stdout).get("parent", True) is None
-        c.verdict("P70", c.soon(is_flat, REPAIR_SECONDS), f"the flattening of {volume} ends")
+        c.verdict("P121", c.soon(is_flat, REPAIR_SECONDS), f"the flattening of {volume} ends")
         depths[volume] = 0
 
     for _, lie in zip(c.rounds(), lies()):
         with c.lying(liars, lie):
             kept += (taken := amid_blows(c, *(partial(take, c, volume) for volume in volumes)))
             depths.update({name: depths[volume_of(name)] for name in taken})
-            must_read(c, "P69 P9", f"{len(volumes)} volumes and {len(kept)} snapshots are read beside `{lie}`", kept)
+            must_read(c, "P120 P9", f"{len(volumes)} volumes and {len(kept)} snapshots are read beside `{lie}`", kept)
 
             sources = [name for name in random.sample(kept, 3) if depths[name] < 4]
-            for source, name in zip(sources, [clone(c, source, "P69 P70") for source in sources]):
+            for source, name in zip(sources, [clone(c, source, "P120 P121") for source in sources]):
                 depths[name] = depths[source] + 1
                 volumes.append(name)
                 attach(c, name)
@@ -311,10 +311,10 @@ def clones(c: Rig) -> str:
             # The oldest go first, since those are the parents.
             doomed = [name for index, name in enumerate(volumes) if family(name) in map(family, volumes[index + 1 :])][: max(len(volumes) - 5, 0)]
             gone = [name for name in kept if volume_of(name) in doomed or random.random() < 0.3]
-            amid_blows(c, *(partial(insist, c, "P69", "snap", "rm", name) for name in gone))
+            amid_blows(c, *(partial(insist, c, "P120", "snap", "rm", name) for name in gone))
             for volume in doomed:
                 detach(c, volume)
-                insist(c, "P69", "volume", "delete", volume)
+                insist(c, "P120", "volume", "delete", volume)
             volumes, kept = [name for name in volumes if name not in doomed], [name for name in kept if name not in gone]
         c.heal()
 
@@ -328,8 +328,8 @@ def clones(c: Rig) -> str:
     with c.dead(*liars):
         with c.dead(*c.gateways):
             pass
-        must_read(c, "P69 P66", "none of the first servers is left", kept)
-    return "P64 P65 P66 P69 P70 P71"
+        must_read(c, "P120 P117", "none of the first servers is left", kept)
+    return "P115 P116 P117 P120 P121 P122"
 
 
 def clones_on_full_disks(c: Rig) -> str:
@@ -337,11 +337,11 @@ def clones_on_full_disks(c: Rig) -> str:
     set_up(c, disk_mib=48, wait_for_room_seconds=1)
     c.create("image", fill=1)
     image = take(c, "image")
-    must_read(c, "P66", "the image is read", [image])
-    first, second = clone(c, image), clone(c, image, "P69 P70")
+    must_read(c, "P117", "the image is read", [image])
+    first, second = clone(c, image), clone(c, image, "P120 P121")
     detach(c, "image")
-    insist(c, "P69", "snap", "rm", image)
-    insist(c, "P69", "volume", "delete", "image")
+    insist(c, "P120", "snap", "rm", image)
+    insist(c, "P120", "volume", "delete", "image")
     attach(c, first)
     attach(c, second)
     c.create("hog", size=24 * MIB, fill=1)
@@ -361,22 +361,22 @@ def clones_on_full_disks(c: Rig) -> str:
         c.crash(*victims)
         c.start(*victims)
         c.unload(load)
-        must_read(c, "P36 P66 P69", f"on full disks, {victims} crashed amid writes", kept)
+        must_read(c, "P36 P117 P120", f"on full disks, {victims} crashed amid writes", kept)
         detach(c, "hog")
         roll_back(c, random.choice(kept))
         attach(c, "hog")
-        must_read(c, "P71", "a volume is rolled back on full disks", kept)
+        must_read(c, "P122", "a volume is rolled back on full disks", kept)
 
         for name in random.sample(kept, len(kept)):
-            insist(c, "P72", "snap", "rm", name)
+            insist(c, "P123", "snap", "rm", name)
         began = time.monotonic()
         has_room = c.soon(lambda: not c.hung(rewrite("hog", first), width=32))
-        c.verdict("P72", has_room, f"without the snapshots, every block can be written ({time.monotonic() - began:.0f} s)")
+        c.verdict("P123", has_room, f"without the snapshots, every block can be written ({time.monotonic() - began:.0f} s)")
         c.heal()
 
-    insist(c, "P70", "volume", "flatten", second)
-    must_read(c, "P70", "the last clone of a deleted image is flattened", [])
-    return "P64 P66 P69 P70 P71"
+    insist(c, "P121", "volume", "flatten", second)
+    must_read(c, "P121", "the last clone of a deleted image is flattened", [])
+    return "P115 P117 P120 P121 P122"
 
 
 def costs(c: Rig) -> str:
@@ -392,7 +392,7 @@ def costs(c: Rig) -> str:
             began = time.monotonic()
             results.append(step())
             seconds.append(time.monotonic() - began)
-        c.verdict("P68", median(seconds) < 1, f"{claim} takes {median(seconds):.2f} s in the median, and at most {max(seconds):.2f} s")
+        c.verdict("P119", median(seconds) < 1, f"{claim} takes {median(seconds):.2f} s in the median, and at most {max(seconds):.2f} s")
         return results
 
     load, generation = c.load(**CHAINED), c.ask("volume", "show", "image")["generation"]
@@ -400,19 +400,19 @@ def costs(c: Rig) -> str:
     kept = timed("a snapshot under load", [partial(take, c, "image")] * 5)
     c.unload(load)
     longest = max(call.end - call.start for call in judge.read(c.history)[0])
-    c.verdict("P68", generation == c.ask("volume", "show", "image")["generation"], f"the holder is not fenced; its longest call took {longest:.2f} s")
+    c.verdict("P119", generation == c.ask("volume", "show", "image")["generation"], f"the holder is not fenced; its longest call took {longest:.2f} s")
     timed("a snapshot of 1 TiB", [partial(c.do, "snap", "create", f"huge@{number}") for number in range(5)])
-    must_read(c, "P66", "the snapshots are read", kept)
+    must_read(c, "P117", "the snapshots are read", kept)
 
     before = stored()
     names = timed("a clone", [partial(c.do, "volume", "clone", kept[0], f"image.{number}") for number in range(MANY_CLONES)])
-    c.verdict("P68", stored() - before < 32 * MIB, f"{len(names)} clones of 32 MiB take {(stored() - before) / MIB:.1f} MiB together")
+    c.verdict("P119", stored() - before < 32 * MIB, f"{len(names)} clones of 32 MiB take {(stored() - before) / MIB:.1f} MiB together")
     for number in random.sample(range(MANY_CLONES), 4):
-        note_origin(c, f"image.{number}", kept[0], "P69")
+        note_origin(c, f"image.{number}", kept[0], "P120")
         attach(c, f"image.{number}")
-    c.must_end("P69", "some of them are written", c.some_writes(c.attached))
-    must_read(c, "P69", "and read", kept[:1])
-    return "P64 P65 P69"
+    c.must_end("P120", "some of them are written", c.some_writes(c.attached))
+    must_read(c, "P120", "and read", kept[:1])
+    return "P115 P116 P120"
 
 
 # The manager's state
@@ -434,7 +434,7 @@ def restored_snapshots(c: Rig) -> str:
         write()
         c.create(image := f"image{next(c.numbers)}", size=MIB)
         golden = take(c, image)
-        must_read(c, "P66", "the snapshots are read", [target, parent, golden])
+        must_read(c, "P117", "the snapshots are read", [target, parent, golden])
         detach(c, image)
         detach(c, "undone")
         wished, asked = f"plain@wished{next(c.numbers)}", time.monotonic()
@@ -447,25 +447,25 @@ def restored_snapshots(c: Rig) -> str:
                 shutil.copytree(c.disk("manager"), c.directory / "copy")
         c.heal()
         for words in ("create", wished), ("create", "plain@brief"), ("rm", "plain@brief"):
-            insist(c, "P67", "snap", *words)
+            insist(c, "P118", "snap", *words)
         note_snapshot(c, wished, asked)
-        roll_back(c, target, "P71 P75")
+        roll_back(c, target, "P122 P126")
         attach(c, "undone")
 
         load, asked = c.load(depth=2, pause=0.05), time.monotonic()
         write()
         c.do("snap", "create", reused)
         note_snapshot(c, reused, asked)
-        attach(c, child := clone(c, parent, "P69 P75"))
-        insist(c, "P69", "snap", "rm", parent)
+        attach(c, child := clone(c, parent, "P120 P126"))
+        insist(c, "P120", "snap", "rm", parent)
         middle = take(c, clone(c, golden))
-        must_read(c, "P66", "a clone's snapshot is read", [middle])
-        orphan = clone(c, middle, "P69 P75")
+        must_read(c, "P117", "a clone's snapshot is read", [middle])
+        orphan = clone(c, middle, "P120 P126")
         for ancestor in image, volume_of(middle):
-            insist(c, "P69", "volume", "delete", ancestor)
+            insist(c, "P120", "volume", "delete", ancestor)
         write()
         kept += [target, wished, reused, take(c, child)]
-        must_read(c, "P66", "the snapshots are read", kept)
+        must_read(c, "P117", "the snapshots are read", kept)
 
         lose_state(c, "copy" if state == "an old copy" else None)
         c.crash(*(restarted := c.servers * random.randint(0, 1)))
@@ -474,15 +474,15 @@ def restored_snapshots(c: Rig) -> str:
         c.start("manager", *restarted)
         resume(c, "P56", f"the manager returns on {state}")
         c.verdict("P22", c.unload(load), "the load's calls end")
-        c.must_end("P75", "the parent is overwritten", c.pieces([c.holder("plain")], WRITE, end=0.75))
+        c.must_end("P126", "the parent is overwritten", c.pieces([c.holder("plain")], WRITE, end=0.75))
         kept.append(take(c, "plain"))
         attach(c, orphan)
-        c.verdict("P75", listed() == set(kept), f"on {state}, these snapshots have come or gone: {sorted(listed() ^ set(kept))}")
-        must_read(c, "P75 P66", f"the manager has returned on {state}", kept)
+        c.verdict("P126", listed() == set(kept), f"on {state}, these snapshots have come or gone: {sorted(listed() ^ set(kept))}")
+        must_read(c, "P126 P117", f"the manager has returned on {state}", kept)
 
     lose_every_disk(c)
-    must_read(c, "P75 P66", "every disk has been lost in turn", kept)
-    return "P64 P66 P69 P71 P75"
+    must_read(c, "P126 P117", "every disk has been lost in turn", kept)
+    return "P115 P117 P120 P122 P126"
 
 
 def claim_after_a_rollback(c: Rig) -> str:
@@ -490,7 +490,7 @@ def claim_after_a_rollback(c: Rig) -> str:
     set_up(c)
     c.create("plain", size=MIB)
     target = take(c, "plain")
-    must_read(c, "P66", "the snapshot is read", [target])
+    must_read(c, "P117", "the snapshot is read", [target])
     detach(c, "plain")
     with c.dead("manager"):
         pass
@@ -509,8 +509,8 @@ def claim_after_a_rollback(c: Rig) -> str:
         c.start("manager")
         time.sleep(2)
     resume(c, "P56", "the manager returns on an old copy")
-    c.must_end("P44 P75", "the host's URI still works")
-    return "P71"
+    c.must_end("P44 P126", "the host's URI still works")
+    return "P122"
 
 
 # Differences
@@ -537,7 +537,7 @@ def export_difference(c: Rig, older: str | None, newer: str) -> None:
     """An export that a fault has ended may fail, but must then leave no file."""
     file, flags = c.directory / f"{newer}.diff", ["--from-snap", older.split("@")[1]] if older else []
     has_ended = c.soon(lambda: not c.attempt("volume", "export-diff", newer, file, *flags).returncode or file.exists())
-    if c.verdict("P73", has_ended, f"the difference to {newer} is exported") and older:
+    if c.verdict("P124", has_ended, f"the difference to {newer} is exported") and older:
         record.mark(c.history, "changes", older, newer, runs_of_difference(file.read_bytes(), c.volumes[newer][0]))
 
 
@@ -583,7 +583,7 @@ def differences(c: Rig) -> str:
     c.create("plain", size=24 * MIB, fill=0.9)
     liars, chain, cleanings = may_lie(c, c.servers[: c.f]), [take(c, "plain")], 0
     export_difference(c, None, chain[0])
-    must_read(c, "P66", "the first snapshot is read", chain)
+    must_read(c, "P117", "the first snapshot is read", chain)
 
     keepers = chain.copy()
     for number, (_, lie) in enumerate(zip(c.rounds(), lies())):
@@ -595,7 +595,7 @@ def differences(c: Rig) -> str:
             c.unload(load)
             amid_blows(c, partial(export_difference, c, *chain[-2:]))
             note_dirty_bitmap(c, *chain[-2:])
-            must_read(c, "P66", f"both ends of a difference are read beside `{lie}`", chain[-2:])
+            must_read(c, "P117", f"both ends of a difference are read beside `{lie}`", chain[-2:])
 
             detach(c, "plain")
             if rolls_back := number % 3 == 1:
@@ -603,7 +603,7 @@ def differences(c: Rig) -> str:
             elif number == 2:
                 c.do("volume", "resize", "plain", "--size", 26 * MIB)
                 c.declare("plain", size=26 * MIB)
-            insist(c, "P72", "snap", "rm", chain[-2])
+            insist(c, "P123", "snap", "rm", chain[-2])
             # The target of a rollback keeps its space for as long as a later snapshot stays.
             keepers[:] = chain[-2:] if rolls_back else chain[-1:]
             attach(c, "plain")
@@ -613,7 +613,7 @@ def differences(c: Rig) -> str:
         began = time.monotonic()
         c.do("volume", "export", volume_of(name) if flags else name, f"{name}.raw", *flags)
         values = record.identify("plain", 4096, 0, (c.directory / f"{name}.raw").read_bytes())
-        c.verdict("P73", len(values) * 4096 == c.volumes["plain"][3], f"the export of {name} has the volume's size")
+        c.verdict("P124", len(values) * 4096 == c.volumes["plain"][3], f"the export of {name} has the volume's size")
         with record.open_log(c.history) as log:
             print(json.dumps(judge.Call(name, "export", began, "read", 0, len(values), began, time.monotonic(), "ok", values)), file=log)
 
@@ -626,32 +626,32 @@ def differences(c: Rig) -> str:
     c.unload(load)
     detach(c, "plain")
     for words in ("snap", "rm", last), ("snap", "rm", chain[-1]), ("volume", "delete", "plain"):
-        insist(c, "P72", *words)
+        insist(c, "P123", *words)
 
     c.do("volume", "create", "plain.copy", "--size", MIB, "--code", c.code)
     for older, newer in itertools.pairwise(["", *chain]):
-        insist(c, "P73", "volume", "import-diff", f"{newer}.diff", "plain.copy")
-        note_origin(c, "plain.copy", newer, "P73")
+        insist(c, "P124", "volume", "import-diff", f"{newer}.diff", "plain.copy")
+        note_origin(c, "plain.copy", newer, "P124")
         attach(c, "plain.copy")
-        must_read(c, "P73", f"the copy is read as {newer}", [])
+        must_read(c, "P124", f"the copy is read as {newer}", [])
         detach(c, "plain.copy")
         if older:
             c.do("snap", "rm", older.replace("@", ".copy@"))
 
     c.do("volume", "clone", chain[-1].replace("@", ".copy@"), "plain.flat")
-    note_origin(c, "plain.flat", chain[-1], "P70")
+    note_origin(c, "plain.flat", chain[-1], "P121")
     attach(c, "plain.flat")
     ends = [take(c, "plain.flat")]
     c.must_end("P7", "a clone is written", c.some_writes(c.attached))
-    insist(c, "P70", "volume", "flatten", "plain.flat")
+    insist(c, "P121", "volume", "flatten", "plain.flat")
     ends.append(take(c, "plain.flat"))
     export_difference(c, *ends)
     note_dirty_bitmap(c, *ends)
-    must_read(c, "P70", "a clone is read before and after its flattening", ends)
+    must_read(c, "P121", "a clone is read before and after its flattening", ends)
     c.say(f"the cleaner ran within {cleanings} of {len(chain) - 1} differences")
     if not cleanings:
         raise Broken("nothing was cleaned, so the story has missed its aim")
-    return "P64 P65 P66 P71 P73 P74"
+    return "P115 P116 P117 P122 P124 P125"
 
 
 # Controls
@@ -669,11 +669,11 @@ def control_snapshots(c: Rig) -> None:
         ("P35", [*kept, refused(0)], [[21, "full", []]]),
         ("P35", [*kept, write(0, 10, 8), refused(0)], [full]),
         ("P35", [*kept, write(1, 10, 8), refused(1)], [full]),
-        ("P64", [write(0, 10, 7), read("v@new", [7, 0])], []),
-        ("P65", [write(0, 2, 7), write(1, 4, 8), read("v@new", [0, 8])], []),
-        ("P66", [read("v@new", [], "error 5")], []),
-        ("P73", [write(0, 2, 7), read("v@old", [0, 0]), read("v@new", [7, 0])], [[40, "changes", "v@old", "v@new", []]]),
-        ("P74", [write(0, 2, 7), read("v@old", [0, 0]), read("v@new", [7, 0])], [[40, "changes", "v@old", "v@new", [[0, 2]]]]),
+        ("P115", [write(0, 10, 7), read("v@new", [7, 0])], []),
+        ("P116", [write(0, 2, 7), write(1, 4, 8), read("v@new", [0, 8])], []),
+        ("P117", [read("v@new", [], "error 5")], []),
+        ("P124", [write(0, 2, 7), read("v@old", [0, 0]), read("v@new", [7, 0])], [[40, "changes", "v@old", "v@new", []]]),
+        ("P125", [write(0, 2, 7), read("v@old", [0, 0]), read("v@new", [7, 0])], [[40, "changes", "v@old", "v@new", [[0, 2]]]]),
     ]:
         c.verdict(promise, {found for found, _ in snapshot_judge.violations(calls, [*marks, *more])} != {promise}, "CONTROL: a planted record")
 
@@ -687,9 +687,9 @@ def control_snapshots(c: Rig) -> None:
     must_read(c, "P7", "the snapshots are read", [older, newer, "plain@early"])
 
     c.do("volume", "clone", older, "plain.wrong")
-    note_origin(c, "plain.wrong", newer, "P69 P70")
+    note_origin(c, "plain.wrong", newer, "P120 P121")
     attach(c, "plain.wrong")
-    note_origin(c, "plain", older, "P71 P75")
+    note_origin(c, "plain", older, "P122 P126")
     c.do("snap", "rm", older)
     c.do("snap", "create", older)
     must_read(c, "P7", "a clone is of another snapshot, a rollback is left out, and a snapshot is taken again", [older])

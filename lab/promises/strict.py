@@ -46,9 +46,9 @@ CONTROLS_MUST_BREAK = {
     "control_power_cuts": "P23",
     "control_lost_commands": "P54",
     "control_overtaken_commands": "P54",
-    "control_snapshots": "P64 P65 P66 P69 P70 P71 P73 P74 P75",
-    "control_lying_holders": "P5 P66",
-    "control_tenants": "P76 P77 P78",
+    "control_snapshots": "P115 P116 P117 P120 P121 P122 P124 P125 P126",
+    "control_lying_holders": "P5 P117",
+    "control_tenants": "P127 P128 P129",
 }
 
 # A part's runs, each of which is a story and a code.
@@ -132,6 +132,8 @@ metrics, alerts and settings; a snapshot is a read of its volume; and is crash-c
 snapshots and clones are cheap; clones; flattening; rollbacks; a deleted snapshot gives space back; a chain of differences is exact;
 a difference has only changes; snapshots outlast a restore; tenants keep to their own; quotas; a request to the API acts once;
 readers of snapshots; real guests on clones and snapshots; a running guest's disk grows; space and I/O are reported"""
+# The number of each title. No story gives a verdict on the others.
+NUMBERS = [*range(1, 64), *range(115, 134)]
 
 
 def play(story, code, directory, port, minutes, seed):
@@ -239,16 +241,16 @@ def main():
 
     print()
     is_broken = False
-    for number, title in enumerate(TITLES.split(";"), 1):
+    for number, title in zip(NUMBERS, TITLES.split(";"), strict=True):
         own = [(name, *rest) for name, verdicts, _ in results for promise, *rest in verdicts if promise == f"P{number}"]
         broken = [(name, claim) for name, holds, claim in own if not holds]
         word = "BROKEN" if broken else "held" if own else "lapsed" if f"P{number}" in LAPSED else "not checked"
         if arguments.short and not own:
             continue
         count = f" ({len(broken)} of {len(own)} checks failed)" if broken else f" ({len(own)} checks)" if own else ""
-        print(f"P{number:<3}{word:12}{title.strip()}{count}")
+        print(f"P{number:<4}{word:12}{title.strip()}{count}")
         for name, claim in broken[:4]:
-            print(f"{'':16}{name}: {claim[:300]}")
+            print(f"{'':17}{name}: {claim[:300]}")
         is_broken |= bool(broken)
 
     status = 2 if any(problems for *_, problems in results) else int(is_broken)

@@ -112,24 +112,24 @@ def violations(exchanges: list[Exchange]) -> Iterator[tuple[str, str]]:
         keys.add(each.key)
         if each.action == "list":
             if each.status != 200 or not all(item["name"].startswith(f"{each.tenant}:") for item in each.body["items"]):
-                yield "P76", f"a wrong list: {each}"
+                yield "P127", f"a wrong list: {each}"
         elif not each.name.startswith(f"{each.tenant}:"):
             if each.status != 403:
-                yield "P76", f"another tenant's name is not forbidden: {each}"
+                yield "P127", f"another tenant's name is not forbidden: {each}"
         elif each.action == "show":
             if (each.status, each.body.get("size_bytes")) != (200 if each.name in own else 404, own.get(each.name)):
-                yield "P78", f"its size should be {own.get(each.name)}: {each}"
+                yield "P129", f"its size should be {own.get(each.name)}: {each}"
         elif is_repeated:
             continue
         elif each.status >= 300:
             if each.action == "delete" or each.body["error"]["code"] != "over_quota":
-                yield "P78", f"a valid change is refused: {each}"
+                yield "P129", f"a valid change is refused: {each}"
         elif each.action == "delete":
             del own[each.name]
         else:
             own[each.name] = each.size_bytes
             if sum(own.values()) > QUOTA_BYTES:
-                yield "P77", f"{own} are over the quota after {each}"
+                yield "P128", f"{own} are over the quota after {each}"
 
 
 def tenants(c: Rig) -> str:
@@ -152,14 +152,14 @@ def tenants(c: Rig) -> str:
     exchanges = [each for user in users for each in user.result()]
     (c.directory / "exchanges.json").write_text(json.dumps(exchanges))
     found, refused = list(violations(exchanges)), sum("over_quota" in str(each.body) for each in exchanges)
-    for promise in "P76", "P77", "P78":
+    for promise in "P127", "P128", "P129":
         texts = [text for broken, text in found if broken == promise]
         c.verdict(promise, not texts, f"{len(exchanges)} requests, {refused} of them over the quota, have {len(texts)} violations {texts[:1]}")
     if not refused:
         raise Broken("no quota was reached, so the story has missed its aim")
 
     snapshot = take(c, "guest:disk")
-    must_read(c, "P66", "a snapshot is read", [snapshot])
+    must_read(c, "P117", "a snapshot is read", [snapshot])
     rollback = tokens["guest"], "POST", "/volumes/guest:disk/rollback", {"snapshot": snapshot.split("@")[1]}, "once"
     for is_first in True, False:
         c.must_end("P7", "the guest writes", c.some_writes(c.attached))
@@ -168,23 +168,23 @@ def tenants(c: Rig) -> str:
         c.start("manager")
         status, _ = api.call(*rollback)
         if is_first:
-            c.verdict("P78", status < 300, f"a rollback gets {status}")
-            note_origin(c, "guest:disk", snapshot, "P71 P78")
+            c.verdict("P129", status < 300, f"a rollback gets {status}")
+            note_origin(c, "guest:disk", snapshot, "P122 P129")
         attach(c, "guest:disk")
-        must_read(c, "P78", "the volume is read", [])
+        must_read(c, "P129", "the volume is read", [])
 
     statuses = lambda: [api.call(tokens[tenant], "GET", "/volumes")[0] for tenant in TENANTS]
     back_up(c)
     c.do("api-token", "revoke", TENANTS[0])
     c.crash("manager")
     c.start("manager")
-    c.verdict("P76", statuses() == [401, 200], f"after a crash, a revoked token and another get {statuses()}")
+    c.verdict("P127", statuses() == [401, 200], f"after a crash, a revoked token and another get {statuses()}")
     lose_state(c)
     restore(c)
     c.start("manager")
     resume(c, "P55", "the manager returns on a back-up")
-    c.verdict("P76", statuses() == [401, 401], f"after a restore they get {statuses()}")
-    return "P71 P78"
+    c.verdict("P127", statuses() == [401, 401], f"after a restore they get {statuses()}")
+    return "P122 P129"
 
 
 def control_tenants(c: Rig) -> None:
@@ -193,11 +193,11 @@ def control_tenants(c: Rig) -> None:
 
     made, seen = exchange("create", "acme:a", 0), exchange("show", "acme:a", 8, body={"size_bytes": 40 * MIB})
     for promise, exchanges in [
-        ("P76", [exchange("show", "acme2:a", 0, 404)]),
-        ("P76", [exchange("list", "", 0, body={"items": [{"name": "acme2:a"}]})]),
-        ("P77", [made, exchange("create", "acme:a@s", 2)]),
-        ("P78", [made, seen._replace(status=404, body={})]),
-        ("P78", [made, exchange("delete", "acme:a", 2), made._replace(start=4, end=5), seen]),
+        ("P127", [exchange("show", "acme2:a", 0, 404)]),
+        ("P127", [exchange("list", "", 0, body={"items": [{"name": "acme2:a"}]})]),
+        ("P128", [made, exchange("create", "acme:a@s", 2)]),
+        ("P129", [made, seen._replace(status=404, body={})]),
+        ("P129", [made, exchange("delete", "acme:a", 2), made._replace(start=4, end=5), seen]),
     ]:
         c.verdict(promise, {found for found, _ in violations(exchanges)} != {promise}, "CONTROL: a planted record")
     set_up(c)
