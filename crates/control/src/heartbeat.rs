@@ -4,6 +4,9 @@
 //! and reports again at once. The manager sets the pace, by holding its response for about a second
 //! unless it has something new to say, or is waiting for something from the server.
 //!
+//! The manager refuses the first report of a new run, and takes it when it is [sent again](Abridger::calls_for_whole)
+//! on the same connection. That tells a live process from the late report of a dead one.
+//!
 //! Each new connection is sent every record that concerns the server, and after that the changes.
 //! Likewise a report need list only the volumes whose status has changed since the last one.
 
@@ -164,7 +167,7 @@ impl ManagerCommands {
         Ok(Orders {
             groups: groups.collect::<Result<_, _>>()?,
             volumes: volumes.collect::<Result<_, _>>()?,
-            admission: self.admission,
+            admission: self.admission.clone(),
             rebuild_bytes_per_second: self.rebuild_bytes_per_second,
         })
     }

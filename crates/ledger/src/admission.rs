@@ -1,7 +1,13 @@
 //! Which logs a server may speak for after a start. [`Admission`] has the reasons.
+//!
+//! Only the disk that a server had when a log was made ever speaks for that log. So a disk that was away
+//! for a while has missed nothing that the server has acknowledged in its logs, and speaks for them again.
+//! Each disk counts its positions in a range of its own, by which it is known when it comes back.
+
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stonework_map::{Admission, Incarnation, LogSeat, MemberReport, ServerId, Start, Term};
+use stonework_map::{Admission, Incarnation, LogSeat, MemberReport, Runs, ServerId, Start, Term};
 use stonework_mutant::mutant;
 
 /// A disk that is behind goes on from this far above the last heartbeat. The disk that it replaces had come
@@ -11,17 +17,55 @@ const POSITION_LEAP: u64 = 1 << 32;
 /// Leaves room to count on from whatever a liar reports.
 const MAX_POSITION: u64 = u64::MAX / 2;
 
+/// Bounds what a liar can make the manager store.
+const MAX_TENURES: usize = 16;
+
 /// What the manager keeps of one server's runs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Standing {
     incarnation: Incarnation,
     start: Start,
-    sound_since: Start,
-    /// What the last heartbeat of an admitted run said. It need be saved only now and then.
+    /// In order, and never empty. The last is that of the latest run.
+    tenures: Vec<Tenure>,
+}
+
+/// Some runs in a row on one disk.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Tenure {
+    runs: Range<Start>,
+    /// What the disk's last heartbeat in an admitted run said. It need be saved only now and then.
     position: u64,
+    /// Whether the latest run has this disk.
+    is_present: bool,
+}
+
+impl Tenure {
+    fn new(start: Start, position: u64) -> Self {
+        Self {
+            runs: start..Runs::END,
+            position,
+            is_present: true,
+        }
+    }
+}
+
+impl Default for Standing {
+    fn default() -> Self {
+        Self {
+            incarnation: Incarnation::default(),
+            start: Start(0),
+            tenures: vec![Tenure::new(Start(0), 0)],
+        }
+    }
 }
 
 impl Standing {
+    /// Whether the report is of another run than the latest. The caller must then make sure that it is
+    /// of a later one, before it is [handled](Self::handle_report).
+    pub fn is_new_run(&self, report: &MemberReport) -> bool {
+        report.incarnation != self.incarnation
+    }
+
     /// Takes a server's report. If that calls for an admission, the manager must save this standing before
     /// it sends the admission, or makes a log with the server.
     pub fn handle_report(
@@ -30,37 +74,59 @@ impl Standing {
         report: &MemberReport,
         term: Term,
     ) -> Option<Admission> {
-        if report.is_admitted && report.incarnation == self.incarnation {
-            self.position = self.position.max(report.position.min(MAX_POSITION));
+        if self.is_new_run(report) {
+            self.start = Start(self.latest(term).0 + 1);
+            self.incarnation = report.incarnation;
+            if report.position < self.position() || report.position == 0 {
+                self.change_disk(report.position);
+            } else if mutant!(admit_forgets_refusal) {
+                self.tenures = vec![Tenure::new(Start(0), self.position())];
+            }
+        } else if report.is_admitted {
+            let position = self.position().max(report.position.min(MAX_POSITION));
+            let present = self.tenures.iter_mut().filter(|it| it.is_present);
+            present.for_each(|it| it.position = position);
             return None;
         }
 
-        if report.incarnation != self.incarnation {
-            self.start = Start(self.latest(term).0 + 1);
-            self.incarnation = report.incarnation;
-            if report.position < self.position || report.position == 0 {
-                self.sound_since = self.start;
-                if !mutant!(admit_former_disk) {
-                    self.position = (self.position + POSITION_LEAP).min(MAX_POSITION);
-                }
-            } else if mutant!(admit_forgets_refusal) {
-                self.sound_since = Start(0);
-            }
-        }
-        let Self {
-            incarnation,
-            start,
-            sound_since,
-            position,
-        } = *self;
         Some(Admission {
-            incarnation,
+            incarnation: self.incarnation,
             server,
-            start,
-            sound_since,
-            position,
+            start: self.start,
+            sound_runs: self.sound_runs().cloned().collect(),
+            position: self.position(),
             term,
         })
+    }
+
+    /// The latest run has begun on a disk at this position, which is not that of the run before.
+    fn change_disk(&mut self, position: u64) {
+        let leapt = (self.position() + POSITION_LEAP).min(MAX_POSITION);
+        mutant!(admit_former_disk => let leapt = self.position());
+        for tenure in &mut self.tenures {
+            let positions = tenure.position.max(1)..tenure.position + POSITION_LEAP;
+            tenure.is_present = positions.contains(&position);
+            tenure.runs.end = tenure.runs.end.min(self.start);
+        }
+        self.tenures.push(Tenure::new(self.start, leapt));
+    }
+
+    /// Forgets earlier disks if there are too many, and first those that have none of the server's
+    /// `seats` in today's logs.
+    pub fn prune(&mut self, seats: &[LogSeat]) {
+        while self.tenures.len() > MAX_TENURES {
+            let is_unused = |it: &Tenure| !seats.iter().any(|seat| it.runs.contains(&seat.start));
+            let unused = self.tenures[..MAX_TENURES].iter().position(is_unused);
+            self.tenures.remove(unused.unwrap_or(0));
+        }
+    }
+
+    fn position(&self) -> u64 {
+        self.tenures.last().map_or(0, |it| it.position)
+    }
+
+    fn sound_runs(&self) -> impl Iterator<Item = &Range<Start>> {
+        (self.tenures.iter().filter(|it| it.is_present)).map(|it| &it.runs)
     }
 
     /// The server's seat in a new log.
@@ -83,6 +149,6 @@ impl Standing {
 
     /// Whether the server may have forgotten what it stored in this seat, and so says nothing about the log.
     pub fn has_forgotten(&self, seat: LogSeat) -> bool {
-        seat.start < self.sound_since
+        !self.sound_runs().any(|runs| runs.contains(&seat.start))
     }
 }

@@ -205,7 +205,7 @@ impl Heartbeats {
             session.unsent.extend(lacking.map(RecordRef::Volume));
         }
         let has_records = session.unsent.iter().any(|&it| may_send(registry, it));
-        if session.has_new_commands || has_records || admission.is_some() {
+        if session.has_new_commands || has_records || session.admission.is_some() {
             return self.earliest_response(server);
         }
 

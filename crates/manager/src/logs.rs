@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use stonework_ledger::Standing;
 use stonework_ledger::next::{self, LogPlan};
 use stonework_map::{Log, LogSeat, LostMembers, PublicKey, ServerId, Volume};
 
@@ -37,9 +38,6 @@ const MAX_NEIGHBOURS: usize = 16;
 
 /// How many servers that neither the volume nor its host uses are tried before all are.
 const STRANGERS: usize = 32;
-
-/// A close without a quorum has no slack, so it first waits this long for members that are down.
-const SLACK_PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy)]
 pub(crate) struct LogPlacer<'a> {
@@ -73,11 +71,11 @@ impl LogPlacer<'_> {
     }
 
     fn plan_on(&self, servers: &[ServerId], quota_bytes: u64) -> LogPlan {
+        let unknown = Standing::default();
         let seat = |&server: &ServerId| -> LogSeat {
             let entry = self.registry.servers.get(&server);
             entry
-                .map(|it| it.standing)
-                .unwrap_or_default()
+                .map_or(&unknown, |it| &it.standing)
                 .seat(server, self.registry.meta.term)
         };
         LogPlan {
@@ -329,12 +327,13 @@ impl LogPlacer<'_> {
         self.speakers(volume) >= volume.closing_quorum() && self.can_store(volume)
     }
 
-    /// The record that lets a close do without some members, if one is due. Where that may lose writes
-    /// within the fault bound, it takes an admin to give one up. If the admin calls that off and a quorum
-    /// is back, the record names none again.
+    /// The record that lets a close do without some members, if one is due. One liar could then hide an
+    /// acknowledged write, so it takes an admin's consent. That a member seems to have forgotten the log is
+    /// no proof of a fault, since its disk may come back. If the admin calls it off and a quorum is back,
+    /// the record names none again.
     pub(crate) fn without_lost_members(&self, volume: &Volume) -> Option<Volume> {
         let entry = |seat: &LogSeat| self.registry.servers.get(&seat.server);
-        let is_given_up = |seat| entry(seat).is_some_and(|it| it.intent == Intent::Abandon);
+        let is_given_up = |seat| entry(seat).is_some_and(|it| it.is_given_up);
         let lost = (0..).zip(&volume.log.members).filter(|&(position, seat)| {
             let is_gone = || {
                 volume.log.lost_members.contains(position)
@@ -348,34 +347,11 @@ impl LogPlacer<'_> {
 
         let code = volume.code.log();
         let given_up = Some(lost).filter(|_| has_consent && lost.count() > code.faults());
-        match given_up.or_else(|| self.dispensable_members(volume)) {
+        match given_up {
             Some(lost) => next::give_up_members(volume, lost),
             None => next::give_up_members(volume, LostMembers::default())
                 .filter(|_| self.speakers(volume) >= code.quorum()),
         }
-    }
-
-    /// Up to f members that have forgotten the log and up to f that stay down, if they leave no quorum.
-    /// Each that has forgotten is one of the f faulty ones, so the rest still have k fragments of every
-    /// acknowledged entry.
-    fn dispensable_members(&self, volume: &Volume) -> Option<LostMembers> {
-        let (mut forgetful, mut dead) = (Vec::new(), Vec::new());
-        for (position, &seat) in (0..).zip(&volume.log.members) {
-            if self
-                .registry
-                .servers
-                .get(&seat.server)?
-                .standing
-                .has_forgotten(seat)
-            {
-                forgetful.push(position);
-            } else if self.is_dead_for(seat.server, SLACK_PATIENCE) {
-                dead.push(position);
-            }
-        }
-        let faults = volume.code.faults();
-        (forgetful.len().max(dead.len()) <= faults && forgetful.len() + dead.len() > faults)
-            .then(|| forgetful.into_iter().chain(dead).collect())
     }
 
     fn is_dead_for(&self, server: ServerId, time: Duration) -> bool {

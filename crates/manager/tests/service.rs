@@ -108,7 +108,7 @@ fn a_database_in_another_format_is_refused_and_left_as_it_is() {
         drop(rows);
         transaction.commit().unwrap();
     };
-    rename_row(b"meta 8", b"meta 7");
+    rename_row(b"meta 9", b"meta 7");
     let refusal = Service::start(config(directory.path(), "manager.key"))
         .err()
         .unwrap()
@@ -117,7 +117,7 @@ fn a_database_in_another_format_is_refused_and_left_as_it_is() {
         refusal.contains("not in a format that this release knows\nhint: "),
         "{refusal}"
     );
-    rename_row(b"meta 7", b"meta 8");
+    rename_row(b"meta 7", b"meta 9");
     let manager = Running::start(directory.path());
     assert_eq!(manager.client(ADMIN).list_nodes().unwrap().len(), 1);
     manager.stop();

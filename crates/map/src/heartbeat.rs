@@ -3,18 +3,18 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Epoch, Group, GroupId, Incarnation, LogId, LogSeat, ServerId, Start, Term, Verified, Volume,
-    VolumeId,
+    Epoch, Group, GroupId, Incarnation, LogId, LogSeat, Runs, ServerId, Start, Term, Verified,
+    Volume, VolumeId,
 };
 
 /// The manager's word that one run of a server may speak for logs.
 ///
 /// A server that starts may have an old or empty disk, and so may have forgotten an entry or a
 /// fence. It therefore says nothing about any log until it is admitted. From then on it speaks for
-/// the logs that were made during this run. It speaks for an older log only if its disk has not
-/// gone back since that log was made, and the manager has sent it a record with that log during this
-/// run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// the logs that were made during this run. It speaks for an older log only if it has the disk
+/// that it had when that log was made, that disk has not gone back, and the manager has sent it a
+/// record with that log during this run.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Admission {
     /// The run that is admitted.
     pub incarnation: Incarnation,
@@ -22,8 +22,8 @@ pub struct Admission {
     pub server: ServerId,
     /// The number of this run.
     pub start: Start,
-    /// The last run that began with a disk that was behind.
-    pub sound_since: Start,
+    /// The runs in whose logs no other disk has spoken for the server.
+    pub sound_runs: Runs,
     /// The server's position goes on from above this.
     pub position: u64,
     /// The server takes no proposal of a lower term.
@@ -34,7 +34,7 @@ impl Admission {
     /// Whether the server speaks for a log in which it has this seat.
     pub fn covers(&self, seat: LogSeat, is_from_the_manager: bool) -> bool {
         use stonework_mutant::mutant;
-        let is_sound = seat.start >= self.sound_since || mutant!(admit_all);
+        let is_sound = self.sound_runs.contains(seat.start) || mutant!(admit_all);
         let is_present = is_from_the_manager || mutant!(admit_retired_logs);
         seat.start >= self.start || is_sound && is_present
     }

@@ -17,6 +17,7 @@ mod heartbeat;
 mod ids;
 mod petition;
 mod pin;
+mod runs;
 mod sharing;
 mod volume;
 
@@ -32,6 +33,7 @@ pub use ids::{
 };
 pub use petition::{Afterwards, Commit, Declined, Petition, VotedCatalog};
 pub use pin::{Pin, Pinned};
+pub use runs::Runs;
 pub use sharing::{Claim, Grant, Grants, Mode, SECTOR_BYTES, SharedRoom, Sharing};
 pub use stonework_base::{
     Accusation, BadKey, BadRecord, Endpoint, Misbehaviour, NodeKey, PublicKey, Record, ServerId,

@@ -1,11 +1,11 @@
 //! What a server knows of itself: whether it is admitted, how far its disk has come, and which
 //! managers it no longer heeds. [`Admission`] says why a server that starts is not trusted.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stonework_map::{Admission, Incarnation, LogSeat, ServerId, Term};
+use stonework_map::{Admission, Incarnation, LogSeat, Runs, ServerId, Term};
 use stonework_mutant::mutant;
 use stonework_storage::{Key, Storage, Unreadable};
 use stonework_task::Context;
@@ -39,7 +39,10 @@ pub struct Standing {
     storage: Rc<dyn Storage>,
     incarnation: Incarnation,
     row: Cell<Row>,
-    admission: Cell<Option<Admission>>,
+    /// What all the admissions of this disk have in common, since a restored manager does not know when the
+    /// disk came. It is stored with the row.
+    sound_runs: RefCell<Runs>,
+    admission: RefCell<Option<Admission>>,
     /// Whether the server is admitted, and its odometer, as far as those are durable. If it reported
     /// more, a crash would look like an old disk.
     reported: Rc<Cell<(bool, Odometer)>>,
@@ -56,7 +59,8 @@ impl Standing {
             storage: storage.clone(),
             incarnation: Incarnation(context.random()),
             row: Cell::default(),
-            admission: Cell::default(),
+            sound_runs: RefCell::default(),
+            admission: RefCell::default(),
             reported: Rc::default(),
         }
     }
@@ -64,12 +68,13 @@ impl Standing {
     /// Stops the position, so that an old disk cannot catch up while it waits for admission. This must
     /// be the first batch of the run.
     pub async fn load(&self, has_unreadable_rows: bool) {
-        let read = rows::read::<Row>(&*self.storage, key()).await;
+        let read = rows::read::<(Row, Runs)>(&*self.storage, key()).await;
         let has_lost_rows = has_unreadable_rows
             || self.storage.has_lost_rows()
             || matches!(read, Err(Unreadable::Damaged));
 
-        let row = read.unwrap_or_default();
+        let (row, sound_runs) = read.unwrap_or_default();
+        self.sound_runs.replace(sound_runs);
         let odometer = Odometer {
             position: if has_lost_rows {
                 0
@@ -89,13 +94,14 @@ impl Standing {
             return;
         }
         self.promise(admission.term);
-        if let Some(earlier) = self.admission.get() {
-            if admission.start <= earlier.start {
-                return;
-            }
-            admission.sound_since = admission.sound_since.max(earlier.sound_since);
+        if (self.admission.borrow().as_ref()).is_some_and(|it| admission.start <= it.start) {
+            return;
         }
-        self.admission.set(Some(admission));
+        if !mutant!(admit_forgets_refusal) {
+            admission.sound_runs = admission.sound_runs.intersection(&self.sound_runs.borrow());
+        }
+        self.sound_runs.replace(admission.sound_runs.clone());
+        self.admission.replace(Some(admission.clone()));
 
         let odometer = Odometer {
             position: self.position().max(admission.position) + 1,
@@ -133,12 +139,13 @@ impl Standing {
 
     /// Writes the row, which also mends it.
     pub fn save(&self) {
-        self.storage.apply(vec![rows::put(key(), &self.row.get())]);
+        let row = rows::put(key(), &(self.row.get(), &*self.sound_runs.borrow()));
+        self.storage.apply(vec![row]);
     }
 
     /// Whether this run speaks for a log in which the server has this seat.
     pub fn covers(&self, seat: LogSeat, is_from_the_manager: bool) -> bool {
-        (self.admission.get()).is_some_and(|admission| admission.covers(seat, is_from_the_manager))
+        (self.admission.borrow().as_ref()).is_some_and(|it| it.covers(seat, is_from_the_manager))
     }
 
     /// The server's id, if any run on this disk has been admitted.

@@ -106,7 +106,7 @@ fn start(directory: &Path) -> Result<()> {
         incarnation: report.incarnation,
         server: ServerId(0),
         start: Start(1),
-        sound_since: Start(0),
+        sound_runs: stonework_map::Runs::since(Start(0)),
         position: report.position,
         term: Term(1),
     });

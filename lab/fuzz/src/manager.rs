@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use stonework_control::message::{
     self, AdminRequest, NodeRequest, Reply, Request, Response, Stamp,
 };
-use stonework_control::{HeartbeatReport, Role, Usage, VolumeSpec};
+use stonework_control::{HeartbeatReport, RefusalKind, Role, Usage, VolumeSpec};
 use stonework_manager::{Simulated, SimulatedSettings, StewardCommand, StewardReport};
 use stonework_map::*;
 
@@ -261,9 +261,18 @@ impl Cluster {
     fn call(&mut self, node: u8, request: Request) -> Option<Response> {
         self.last_link += 1;
         let (link, key, now) = (self.last_link, key(node).public(), self.now);
-        self.manager.handle_request(link, key, request, now);
+        self.manager.handle_request(link, key, request.clone(), now);
+        let mut responses = BTreeMap::from_iter(self.manager.advance(now));
 
-        let (mut responses, mut is_busy) = (BTreeMap::new(), true);
+        // As a server does with the first report of a run.
+        if matches!(request, Request::Heartbeat(_))
+            && matches!(responses.get(&link), Some(Err(it)) if it.kind == RefusalKind::NotFound)
+        {
+            responses.remove(&link);
+            self.manager.handle_request(link, key, request, now);
+        }
+
+        let mut is_busy = true;
         while std::mem::take(&mut is_busy) {
             responses.extend(self.manager.advance(now));
             for command in self.manager.take_steward_commands() {

@@ -354,7 +354,7 @@ impl Manager {
         let seat = |server| {
             rows.standings
                 .get(&server)
-                .copied()
+                .cloned()
                 .unwrap_or_default()
                 .seat(server, self.term)
         };

@@ -2,7 +2,7 @@
 
 use stonework_control::message::{Reply, Response};
 use stonework_control::{HeartbeatReport, Refusal, RefusalKind};
-use stonework_map::{PublicKey, ServerId};
+use stonework_map::{MemberReport, PublicKey, ServerId};
 
 use super::{Held, Manager};
 use crate::heartbeats::{self};
@@ -28,6 +28,7 @@ impl Manager {
     ) -> Result<(), Refusal> {
         let now = self.liveness.now();
         heartbeats::check_address(&report.address)?;
+        self.check_run_is_alive(link, server, &report.member)?;
         let responded_at = self.heartbeats.responded_at(server, link);
         let has_come_up = !self.liveness[server].is_up();
         let was_admitted = self.liveness[server].is_admitted();
@@ -123,6 +124,23 @@ impl Manager {
         Ok(())
     }
 
+    /// The last report of a dead process may arrive after its successor's first, and would look like a newer
+    /// run on an older disk. So a run that the manager does not know must report a second time on the same
+    /// link, with no such report on another link in between. A dead process cannot.
+    fn check_run_is_alive(
+        &mut self,
+        link: Link,
+        server: ServerId,
+        report: &MemberReport,
+    ) -> Result<(), Refusal> {
+        let is_new = self.registry.servers[&server].standing.is_new_run(report);
+        if is_new && !self.liveness.challenge(server, link) {
+            let message = "a server that has started must send its first report twice";
+            return Err(Refusal::new(RefusalKind::NotFound, message));
+        }
+        Ok(())
+    }
+
     /// Stores a new address or capacity, and refuses a server whose address or run changes too often.
     fn handle_stored_facts(
         &mut self,
@@ -141,9 +159,7 @@ impl Manager {
         let has_new_address = entry.address.as_ref() != Some(&report.address);
         let has_moved = has_new_address && entry.address.is_some();
 
-        let mut standing = entry.standing;
-        standing.handle_report(server, &report.member, self.registry.meta.term);
-        let is_urgent = has_new_address || standing.has_restarted_since(entry.last_seat(server));
+        let is_urgent = has_new_address || entry.standing.is_new_run(&report.member);
         if (is_urgent || has_new_capacity) && self.liveness.allow_change(server, has_moved) {
             self.registry.set_capacity(server, capacity);
             if has_new_address {

@@ -29,7 +29,7 @@ fn the_bytes_of_the_rows_are_pinned() {
 
     let rows = Vec::from_iter(rows.into_iter().map(|(key, value)| (key, value.unwrap())));
     assert_eq!(State::load(&rows, key(1)).unwrap().meta, meta());
-    assert_eq!(&hash.to_hex()[..16], "68f6f41cff99dfdf");
+    assert_eq!(&hash.to_hex()[..16], "06328ce29b071ea4");
 }
 
 /// A row in each table.
@@ -132,6 +132,7 @@ fn server_entry() -> ServerEntry {
         domain: "b".into(),
         domain_revision: 9,
         intent: Intent::Abandon,
+        is_given_up: true,
         maintenance_until: Some(10),
         address: Some("c".into()),
         relocations: 3,

@@ -129,7 +129,13 @@ impl Registry {
     }
 
     pub(crate) fn set_intent(&mut self, id: ServerId, intent: Intent) {
-        self.state.servers.edit(&id).intent = intent;
+        let entry = self.state.servers.edit(&id);
+        entry.intent = intent;
+        entry.is_given_up &= intent == Intent::Abandon;
+    }
+
+    pub(crate) fn give_up_server(&mut self, id: ServerId) {
+        self.state.servers.edit(&id).is_given_up = true;
     }
 
     pub(crate) fn set_address(&mut self, id: ServerId, address: &str) {
@@ -171,13 +177,15 @@ impl Registry {
 
     /// Takes a server's word on its run, and returns the admission that it calls for.
     pub(crate) fn admit(&mut self, id: ServerId, report: &MemberReport) -> Option<Admission> {
-        let before = self.state.servers[&id].standing;
-        let mut standing = before;
+        let mut standing = self.state.servers[&id].standing.clone();
         let admission = standing.handle_report(id, report, self.state.meta.term);
         if standing.has_restarted_since(self.state.servers[&id].last_seat(id)) {
+            let logs = self.logs_on(id).volumes.iter();
+            let seats = logs.filter_map(|&it| Some(self.volume(it).log.seat_of(id)?.1));
+            standing.prune(&Vec::from_iter(seats));
             self.state.servers.edit(&id).standing = standing;
             self.note_absence(id);
-        } else if standing != before {
+        } else if standing != self.state.servers[&id].standing {
             self.state.servers.edit_in_memory(&id).standing = standing;
             self.unsaved_standings.insert(id);
         }

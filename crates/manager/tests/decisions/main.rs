@@ -26,6 +26,7 @@ mod small_disks;
 mod snapshots;
 mod space;
 mod spreading;
+mod standings;
 mod tenants;
 mod turns;
 mod votes;

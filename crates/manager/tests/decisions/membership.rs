@@ -222,21 +222,6 @@ fn a_log_is_closed_once_two_of_its_members_are_removed_by_force() {
 }
 
 #[test]
-fn a_close_beside_an_emptied_member_waits_only_briefly_for_a_dead_one() {
-    let mut world = with_data(6);
-    world.write(A, "v", 3 * MIB, 4096, 4).unwrap();
-    world.kill_host(A);
-    world.kill(0);
-    world.wipe(1);
-    world.run(10 * SECOND);
-    assert_eq!(world.record("v").log.lost_members.count(), 0);
-
-    world.run(20 * SECOND);
-    check_data(&mut world);
-    assert_eq!(world.read(B, "v", 3 * MIB).unwrap(), 4);
-}
-
-#[test]
 fn a_close_beside_two_dead_members_waits_for_the_admin() {
     let mut world = with_data(6);
     world.kill_host(A);

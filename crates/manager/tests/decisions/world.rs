@@ -479,8 +479,16 @@ impl World {
 
     /// Sends a request under the key of this name, and waits for the response.
     pub fn call(&mut self, caller: &str, request: Request) -> Result<Reply, RefusalKind> {
-        let link = self.post(caller, request);
-        self.answer(link)
+        let link = self.post(caller, request.clone());
+        let answer = self.answer(link);
+        // As a server does with the first report of a run.
+        if matches!(&request, Request::Heartbeat(it) if it.dropped_volumes.is_none())
+            && matches!(answer, Err(RefusalKind::NotFound))
+        {
+            self.post_on(link, caller, request);
+            return self.answer(link);
+        }
+        answer
     }
 
     /// The same, but returns at once with the link on which the [answer](Self::answer) will come.

@@ -168,7 +168,7 @@ impl Rig {
             incarnation: self.report(server).incarnation,
             server: ServerId(server as u32),
             start: Start(start),
-            sound_since: Start(sound_since),
+            sound_runs: stonework_map::Runs::since(Start(sound_since)),
             position: 0,
             term: Term(1),
         }

@@ -262,7 +262,7 @@ fn answer_reports(
             incarnation: report.member.incarnation,
             server: ServerId(0),
             start: Start(1),
-            sound_since: Start(1),
+            sound_runs: stonework_map::Runs::since(Start(1)),
             position: 0,
             term: Term(1),
         });

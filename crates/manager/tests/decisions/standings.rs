@@ -1,0 +1,153 @@
+//! When a server speaks for its logs again, and when a close may do without it.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use stonework_control::RefusalKind;
+use stonework_control::message::{AdminRequest, Request};
+use stonework_storage::Memory;
+
+use crate::world::*;
+
+/// The volume `v` has ones in its first block, which are committed. The twos in its second block are only in
+/// the log, whose holder is dead.
+fn with_unclosed_log(servers: usize) -> World {
+    let mut world = World::with_volume(servers);
+    world.commit(A, "v");
+    world.write(A, "v", 4096, 4096, 2).unwrap();
+    world.run(2 * SECOND);
+    world.kill_host(A);
+    world
+}
+
+fn take_over_and_read(world: &mut World) -> [u8; 2] {
+    world.attach(B, "v", true).unwrap();
+    world.open(B, "v");
+    [0, 4096].map(|offset| world.read(B, "v", offset).unwrap())
+}
+
+/// Restarts the servers on these disks, or on empty ones, and returns those that they had.
+fn swap_disks(world: &mut World, servers: Range<usize>, disks: Vec<Rc<Memory>>) -> Vec<Rc<Memory>> {
+    let (mut disks, mut former) = (disks.into_iter(), Vec::new());
+    for index in servers {
+        world.kill(index);
+        let disk = disks.next().unwrap_or_default();
+        former.push(std::mem::replace(&mut world.servers[index].disk, disk));
+        world.start(index);
+    }
+    world.run(2 * SECOND);
+    former
+}
+
+fn assert_the_close_waits(world: &mut World) {
+    let log = world.record("v").log.id;
+    world.run(2 * HOLDER_GRACE);
+    let record = world.record("v");
+    assert_eq!((record.log.id, record.log.lost_members.count()), (log, 0));
+}
+
+#[test]
+fn the_late_reports_of_dead_processes_cost_no_log() {
+    let mut world = with_unclosed_log(6);
+    world.kill(5);
+    world.kill(4);
+    let late = Vec::from_iter((0..3).map(|index| world.servers[index].report.clone()));
+    (0..3).for_each(|index| world.restart(index));
+
+    for _ in 0..2 {
+        world.run(2 * SECOND);
+        for (index, report) in late.iter().enumerate() {
+            let report = Request::Heartbeat(report.clone().into());
+            let link = world.post(&format!("s{index}"), report);
+            assert_eq!(world.answer(link).err(), Some(RefusalKind::NotFound));
+        }
+    }
+    world.start(4);
+    assert_eq!(take_over_and_read(&mut world), [1, 2]);
+}
+
+#[test]
+fn disks_that_are_put_back_speak_for_their_logs_again() {
+    for (count, blank_starts) in [(1, 1), (2, 1), (3, 1), (4, 1), (3, 20)] {
+        let mut world = with_unclosed_log(6);
+        world.kill(5);
+        world.kill(4);
+        for _ in 0..2 {
+            let disks = swap_disks(&mut world, 0..count, Vec::new());
+            for _ in 1..blank_starts {
+                swap_disks(&mut world, 0..count, Vec::new());
+            }
+            world.restart_manager();
+            swap_disks(&mut world, 0..count, disks);
+        }
+        world.start(4);
+        assert_eq!(take_over_and_read(&mut world), [1, 2]);
+    }
+}
+
+#[test]
+fn an_old_copy_does_not_pass_for_the_disk_that_was_taken_out() {
+    let mut world = World::with_volume(6);
+    let copy = world.servers[0].disk.after_crash(0);
+    world.write(A, "v", 4096, 4096, 2).unwrap();
+    world.run(2 * SECOND);
+    world.kill_host(A);
+    world.kill(5);
+    swap_disks(&mut world, 0..1, Vec::new());
+    swap_disks(&mut world, 0..1, vec![copy.into()]);
+    assert_the_close_waits(&mut world);
+}
+
+#[test]
+fn a_restored_manager_does_not_make_a_new_disk_speak_for_an_older_log() {
+    let mut world = with_unclosed_log(6);
+    let backup = world.manager.copy();
+    world.kill(5);
+    swap_disks(&mut world, 0..1, Vec::new());
+    world.start_manager_on(backup, Provenance::Backup);
+    world.restart(0);
+    world.run_until(|world| world.resume(true).is_ok());
+    assert_the_close_waits(&mut world);
+
+    world.start(5);
+    assert_eq!(take_over_and_read(&mut world), [1, 2]);
+}
+
+#[test]
+fn a_close_beside_an_emptied_member_waits_for_a_dead_one_until_that_is_back_or_given_up() {
+    for is_given_up in [false, true] {
+        let mut world = with_unclosed_log(6);
+        world.kill(5);
+        world.wipe(0);
+        assert_the_close_waits(&mut world);
+
+        if is_given_up {
+            world.add_server("rack-5");
+            let (name, force) = ("s5".into(), true);
+            (world.admin(AdminRequest::RemoveServer { name, force })).unwrap();
+        } else {
+            world.start(5);
+        }
+        assert_eq!(take_over_and_read(&mut world), [1, 2]);
+    }
+}
+
+#[test]
+fn revoking_servers_is_no_consent_to_close_a_log_without_them() {
+    let mut world = with_unclosed_log(8);
+    let dead = Vec::from_iter(world.log_of("v").into_iter().take(2));
+    for &index in &dead {
+        world.kill(index);
+    }
+    for index in &dead {
+        let (who, force) = (format!("s{index}"), true);
+        world.admin(AdminRequest::Revoke { who, force }).unwrap();
+    }
+    assert_the_close_waits(&mut world);
+
+    for index in &dead {
+        let (name, force) = (format!("s{index}"), true);
+        (world.admin(AdminRequest::RemoveServer { name, force })).unwrap();
+    }
+    assert_eq!(take_over_and_read(&mut world), [1, 2]);
+}
