@@ -115,11 +115,10 @@ pub fn fence(volume: &Volume) -> Volume {
     next
 }
 
-/// Lets a close do without these members of the log, if they are more than a quorum can spare and
-/// leave enough to decode every acknowledged entry. With no members, it calls that off.
+/// Lets a close do without these members of the log, if they are more than a quorum can spare. With no
+/// members, it calls that off.
 pub fn give_up_members(volume: &Volume, lost: LostMembers) -> Option<Volume> {
-    let faults = volume.code.faults();
-    let is_valid = lost.count() == 0 || (faults + 1..=2 * faults).contains(&lost.count());
+    let is_valid = lost.count() == 0 || lost.count() > volume.code.faults();
     (is_valid && lost != volume.log.lost_members && !volume.is_deleted).then(|| {
         let mut next = copy(volume);
         next.log.lost_members = lost;

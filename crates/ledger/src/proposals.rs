@@ -28,7 +28,7 @@ pub async fn propose(session: &Session, proposal: Signed<Proposal>, closing_quor
     let needed = if ends_a_close && !mutant!(trusts_closer_to_fence) {
         closing_quorum
     } else {
-        code.witnesses() - usize::from(mutant!(few_stores))
+        closing_quorum.min(code.witnesses() - usize::from(mutant!(few_stores)))
     };
     ask_log(session, Body::Propose(Box::new(proposal)))
         .count_done(needed)

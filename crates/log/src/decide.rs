@@ -23,6 +23,9 @@ use crate::replica;
 /// How long a whole close waits for members beyond a quorum that are not known to be down.
 const SLACK: Duration = Duration::from_secs(2);
 
+/// How long each question of a salvage waits for such members, since an entry may survive only with their help.
+const SALVAGE_SLACK: Duration = Duration::from_secs(10);
+
 /// An open log has moved on, and what a reader has asked for is gone. The reader starts again.
 pub(crate) struct Overtaken;
 
@@ -44,6 +47,7 @@ pub(crate) struct Inquiry<'a> {
 /// One question to all members.
 pub(crate) struct Poll {
     round: Round,
+    asked_at: Time,
     /// The members that have not replied.
     silent: Vec<ServerId>,
     /// The members that have said `Collected`, and when the first did.
@@ -195,6 +199,7 @@ impl Inquiry<'_> {
         }
         Poll {
             round,
+            asked_at: self.session.context().now(),
             silent,
             collectors: Vec::new(),
             collected_at: Time::ZERO,
@@ -217,6 +222,11 @@ impl Inquiry<'_> {
         let may_hear_more = || !poll.silent.iter().all(|&server| context.is_down(server));
 
         let answer = match &self.asker {
+            Asker::Closer(_)
+                if poll.answers >= needed && self.volume.is_being_salvaged() && may_hear_more() =>
+            {
+                before(poll.asked_at + SALVAGE_SLACK).await
+            }
             Asker::Closer(slack_ends)
                 if poll.answers >= needed && is_in_doubt && may_hear_more() =>
             {

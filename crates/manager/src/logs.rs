@@ -345,12 +345,16 @@ impl LogPlacer<'_> {
         let has_consent = lost.clone().any(|(_, seat)| is_given_up(seat));
         let lost = LostMembers::from_iter(lost.map(|(position, _)| position));
 
+        // Beyond 2f, writes may be lost though nobody lies, and that takes consent for the volume itself.
         let code = volume.code.log();
-        let given_up = Some(lost).filter(|_| has_consent && lost.count() > code.faults());
-        match given_up {
+        let counts = code.faults() + 1..=2 * code.faults();
+        let given_up = Some(lost).filter(|_| has_consent && counts.contains(&lost.count()));
+        let has_quorum = || self.speakers(volume) >= code.quorum();
+        let salvaged = (self.registry.volumes[&volume.id].salvaged_log)
+            .filter(|&(log, _)| log == volume.log.id && !has_quorum());
+        match salvaged.map(|(_, lost)| lost).or(given_up) {
             Some(lost) => next::give_up_members(volume, lost),
-            None => next::give_up_members(volume, LostMembers::default())
-                .filter(|_| self.speakers(volume) >= code.quorum()),
+            None => next::give_up_members(volume, LostMembers::default()).filter(|_| has_quorum()),
         }
     }
 

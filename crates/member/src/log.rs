@@ -250,7 +250,16 @@ impl Log {
 
     pub fn list(&self, host: &Host, call: &Call, id: LogId) -> Result<Answer, Refusal> {
         self.require_closer(call, id)?;
-        self.seat(host, &call.volume, mutant!(admit_late_denials))?;
+        if let Err(refusal) = self.seat(host, &call.volume, mutant!(admit_late_denials)) {
+            // The list may lack entries. So it is given only to a closer that knows the member as lost, and
+            // therefore counts it in no quorum.
+            let log = &call.volume.log;
+            let seat = host.standing.server().and_then(|it| log.seat_of(it));
+            if !seat.is_some_and(|(position, _)| log.lost_members.contains(position)) {
+                return Err(refusal);
+            }
+            call.require(call.revision == call.volume.revision)?;
+        }
         let permit = self.lists.try_acquire_arc().ok_or(Refusal::Busy)?;
 
         let both = self.data.charges.keys().chain(self.notices.charges.keys());

@@ -54,6 +54,14 @@ enum Command {
     Clone(clones::CloneArguments),
     /// Copy all that a clone shares with its parent. Its guest carries on
     Flatten(clones::FlattenArguments),
+    /// Get a volume back whose log has lost too many servers. Its latest writes may be lost
+    Salvage {
+        /// The volume
+        name: String,
+        /// Accept the loss. Without this, the command only says what may be lost
+        #[arg(long)]
+        force: bool,
+    },
     /// List the volumes
     List,
     /// Show one volume and its attachments
@@ -228,6 +236,9 @@ pub fn run(Arguments { command, admin }: Arguments) -> Result<()> {
             })
         }
         Command::Clone(arguments) => clones::clone(&admin, &mut manager, arguments),
+        Command::Salvage { name, force } => admin.print(&manager.salvage_volume(&name, force)?, |_| {
+            say!("began to salvage {name}; its latest writes may be missing, so check its file system")
+        }),
         Command::Flatten(arguments) => clones::flatten(&admin, &mut manager, arguments),
         Command::List => admin.print(&manager.list_volumes()?, |volumes| {
             table(

@@ -199,7 +199,7 @@ async fn replay(committer: &Committer, volume: &Volume) -> (Layer, Findings, BTr
     }
 
     let credentials = committer.session().credentials();
-    let (mut layer, mut applied) = (Layer::default(), 0);
+    let (mut layer, mut applied, mut unreadable) = (Layer::default(), 0, 0);
     let mut room = Room::of(volume);
     for (name, entry) in &entries {
         let segments = entry.body.segments();
@@ -211,6 +211,12 @@ async fn replay(committer: &Committer, volume: &Volume) -> (Layer, Findings, BTr
             && layer.extents.len() as u64 <= MAX_RUNS;
         let is_proven = |placed| is_proven(placed, mark, &credentials);
         if is_within_bounds && segments.iter().all(is_proven) && room.take(segments) {
+            if committer.session().volume().is_being_salvaged()
+                && !are_readable(committer, segments).await
+            {
+                unreadable += 1;
+                continue;
+            }
             applied += 1;
             unapplied.remove(name);
             layer.extents.extend(entry.extents(applied));
@@ -219,11 +225,27 @@ async fn replay(committer: &Committer, volume: &Volume) -> (Layer, Findings, BTr
     }
 
     let findings = Findings {
-        lost_entries: count_lost(&entries, volume.mark.number),
-        skipped_entries: found as u64 - applied,
+        lost_entries: count_lost(&entries, volume.mark.number) + unreadable,
+        skipped_entries: found as u64 - applied - unreadable,
     };
     report(findings, volume);
     (layer, findings, unapplied)
+}
+
+/// A notice outlives more losses than its segment does. A salvage that applied it all the same would hide
+/// committed blocks behind some that nobody can read.
+async fn are_readable(committer: &Committer, segments: &[Placed]) -> bool {
+    for Placed { segment, runs } in segments {
+        let count: u64 = runs.iter().map(|run| run.end - run.start).sum();
+        let (line, blocks) = (&segment.line, Vec::from_iter(0..count as u16));
+        for part in blocks.chunks(part_blocks(line.shape.code())) {
+            let read = committer.segments.read(line, part, Priority::Guest);
+            if read.await.is_err() {
+                return false;
+            }
+        }
+    }
+    true
 }
 
 /// What the last commit has left of each quota. A liar that sends each segment to only n − f members can

@@ -58,6 +58,16 @@ impl ManagerClient {
         reply!(self.admin(request), Volume)
     }
 
+    /// Lets a volume's log end without the servers that no longer speak for it, which may lose the writes
+    /// since its last commit. Without `force` this is refused, with words on what may be lost.
+    pub fn salvage_volume(&mut self, name: &str, force: bool) -> Result<VolumeView, Error> {
+        let name = name.into();
+        reply!(
+            self.admin(AdminRequest::SalvageVolume { name, force }),
+            Volume
+        )
+    }
+
     /// Gives a detached volume the contents of one of its snapshots.
     pub fn roll_back(&mut self, volume: &str, snapshot: &str) -> Result<VolumeView, Error> {
         let request = AdminRequest::RollBack {

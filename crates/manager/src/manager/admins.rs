@@ -11,8 +11,8 @@ use crate::recovery::{self};
 use crate::registry::Event;
 use crate::requests::idempotency::{self, Subject};
 use crate::requests::{
-    attachments, clones, keys, maintenance, nodes, reconnection, repeats, servers, snapshots,
-    tenancy, tokens, volumes,
+    attachments, clones, keys, maintenance, nodes, reconnection, repeats, salvage, servers,
+    snapshots, tenancy, tokens, volumes,
 };
 
 impl Manager {
@@ -148,6 +148,7 @@ impl Manager {
                 clones::create(registry, liveness, planner, quotas, names, placement)?
             }
             FlattenVolume { name, cancel } => clones::flatten(registry, &name, cancel)?,
+            SalvageVolume { name, force } => salvage::salvage(registry, liveness, &name, force)?,
             RollBack { volume, snapshot } => {
                 clones::roll_back(registry, &SnapshotName { volume, snapshot })?
             }

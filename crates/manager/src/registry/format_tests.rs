@@ -29,7 +29,7 @@ fn the_bytes_of_the_rows_are_pinned() {
 
     let rows = Vec::from_iter(rows.into_iter().map(|(key, value)| (key, value.unwrap())));
     assert_eq!(State::load(&rows, key(1)).unwrap().meta, meta());
-    assert_eq!(&hash.to_hex()[..16], "06328ce29b071ea4");
+    assert_eq!(&hash.to_hex()[..16], "16f9df0775eab3eb");
 }
 
 /// A row in each table.
@@ -185,6 +185,7 @@ fn volume_entry() -> VolumeEntry {
         needs_fence: false,
         fenced_at: 3,
         exposed_log: Some(LogId(4)),
+        salvaged_log: Some((LogId(2), LostMembers::from_iter([0, 3]))),
         retiring_log: Some(LogId(5)),
         proposed_space: [(ServerId(6), Default::default())].into(),
         needs_relearning: true,

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stonework_control::{Refusal, RefusalKind};
 use stonework_map::{
-    Credentials, Demands, GroupId, Limits, Proposal, ServerId, Signed, Volume, VolumeId,
+    Credentials, Demands, GroupId, Limits, LostMembers, Proposal, ServerId, Signed, Volume,
+    VolumeId,
 };
 
 use super::state::Stored;
@@ -176,6 +177,17 @@ impl Registry {
             let entry = self.want(id);
             entry.retiring_log = Some(entry.record.log.id);
             self.tell_attached(id);
+        }
+    }
+
+    /// Has the present log ended without these members.
+    pub(crate) fn want_salvage(&mut self, id: VolumeId, lost: LostMembers) {
+        let entry = self.want(id);
+        entry.salvaged_log = Some((entry.record.log.id, lost));
+        if entry.record.is_idle() {
+            self.want_new_log(id);
+        } else if !entry.record.log.is_fenced {
+            self.want_fence(id);
         }
     }
 

@@ -37,6 +37,7 @@ pub(crate) fn subject(request: &AdminRequest) -> Option<Subject> {
         | AdminRequest::RenameVolume { new: name, .. }
         | AdminRequest::CloneVolume { name, .. }
         | AdminRequest::FlattenVolume { name, .. }
+        | AdminRequest::SalvageVolume { name, .. }
         | AdminRequest::RollBack { volume: name, .. }
         | AdminRequest::Attach { volume: name, .. }
         | AdminRequest::AttachStandby { volume: name, .. }
@@ -80,6 +81,7 @@ pub(crate) fn targets(registry: &Registry, request: &AdminRequest) -> Vec<Target
         | ConfirmName { name, .. }
         | FlattenVolume { name, .. }
         | CloneVolume { name, .. }
+        | SalvageVolume { name, .. }
         | RollBack { volume: name, .. }
         | DeleteVolume { name, .. }
         | Detach {

@@ -13,6 +13,7 @@ pub(crate) mod maintenance;
 pub(crate) mod nodes;
 pub(crate) mod reconnection;
 pub(crate) mod repeats;
+pub(crate) mod salvage;
 pub(crate) mod servers;
 pub(crate) mod snapshots;
 pub(crate) mod tenancy;

@@ -151,3 +151,107 @@ fn revoking_servers_is_no_consent_to_close_a_log_without_them() {
     }
     assert_eq!(take_over_and_read(&mut world), [1, 2]);
 }
+
+fn salvage(world: &mut World, force: bool) -> Result<(), RefusalKind> {
+    let name = "v".into();
+    (world.admin(AdminRequest::SalvageVolume { name, force })).map(drop)
+}
+
+fn copy_disks(world: &World, count: usize) -> Vec<Rc<Memory>> {
+    let servers = world.servers[..count].iter();
+    servers.map(|it| it.disk.after_crash(0).into()).collect()
+}
+
+#[test]
+fn a_salvage_takes_consent_and_keeps_the_writes_that_old_disks_still_have() {
+    for count in 2..=6 {
+        for is_shared in [false, true] {
+            let mut world = World::with_volume(6);
+            world.commit(A, "v");
+            if is_shared {
+                world.detach("v");
+                world.share(B, "v");
+                world.share(A, "v");
+            }
+            let write = |world: &mut World, offset| {
+                let data = vec![2; 4096].into();
+                let task = world.request(A, "v", stonework_volume::Request::Write { offset, data });
+                world.wait_for(task).unwrap();
+                world.run(2 * SECOND);
+            };
+            write(&mut world, 4096);
+            let copies = copy_disks(&world, count);
+            write(&mut world, 8192);
+            assert_eq!(salvage(&mut world, true), Err(RefusalKind::NotFound));
+
+            world.kill_host(A);
+            swap_disks(&mut world, 0..count, copies);
+            world.detach("v");
+            assert_eq!(salvage(&mut world, false), Err(RefusalKind::InUse));
+            assert_the_close_waits(&mut world);
+            let reasons = world.status().reasons;
+            assert!(reasons.iter().any(|it| it.contains("volume salvage")));
+
+            salvage(&mut world, true).unwrap();
+            assert_eq!(take_over_and_read(&mut world), [1, 2]);
+            world.wait_ok();
+        }
+    }
+}
+
+#[test]
+fn a_salvage_leaves_out_a_segment_that_is_lost_and_says_so() {
+    let mut world = World::with_volume(6);
+    world.commit(A, "v");
+    world.run(2 * SECOND);
+    let copies = copy_disks(&world, 3);
+    world.write(A, "v", 0, MIB / 2, 2).unwrap();
+    world.kill_host(A);
+    world.run(2 * SECOND);
+    swap_disks(&mut world, 0..3, copies);
+
+    salvage(&mut world, true).unwrap();
+    assert_eq!(take_over_and_read(&mut world), [1, 0]);
+    let notes = world.status().notes;
+    assert!(notes.iter().any(|it| it.contains("v HAS LOST")));
+}
+
+#[test]
+fn consent_to_a_salvage_does_not_cover_the_next_log() {
+    let mut world = with_unclosed_log(6);
+    swap_disks(&mut world, 0..2, Vec::new());
+    salvage(&mut world, true).unwrap();
+    assert_eq!(take_over_and_read(&mut world), [1, 2]);
+    world.wait_ok();
+
+    world.kill_host(B);
+    swap_disks(&mut world, 0..2, Vec::new());
+    assert_the_close_waits(&mut world);
+}
+
+#[test]
+fn committed_data_outlives_all_the_servers_of_the_log() {
+    let mut world = World::new(12);
+    for (name, servers) in [("neighbour", 0..6), ("v", 6..12)] {
+        let others = (0..12).filter(|it| !servers.contains(it));
+        others.clone().for_each(|index| world.kill(index));
+        world.create(name, 4 * MIB).unwrap();
+        others.for_each(|index| world.start(index));
+        world.run(2 * SECOND);
+    }
+    for name in ["neighbour", "v"] {
+        world.attach(A, name, false).unwrap();
+        world.open(A, name);
+    }
+    world.write(A, "v", 0, 4096, 1).unwrap();
+    world.commit(A, "v");
+    world.kill_host(A);
+
+    let (log, group) = (world.log_of("v"), world.group_of("v"));
+    assert!(group.iter().all(|it| !log.contains(it)));
+    log.into_iter().for_each(|index| world.kill(index));
+    world.restart_manager();
+    assert_the_close_waits(&mut world);
+    salvage(&mut world, true).unwrap();
+    assert_eq!(take_over_and_read(&mut world), [1, 0]);
+}

@@ -1,0 +1,61 @@
+//! The way out for a volume whose log has lost too many members for a close.
+//!
+//! Only the writes since the last commit depend on the log. But nothing is read before a close, and a close
+//! without a quorum may pass over an acknowledged write. So the manager waits until an admin accepts that
+//! for this volume. The consent covers one log, and the members that do not speak for it at that moment.
+
+use stonework_control::{Refusal, RefusalKind};
+use stonework_map::{LostMembers, VolumeId};
+
+use crate::audit::audit;
+use crate::liveness::Liveness;
+use crate::names;
+use crate::registry::{Registry, log_members};
+
+pub(crate) fn salvage(
+    registry: &mut Registry,
+    liveness: &Liveness,
+    name: &str,
+    force: bool,
+) -> Result<VolumeId, Refusal> {
+    let id = registry.find_volume_to_change(name)?;
+    if liveness.expects_servers(registry) {
+        let message = "the manager has just started, and servers may be on their way back";
+        return Err(
+            Refusal::new(RefusalKind::Unavailable, message).hint("try again in a few seconds")
+        );
+    }
+
+    let volume = registry.volume(id);
+    let is_missing = |server| match volume.is_idle() {
+        true => !liveness.is_probably_up(server),
+        false => !liveness.speaks_for(registry, server, volume),
+    };
+    let missing = Vec::from_iter((0..).zip(log_members(volume)).filter(|it| is_missing(it.1)));
+    if missing.len() <= volume.code.faults() {
+        let message = format!("the log of {name} has enough servers, and needs no salvage");
+        return Err(Refusal::new(RefusalKind::NotFound, message)
+            .hint("if the volume does not open, see `stonework status`")
+            .done_already());
+    }
+
+    let servers = Vec::from_iter(missing.iter().map(|it| registry.server_name(it.1)));
+    let servers = names::list(servers.iter().map(String::as_str));
+    if !force {
+        let risk = if volume.is_idle() {
+            "it holds no writes, so none can be lost"
+        } else if missing.len() <= 2 * volume.code.faults() {
+            "without them, the writes since its last commit are kept only if no other server lies"
+        } else {
+            "without them, any write since its last commit may be lost"
+        };
+        let message = format!("the log of {name} is missing {servers}; {risk}");
+        return Err(Refusal::new(RefusalKind::InUse, message)
+            .hint("bring them back with their disks if you can, or use --force"));
+    }
+
+    audit!(WARN, volume = name, servers, "gave up members of a log");
+    let lost = LostMembers::from_iter(missing.iter().map(|it| it.0));
+    registry.want_salvage(id, lost);
+    Ok(id)
+}
