@@ -114,6 +114,7 @@ impl Cleaner {
             let chunk = self.next.get();
             if self.contents.borrow().has_live(chunk) {
                 self.copy_live(chunk).await;
+                self.rows.record_digest();
                 let copies = std::mem::replace(&mut earlier_copies, self.journal.end());
                 self.journal.until_durable(copies).await;
             }
@@ -165,7 +166,7 @@ impl Cleaner {
                     }
                 }
                 Record::Piece(piece) => self.copy_piece(piece.segment, |own| own == at),
-                Record::Remove(..) | Record::Commit => {}
+                Record::Remove(..) | Record::Commit | Record::RowsDigest(_) => {}
             }
         }
         self.copy_rows(unread, chunk).await;

@@ -39,6 +39,13 @@ impl Row {
         self.at + self.record_bytes()
     }
 
+    /// What the row adds to [`Contents::rows_digest`]. No other record has its position. This mixes that
+    /// well, since sums of the positions themselves would often be equal.
+    fn digest(&self) -> u64 {
+        let mix = |bits: u64| (bits ^ bits >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        mix(mix(mix(!self.at)))
+    }
+
     fn record_bytes(&self) -> u64 {
         Record::ROW_BYTES
             + if self.is_damaged {
@@ -135,6 +142,7 @@ impl Tally {
 
 pub(crate) struct Contents {
     rows: BTreeMap<Key, Row>,
+    rows_digest: u64,
     pieces: Table,
     live: Tally,
     chunk_pages: u64,
@@ -156,7 +164,11 @@ impl Contents {
             });
 
             let mut contents = Self::new(chunk_pages);
-            let replay = journal::replay(file, chunk_pages, |parsed| {
+            let mut last_agreement = None;
+            let mut replay = journal::replay(file, chunk_pages, |parsed| {
+                if parsed.record == Record::RowsDigest(contents.rows_digest) {
+                    last_agreement = Some(parsed.at / PAGE_SPAN);
+                }
                 let Record::Piece(PieceRecord { segment, .. }) = parsed.record else {
                     return contents.replay(parsed);
                 };
@@ -167,6 +179,7 @@ impl Contents {
                     _ = sender.send(std::mem::take(batch));
                 }
             })?;
+            replay.next.has_lost_rows |= replay.page_after_loss > last_agreement;
 
             let threads = builders.map(|(batch, sender, thread)| {
                 _ = sender.send(batch);
@@ -184,6 +197,7 @@ impl Contents {
     fn new(chunk_pages: u64) -> Self {
         Self {
             rows: BTreeMap::new(),
+            rows_digest: 0,
             pieces: Table::default(),
             live: Tally::default(),
             chunk_pages,
@@ -192,6 +206,11 @@ impl Contents {
 
     pub fn rows(&self) -> &BTreeMap<Key, Row> {
         &self.rows
+    }
+
+    /// Depends on just which records of rows are live.
+    pub fn rows_digest(&self) -> u64 {
+        self.rows_digest
     }
 
     pub fn pieces(&self) -> &Table {
@@ -249,18 +268,21 @@ impl Contents {
                     is_damaged,
                 };
                 self.live.add(at, row.record_bytes());
+                self.rows_digest ^= row.digest();
                 if let Some(old) = self.rows.insert(key.into(), row) {
+                    self.rows_digest ^= old.digest();
                     self.live.remove(old.at, old.record_bytes());
                 }
             }
             Record::Remove(first, last) => self.remove_rows(first.into()..=last.into()),
-            Record::Commit => {}
+            Record::Commit | Record::RowsDigest(_) => {}
             Record::Piece(record) => self.set_piece(at, record),
         }
     }
 
     fn remove_rows(&mut self, range: RangeInclusive<Key>) {
         for (_, old) in self.rows.extract_if(range, |_, _| true) {
+            self.rows_digest ^= old.digest();
             self.live.remove(old.at, old.record_bytes());
         }
     }

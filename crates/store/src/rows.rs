@@ -84,7 +84,14 @@ impl Rows {
             }
         }
         self.record(Record::Commit, &[]);
+        self.record_digest();
         self.batch_ends.borrow_mut().push_back(self.journal.end());
+    }
+
+    /// Lets a start tell whether rot in the journal so far has hit only garbage.
+    pub fn record_digest(&self) {
+        let digest = self.contents.borrow().rows_digest();
+        self.record(Record::RowsDigest(digest), &[]);
     }
 
     /// Copies a row to the journal's end.

@@ -26,6 +26,8 @@ pub(crate) enum Record {
     Damaged(StoredKey, u32),
     /// All that the disk now has of a segment.
     Piece(PieceRecord),
+    /// A digest of the rows that are live here. A start that finds the same has lost none to earlier rot.
+    RowsDigest(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -107,7 +109,7 @@ impl Record {
     }
 
     pub fn is_about_rows(&self) -> bool {
-        !matches!(self, Self::Piece(_))
+        !matches!(self, Self::Piece(_) | Self::RowsDigest(_))
     }
 
     fn decode(head: &[u8]) -> Option<Self> {
@@ -121,7 +123,7 @@ impl Record {
                 slots: SlotList::Scattered(slots),
                 ..
             }) => slots.len() == parts.len(),
-            Self::Piece(_) | Self::Commit => true,
+            Self::Piece(_) | Self::Commit | Self::RowsDigest(_) => true,
         })
     }
 

@@ -23,6 +23,8 @@ pub(crate) struct Replay {
     pub next: Header,
     /// The last chunk in which a page has rotted.
     pub rotten_chunk: Option<u64>,
+    /// The page after the last rotten one that may have had records about rows, live or not.
+    pub page_after_loss: Option<u64>,
 }
 
 /// Some pages at the start of a place.
@@ -86,6 +88,7 @@ pub(crate) fn replay(
         chunks,
         next,
         rotten_chunk,
+        page_after_loss: reader.page_after_loss,
     })
 }
 
@@ -146,11 +149,16 @@ impl Survey {
         }
 
         // The first page tells all of a chunk that is durable and in use. Any other place may have
-        // newer pages further on.
+        // newer pages further on. So may two that claim one chunk, since a write may have gone astray.
         let settled = survey.tail..survey.durable / chunk_pages;
+        let mut claims = BTreeMap::<u64, usize>::new();
+        for header in survey.newest.values() {
+            *claims.entry(header.number / chunk_pages).or_default() += 1;
+        }
+        let is_settled = |chunk| settled.contains(&chunk) && claims[&chunk] == 1;
         written.retain(|place| {
             let first = survey.newest.get(place);
-            first.is_none_or(|header| !settled.contains(&(header.number / chunk_pages)))
+            first.is_none_or(|header| !is_settled(header.number / chunk_pages))
         });
         for (place, header, has_failed) in in_parallel(&written, read(chunk_pages)) {
             survey.unreadable += usize::from(has_failed && header.is_none());
@@ -159,7 +167,32 @@ impl Survey {
         if survey.unreadable > survey.newest.len() {
             return Err(fails_its_reads());
         }
+        survey.find_hidden_chunks(file, chunk_pages, &written);
         Ok(survey)
+    }
+
+    /// A page that has gone astray makes its place look like a newer chunk's. So a chunk that is in use and
+    /// seems to be nowhere is looked for in these places, and gets one of which it has most pages.
+    fn find_hidden_chunks(&mut self, file: &dyn File, chunk_pages: u64, places: &[ChunkPlace]) {
+        let chunk_of = |header: &Header| header.number / chunk_pages;
+        let found = BTreeSet::from_iter(self.newest.values().map(chunk_of));
+        let settled = self.tail..self.durable / chunk_pages;
+        if settled.clone().all(|chunk| found.contains(&chunk)) {
+            return;
+        }
+        for &place in places {
+            let headers = read_stretch(file, chunk_pages, place, chunk_pages).headers;
+            let is_hidden = |chunk| settled.contains(&chunk) && !found.contains(&chunk);
+            let hidden = Vec::from_iter(
+                headers
+                    .iter()
+                    .flatten()
+                    .filter(|it| is_hidden(chunk_of(it))),
+            );
+            if let Some(&&header) = hidden.get(chunk_pages as usize / 2) {
+                self.newest.insert(place, header);
+            }
+        }
     }
 
     fn note(&mut self, place: ChunkPlace, header: Option<Header>) {
@@ -215,6 +248,7 @@ struct Reader<F> {
     next_page: u64,
     last_sound: Option<Header>,
     last_rotten: Option<u64>,
+    page_after_loss: Option<u64>,
     has_lost_rows: bool,
     sound_pages: u64,
     unreadable_pages: u64,
@@ -231,6 +265,7 @@ impl<F: FnMut(Parsed)> Reader<F> {
             next_page: survey.tail * chunk_pages,
             last_sound: None,
             last_rotten: None,
+            page_after_loss: None,
             // Such a place may have held the newest chunk.
             has_lost_rows: survey.unreadable > 0,
             sound_pages: 0,
@@ -288,7 +323,7 @@ impl<F: FnMut(Parsed)> Reader<F> {
 
     /// The end of the batch may be among what is lost, so its steps count.
     fn handle_loss(&mut self) {
-        self.has_lost_rows = true;
+        self.page_after_loss = Some(self.next_page);
         self.batch.drain(..).for_each(&mut self.apply);
     }
 
@@ -300,7 +335,7 @@ impl<F: FnMut(Parsed)> Reader<F> {
         });
     }
 
-    fn finish(mut self, survey: &Survey) -> Header {
+    fn finish(&mut self, survey: &Survey) -> Header {
         if self.follows_rot() {
             self.handle_loss();
         }

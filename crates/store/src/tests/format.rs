@@ -35,7 +35,7 @@ fn the_format_is_pinned() {
         (
             "parts-1",
             (256, 1 << 27),
-            8561056742944294211,
+            5662703816982456431,
             13369876346190324843
         ),
         "new bytes need a new format"

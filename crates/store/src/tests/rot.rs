@@ -63,6 +63,27 @@ fn a_rotten_page_of_the_journal_costs_only_its_own_rows_and_is_reported_until_a_
 }
 
 #[test]
+fn rot_in_garbage_loses_no_row_but_rot_that_revives_garbage_does() {
+    for (rotten, is_loss) in [(5, false), (105, true)] {
+        let rig = rig_with_rows();
+        rig.commit(vec![put(5, noise(105, 1000))]);
+        rig.commit(vec![put(20, noise(20, 1000))]);
+        let rows = rig.rows();
+        rig.close().unwrap();
+        let page = page_with(&rig.disk, JOURNAL, &noise(rotten, 1000));
+        flip(&rig.disk, JOURNAL, page);
+
+        let rig = rig.crash(true);
+        assert_eq!(
+            (rig.has_lost_rows(), rig.rows() != rows),
+            (is_loss, is_loss)
+        );
+        rig.settle();
+        assert_eq!(rig.restart().has_lost_rows(), is_loss);
+    }
+}
+
+#[test]
 fn rot_in_the_last_frame_is_told_from_a_torn_write_after_one_tick() {
     let rig = rig_with_rows();
     rig.pass(1);
